@@ -55,6 +55,7 @@ impl Host {
             launcher_floor: None,
             floor: Time::ZERO,
             former_hosts: Default::default(),
+            agreed: Default::default(),
         };
         Self {
             me: config.me,

@@ -95,6 +95,7 @@ impl Settings {
             launcher_floor: *launcher_floor,
             floor: Time::ZERO,
             former_hosts: Default::default(),
+            agreed: Default::default(),
         }
     }
 

@@ -31,8 +31,6 @@ pub(crate) struct Epoch {
     pub is_durable: bool,
     /// Whether it is sure not to begin before an announced commit: etcd says so, or every host was asked.
     pub is_up_to_date: bool,
-    /// Why its plan may have missed a commit that was made under another hosts file.
-    pub lacks_former_hosts: Option<String>,
     /// Whether every member has printed where it resumes. One that did so after a commit would seem to go back.
     have_all_resumed: bool,
     /// Whether they have all printed the last commit too.
@@ -91,7 +89,6 @@ impl Epoch {
             floor: plan.floor,
             is_durable: config.can_commit(plan.members.iter().map(|member| member.host)),
             is_up_to_date: plan.has_every_record(config),
-            lacks_former_hosts: None,
             have_all_resumed: false,
             have_all_printed: false,
             are_lines_out: false,

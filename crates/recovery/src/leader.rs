@@ -265,8 +265,7 @@ impl Leader {
             ));
         }
         let mut epoch = Epoch::new(cx.now, plan, cx.config);
-        epoch.lacks_former_hosts = self.etcd.lacks_former_hosts(&self.followers);
-        epoch.is_up_to_date &= epoch.lacks_former_hosts.is_none();
+        epoch.is_up_to_date &= self.etcd.has_former_hosts(&self.followers, cx.config);
         if let Some(end) = epoch.leases_end.as_mut().filter(|_| members < all) {
             *end += cx.out.lease.until_last_line(cx.config);
         }
@@ -339,11 +338,7 @@ impl Leader {
             cx.config.needs_etcd_lease() && !self.etcd.grants_lease(epoch.plan.epoch, cx);
         let granted = self.etcd.state.clone().filter(|state| state.epoch == epoch.plan.epoch);
         if let Some(state) = granted {
-            // The site's etcd knows nothing of the commits that were made before the run was given it.
-            if let (EtcdMode::Site, None, Some(why)) =
-                (cx.config.etcd, &state.commit, &epoch.lacks_former_hosts)
-            {
-                self.etcd.note_outage(why.clone(), cx);
+            if !self.etcd.has_taken_over(&epoch.plan, &self.followers, cx) {
                 return false;
             }
             epoch.note_granted(state.number, cx);

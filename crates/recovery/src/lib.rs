@@ -38,7 +38,10 @@ mod waiting;
 
 pub use announcement::{Announcement, Ending, Move, Pids};
 pub use config::{Config, Location, Spread};
-pub use etcd::{EtcdCluster, EtcdMember, EtcdMode, FormerHosts, Founders, Ports, Proposal, RunState};
+pub use etcd::{
+    EtcdCluster, EtcdMember, EtcdMode, FormerHosts, Founders, Founding, HostsFile, HostsFiles, Ports,
+    Proposal, RunState,
+};
 pub use failure_policy::Failure;
 pub use io::{Action, Input};
 pub use message::{Message, Stored};

@@ -168,15 +168,14 @@ impl Body {
     /// Whether it can be acted on. Hosts are trusted not to lie: this only keeps one host's garbage from
     /// crashing the rest.
     pub fn is_well_formed(&self, from: HostId, config: &Config) -> bool {
-        let is_sound =
-            |etcd: &Option<EtcdCluster>| etcd.iter().all(|etcd| etcd.is_well_formed(config.host_count()));
+        let is_sound = |etcd: &Option<EtcdCluster>| etcd.iter().all(|etcd| etcd.is_well_formed(config));
         match self {
             Self::Heartbeat(beat) => is_sound(&beat.orders.etcd),
             // A member that is offered for another host would never be seen to run, and the leader would found one etcd
             // after another.
             Self::Status(status) => {
                 is_sound(&status.etcd.remembered)
-                    && status.etcd.former_hosts.iter().all(|former| former.generation < u32::MAX / 2)
+                    && status.etcd.former_hosts.iter().all(|former| former.last.generation < u32::MAX / 2)
                     && status.etcd.offered.is_none_or(|member| member.host == from)
             }
             _ => true,
@@ -208,6 +207,7 @@ mod tests {
             launcher_floor: None,
             floor: Time::ZERO,
             former_hosts: Arc::default(),
+            agreed: Default::default(),
         };
         let offered = Some(EtcdMember { id: 1, host: HostId(1), ports });
         let status = Body::Status(Box::new(Status {

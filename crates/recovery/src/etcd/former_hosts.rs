@@ -1,13 +1,18 @@
-//! Going on under another hosts file. The machines that are no longer listed may have the last commit, so nothing is
-//! announced until so many of the former machines have been heard that the rest could not have committed by themselves.
+//! Going on under another [hosts file](super::hosts_files). The machines that are missing may have the last commit, so
+//! nothing is announced until so many of the former machines have been heard that the rest could not have committed by
+//! themselves. Those that were heard sync the new etcd's generation, so the former hosts file can't be used again
+//! without meeting one that knows of it. That puts all of a run's etcds in one order, its own and the site's alike.
 //!
 //! A machine is known by what its disk remembers, since its address and its line may both have changed.
 
 use std::collections::BTreeSet;
 
+use warpsim_model::Time;
+
 use crate::config::COPIES;
 use crate::followers::Followers;
-use crate::{EtcdCluster, FormerHosts};
+use crate::message::Status;
+use crate::{Config, EtcdCluster, FormerHosts, HostId};
 
 fn all(followers: &Followers) -> impl Iterator<Item = &FormerHosts> + Clone {
     followers.values().flat_map(|follower| follower.status.etcd.former_hosts.iter())
@@ -15,41 +20,63 @@ fn all(followers: &Followers) -> impl Iterator<Item = &FormerHosts> + Clone {
 
 /// The generation of the last etcd that any follower remembers, if that was under another hosts file.
 pub(super) fn generation_after(last: Option<&EtcdCluster>, followers: &Followers) -> Option<u32> {
-    let latest = all(followers).map(|former| former.generation).max();
+    let latest = all(followers).map(|former| former.last.generation).max();
     latest.filter(|&latest| latest >= last.map_or(1, |last| last.generation))
 }
 
-/// Checks that some follower knows of the last commit under the former hosts file. The error says what is missing.
-pub(super) fn check(last: Option<&EtcdCluster>, followers: &Followers) -> Result<(), String> {
-    // Each etcd has taken over the floor of those before it, so only the last one's hosts matter.
-    let generation = generation_after(last, followers);
-    let own = all(followers).find(|former| Some(former.generation) == generation);
-    // The site's has no generation. It is the last, unless some host has heard of one after it.
-    let sites = all(followers).filter(|former| former.has_left_site_etcd && last.is_none());
-    let mut checked = BTreeSet::new();
-    let mut formers = own.into_iter().chain(sites).filter(|former| checked.insert(former.id));
-    formers.try_for_each(|former| check_one(former, followers))
+/// The former hosts files from which no etcd is known to have taken over.
+pub(super) fn open<'f>(last: Option<&EtcdCluster>, followers: &'f Followers) -> Vec<&'f FormerHosts> {
+    let agreed = followers.values().map(|follower| follower.status.etcd.agreed);
+    let agreed = BTreeSet::from_iter(agreed.chain(last.map(EtcdCluster::agreed)));
+    // Any few hosts may commit in the site's etcd, though this one has never heard of it.
+    let may_have_committed = |former: &&FormerHosts| former.last.generation > 0 || former.had_site_etcd;
+    let is_open = |former: &&FormerHosts| !agreed.iter().any(|etcd| etcd.is_after(former.last));
+    all(followers).filter(may_have_committed).filter(is_open).collect()
 }
 
-fn check_one(former: &FormerHosts, followers: &Followers) -> Result<(), String> {
-    let mut witnesses = all(followers).filter(|other| other.id == former.id);
-    let seen = BTreeSet::from_iter(witnesses.clone().flat_map(|witness| &witness.seen));
-    let absent = Vec::from_iter(former.machines.iter().filter(|machine| !seen.contains(machine)));
-    let machines = BTreeSet::from_iter(&former.machines).len();
-    let has_room = former.had_store || BTreeSet::from_iter(&absent).len() >= machines.min(COPIES);
-    // In the site's etcd, a commit does not need most of the hosts.
-    let are_enough = match former.has_left_site_etcd {
-        true => !absent.is_empty() && witnesses.clone().all(|witness| witness.has_left_site_etcd),
-        false => absent.len() * 2 > former.machines.len(),
-    };
-    let could_commit = are_enough && has_room;
-    if could_commit && !witnesses.any(|witness| witness.is_covered) {
-        return Err(format!(
-            "the hosts file has changed, and only {} of the former {machines} machines are here, so the others may \
-             have a later commit; list more of them, or if they are gone for good, remove hosts/*/etcd.json from \
-             every machine and start the run again",
-            seen.len()
-        ));
+/// Checks that the followers that pass the test know of the last commit under every former hosts file. `in_site_etcd`
+/// is the last commit in the site's etcd. The error says what is missing.
+pub(super) fn check(
+    (last, in_site_etcd): (Option<&EtcdCluster>, Time),
+    followers: &Followers,
+    config: &Config,
+    test: impl Fn(HostId, &Status) -> bool,
+) -> Result<(), String> {
+    let heard = followers.iter().filter(|(host, it)| it.status.floor.is_some() && test(**host, &it.status));
+    let heard = Vec::from_iter(heard.map(|(_, follower)| &follower.status.etcd.former_hosts));
+    let (are_all_here, mut checked) = (heard.len() == config.host_count(), BTreeSet::new());
+    // A commit above an etcd's floor was made after that etcd's time, by hosts that had taken over from it.
+    let is_due = |former: &&FormerHosts| former.last.floor >= in_site_etcd && checked.insert(former.id);
+    for former in open(last, followers).into_iter().filter(is_due) {
+        let witnesses = heard.iter().flat_map(|known| known.iter()).filter(|other| other.id == former.id);
+        let seen = BTreeSet::from_iter(witnesses.flat_map(|witness| &witness.seen));
+        let is_covered = all(followers).any(|other| other.id == former.id && other.is_covered);
+        // If those that are here could not have gone on either, the others may have taken over under a third hosts file,
+        // and one of them may be slow to start now.
+        let are_enough = !former.could_go_on(|machine| !seen.contains(machine))
+            && (are_all_here || former.could_go_on(|machine| seen.contains(machine)));
+        // Under the same lines, a disk that knows nothing is not another machine's, so there is no more to wait for.
+        if !(is_covered || are_enough || are_all_here && former.has_same_lines) {
+            return Err(format!(
+                "the hosts file has changed, and only {} of the former {} machines are here, so the others may have \
+                 a later commit; list and start more of them, or if they are gone for good, remove hosts/*/etcd.json \
+                 from every machine and start the run again",
+                seen.len(),
+                BTreeSet::from_iter(&former.machines).len()
+            ));
+        }
     }
     Ok(())
+}
+
+impl FormerHosts {
+    /// Whether some of its machines could print lines without the rest.
+    fn could_go_on(&self, is_among: impl Fn(&HostId) -> bool) -> bool {
+        let hosts = Vec::from_iter(self.machines.iter().filter(|machine| is_among(machine)));
+        let needed = if self.had_store { 1 } else { BTreeSet::from_iter(&self.machines).len().min(COPIES) };
+        let has_room = BTreeSet::from_iter(&hosts).len() >= needed;
+        let are_most = hosts.len() * 2 > self.machines.len();
+        // In the site's etcd a commit does not need most of the hosts, and they may say where they resume without room.
+        if self.had_site_etcd { has_room || are_most } else { has_room && are_most }
+    }
 }

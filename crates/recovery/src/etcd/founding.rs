@@ -8,12 +8,14 @@
 //! The leader proposes the new etcd. Each host agrees by syncing its name, which also ends that host's member of
 //! the old one. Once the founders have agreed, their latest record is the new etcd's floor, and its members start.
 
+use warpsim_model::Time;
+
 use super::former_hosts;
 use super::membership::first_members;
 use crate::context::Context;
 use crate::followers::{Followers, latest_floor};
 use crate::message::Status;
-use crate::{Config, EtcdCluster, Founders, HostId};
+use crate::{Config, EtcdCluster, EtcdMode, Founders, HostId, Plan};
 
 /// How many disks may come back old or empty without taking a commit back, if the launcher's record is lost too.
 const LOST_DISKS: usize = 2;
@@ -85,9 +87,10 @@ pub(crate) fn advance(
     // Any leader may finish what another has proposed. The members are the same, and each starts only once.
     let id_on_disk =
         |status: &Status| status.etcd.remembered.as_ref().map(|known| (known.generation, known.id));
-    let agreement = last
-        .founders
-        .check(followers, cx.config, |status| id_on_disk(status) == Some((last.generation, last.id)));
+    let has_agreed = |status: &Status| id_on_disk(status) == Some((last.generation, last.id));
+    let agreement = last.founders.check(followers, cx.config, has_agreed).and_then(|()| {
+        former_hosts::check((Some(last), Time::ZERO), followers, cx.config, |_, status| has_agreed(status))
+    });
     if agreement.is_ok() && !is_lost {
         (last.version, last.floor) = (1, last.floor.max(latest_floor(followers)));
         tracing::info!(etcd = ?last, "founding etcd");
@@ -102,7 +105,7 @@ pub(crate) fn advance(
 fn propose(etcd: &mut Option<EtcdCluster>, followers: &Followers, cx: &mut Context) -> Result<(), String> {
     let founders = Founders::succeeding(etcd.as_ref(), followers, cx.config);
     founders.check(followers, cx.config, |_| true)?;
-    former_hosts::check(etcd.as_ref(), followers)?;
+    former_hosts::check((etcd.as_ref(), Time::ZERO), followers, cx.config, |_, _| true)?;
     let voters =
         first_members(followers, cx.config).ok_or("its members keep stopping; their hosts say why")?;
     let (former, last) =
@@ -111,4 +114,47 @@ fn propose(etcd: &mut Option<EtcdCluster>, followers: &Followers, cx: &mut Conte
         (cx.out.unique(), former.unwrap_or(last.generation) + 1, last.floor.max(latest_floor(followers)));
     *etcd = Some(EtcdCluster { id, generation, version: 0, founders, floor, voters, learner: None });
     Err("it is starting".into())
+}
+
+/// Takes a step towards making the site's etcd, or a lone host's disk, the run's latest etcd. That holds the commit at
+/// `committed`. The hosts agree to it in the same two steps, but only the former hosts are needed as founders.
+pub(crate) fn take_over(
+    etcd: &mut Option<EtcdCluster>,
+    committed: Time,
+    plan: &Plan,
+    followers: &Followers,
+    config: &Config,
+) -> Result<(), String> {
+    let open = former_hosts::open(etcd.as_ref(), followers);
+    let former = former_hosts::generation_after(etcd.as_ref(), followers);
+    let floor = open.iter().map(|former| former.last.floor).fold(plan.floor.max(committed), Time::max);
+    // Only the members' records are in the plan's floor.
+    let is_member = |host| plan.member(host).is_some();
+    match etcd {
+        // No other host could ever be told that a lone host has begun a run.
+        None if open.is_empty() && config.etcd == EtcdMode::None => Ok(()),
+        Some(last) if former.is_none() && last.is_founded() && open.is_empty() => Ok(()),
+        Some(last) if former.is_none() && !last.is_founded() => {
+            let has_agreed = |host, status: &Status| {
+                is_member(host)
+                    && status
+                        .etcd
+                        .remembered
+                        .as_ref()
+                        .is_some_and(|known| known.generation == last.generation)
+            };
+            former_hosts::check((Some(last), committed), followers, config, |host, _| is_member(host))?;
+            former_hosts::check((Some(last), committed), followers, config, has_agreed)
+                .map_err(|_| "the former machines have yet to record that the hosts file has changed")?;
+            (last.version, last.floor) = (1, last.floor.max(floor));
+            Ok(())
+        }
+        _ => {
+            former_hosts::check((etcd.as_ref(), committed), followers, config, |host, _| is_member(host))?;
+            let last = etcd.take().unwrap_or_default();
+            let (generation, floor) = (former.unwrap_or(last.generation) + 1, last.floor.max(floor));
+            *etcd = Some(EtcdCluster { generation, floor, ..EtcdCluster::default() });
+            take_over(etcd, committed, plan, followers, config)
+        }
+    }
 }

@@ -33,6 +33,7 @@ impl LocalMember {
 
     pub fn note_remembered(&mut self, etcd: EtcdCluster) {
         self.known.get_or_insert_with(|| etcd.clone());
+        self.status.agreed = self.status.agreed.max(etcd.agreed());
         self.status.remembered = Some(etcd);
     }
 
@@ -66,7 +67,7 @@ impl LocalMember {
         self.status.has_answered &= orders.probe_etcd;
         if orders.probe_etcd && now >= self.next_probe {
             self.next_probe = now + timeouts::ETCD_NOTICE;
-            let (request, mut etcd) = (out.unique(), orders.etcd.clone());
+            let (request, mut etcd) = (out.unique(), orders.etcd.clone().filter(EtcdCluster::is_own));
             for EtcdCluster { voters, .. } in etcd.iter_mut() {
                 voters.sort_by_key(|voter| voter.id.wrapping_mul(request | 1));
             }

@@ -2,6 +2,7 @@
 
 mod former_hosts;
 mod founding;
+mod hosts_files;
 mod local_member;
 mod membership;
 mod session;
@@ -9,6 +10,7 @@ mod session;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+pub use hosts_files::{HostsFile, HostsFiles};
 pub(crate) use local_member::LocalMember;
 pub(crate) use membership::Membership;
 use serde::{Deserialize, Serialize};
@@ -16,7 +18,7 @@ pub(crate) use session::Session;
 use warpsim_catalog::{CommitDelta, EpochId};
 use warpsim_model::Time;
 
-use crate::HostId;
+use crate::{Config, HostId};
 
 /// Which etcd a run has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +51,8 @@ pub struct EtcdMember {
     pub ports: Ports,
 }
 
-/// The run's own etcd, as its hosts remember it.
+/// An etcd that the run has, as its hosts remember it. The site's has no members here, nor has the disk that stands in
+/// for one on a lone host.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EtcdCluster {
     /// A random name.
@@ -78,14 +81,44 @@ impl EtcdCluster {
         self.version > 0
     }
 
+    pub(crate) fn is_own(&self) -> bool {
+        !self.voters.is_empty()
+    }
+
+    fn founding(&self) -> Founding {
+        Founding { generation: self.generation, floor: self.floor }
+    }
+
+    fn agreed(&self) -> Founding {
+        if self.is_founded() { self.founding() } else { Founding::default() }
+    }
+
     pub(crate) fn is_newer_than(&self, other: Option<&Self>) -> bool {
         Some((self.generation, self.version)) > other.map(|other| (other.generation, other.version))
     }
 
-    pub(crate) fn is_well_formed(&self, host_count: usize) -> bool {
-        self.members().all(|member| member.host.index() < host_count)
-            && !self.voters.is_empty()
+    pub(crate) fn is_well_formed(&self, config: &Config) -> bool {
+        self.members().all(|member| member.host.index() < config.host_count())
+            && self.is_own() == matches!(config.etcd, EtcdMode::Own(_))
             && self.generation.max(self.version) < u32::MAX / 2
+    }
+}
+
+/// An etcd's place among those that the run has had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Founding {
+    pub(crate) generation: u32,
+    floor: Time,
+}
+
+impl Founding {
+    /// Generations alone don't tell, since new machines that go on from a record count them afresh.
+    fn is_after(self, other: Self) -> bool {
+        self.generation > other.generation && self.floor >= other.floor
+    }
+
+    fn raise_to(&mut self, other: Self) {
+        (self.generation, self.floor) = (self.generation.max(other.generation), self.floor.max(other.floor));
     }
 }
 
@@ -104,17 +137,19 @@ pub struct Founders {
 pub struct FormerHosts {
     /// Tells it from other hosts files.
     pub id: u64,
-    /// The generation of its last etcd, or zero if none was heard of.
-    pub generation: u32,
+    /// Its last etcd, which has generation zero if none was heard of.
+    pub last: Founding,
     /// Each of its hosts' [machine](crate::Location::machine).
     pub machines: Vec<HostId>,
     /// The machines whose disks this host has read.
     pub seen: BTreeSet<HostId>,
+    /// Whether the run has the same lines now.
+    pub has_same_lines: bool,
     /// Whether its checkpoints went to a shared store, so that its commits did not need three machines.
     pub had_store: bool,
-    /// Whether its commits went to a site's etcd, which the run is no longer given, and may be on absent machines.
-    pub has_left_site_etcd: bool,
-    /// Whether this host also knows a record of all that was announced under it: the launcher's, or the store's.
+    /// Whether its commits went to a site's etcd, so that they did not need most of the hosts.
+    pub had_site_etcd: bool,
+    /// Whether this host also knows a record of all that was announced under it: the launcher's, the store's or etcd's.
     pub is_covered: bool,
 }
 
@@ -123,7 +158,9 @@ pub struct FormerHosts {
 pub(crate) struct EtcdStatus {
     /// The etcd that its disk names.
     pub remembered: Option<EtcdCluster>,
-    /// Its [`Config::former_hosts`](crate::Config::former_hosts).
+    /// The last one that it knows to have been agreed on, under any hosts file.
+    pub agreed: Founding,
+    /// Its [`Config::former_hosts`].
     pub former_hosts: Arc<[FormerHosts]>,
     /// A member that it could run. Each is started once at most, so none ever votes with an old or empty disk.
     pub offered: Option<EtcdMember>,

@@ -2,20 +2,21 @@
 
 use std::time::Duration;
 
-use warpsim_catalog::EpochId;
+use warpsim_catalog::{CommitDelta, EpochId};
+use warpsim_model::Time;
 
 use super::{Membership, Term, former_hosts, founding};
 use crate::context::Context;
 use crate::eviction::Evictions;
 use crate::followers::Followers;
-use crate::{Action, Config, EtcdCluster, EtcdMode, Proposal, RunState, timeouts};
+use crate::{Action, Config, EtcdCluster, EtcdMode, Plan, Proposal, RunState, timeouts};
 
 /// A leader is to blame once this many of its requests have failed after another host's has succeeded.
 const LONE_FAILURES: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Session {
-    /// The latest etcd of the run's own that any follower remembers, and when it became that.
+    /// The latest etcd that any follower remembers, and when it became that.
     pub cluster: Option<EtcdCluster>,
     adopted_at: Duration,
     /// When it was last seen not to be founded yet.
@@ -55,7 +56,8 @@ impl Session {
     /// The term of the epoch that etcd last granted, if that was to this leader.
     pub fn term(&self, config: &Config) -> Option<Term> {
         let state = self.state.as_ref().filter(|state| state.members.first() == Some(&config.me))?;
-        Some((self.cluster.as_ref().map_or(0, |etcd| etcd.generation), state.number))
+        let own = self.cluster.as_ref().filter(|etcd| etcd.is_own());
+        Some((own.map_or(0, |etcd| etcd.generation), state.number))
     }
 
     /// Whether etcd has said, a moment ago, that no other epoch has been started since this one.
@@ -64,14 +66,18 @@ impl Session {
             && cx.out.lease.clock - self.asked_at < timeouts::ETCD_LEASE
     }
 
-    /// Adopts or founds the run's own etcd.
-    pub fn find_cluster(&mut self, followers: &Followers, cx: &mut Context) {
-        let before = self.cluster.as_ref().map(|etcd| etcd.id);
+    fn adopt_latest(&mut self, followers: &Followers) {
         for known in followers.values().filter_map(|follower| follower.status.etcd.remembered.as_ref()) {
             if known.is_newer_than(self.cluster.as_ref()) {
                 self.cluster = Some(known.clone());
             }
         }
+    }
+
+    /// Adopts or founds the run's own etcd.
+    pub fn find_cluster(&mut self, followers: &Followers, cx: &mut Context) {
+        let before = self.cluster.as_ref().map(|etcd| etcd.id);
+        self.adopt_latest(followers);
         // One that is only proposed waits for its founders' disks, and would have to wait for them afresh.
         if self.cluster.as_ref().is_some_and(|etcd| !etcd.is_founded()) {
             self.proposed_until = cx.now;
@@ -94,9 +100,28 @@ impl Session {
         }
     }
 
-    /// What to tell the user, if former hosts may know of a later commit than any of these.
-    pub fn lacks_former_hosts(&self, followers: &Followers) -> Option<String> {
-        former_hosts::check(self.cluster.as_ref(), followers).err()
+    /// Whether these hosts know of every commit that was made under another hosts file.
+    pub fn has_former_hosts(&self, followers: &Followers, config: &Config) -> bool {
+        former_hosts::check((self.cluster.as_ref(), Time::ZERO), followers, config, |_, _| true).is_ok()
+    }
+
+    /// Whether the etcd that has granted this epoch is known to be the run's latest. Its own is that once it is founded.
+    /// The site's, or a lone host's disk, knows nothing of the commits that were made without it.
+    pub fn has_taken_over(&mut self, plan: &Plan, followers: &Followers, cx: &mut Context) -> bool {
+        if matches!(cx.config.etcd, EtcdMode::Own(_)) {
+            return true;
+        }
+        self.adopt_latest(followers);
+        let committed = self.state.as_ref().and_then(|state| state.commit.as_ref());
+        let committed = committed.map_or(Time::ZERO, CommitDelta::time);
+        match founding::take_over(&mut self.cluster, committed, plan, followers, cx.config) {
+            Ok(()) => _ = self.outage.take_if(|outage| outage.failed_requests == 0),
+            Err(why) => {
+                self.note_outage(why, cx);
+                return false;
+            }
+        }
+        true
     }
 
     fn has_quorum(&self, followers: &Followers) -> bool {
@@ -106,10 +131,6 @@ impl Session {
     /// Sends the proposal, unless an earlier one is under way. The caller repeats it until the state shows it.
     pub fn propose(&mut self, proposal: Proposal, followers: &Followers, cx: &mut Context) {
         if cx.config.etcd == EtcdMode::None {
-            if let Err(why) = former_hosts::check(None, followers) {
-                self.note_outage(why, cx);
-                return;
-            }
             self.state = proposal.apply(&self.state.clone().unwrap_or_default()).or(self.state.take());
         } else if self.proposing.is_none() && cx.now >= self.next_proposal {
             let failed = self.outage.as_ref().map_or(0, |outage| outage.failed_requests);
@@ -153,7 +174,7 @@ impl Session {
     }
 
     /// Tells the user once an outage has lasted, and again if it turns out to have a new reason.
-    pub fn note_outage(&mut self, why: String, cx: &mut Context) -> &mut Outage {
+    fn note_outage(&mut self, why: String, cx: &mut Context) -> &mut Outage {
         let outage = self.outage.get_or_insert(Outage { since: cx.now, ..Outage::default() });
         outage.why = self.obstacle.clone().unwrap_or(why);
         let is_due = match outage.reported {

@@ -13,7 +13,16 @@ fn generation(world: &World) -> u32 {
     world
         .machines
         .iter()
-        .filter_map(|machine| Some(machine.disk.etcd.as_ref()?.generation))
+        .filter_map(|machine| {
+            Some(
+                machine
+                    .disk
+                    .memory
+                    .etcd(world.hosts_file().id)
+                    .filter(|etcd| !etcd.voters.is_empty())?
+                    .generation,
+            )
+        })
         .max()
         .unwrap_or(0)
 }

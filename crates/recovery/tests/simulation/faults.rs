@@ -143,7 +143,8 @@ impl World {
 
     fn await_moment_of_kind(&mut self, kind: usize) {
         let marks = |world: &World| {
-            let etcds = world.machines.iter().filter_map(|machine| machine.disk.etcd.as_ref());
+            let etcds =
+                world.machines.iter().filter_map(|machine| machine.disk.memory.etcd(world.hosts_file().id));
             let latest = etcds.map(|etcd| u64::from(etcd.generation) << 32 | u64::from(etcd.version)).max();
             [world.promises.announced.0, world.promises.plans.len() as u64, latest.unwrap_or(0)]
         };

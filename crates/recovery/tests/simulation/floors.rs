@@ -1,9 +1,9 @@
 //! Runs drawn from seeds, on machines that have several hosts each. They lose any number of disks, and go on under
 //! other hosts files. After each such fault, commits must resume.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use warpsim_recovery::{FormerHosts, HostId};
+use warpsim_recovery::{HostId, RunState};
 
 use crate::machine::{Disk, Machine};
 use crate::old_disks::commit_with_every_host;
@@ -12,27 +12,48 @@ use crate::world::{STEP, Setup, Starter, World};
 use crate::{SECOND, under_way};
 
 /// All the machines that a run may be given.
-struct Site {
+pub struct Site {
     /// Each one's disk, as it was when the hosts file last changed.
     disks: Vec<Disk>,
     /// The machine on each line of the hosts file.
     lines: Vec<usize>,
+    /// What the sites' etcds hold that the run is not given now.
+    etcds: BTreeMap<u64, RunState>,
 }
 
 impl Site {
+    /// Whose first machines have the run's hosts, one each.
+    fn of(hosts: usize) -> Self {
+        Self { disks: vec![Disk::default(); 16], lines: (0..hosts).collect(), etcds: BTreeMap::new() }
+    }
+
+    /// Starts the run afresh, on these machines.
+    pub fn new_on(world: &mut World, lines: Vec<usize>) -> Self {
+        let mut site = Self::of(0);
+        site.list(world, lines);
+        site
+    }
+
+    /// Gives the run the site's etcd of this name, or none.
+    pub fn give_etcd(&mut self, world: &mut World, name: Option<u64>) {
+        self.etcds.extend(world.site_etcd.take().map(|state| (world.site_etcd_name, state)));
+        world.site_etcd = name.map(|name| self.etcds.remove(&name).unwrap_or_default());
+        (world.setup.has_site_etcd, world.site_etcd_name) = (name.is_some(), name.unwrap_or_default());
+    }
+
     /// Starts the run afresh, on as many machines as it had hosts.
     fn new(world: &mut World) -> Self {
-        let mut site = Self { disks: vec![Disk::default(); 16], lines: Vec::new() };
+        let mut site = Self::of(0);
         let machines = Vec::from_iter(0..world.machines.len());
         site.crowd_and_list(world, &machines);
         site
     }
 
-    fn listed(&self) -> Vec<usize> {
+    pub fn listed(&self) -> Vec<usize> {
         BTreeSet::from_iter(self.lines.iter().copied()).into_iter().collect()
     }
 
-    fn hosts_on(&self, machines: &[usize]) -> Vec<HostId> {
+    pub fn hosts_on(&self, machines: &[usize]) -> Vec<HostId> {
         (0..).zip(&self.lines).filter(|(_, at)| machines.contains(at)).map(|(host, _)| HostId(host)).collect()
     }
 
@@ -50,46 +71,35 @@ impl Site {
     }
 
     /// Cuts the power, and rewrites the hosts file. Each host finds all that its machine's folders held.
-    fn list(&mut self, world: &mut World, lines: Vec<usize>) {
+    pub fn list(&mut self, world: &mut World, lines: Vec<usize>) {
         world.cut_power();
         world.run_for(3 * SECOND);
         world.log(format_args!("the hosts file now lists {lines:?}"));
-        let (id, machines) =
-            (world.random.bits(), Vec::from_iter(world.promises.locations.iter().map(|at| at.machine)));
-        let (had_store, has_record) = (world.setup.has_store, world.setup.starter == Starter::Launcher);
         for at in self.listed() {
             let (hosts, disk) = (self.hosts_on(&[at]), &mut self.disks[at]);
-            let (seen, is_covered, machines) = ([hosts[0]].into(), had_store || has_record, machines.clone());
-            let mut former = FormerHosts {
-                id,
-                generation: 0,
-                machines,
-                seen,
-                had_store,
-                has_left_site_etcd: false,
-                is_covered,
-            };
             disk.files.clear();
-            for folder in hosts.iter().map(|host| &world.machines[host.index()].disk) {
+            for host in hosts {
+                let folder = &world.machines[host.index()].disk;
                 disk.files.extend(folder.files.clone());
                 disk.commits.extend(folder.commits.clone());
-                if let Some(etcd) = &folder.etcd {
-                    former.generation = former.generation.max(etcd.generation);
-                    disk.floor = disk.floor.max(etcd.floor);
-                }
+                disk.other_folders.insert(host, folder.memory.clone());
             }
-            disk.former_hosts.push(former);
         }
         let first_on = |at| lines.iter().position(|other| other == at).unwrap() as u32;
         (world.setup.machines, world.setup.racks) =
             (lines.iter().map(first_on).collect(), vec![0; lines.len()]);
         world.promises.locations = world.setup.locations();
-        let machine = |&at: &usize| Machine { disk: self.disks[at].clone(), ..Machine::default() };
-        (world.machines, self.lines) = (lines.iter().map(machine).collect(), lines);
+        let machine = |(host, &at): (u32, &usize)| {
+            let mut disk = self.disks[at].clone();
+            disk.memory = disk.other_folders.remove(&HostId(host)).unwrap_or_default();
+            Machine { disk, ..Machine::default() }
+        };
+        world.machines = (0..).zip(&lines).map(machine).collect();
+        (world.lines, self.lines) = (lines.clone(), lines);
     }
 
     /// Has fewer than half of the machines miss some commits, and returns the others.
-    fn leave_some_behind(&self, world: &mut World) -> Vec<usize> {
+    pub fn leave_some_behind(&self, world: &mut World) -> Vec<usize> {
         let listed = self.listed();
         let behind = pick(world, &listed, ((listed.len() - 1) / 2).min(listed.len().saturating_sub(3)));
         for machine in &behind {
@@ -109,7 +119,7 @@ impl Site {
     }
 }
 
-fn pick(world: &mut World, from: &[usize], count: usize) -> Vec<usize> {
+pub fn pick(world: &mut World, from: &[usize], count: usize) -> Vec<usize> {
     let mut rest = from.to_vec();
     (0..count).map(|_| rest.swap_remove(world.random.below(rest.len() as u64) as usize)).collect()
 }
@@ -194,7 +204,7 @@ fn hosts_started_by_hand_say_which_line_to_remove_and_commit_once_it_is() {
 fn hosts_that_lack_the_former_machines_say_so_and_reach_the_result() {
     for lines in [vec![4], vec![5, 6, 7, 3, 4]] {
         let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(5) });
-        let mut site = Site { disks: vec![Disk::default(); 8], lines: (0..5).collect() };
+        let mut site = Site::of(5);
         site.list(&mut world, lines);
         world.setup.end = warpsim_model::Time(1000);
         world.boot_all();
@@ -206,7 +216,7 @@ fn hosts_that_lack_the_former_machines_say_so_and_reach_the_result() {
 #[test]
 fn a_run_that_moves_to_the_sites_etcd_first_waits_for_half_of_the_former_machines() {
     let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(7) });
-    let mut site = Site { disks: vec![Disk::default(); 7], lines: (0..7).collect() };
+    let mut site = Site::of(7);
     let witnesses = site.leave_some_behind(&mut world);
     site.list(&mut world, site.lines.clone());
     (world.setup.has_site_etcd, world.site_etcd) = (true, Some(Default::default()));
@@ -223,13 +233,11 @@ fn a_run_that_moves_to_the_sites_etcd_first_waits_for_half_of_the_former_machine
 #[test]
 fn a_run_that_leaves_the_sites_etcd_waits_until_the_rest_had_no_room_for_a_commit() {
     let mut world = under_way(Setup { starter: Starter::Hand, has_site_etcd: true, ..Setup::of(7) });
-    let mut site = Site { disks: vec![Disk::default(); 7], lines: (0..7).collect() };
+    let mut site = Site::of(7);
     (0..4).for_each(|host| world.crash(HostId(host)));
     assert!(world.commits_within(60 * SECOND) && world.commits_within(60 * SECOND));
     site.list(&mut world, (0..4).collect());
-    (world.setup.has_site_etcd, world.site_etcd) = (false, None);
-    let disks = site.disks.iter_mut().chain(world.machines.iter_mut().map(|machine| &mut machine.disk));
-    disks.for_each(|disk| disk.former_hosts[0].has_left_site_etcd = true);
+    site.give_etcd(&mut world, None);
     world.boot_all();
     assert!(!world.commits_within(60 * SECOND) && world.has_said("only 4 of the former 7 machines"));
     site.list(&mut world, (0..5).collect());
@@ -237,54 +245,60 @@ fn a_run_that_leaves_the_sites_etcd_waits_until_the_rest_had_no_room_for_a_commi
 }
 
 #[test]
-#[should_panic(expected = "printed")]
 fn so_does_one_that_goes_back_to_the_hosts_file_that_it_had_before() {
     let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(4) });
-    let mut site = Site { disks: vec![Disk::default(); 7], lines: (0..4).collect() };
-    let own_etcds = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.etcd.clone()));
+    let mut site = Site::of(4);
     site.list(&mut world, (0..7).collect());
-    (world.setup.has_site_etcd, world.site_etcd) = (true, Some(Default::default()));
+    site.give_etcd(&mut world, Some(0));
     commit_with_every_host(&mut world);
     (0..4).for_each(|host| world.crash(HostId(host)));
     assert!(world.commits_within(60 * SECOND) && world.commits_within(60 * SECOND));
 
     site.list(&mut world, (0..4).collect());
-    (world.setup.has_site_etcd, world.site_etcd) = (false, None);
-    for (machine, etcd) in world.machines.iter_mut().zip(own_etcds) {
-        // The first hosts file is the present one again.
-        machine.disk.etcd = etcd;
-        machine.disk.former_hosts.remove(0);
-        machine.disk.former_hosts[0].has_left_site_etcd = true;
-    }
+    site.give_etcd(&mut world, None);
     world.boot_all();
-    assert!(!world.commits_within(60 * SECOND));
+    assert!(!world.commits_within(60 * SECOND) && world.has_said("only 4 of the former 7 machines"));
+    site.list(&mut world, (0..5).collect());
+    commit_with_every_host(&mut world);
 }
 
 #[test]
-#[should_panic(expected = "printed")]
 fn and_one_that_goes_back_to_a_site_etcd_that_it_had_before() {
     let mut world = under_way(Setup { starter: Starter::Hand, has_site_etcd: true, ..Setup::of(7) });
-    let mut site = Site { disks: vec![Disk::default(); 7], lines: (0..7).collect() };
+    let mut site = Site::of(7);
     site.list(&mut world, site.lines.clone());
-    let first_etcd = world.site_etcd.replace(Default::default());
+    site.give_etcd(&mut world, Some(1));
     commit_with_every_host(&mut world);
     (0..4).for_each(|host| world.crash(HostId(host)));
     assert!(world.commits_within(60 * SECOND) && world.commits_within(60 * SECOND));
 
     site.list(&mut world, site.lines.clone());
-    world.site_etcd = first_etcd;
-    for machine in &mut world.machines {
-        machine.disk.former_hosts.remove(0);
-        machine.disk.former_hosts[0].has_left_site_etcd = true;
-    }
+    site.give_etcd(&mut world, Some(0));
     site.boot_without(&mut world, &[4, 5, 6]);
-    assert!(!world.commits_within(60 * SECOND));
+    assert!(!world.commits_within(60 * SECOND) && world.has_said("only 4 of the former 7 machines"));
+    commit_with_every_host(&mut world);
+}
+
+#[test]
+fn all_the_hosts_of_a_run_commit_in_any_other_way_though_three_never_started_with_the_sites_etcd() {
+    for (starter, etcd) in
+        [(Starter::ForgetfulLauncher, None), (Starter::Hand, None), (Starter::Hand, Some(1))]
+    {
+        let mut world = World::new(1, Setup { starter: Starter::Hand, has_site_etcd: true, ..Setup::of(7) });
+        let mut site = Site::of(7);
+        site.boot_without(&mut world, &[4, 5, 6]);
+        assert!(world.commits_within(60 * SECOND));
+        site.list(&mut world, site.lines.clone());
+        site.give_etcd(&mut world, etcd);
+        world.setup.starter = starter;
+        commit_with_every_host(&mut world);
+    }
 }
 
 /// One machine commits alone. Then it is the last of six to start, and the others have never heard of the run.
 fn go_on_before_the_only_former_machine(change: impl FnOnce(&mut World)) {
     let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(1) });
-    let mut site = Site { disks: vec![Disk::default(); 6], lines: vec![5] };
+    let mut site = Site { lines: vec![5], ..Site::of(1) };
     world.run_for(10 * SECOND);
     site.list(&mut world, (0..6).collect());
     change(&mut world);
@@ -310,7 +324,7 @@ fn a_first_start_with_the_sites_etcd_keeps_the_commits_of_a_plain_run_on_a_slow_
 #[should_panic(expected = "was announced")]
 fn a_commit_outlives_the_launchers_record_and_three_disks() {
     let mut world = under_way(Setup { starter: Starter::ForgetfulLauncher, ..Setup::of(7) });
-    let site = Site { disks: Vec::new(), lines: (0..7).collect() };
+    let site = Site::of(7);
     let old_disks = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.clone()));
     let witnesses = site.leave_some_behind(&mut world);
     world.cut_power();

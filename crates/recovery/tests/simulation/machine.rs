@@ -8,7 +8,7 @@ use warpsim_catalog::{
     CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, PieceId, PieceRange, Retention,
 };
 use warpsim_model::Time;
-use warpsim_recovery::{EtcdCluster, FormerHosts, HostId, Input, Node, Plan};
+use warpsim_recovery::{EtcdCluster, HostId, HostsFiles, Input, Node, Plan};
 
 use crate::etcd::MemberData;
 
@@ -49,6 +49,7 @@ pub enum Sickness {
 
 pub struct Process {
     pub node: Node,
+    pub hosts_file: u64,
     pub born: Duration,
     pub inbox: VecDeque<Input>,
     /// What the disk has yet to do, in order, and when it finished its last task.
@@ -95,10 +96,9 @@ pub struct Disk {
     pub commits: BTreeMap<CheckpointId, Option<Commit>>,
     pub pieces: BTreeSet<PieceId>,
     pub has_joined: bool,
-    pub etcd: Option<EtcdCluster>,
-    /// What it remembers from other hosts files.
-    pub former_hosts: Vec<FormerHosts>,
-    pub floor: Time,
+    /// What this host's folder remembers, and what the machine's other folders did when the hosts file last changed.
+    pub memory: HostsFiles,
+    pub other_folders: BTreeMap<HostId, HostsFiles>,
     pub etcd_member: Option<MemberData>,
     pub published: Option<Vec<u8>>,
 }

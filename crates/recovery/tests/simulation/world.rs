@@ -1,6 +1,7 @@
 //! The machines and the network between them, and what each does with its node's actions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,8 @@ use std::time::Duration;
 use warpsim_catalog::EpochId;
 use warpsim_model::{Random, Segment, Time};
 use warpsim_recovery::{
-    Action, Announcement, Config, Ending, EtcdMode, HostId, Input, Location, Node, Plan, Ports, RunState,
+    Action, Announcement, Config, Ending, EtcdMode, HostId, HostsFile, Input, Location, Node, Plan, Ports,
+    RunState,
 };
 
 use crate::etcd::Request;
@@ -86,6 +88,12 @@ pub struct World {
     pub store: Disk,
     /// What the site's etcd holds, if there is one.
     pub site_etcd: Option<RunState>,
+    /// Tells it from other sites' etcds.
+    pub site_etcd_name: u64,
+    /// The machine on each line of the hosts file, once that has been changed.
+    pub lines: Vec<usize>,
+    /// The last commit that a launcher has recorded.
+    pub launcher_record: Time,
     pub is_etcd_down: bool,
     /// Nothing gets through between these pairs of hosts.
     pub cuts: BTreeSet<(HostId, HostId)>,
@@ -128,6 +136,9 @@ impl World {
             machines: setup.racks.iter().map(|_| Machine::default()).collect(),
             store: Disk::default(),
             site_etcd: setup.has_site_etcd.then(RunState::default),
+            site_etcd_name: 0,
+            lines: (0..setup.racks.len()).collect(),
+            launcher_record: Time::ZERO,
             is_etcd_down: false,
             cuts: BTreeSet::new(),
             one_way_cuts: BTreeSet::new(),
@@ -164,14 +175,32 @@ impl World {
         }
     }
 
+    pub fn hosts_file(&self) -> HostsFile {
+        fn hash(value: impl Hash) -> u64 {
+            BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+        }
+        let (lines, had_launcher) = (hash(&self.lines), self.setup.starter != Starter::Hand);
+        let site_etcd = self.setup.has_site_etcd.then_some(self.site_etcd_name);
+        let store = self.setup.has_store.then_some(0);
+        let machines = self.promises.locations.iter().map(|at| at.machine).collect();
+        HostsFile {
+            id: hash((lines, had_launcher, site_etcd, store)),
+            machines,
+            lines,
+            had_launcher,
+            site_etcd,
+            store,
+        }
+    }
+
     /// Starts the host, unless it is running.
     pub fn boot(&mut self, me: HostId) {
         let launcher_floor = match self.setup.starter {
             Starter::Hand => None,
-            Starter::Launcher => Some(self.promises.announced),
+            Starter::Launcher => Some(self.launcher_record),
             Starter::ForgetfulLauncher => Some(Time::ZERO),
         };
-        let config = Config {
+        let mut config = Config {
             me,
             locations: self.promises.locations.clone(),
             incarnation: self.random.bits(),
@@ -189,15 +218,24 @@ impl World {
             checkpoint_every: self.setup.checkpoint_every,
             until: self.setup.until,
             launcher_floor,
-            floor: self.machines[me.index()].disk.floor.max(launcher_floor.unwrap_or_default()),
-            former_hosts: self.machines[me.index()].disk.former_hosts.clone().into(),
+            floor: launcher_floor.unwrap_or_default(),
+            former_hosts: Arc::default(),
+            agreed: Default::default(),
         };
+        let current = self.hosts_file();
         let Machine { process, disk, .. } = &mut self.machines[me.index()];
+        for (&host, folder) in disk.other_folders.iter().chain([(&me, &disk.memory)]) {
+            folder.tell(&mut config, &current, Some(host), launcher_floor.unwrap_or_default());
+        }
+        if !disk.memory.contains(current.id) {
+            disk.memory.add(current.clone());
+        }
         process.get_or_insert_with(|| Process {
             node: match disk.published.clone() {
                 Some(published) => Node::finished(config, published),
-                None => Node::new(config, disk.etcd.clone()),
+                None => Node::new(config, disk.memory.etcd(current.id)),
             },
+            hosts_file: current.id,
             born: self.now,
             inbox: Default::default(),
             disk_queue: Default::default(),
@@ -364,7 +402,7 @@ impl World {
                 }
             }
             DiskTask::RememberEtcd(etcd) => {
-                places[0].1.etcd = Some(etcd.clone());
+                places[0].1.memory.remember(process.hosts_file, &etcd);
                 process.inbox.push_back(Input::EtcdRemembered(etcd));
             }
         }
@@ -455,6 +493,9 @@ impl World {
                     machine.backup = machine.disk.clone();
                 }
                 self.promises.check_commit_line(self.now, host, &commit, self.setup.until);
+                if self.setup.starter == Starter::Launcher {
+                    self.launcher_record = self.launcher_record.max(commit.time());
+                }
             }
             Action::Announce(line) => self.promises.check_line(host, plan.map(|plan| plan.epoch), line),
             Action::End(Ending::Published(bytes)) => self.machines[host.index()].disk.published = Some(bytes),

@@ -1,6 +1,7 @@
 //! No commit is taken back by old disks, by another hosts file, or by another way to start the run; and commits resume.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -241,24 +242,46 @@ fn a_file_that_is_named_like_a_hosts_folder_stops_no_run() {
     }
 }
 
+/// Holds back the hosts of a launcher that has these flags, while another takes the run to 290 µs on other machines.
+/// They start once the files that are returned have been removed.
+fn overtake_a_launcher(site: &mut Site, flags: &str) -> [PathBuf; 2] {
+    let (gates, waiting) = ([0, 1].map(|host| site.path(&site.wiring.address(host))), site.path("waiting"));
+    gates.iter().for_each(|gate| fs::write(gate, "").unwrap());
+    site.list_hosts(2);
+    let prelude =
+        format!("while [ -e {:?}/$machine ]; do touch {waiting:?}; sleep 0.1; done;", site.path(""));
+    let prelude = prelude + &own_disk(site);
+    site.flags = flags.into();
+    launch(site, "2", &prelude);
+    site.wait_until("the first launcher has read its record", |_| waiting.exists().then_some(()));
+
+    fs::write(site.path("hosts"), [2, 3].map(|host| site.wiring.address(host) + "\n").concat()).unwrap();
+    site.flags = "--until 290us".into();
+    launch(site, "2", &prelude);
+    assert_eq!(site.await_exit(0), Some(0));
+    gates
+}
+
 #[test]
 fn a_launcher_prints_no_line_below_those_of_another_that_came_after_it() {
     if !has_root() {
         return;
     }
     let mut site = Site::new(Wiring::loopback(4));
-    let (gates, waiting) = ([0, 1].map(|host| site.path(&site.wiring.address(host))), site.path("waiting"));
-    gates.iter().for_each(|gate| fs::write(gate, "").unwrap());
-    site.list_hosts(2);
-    let prelude =
-        format!("while [ -e {:?}/$machine ]; do touch {waiting:?}; sleep 0.1; done;", site.path(""));
-    let prelude = prelude + &own_disk(&site);
-    launch(&mut site, "2", &prelude);
-    site.wait_until("the first launcher has read its record", |_| waiting.exists().then_some(()));
-
-    fs::write(site.path("hosts"), [2, 3].map(|host| site.wiring.address(host) + "\n").concat()).unwrap();
-    site.flags = "--until 290us".into();
-    launch(&mut site, "2", &prelude);
-    assert_eq!(site.await_exit(0), Some(0));
+    let gates = overtake_a_launcher(&mut site, "");
     assert_no_line_goes_back(&mut site, |_| gates.iter().for_each(|gate| fs::remove_file(gate).unwrap()));
+}
+
+#[test]
+fn nor_does_it_write_its_partial_result_over_the_later_one() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(4));
+    let gates = overtake_a_launcher(&mut site, "--until 50us");
+    let later = fs::read_to_string(site.disk(0).join("partial.json")).unwrap();
+    gates.iter().for_each(|gate| fs::remove_file(gate).unwrap());
+    site.assert_no_process_is_left();
+    assert!(fs::read_to_string(site.disk(0).join("partial.json")).unwrap() == later, "it was written over");
+    assert!(site.stderr().contains("another launcher has taken the run on"), "{}", site.stderr());
 }

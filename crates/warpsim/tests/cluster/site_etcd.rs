@@ -1,8 +1,11 @@
 //! The site's etcd decides alone, whichever hosts a run has and however its users log in.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Child, Command, Stdio};
 
+use crate::floors::assert_commits_wait;
+use crate::launcher::launch;
 use crate::site::Site;
 use crate::wiring::{Wiring, shell};
 
@@ -211,9 +214,43 @@ fn so_does_a_run_that_is_given_another() {
 }
 
 #[test]
+fn and_one_that_goes_back_to_the_first() {
+    let mut site = Site::new(Wiring::loopback(7));
+    let etcd = Etcd::start(&mut site, "http", "");
+    // Each name has a key of its own, so it is as good as another etcd.
+    for name in ["first", "second"] {
+        site.flags = format!("--etcd {} --run-name {name}", etcd.1);
+        let earlier = site.lines().len();
+        (0..7).for_each(|host| site.start(host));
+        site.wait_until("all hosts print a commit", |site| {
+            let commits =
+                site.lines().split_off(earlier).into_iter().filter(|(_, line)| line["type"] == "commit");
+            (BTreeSet::from_iter(commits.map(|(by, _)| by)).len() == 7).then_some(())
+        });
+        site.cut_power();
+        site.skip_lines();
+    }
+    site.flags = format!("--etcd {} --run-name first", etcd.1);
+    (0..4).for_each(|host| site.start(host));
+    assert_commits_wait(&mut site, "only 4 of the former 7 machines", 0);
+    site.start(4);
+    site.await_commit();
+    etcd.stop();
+}
+
+#[test]
 fn all_the_hosts_of_a_run_commit_without_it_though_some_never_started_with_it() {
     let mut site = Site::new(Wiring::loopback(4));
     start_with_another_etcd(&mut site, 1);
     site.flags.clear();
     site.start_all();
+}
+
+#[test]
+fn so_do_those_of_a_launcher_that_has_no_record() {
+    let mut site = Site::new(Wiring::loopback(4));
+    start_with_another_etcd(&mut site, 1);
+    site.flags.clear();
+    launch(&mut site, "4", "");
+    site.await_commit();
 }

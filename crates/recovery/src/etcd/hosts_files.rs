@@ -1,0 +1,104 @@
+//! What a host's folder remembers of the ways in which the run has been started. A *hosts file* here is all that says
+//! where commits are recorded: the lines, and whether there is a launcher, which store and which site's etcd.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::Time;
+
+use crate::{Config, EtcdCluster, FormerHosts, Founding, HostId};
+
+/// How many hosts files a folder remembers, beside the one that had the last etcd.
+const MOST: usize = 16;
+
+/// A hosts file under which a host was started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostsFile {
+    /// A hash of all the rest.
+    pub id: u64,
+    /// Each of its hosts' [machine](crate::Location::machine).
+    pub machines: Vec<HostId>,
+    /// A hash of its lines.
+    pub lines: u64,
+    /// Whether a launcher started the hosts.
+    pub had_launcher: bool,
+    /// A hash of the URLs of the site's etcd.
+    pub site_etcd: Option<u64>,
+    /// A hash of the shared store's URL, and of the run's name in it.
+    pub store: Option<u64>,
+}
+
+/// One folder's memory of hosts files and their etcds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HostsFiles {
+    /// The last etcd that this folder's host has heard of.
+    #[serde(flatten)]
+    etcd: Option<EtcdCluster>,
+    /// That names hosts by their lines, so it holds only under this hosts file.
+    etcd_hosts_file: u64,
+    /// The last that the hosts had agreed on, under any hosts file.
+    agreed: Founding,
+    /// Each with its last etcd, agreed on or not.
+    hosts_files: Vec<(HostsFile, Founding)>,
+}
+
+impl HostsFiles {
+    /// Whether the host has been started under this hosts file.
+    pub fn contains(&self, id: u64) -> bool {
+        self.hosts_files.iter().any(|(file, _)| file.id == id)
+    }
+
+    /// Notes the host's first start under a hosts file.
+    pub fn add(&mut self, current: HostsFile) {
+        let files = &mut self.hosts_files;
+        let latest = files.iter().map(|(_, last)| last.generation).max();
+        if files.len() > MOST {
+            let oldest = files.iter().position(|(_, last)| Some(last.generation) < latest);
+            files.remove(oldest.unwrap_or(0));
+        }
+        files.push((current, Founding::default()));
+    }
+
+    /// The etcd that the folder names, if that is of this hosts file.
+    pub fn etcd(&self, id: u64) -> Option<EtcdCluster> {
+        self.etcd.clone().filter(|_| self.etcd_hosts_file == id)
+    }
+
+    /// Notes that the run has this etcd under this hosts file.
+    pub fn remember(&mut self, id: u64, etcd: &EtcdCluster) {
+        (self.etcd, self.etcd_hosts_file) = (Some(etcd.clone()), id);
+        self.agreed = self.agreed.max(etcd.agreed());
+        for (_, last) in self.hosts_files.iter_mut().filter(|(file, _)| file.id == id) {
+            last.raise_to(etcd.founding());
+        }
+    }
+
+    /// Adds what the folder remembers to the settings of a host that starts under `current`. `host` is the one that the
+    /// folder was for, if its records have been seen. `announced` is the last commit in the launcher's record.
+    pub fn tell(&self, config: &mut Config, current: &HostsFile, host: Option<HostId>, announced: Time) {
+        let mut all = config.former_hosts.to_vec();
+        config.agreed = config.agreed.max(self.agreed);
+        for (file, last) in &self.hosts_files {
+            config.floor = config.floor.max(last.floor);
+            if all.iter().all(|former| former.id != file.id) && file.id != current.id {
+                all.push(FormerHosts {
+                    id: file.id,
+                    last: *last,
+                    machines: file.machines.clone(),
+                    seen: BTreeSet::new(),
+                    has_same_lines: file.lines == current.lines,
+                    had_store: file.store.is_some(),
+                    had_site_etcd: file.site_etcd.is_some(),
+                    is_covered: file.had_launcher && announced > Time::ZERO
+                        || file.store.is_some() && file.store == current.store
+                        || file.site_etcd.is_some() && file.site_etcd == current.site_etcd,
+                });
+            }
+            for former in all.iter_mut().filter(|former| former.id == file.id) {
+                former.last.raise_to(*last);
+                former.seen.extend(host.and_then(|host| file.machines.get(host.index())));
+            }
+        }
+        config.former_hosts = all.into();
+    }
+}

@@ -1,0 +1,145 @@
+//! Runs drawn from seeds that are started in one way after another: on other machines, with or without a launcher, with
+//! one site's etcd, another or none, and often in a way that they have been before. Some machines are slow each time.
+
+use crate::SECOND;
+use crate::floors::{Site, pick};
+use crate::old_disks::commit_with_every_host;
+use crate::random::for_each_seed;
+use crate::world::{STEP, Starter, World};
+
+const MACHINES: usize = 9;
+
+/// A way to start the run.
+#[derive(Clone, Debug, PartialEq)]
+struct Way {
+    lines: Vec<usize>,
+    starter: Starter,
+    site_etcd: Option<u64>,
+}
+
+/// The time for which the run was started in one way.
+struct Spell {
+    way: Way,
+    /// The machines that took part in one of its commits.
+    witnesses: Vec<usize>,
+}
+
+impl Way {
+    fn draw(world: &mut World, spells: &[Spell]) -> Self {
+        let mut way = spells[world.random.below(spells.len() as u64) as usize].way.clone();
+        if world.random.chance(0.3) {
+            let count = 1 + world.random.below(7) as usize;
+            way.lines = pick(world, &Vec::from_iter(0..MACHINES), count);
+            let crowd = world.random.below(3) as usize * usize::from(world.random.chance(0.3));
+            way.lines.extend(vec![way.lines[0]; crowd]);
+        }
+        if world.random.chance(0.3) {
+            let starters = [Starter::Hand, Starter::Hand, Starter::Launcher, Starter::ForgetfulLauncher];
+            way.starter = starters[world.random.below(4) as usize];
+        }
+        if world.random.chance(0.4) {
+            way.site_etcd = world.random.below(3).checked_sub(1);
+        }
+        way
+    }
+
+    fn has_launcher(&self) -> bool {
+        self.starter != Starter::Hand
+    }
+
+    /// Whether it has a record of all that was announced in the former way, and so needs none of those machines.
+    fn covers(&self, former: &Self) -> bool {
+        self.starter == Starter::Launcher && former.has_launcher()
+            || self.site_etcd.is_some() && self.site_etcd == former.site_etcd
+    }
+
+    fn is_same_hosts_file(&self, other: &Self) -> bool {
+        (&self.lines, self.has_launcher(), self.site_etcd)
+            == (&other.lines, other.has_launcher(), other.site_etcd)
+    }
+
+    /// Whether `docs/recovery.md` promises that no commit is taken back, if these machines start before the rest.
+    fn keeps_commits(&self, early: &[usize], spells: &[Spell]) -> bool {
+        let last = spells.iter().rposition(|spell| !spell.witnesses.is_empty()).unwrap();
+        let has_any =
+            |spell: &Spell, machines: &[usize]| spell.witnesses.iter().any(|it| machines.contains(it));
+        let has_record = self.site_etcd.is_some() && self.site_etcd == spells[last].way.site_etcd
+            || spells[last..]
+                .iter()
+                .map(|spell| &spell.way)
+                .chain([self])
+                .all(|way| way.starter == Starter::Launcher);
+        if has_record || !has_any(&spells[last], &self.lines) {
+            return has_record;
+        }
+        let awaits_all = !self.has_launcher() && self.site_etcd.is_none();
+        let Some(known) = spells.iter().rposition(|spell| has_any(spell, early)) else { return awaits_all };
+        // Each spell has told the machines of the one before, unless it could do without them.
+        let ways = Vec::from_iter(spells[known..].iter().map(|spell| &spell.way).chain([self]));
+        let has_told = |at: usize| {
+            ways[..at].iter().all(|way| !ways[at].covers(way) || ways[at].is_same_hosts_file(way))
+        };
+        awaits_all || known == last || (0..ways.len()).all(has_told)
+    }
+}
+
+#[test]
+fn a_commit_holds_through_any_changes_of_hosts_launcher_and_etcd() {
+    for_each_seed(|world| {
+        let lines = Vec::from_iter(0..world.machines.len());
+        let mut site = Site::new_on(world, lines.clone());
+        let way =
+            Way { lines, starter: world.setup.starter, site_etcd: world.setup.has_site_etcd.then_some(0) };
+        commit_with_every_host(world);
+        let mut spells = vec![Spell { witnesses: site.listed(), way }];
+        // The last spell in which every listed machine took part in a commit.
+        let mut whole = 0;
+        for _ in 0..5 {
+            site.leave_some_behind(world);
+            let (way, early) = loop {
+                let way = Way::draw(world, &spells);
+                let chance = [0.5, 0.7, 1.0][world.random.below(3) as usize];
+                let is_early = Vec::from_iter((0..MACHINES).map(|_| world.random.chance(chance)));
+                let early = Vec::from_iter(way.lines.iter().copied().filter(|&machine| is_early[machine]));
+                if world.setup.has_store || way.keeps_commits(&early, &spells) {
+                    break (way, early);
+                }
+            };
+            site.list(world, way.lines.clone());
+            world.log(format_args!("{way:?}, of which {early:?} start"));
+            site.give_etcd(world, way.site_etcd);
+            world.setup.starter = way.starter;
+            if way.starter == Starter::ForgetfulLauncher {
+                world.launcher_record = Default::default();
+            }
+            let before = world.promises.announced;
+            site.hosts_on(&early).into_iter().for_each(|host| world.boot(host));
+            let lacks_nobody = spells[whole..].iter().enumerate().all(|(at, Spell { way: former, .. })| {
+                former.lines == way.lines || at == 0 && former.lines.iter().all(|it| way.lines.contains(it))
+            });
+            let mut witnesses = Vec::new();
+            if world.random.chance(0.2) {
+                // The power fails while they take over.
+                let span = STEP * world.random.below(30) as u32;
+                world.run_for(span);
+                world.cut_power();
+            } else {
+                let wait = if world.random.chance(0.2) { 35 * SECOND } else { 8 * SECOND };
+                world.commits_within(wait);
+                if lacks_nobody && world.random.chance(0.6) {
+                    commit_with_every_host(world);
+                    whole = spells.len();
+                } else {
+                    world.commits_within(3 * SECOND);
+                }
+            }
+            if world.promises.announced > before {
+                witnesses
+                    .extend(world.last_plan().members.iter().map(|member| way.lines[member.host.index()]));
+            } else {
+                world.cut_power();
+            }
+            spells.push(Spell { way, witnesses });
+        }
+    });
+}
