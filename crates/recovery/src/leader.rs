@@ -338,9 +338,6 @@ impl Leader {
             cx.config.needs_etcd_lease() && !self.etcd.grants_lease(epoch.plan.epoch, cx);
         let granted = self.etcd.state.clone().filter(|state| state.epoch == epoch.plan.epoch);
         if let Some(state) = granted {
-            if !self.etcd.has_taken_over(&epoch.plan, &self.followers, cx) {
-                return false;
-            }
             epoch.note_granted(state.number, cx);
             let (mine, others) = match state.commit {
                 Some(commit) if commit.checkpoint.epoch == epoch.plan.epoch => (Some(commit), Time::ZERO),
@@ -362,6 +359,9 @@ impl Leader {
                     "other hosts have committed {floor}, so these begin again to catch up{advice}"
                 ));
                 self.change_view(false, cx);
+                return false;
+            }
+            if !self.etcd.has_taken_over(&epoch.plan, &self.followers, cx) {
                 return false;
             }
             (epoch.is_up_to_date, epoch.floor) = (true, epoch.floor.max(floor));

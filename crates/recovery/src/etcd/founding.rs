@@ -8,6 +8,7 @@
 //! The leader proposes the new etcd. Each host agrees by syncing its name, which also ends that host's member of
 //! the old one. Once the founders have agreed, their latest record is the new etcd's floor, and its members start.
 
+use warpsim_catalog::CheckpointId;
 use warpsim_model::Time;
 
 use super::former_hosts;
@@ -116,45 +117,44 @@ fn propose(etcd: &mut Option<EtcdCluster>, followers: &Followers, cx: &mut Conte
     Err("it is starting".into())
 }
 
-/// Takes a step towards making the site's etcd, or a lone host's disk, the run's latest etcd. That holds the commit at
-/// `committed`. The hosts agree to it in the same two steps, but only the former hosts are needed as founders.
+/// Takes a step towards making the site's etcd, or a lone host's disk, the run's latest etcd. `committed` is the commit
+/// that it holds. The hosts agree to it in the same two steps, but only the former hosts are needed as founders.
 pub(crate) fn take_over(
     etcd: &mut Option<EtcdCluster>,
-    committed: Time,
+    committed: Option<CheckpointId>,
     plan: &Plan,
     followers: &Followers,
     config: &Config,
 ) -> Result<(), String> {
     let open = former_hosts::open(etcd.as_ref(), followers);
     let former = former_hosts::generation_after(etcd.as_ref(), followers);
-    let floor = open.iter().map(|former| former.last.floor).fold(plan.floor.max(committed), Time::max);
-    // Only the members' records are in the plan's floor.
-    let is_member = |host| plan.member(host).is_some();
-    match etcd {
-        // No other host could ever be told that a lone host has begun a run.
-        None if open.is_empty() && config.etcd == EtcdMode::None => Ok(()),
-        Some(last) if former.is_none() && last.is_founded() && open.is_empty() => Ok(()),
-        Some(last) if former.is_none() && !last.is_founded() => {
-            let has_agreed = |host, status: &Status| {
-                is_member(host)
-                    && status
-                        .etcd
-                        .remembered
-                        .as_ref()
-                        .is_some_and(|known| known.generation == last.generation)
-            };
-            former_hosts::check((Some(last), committed), followers, config, |host, _| is_member(host))?;
-            former_hosts::check((Some(last), committed), followers, config, has_agreed)
-                .map_err(|_| "the former machines have yet to record that the hosts file has changed")?;
-            (last.version, last.floor) = (1, last.floor.max(floor));
-            Ok(())
-        }
-        _ => {
-            former_hosts::check((etcd.as_ref(), committed), followers, config, |host, _| is_member(host))?;
-            let last = etcd.take().unwrap_or_default();
-            let (generation, floor) = (former.unwrap_or(last.generation) + 1, last.floor.max(floor));
-            *etcd = Some(EtcdCluster { generation, floor, ..EtcdCluster::default() });
-            take_over(etcd, committed, plan, followers, config)
-        }
+    // A lone host that takes over from nobody has nothing to record.
+    if etcd.is_none() && open.is_empty() && config.etcd == EtcdMode::None {
+        return Ok(());
     }
+    // Only the members' records are in the plan's floor.
+    let is_member = |host, _: &Status| plan.member(host).is_some();
+    let time = committed.map_or(Time::ZERO, |commit| commit.time);
+    former_hosts::check((etcd.as_ref(), time), followers, config, is_member)?;
+    let is_due = etcd.as_ref().is_none_or(|last| last.is_founded() && !open.is_empty()) || former.is_some();
+    let etcd = etcd.get_or_insert_default();
+    if is_due {
+        (etcd.generation, etcd.version) = (former.unwrap_or(etcd.generation) + 1, 0);
+    }
+    if !etcd.is_founded() {
+        let floors = open.iter().map(|former| former.last.floor.max(plan.floor).max(time));
+        etcd.floor = floors.fold(etcd.floor, Time::max);
+        let has_agreed = |host, status: &Status| {
+            let known = status.etcd.remembered.as_ref();
+            is_member(host, status) && known.is_some_and(|known| known.generation == etcd.generation)
+        };
+        former_hosts::check((Some(etcd), time), followers, config, has_agreed)
+            .map_err(|_| "the former machines have yet to record that the hosts file has changed")?;
+        etcd.version = 1;
+    }
+    // What a new folder finds in the site's etcd may be another run's. It is this one's floor once it has committed there.
+    if committed.is_some_and(|commit| commit.epoch == plan.epoch) && etcd.floor < plan.floor {
+        (etcd.version, etcd.floor) = (etcd.version + 1, plan.floor);
+    }
+    Ok(())
 }

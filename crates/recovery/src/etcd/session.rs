@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use warpsim_catalog::{CommitDelta, EpochId};
+use warpsim_catalog::EpochId;
 use warpsim_model::Time;
 
 use super::{Membership, Term, former_hosts, founding};
@@ -111,17 +111,17 @@ impl Session {
         if matches!(cx.config.etcd, EtcdMode::Own(_)) {
             return true;
         }
+        let before = self.cluster.clone();
         self.adopt_latest(followers);
         let committed = self.state.as_ref().and_then(|state| state.commit.as_ref());
-        let committed = committed.map_or(Time::ZERO, CommitDelta::time);
-        match founding::take_over(&mut self.cluster, committed, plan, followers, cx.config) {
-            Ok(()) => _ = self.outage.take_if(|outage| outage.failed_requests == 0),
-            Err(why) => {
-                self.note_outage(why, cx);
-                return false;
-            }
+        let committed = committed.map(|commit| commit.checkpoint);
+        if let Err(why) = founding::take_over(&mut self.cluster, committed, plan, followers, cx.config) {
+            self.note_outage(why, cx);
+            return false;
         }
-        true
+        self.outage.take_if(|outage| outage.failed_requests == 0);
+        // The epoch has yet to be held against a new floor.
+        self.cluster == before
     }
 
     fn has_quorum(&self, followers: &Followers) -> bool {

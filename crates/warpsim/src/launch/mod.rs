@@ -195,6 +195,7 @@ impl<'a> Launcher<'a> {
                 self.claim.confirm()?;
                 if let Ending::Reached(Commit { checkpoint, .. }) = ending {
                     let parts = self.await_partial_result(checkpoint);
+                    self.check_not_overtaken(checkpoint.time)?;
                     partial::publish_checkpoint(
                         checkpoint,
                         (parts, false),
@@ -446,6 +447,18 @@ impl<'a> Launcher<'a> {
     /// Allows for another launcher in this folder, whose hosts are on other machines and may be further on.
     fn raise_floor(&mut self) {
         self.floor = self.floor.max(self.recorder.as_mut().and_then(Recorder::look).unwrap_or_default());
+    }
+
+    /// Fails if such a launcher has committed a later time, since the folder's partial result is then for it to write.
+    fn check_not_overtaken(&mut self, reached: Time) -> Result<(), Error> {
+        let floor = self.floor.max(self.recorder.as_mut().and_then(Recorder::look_now).unwrap_or_default());
+        if floor <= reached {
+            return Ok(());
+        }
+        self.is_taken_over = true;
+        Err(Error::Other(format!(
+            "this launch reached {reached}, but another launcher has taken the run on to {floor}"
+        )))
     }
 
     fn is_news(&self, commit: &Commit) -> bool {

@@ -85,10 +85,12 @@ impl Recorder {
     /// The last commit in the record as it is now, unless the disk fails or it has just been listed.
     /// Another launcher may be adding to it.
     pub fn look(&mut self) -> Option<Time> {
+        if self.has_complained || Instant::now() < self.next_look { None } else { self.look_now() }
+    }
+
+    /// Likewise, however lately it has been listed.
+    pub fn look_now(&mut self) -> Option<Time> {
         let began = Instant::now();
-        if self.has_complained || began < self.next_look {
-            return None;
-        }
         let (folder, (answer, answers)) = (self.folder.clone(), mpsc::channel());
         thread::Builder::new().spawn(move || answer.send(Store::last_recorded(&folder))).ok()?;
         let answer = answers.recv_timeout(timeouts::WAIT_NOTICE);
