@@ -18,6 +18,8 @@ pub struct Channels {
     /// How many channels a router must be built with for each priority class: as many as the scenario gives, or
     /// else as it needs unless a detour is long.
     pub count: u8,
+    /// Whether the scenario gives too few.
+    pub may_deadlock: bool,
     /// How many channels share the flows of each of those classes.
     copies: u8,
     last: u8,
@@ -33,8 +35,9 @@ impl Channels {
     ) -> Result<Self, Invalid> {
         let spare = if given.hello.is_some() { FOR_DETOURS } else { 0 };
         let with_detours = classes.saturating_add(spare);
-        let (keys, last) = (Keys("router"), priorities.last_channel().0);
-        let most = last.saturating_add(1);
+        // Classes stop rising at the highest number, so that one never has a channel to itself.
+        let (keys, last) = (Keys("router"), priorities.last_channel().0.min(u8::MAX - 1));
+        let most = last + 1;
         let Some(count) = given.router.virtual_channels else {
             if with_detours > most {
                 let problem = format!(
@@ -43,11 +46,12 @@ impl Channels {
                 );
                 return Err(keys.invalid("virtual_channels", problem, "use fewer values of `traffic.class`"));
             }
-            return Ok(Self { classes, count: with_detours, copies: 1, last });
+            return Ok(Self { classes, count: with_detours, may_deadlock: false, copies: 1, last });
         };
         let count = keys.within("virtual_channels", Some(count), 1..=most.into())? as u8;
         let needed = if given.faults.is_empty() { classes } else { with_detours };
-        if count < needed {
+        let may_deadlock = count < needed;
+        if may_deadlock {
             let detours = if needed > classes { " and its detours" } else { "" };
             let problem = format!("with {count}, {rule} routing{detours} may deadlock");
             inputs.warn(keys.invalid(
@@ -56,7 +60,13 @@ impl Channels {
                 format!("use {needed}, or leave the key out"),
             ));
         }
-        Ok(Self { classes, count, copies: (count.saturating_sub(spare) / classes).max(1), last: count - 1 })
+        Ok(Self {
+            classes,
+            count,
+            may_deadlock,
+            copies: (count.saturating_sub(spare) / classes).max(1),
+            last: count - 1,
+        })
     }
 
     /// How many channels routers need for a detour to have this class to itself.
@@ -73,15 +83,18 @@ impl Channels {
     /// The warning for a run whose detours have needed so many.
     pub fn warning(&self, needed: u16) -> Option<Warning> {
         let (built, others) = (self.built(needed), u16::from(self.classes) * u16::from(self.copies));
-        (needed > built).then(|| Warning {
-            code: "too_few_channels",
-            text: format!(
+        let text = match self.classes {
+            u8::MAX => format!(
+                "A path had more valleys than the routers have virtual channels, which is {built}, so the design may deadlock."
+            ),
+            _ => format!(
                 "Detours needed {} virtual channels of their own, and had {}. Their highest classes shared a channel, so the \
                  design may deadlock. Without `router.virtual_channels`, detours get as many as a router can have.",
-                needed - others,
+                needed.saturating_sub(others),
                 built.saturating_sub(others),
             ),
-        })
+        };
+        (needed > built).then_some(Warning { code: "too_few_channels", text })
     }
 
     /// The channel that a packet takes between two routers.
