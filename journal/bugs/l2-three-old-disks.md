@@ -18,8 +18,15 @@ wait and then the commits, and a launcher's test demands what they did.
 
 **Checked independently.** It held with three old disks, and with three empty ones.
 
-**Still open.** If the launcher's record is lost with three disks, and the fourth machine that has the commit is slow, six of seven hosts
-announce earlier ones (`floors::a_commit_outlives_the_launchers_record_and_three_disks`, expected to fail). We tried a new etcd that takes all
-hosts if they have commits and the launcher has none. That mends this test's case, but fails three tests in which a launcher without its record
-must commit though a machine stays away, so it was taken out. Nor would it close the gap: an old record looks like a good one, and if the
-disks in reach are all empty, they are those of a new run with one dead machine, which must commit.
+**What no program can mend.** Take six listed machines, of which M does not answer, and a launcher with no record, or an empty `--etcd`. Give `--until T`.
+
+1. The run is new, and M is dead. The other five disks are empty.
+2. The run has committed a time past T, and M is slow. Either it ran on M alone, or the launcher's record and all other disks that had it are lost. The five are empty too.
+
+Every byte that the five and the launcher can read is the same in both, for as long as M stays silent, and it may do so for any time. In 1 they must print `commit` at T and exit
+with 0, since a dead machine may cost only time. In 2 that line takes a commit back. No program does both. With old disks in place of empty ones, 1 is a run that
+lost its power when those disks were new; the launcher's record may be as old, and look as good. So a run must choose. Hosts that are started by hand with their own etcd have no other record, and wait.
+A launcher and `--etcd` go on, since their record makes 2 rare, and waiting would let one dead machine in a hundred stop every commit of a new run.
+
+Tests: `floors::a_new_run_stops_at_until_though_a_machine_is_dead` shows 1. `floors::a_commit_outlives_the_launchers_record_and_three_disks`, `floors::a_first_launch_keeps_…`
+and `floors::a_first_start_with_the_sites_etcd_keeps_…` show 2, and are expected to fail. ATTEMPT

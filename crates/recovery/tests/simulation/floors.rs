@@ -295,6 +295,17 @@ fn all_the_hosts_of_a_run_commit_in_any_other_way_though_three_never_started_wit
     }
 }
 
+/// The five that start can't tell this run from those of the next two tests.
+#[test]
+fn a_new_run_stops_at_until_though_a_machine_is_dead() {
+    for (starter, has_site_etcd) in [(Starter::Launcher, false), (Starter::Hand, true)] {
+        let until = Some(warpsim_model::Time(100));
+        let mut world = World::new(1, Setup { starter, has_site_etcd, until, ..Setup::of(6) });
+        Site::of(6).boot_without(&mut world, &[5]);
+        assert!(world.run_until(60 * SECOND, |world| world.promises.has_stopped));
+    }
+}
+
 /// One machine commits alone. Then it is the last of six to start, and the others have never heard of the run.
 fn go_on_before_the_only_former_machine(change: impl FnOnce(&mut World)) {
     let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(1) });

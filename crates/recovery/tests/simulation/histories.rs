@@ -28,7 +28,7 @@ impl Way {
     fn draw(world: &mut World, spells: &[Spell]) -> Self {
         let mut way = spells[world.random.below(spells.len() as u64) as usize].way.clone();
         if world.random.chance(0.3) {
-            let count = 1 + world.random.below(7) as usize;
+            let count = [1, 2, 3, 4, 4, 5, 6, 7, 7][world.random.below(9) as usize];
             way.lines = pick(world, &Vec::from_iter(0..MACHINES), count);
             let crowd = world.random.below(3) as usize * usize::from(world.random.chance(0.3));
             way.lines.extend(vec![way.lines[0]; crowd]);
@@ -37,7 +37,7 @@ impl Way {
             let starters = [Starter::Hand, Starter::Hand, Starter::Launcher, Starter::ForgetfulLauncher];
             way.starter = starters[world.random.below(4) as usize];
         }
-        if world.random.chance(0.4) {
+        if world.random.chance(0.5) {
             way.site_etcd = world.random.below(3).checked_sub(1);
         }
         way
@@ -83,6 +83,19 @@ impl Way {
     }
 }
 
+/// Crashes as many machines as commits can do without, and returns the others.
+fn commit_on_few(world: &mut World, site: &Site) -> Vec<usize> {
+    if !world.setup.has_site_etcd {
+        return site.leave_some_behind(world);
+    }
+    let listed = site.listed();
+    let ahead = pick(world, &listed, listed.len().min(3));
+    let hosts = site.hosts_on(&ahead);
+    world.hosts().filter(|host| !hosts.contains(host)).for_each(|host| world.crash(host));
+    (0..2).for_each(|_| _ = world.commits_within(12 * SECOND));
+    ahead
+}
+
 #[test]
 fn a_commit_holds_through_any_changes_of_hosts_launcher_and_etcd() {
     for_each_seed(|world| {
@@ -95,11 +108,13 @@ fn a_commit_holds_through_any_changes_of_hosts_launcher_and_etcd() {
         // The last spell in which every listed machine took part in a commit.
         let mut whole = 0;
         for _ in 0..5 {
-            site.leave_some_behind(world);
+            let ahead = commit_on_few(world, &site);
             let (way, early) = loop {
                 let way = Way::draw(world, &spells);
-                let chance = [0.5, 0.7, 1.0][world.random.below(3) as usize];
-                let is_early = Vec::from_iter((0..MACHINES).map(|_| world.random.chance(chance)));
+                let chance = [0.0, 0.0, 0.6, 1.0][world.random.below(4) as usize];
+                let is_early = Vec::from_iter(
+                    (0..MACHINES).map(|it| !ahead.contains(&it) || world.random.chance(chance)),
+                );
                 let early = Vec::from_iter(way.lines.iter().copied().filter(|&machine| is_early[machine]));
                 if world.setup.has_store || way.keeps_commits(&early, &spells) {
                     break (way, early);
@@ -124,8 +139,8 @@ fn a_commit_holds_through_any_changes_of_hosts_launcher_and_etcd() {
                 world.run_for(span);
                 world.cut_power();
             } else {
-                let wait = if world.random.chance(0.2) { 35 * SECOND } else { 8 * SECOND };
-                world.commits_within(wait);
+                // A minority waits this long for more hosts.
+                world.commits_within(35 * SECOND);
                 if lacks_nobody && world.random.chance(0.6) {
                     commit_with_every_host(world);
                     whole = spells.len();
