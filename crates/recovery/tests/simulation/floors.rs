@@ -280,6 +280,26 @@ fn and_one_that_goes_back_to_a_site_etcd_that_it_had_before() {
 }
 
 #[test]
+fn machines_that_went_on_from_the_sites_etcd_alone_are_waited_for_though_they_count_generations_afresh() {
+    let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(3) });
+    let mut site = Site::of(3);
+    for lines in [0..3, 3..10] {
+        site.list(&mut world, lines.collect());
+        site.give_etcd(&mut world, Some(0));
+        commit_with_every_host(&mut world);
+    }
+    (0..4).for_each(|host| world.crash(HostId(host)));
+    assert!(world.commits_within(60 * SECOND) && world.commits_within(60 * SECOND));
+
+    site.list(&mut world, (0..5).collect());
+    site.give_etcd(&mut world, None);
+    world.boot_all();
+    assert!(!world.commits_within(60 * SECOND) && world.has_said("only 2 of the former 7 machines"));
+    site.list(&mut world, (0..8).collect());
+    commit_with_every_host(&mut world);
+}
+
+#[test]
 fn all_the_hosts_of_a_run_commit_in_any_other_way_though_three_never_started_with_the_sites_etcd() {
     for (starter, etcd) in
         [(Starter::ForgetfulLauncher, None), (Starter::Hand, None), (Starter::Hand, Some(1))]
