@@ -29,4 +29,7 @@ lost its power when those disks were new; the launcher's record may be as old, a
 A launcher and `--etcd` go on, since their record makes 2 rare, and waiting would let one dead machine in a hundred stop every commit of a new run.
 
 Tests: `floors::a_new_run_stops_at_until_though_a_machine_is_dead` shows 1. `floors::a_commit_outlives_the_launchers_record_and_three_disks`, `floors::a_first_launch_keeps_…`
-and `floors::a_first_start_with_the_sites_etcd_keeps_…` show 2, and are expected to fail. ATTEMPT
+and `floors::a_first_start_with_the_sites_etcd_keeps_…` show 2, and are expected to fail.
+
+**A fix that failed.** We had a launcher with no record, and an empty `--etcd`, wait for every listed host. Those three tests then keep their commits, but 1 fails,
+and so do ten others in which a run must commit while a machine stays away. It would not help with an old record either. So it was taken out.
