@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 
 use tokio::runtime::{Builder, Runtime};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceRange};
-use warpsim_cluster::{Folder, open_store, saved_name};
+use warpsim_cluster::{Folder, existing_store, saved_name};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
-use warpsim_store::{DataFile, Error, FileId, Store};
+use warpsim_store::{DataFile, Entry, Error, FileId, Store};
 
-use crate::directory;
+use crate::directory::{self, warn_if_file_is_slow};
 use crate::failure::{Failure, While};
 
 const OPENING: &str = "opening the checkpoints";
@@ -38,19 +38,21 @@ pub(crate) fn has_lost_checkpoints(out: &Path, job: &Job) -> Result<bool, Failur
     Ok(!may_be_elsewhere(out) && last.is_some() && files.is_empty())
 }
 
-/// Whether a host that has neither peers nor a store lacks any file that it needs to resume from its last commit.
+/// Whether any file of the last commit is gone, although the run has no store and all its hosts have their folders here.
 pub(crate) fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failure> {
-    if !Folder::is_of_a_lone_host(out) || may_be_elsewhere(out) {
-        return Ok(false);
-    }
     // A run that is going on may commit meanwhile, so the last commit is read first.
     let stores = Stores::of_run(out, job, None)?;
     let Some(last) = stores.last_commit().while_(OPENING)? else { return Ok(false) };
+    if Folder::any_has_store(out) || !Folder::has_all_hosts_of(out, job, last.time) {
+        return Ok(false);
+    }
     let whole = stores.whole_checkpoints().while_(OPENING)?;
     let pieces = stores.in_any(Store::pieces).while_(OPENING)?;
     let has_rows =
         |commit: &Commit| commit.rows.iter().flat_map(|rows| rows.ids()).all(|id| pieces.contains(&id));
-    Ok(!whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit)))
+    let is_whole = whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit));
+    // If it has, it may have pruned that one too.
+    Ok(!is_whole && stores.last_commit().while_(OPENING)?.is_some_and(|now| now.time == last.time))
 }
 
 fn may_be_elsewhere(out: &Path) -> bool {
@@ -58,7 +60,7 @@ fn may_be_elsewhere(out: &Path) -> bool {
 }
 
 async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> {
-    let store = Store::folder(folder)?;
+    let store = Store::existing(folder)?;
     for checkpoint in store.checkpoints().await? {
         commits.entry(checkpoint.time).or_default().push(store.commit(checkpoint).await?.totals);
     }
@@ -95,9 +97,9 @@ impl Stores {
             None => {
                 let mut folders = stores(out, job)?;
                 if let Some(folder) = folders.pop_if(|last| last.starts_with(directory::of_launcher(out))) {
-                    launcher = Some(Store::folder(&folder).while_(OPENING)?);
+                    launcher = Some(Store::existing(&folder).while_(OPENING)?);
                 }
-                Result::<_, Error>::from_iter(folders.iter().map(|folder| Store::folder(folder)))
+                Result::<_, Error>::from_iter(folders.iter().map(|folder| Store::existing(folder)))
                     .while_(OPENING)?
             }
         };
@@ -108,9 +110,9 @@ impl Stores {
     /// this user's and the folder's owner's count, since anyone else's could be forged.
     pub fn for_reading(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
         let mut all = Self::of_run(out, job, None)?;
-        if let Some(url) = shared {
+        if let Some(store) = shared.map_or(Ok(None), |url| existing_store(url, job))? {
             let owner = out.metadata().while_(OPENING)?.uid();
-            let runs = all.runtime.block_on(open_store(url, job)?.runs()).while_("opening the store")?;
+            let runs = all.runtime.block_on(store.runs()).while_("opening the store")?;
             all.stores.extend(runs.into_iter().filter(|run| run.is_own() || run.belongs_to(owner)));
         }
         Ok(all)
@@ -136,11 +138,12 @@ impl Stores {
     }
 
     pub fn put(&self, file: &DataFile) -> Result<(), Error> {
-        self.stores.iter().try_for_each(|store| self.runtime.block_on(store.put(file)))
+        self.stores.iter().try_for_each(|store| self.wait(store, file.id().into(), store.put(file)))
     }
 
     pub fn record(&self, commit: &Commit) -> Result<(), Error> {
-        self.stores.iter().try_for_each(|store| self.runtime.block_on(store.record(commit)))
+        let entry = Entry::Record(commit.checkpoint);
+        self.stores.iter().try_for_each(|store| self.wait(store, entry, store.record(commit)))
     }
 
     pub fn keep(&self, epoch: EpochId) -> Result<(), Error> {
@@ -200,17 +203,26 @@ impl Stores {
     }
 
     pub fn get(&self, id: FileId) -> Result<DataFile, Error> {
-        self.first_copy(async |store| store.get(id).await)
+        self.first_copy(id.into(), async |store| store.get(id).await)
     }
 
     pub fn commit(&self, checkpoint: CheckpointId) -> Result<Commit, Error> {
-        self.first_copy(async |store| store.commit(checkpoint).await)
+        self.first_copy(Entry::Record(checkpoint), async |store| store.commit(checkpoint).await)
     }
 
-    fn first_copy<T>(&self, read: impl AsyncFn(&Store) -> Result<T, Error>) -> Result<T, Error> {
+    fn wait<T>(&self, store: &Store, entry: Entry, call: impl Future<Output = T>) -> T {
+        let _slow = warn_if_file_is_slow(store.name_of(entry));
+        self.runtime.block_on(call)
+    }
+
+    fn first_copy<T>(
+        &self,
+        entry: Entry,
+        read: impl AsyncFn(&Store) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let mut why_not = Error::Missing("the checkpoints' folder".into());
         for store in &self.stores {
-            match self.runtime.block_on(read(store)) {
+            match self.wait(store, entry, read(store)) {
                 Ok(copy) => return Ok(copy),
                 // That one store lacks it must not hide what went wrong in another.
                 Err(error) if matches!(why_not, Error::Missing(_)) => why_not = error,
