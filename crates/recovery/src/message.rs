@@ -168,7 +168,9 @@ impl Body {
     /// Whether it can be acted on. Hosts are trusted not to lie: this only keeps one host's garbage from
     /// crashing the rest.
     pub fn is_well_formed(&self, from: HostId, config: &Config) -> bool {
-        let is_sound = |etcd: &Option<EtcdCluster>| etcd.iter().all(|etcd| etcd.is_well_formed(config));
+        let is_sound = |etcd: &Option<EtcdCluster>| {
+            etcd.iter().all(|etcd| etcd.is_well_formed(config.host_count(), config.etcd))
+        };
         match self {
             Self::Heartbeat(beat) => is_sound(&beat.orders.etcd),
             // A member that is offered for another host would never be seen to run, and the leader would found one etcd

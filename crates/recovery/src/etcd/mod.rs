@@ -18,7 +18,7 @@ pub(crate) use session::Session;
 use warpsim_catalog::{CommitDelta, EpochId};
 use warpsim_model::Time;
 
-use crate::{Config, HostId};
+use crate::HostId;
 
 /// Which etcd a run has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,9 +97,9 @@ impl EtcdCluster {
         Some((self.generation, self.version)) > other.map(|other| (other.generation, other.version))
     }
 
-    pub(crate) fn is_well_formed(&self, config: &Config) -> bool {
-        self.members().all(|member| member.host.index() < config.host_count())
-            && self.is_own() == matches!(config.etcd, EtcdMode::Own(_))
+    pub(crate) fn is_well_formed(&self, host_count: usize, mode: EtcdMode) -> bool {
+        self.members().all(|member| member.host.index() < host_count)
+            && self.is_own() == matches!(mode, EtcdMode::Own(_))
             && self.generation.max(self.version) < u32::MAX / 2
     }
 }
@@ -160,7 +160,7 @@ pub(crate) struct EtcdStatus {
     pub remembered: Option<EtcdCluster>,
     /// The last one that it knows to have been agreed on, under any hosts file.
     pub agreed: Founding,
-    /// Its [`Config::former_hosts`].
+    /// Its [`Config::former_hosts`](crate::Config::former_hosts).
     pub former_hosts: Arc<[FormerHosts]>,
     /// A member that it could run. Each is started once at most, so none ever votes with an old or empty disk.
     pub offered: Option<EtcdMember>,
