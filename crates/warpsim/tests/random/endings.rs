@@ -1,6 +1,7 @@
-//! Every run gets on, and ends when its work has. The model runs in this process, so that one that does not is stopped.
+//! Every run gets on, and ends when its work has.
 
 use std::io;
+use std::ops::Range;
 
 use serde_json::Value;
 use warpsim_engine::sequential::{Pause, Sequential};
@@ -9,25 +10,53 @@ use warpsim_model::{FromScenario, Inputs, Invalid, Model, TableId, Time};
 use warpsim_network::Network;
 
 use crate::generator::Scenario;
+use crate::table::Table;
 use crate::trial::Run;
 
 const MICROSECOND: u64 = 1_000_000;
-/// So many real events may not pass with no message delivered or given up.
+/// So many real events may not pass with no packet delivered, and no message given up.
 const MOST_FRUITLESS_EVENTS: u64 = 1_000_000;
 /// These go on after the last packet has been acknowledged or given up.
 const IDLE_EVENTS: [&str; 7] = ["timeout", "wake", "credit", "grant", "hello-timer", "greeting", "fault"];
 
 /// When a run last did some things, in picoseconds.
 #[derive(Default)]
-pub struct Last {
+struct Last {
     /// Anything but [`IDLE_EVENTS`].
     work: u64,
     /// A traffic pattern's timer, or a host's work on a message.
     traffic: u64,
 }
 
-/// Fails if the run gets stuck.
-pub fn watch(scenario: &Scenario) -> Last {
+pub fn check(scenario: &Scenario, run: &Run) {
+    let Some(result) = run.json("result.json") else { return };
+    let series = Series::of(scenario, run);
+    let last = watch(scenario, &series);
+    check_end(scenario, &result, &series, &last);
+}
+
+/// A run's time series.
+struct Series {
+    table: Table,
+    every: u64,
+}
+
+impl Series {
+    fn of(scenario: &Scenario, run: &Run) -> Self {
+        let every =
+            scenario.keys["output"]["sample_every"].as_str().unwrap_or("10us").parse::<Time>().unwrap().0;
+        Self { table: run.table("time_series").unwrap(), every }
+    }
+
+    /// The intervals in which a column's count is not zero, and that count.
+    fn counts(&self, column: &str) -> impl Iterator<Item = (Range<u64>, u64)> {
+        let intervals = self.table.values("time_ps").map(|start| start as u64..start as u64 + self.every);
+        intervals.zip(self.table.values(column).map(|count| count as u64)).filter(|&(_, count)| count > 0)
+    }
+}
+
+/// Runs the model again, in this process, and fails if it gets stuck for a while.
+fn watch(scenario: &Scenario, series: &Series) -> Last {
     let mut keys = scenario.keys.clone();
     keys["output"]["records"] = ["messages", "events"].into();
     keys.as_object_mut().unwrap().remove("model");
@@ -43,6 +72,7 @@ pub fn watch(scenario: &Scenario) -> Last {
         ["time_ps", "event"].map(|name| columns.iter().position(|it| it.name == name).unwrap());
     let ColumnKind::Label(kinds) = columns[kind].kind else { panic!("an event's kind is a word") };
     let (mut run, mut last, mut fruitful_until) = (Sequential::new(&network), Last::default(), 0);
+    let mut deliveries = series.counts("packets_delivered").peekable();
     loop {
         let (pause, rows) = (run.run(Time::MAX, 10_000), run.take_rows());
         for event in rows.cells(TableId(events)).chunks(columns.len()) {
@@ -54,18 +84,19 @@ pub fn watch(scenario: &Scenario) -> Last {
                 last.traffic = last.traffic.max(time);
             }
         }
-        if !rows.cells(TableId(messages)).is_empty() {
+        let Pause::BudgetSpent(now) = pause.unwrap() else { return last };
+        let passed =
+            std::iter::from_fn(|| deliveries.next_if(|(interval, _)| interval.start <= now.0)).count();
+        if passed > 0 || !rows.cells(TableId(messages)).is_empty() {
             fruitful_until = run.totals().real;
         }
-        let Ok(Pause::BudgetSpent(now)) = pause else { return last };
         let fruitless = run.totals().real - fruitful_until;
         assert!(fruitless < limit, "{fruitless} events up to {now} delivered nothing");
     }
 }
 
 /// The run must have ended within the times that `docs/network-model.md` and `docs/ethernet.md` state.
-pub fn check(scenario: &Scenario, run: &Run, last: &Last) {
-    let Some(result) = run.json("result.json") else { return };
+fn check_end(scenario: &Scenario, result: &Value, series: &Series, last: &Last) {
     let (end, network) = (result["end_time_ps"].as_u64().unwrap(), &result["network"]);
     let transport = &scenario.keys["transport"];
     let timeout = transport["retransmit_after"].as_str().map_or(0, |time| time.parse::<Time>().unwrap().0);
@@ -89,7 +120,7 @@ pub fn check(scenario: &Scenario, run: &Run, last: &Last) {
     );
 
     if !is_ethernet && !is_deadlocked {
-        check_giving_up(scenario, run, last, (timeout, retries));
+        check_giving_up(series, last, (timeout, retries));
     }
 }
 
@@ -99,19 +130,13 @@ fn has_grants(transport: &Value) -> bool {
 }
 
 /// Once nothing more arrives, senders may try only a few more windows.
-fn check_giving_up(scenario: &Scenario, run: &Run, last: &Last, (timeout, retries): (u64, u64)) {
-    let every = scenario.keys["output"]["sample_every"].as_str().unwrap_or("10us").parse::<Time>().unwrap().0;
-    let series = run.table("time_series").unwrap();
-    let times = Vec::from_iter(series.values("time_ps").map(|time| time as u64));
-    let after = |column, since| {
-        series.values(column).zip(&times).filter(move |&(count, &time)| count > 0.0 && time + every > since)
-    };
-    let last_delivery = after("packets_delivered", 0).map(|(_, time)| time + every).max().unwrap_or(0);
-    let since = last_delivery.max(last.traffic);
-    let sendings = ["packets_sent", "packets_retransmitted"].map(|column| after(column, since));
+fn check_giving_up(series: &Series, last: &Last, (timeout, retries): (u64, u64)) {
+    let since =
+        series.counts("packets_delivered").map(|(interval, _)| interval.end).fold(last.traffic, u64::max);
+    let sendings = series.counts("packets_sent").chain(series.counts("packets_retransmitted"));
+    let packets: u64 = sendings.filter(|(interval, _)| interval.end > since).map(|(_, count)| count).sum();
     // A packet takes no longer than this to leave, and to have its credit back.
-    let sending =
-        4 * MICROSECOND * sendings.into_iter().flatten().map(|(count, _)| count as u64).sum::<u64>();
+    let sending = 4 * MICROSECOND * packets;
     // Whole packets may fill only half of a window.
     let windows = 2 * 32_u64.div_ceil(retries + 1) + 1;
     let limit = since + sending + windows * (timeout << (retries + 1)) + 100 * MICROSECOND;

@@ -87,9 +87,8 @@ fn parallel_runs_equal_sequential_runs_and_nothing_is_lost_or_made_up() {
 #[test]
 fn every_run_gets_on_and_ends_in_time_and_sends_nothing_twice_in_silence() {
     for_each_seed(|trial| {
-        let last = endings::watch(&trial.scenario);
         let run = trial.run("sequential", "--sequential");
-        endings::check(&trial.scenario, &run, &last);
+        endings::check(&trial.scenario, &run);
         conservation::check_retransmissions(&trial.scenario, &run);
         run.outcome()
     });

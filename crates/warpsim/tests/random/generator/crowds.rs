@@ -19,12 +19,15 @@ pub fn add(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
             json!({ "kind": "trace", "file": scenario.add_file("csv", lines) })
         }
     };
-    // An entry that draws its endpoints needs enough that no other entry names.
-    for other in keys["traffic"].as_array_mut().unwrap().iter_mut() {
-        if let Some(count) =
-            other["endpoints"]["random"].as_u64().filter(|&count| count + 2 > scenario.endpoints)
+    // A job that draws its endpoints, in whole servers if it can, needs enough that no other entry names.
+    let taken = 2 * keys["servers"]["endpoints"].as_u64().unwrap_or(1);
+    for job in keys["traffic"].as_array_mut().unwrap() {
+        if let Some(count) = job
+            .pointer("/endpoints/random")
+            .and_then(Value::as_u64)
+            .filter(|&count| count + taken > scenario.endpoints)
         {
-            other["endpoints"] = json!({ "count": count });
+            job["endpoints"] = json!({ "count": count });
         }
     }
     let is_incast = entry["kind"] == "incast";
