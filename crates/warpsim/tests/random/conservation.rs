@@ -57,7 +57,7 @@ pub fn check_with_more_retries(trial: &Trial, reference: &Run) {
         && !has_collapsed(&trial.scenario, &reference.json("result.json").unwrap()["network"])
     {
         // An Ethernet sender does not back off.
-        let retries = if trial.scenario.keys["router"]["kind"] == "ethernet" { 10_000 } else { 20 };
+        let retries = if trial.scenario.may_give_up || may_use_up_retries(&trial.scenario) { 10_000 } else { 20 };
         let patient = trial.run("patient", &format!("--sequential --set transport.max_retries={retries}"));
         assert_ne!(patient.outcome(), "unfinished", "more retries do not help");
         check(&trial.scenario, &patient);
