@@ -122,19 +122,22 @@ impl Growth {
 }
 
 /// Whether a stream's [`Growth`] is only that of the messages on the wires, as in an idle network: it began so shortly before
-/// the window that its first messages can be on their way, and latency does not show any queues.
+/// the window that its first messages can be on their way, or their number varies that much by chance; and latency does not show any queues.
 pub fn is_filling_wires(entry: EntryId, messages: &Messages, totals: &Totals, network: &Network) -> bool {
     let Some(load) = network.traffic[entry.index()].offered_load() else { return false };
-    let Some(Growth { carried, .. }) = Growth::of(&messages.quarters, load) else { return false };
+    let Some(Growth { carried, backlog }) = Growth::of(&messages.quarters, load) else { return false };
     let (edges, [first, .., last]) = (network.recording.quarters[entry.index()].edges, &messages.quarters);
     let is_young = (edges[0] - load.period.start).0 < messages.latency.max();
+    // The messages on their way are a Poisson count, and the growth is the difference of two such.
+    let on_their_way = f64::from(load.sources) * messages.latency.mean() / load.gap;
+    let is_chance = backlog * f64::from(load.sources) <= ERRORS_OF_A_RISE * (2.0 * on_their_way).sqrt();
     // A queue adds at least the share that is not carried, of the time that passes. Half of that is asked for.
     let margin = (1.0 - carried) * (edges[3] - edges[0]).0 as f64 / 2.0;
     let chance = ERRORS_OF_A_RISE * last.standard_error(first, u32::MAX);
     let rises = last.exceeds(first, margin.max(chance), u32::MAX);
     // Messages that share a link can all finish late, whenever they were created.
     let is_slow = messages.latency.mean() > QUEUED * alone(load, messages, totals, network);
-    is_young && !rises && !is_slow
+    (is_young || is_chance) && !rises && !is_slow
 }
 
 /// About the most picoseconds that a message of the mean size takes, if it waits for no other at its source.

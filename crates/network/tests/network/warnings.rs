@@ -247,6 +247,21 @@ fn where_nothing_is_lost_a_single_packet_that_is_sent_twice_is_named() {
 }
 
 #[test]
+fn more_messages_on_long_links_by_chance_are_no_saturation() {
+    let study = Study::whole(
+        "seed = 3304095
+        topology = { kind = 'dragonfly', groups = 3, routers_per_group = 1, endpoints_per_router = 2, global_links_per_router = 3 }
+        links.latency = { endpoint = '346521ns', global = '103956ns' }
+        links.bandwidth = { endpoint = '100Gbps', global = '400Gbps' }
+        router = { delay = '30ns', buffer = '16MiB' }
+        routing.kind = 'valiant'
+        transport = { kind = 'none', mtu = '1024B' }",
+    );
+    let stream = "kind = 'uniform', messages = 20, size = '2256B', load = 0.00104167";
+    assert!(!study.with(STEADY).traffic(stream).run().warns_of("saturated"));
+}
+
+#[test]
 fn unwired_global_ports_are_known_without_running() {
     let warnings = |groups: u32| {
         let sizes =

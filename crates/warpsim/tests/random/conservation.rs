@@ -57,7 +57,8 @@ pub fn check_with_more_retries(trial: &Trial, reference: &Run) {
         && !has_collapsed(&trial.scenario, &reference.json("result.json").unwrap()["network"])
     {
         // An Ethernet sender does not back off.
-        let retries = if trial.scenario.may_give_up || may_use_up_retries(&trial.scenario) { 10_000 } else { 20 };
+        let retries =
+            if trial.scenario.may_give_up || may_use_up_retries(&trial.scenario) { 10_000 } else { 20 };
         let patient = trial.run("patient", &format!("--sequential --set transport.max_retries={retries}"));
         assert_ne!(patient.outcome(), "unfinished", "more retries do not help");
         check(&trial.scenario, &patient);
@@ -137,7 +138,7 @@ fn may_use_up_retries(scenario: &Scenario) -> bool {
 }
 
 /// Whether the result says that messages were given up for their trims, and there were enough trims for that.
-fn has_collapsed(scenario: &Scenario, network: &Value) -> bool {
+pub fn has_collapsed(scenario: &Scenario, network: &Value) -> bool {
     let max_trims = scenario.keys["transport"]["max_trims"].as_u64().unwrap_or(1000);
     let mut warnings = network["warnings"].as_array().unwrap().iter();
     warnings.any(|warning| warning["code"] == "congestion_collapse")

@@ -9,6 +9,7 @@ use warpsim_model::kernel::ColumnKind;
 use warpsim_model::{FromScenario, Inputs, Invalid, Model, TableId, Time};
 use warpsim_network::Network;
 
+use crate::conservation::has_collapsed;
 use crate::generator::Scenario;
 use crate::table::Table;
 use crate::trial::Run;
@@ -31,8 +32,22 @@ struct Last {
 pub fn check(scenario: &Scenario, run: &Run) {
     let Some(result) = run.json("result.json") else { return };
     let series = Series::of(scenario, run);
-    let last = watch(scenario, &series);
+    let last = watch(scenario, &series, most_fruitless_events(scenario, &result["network"]));
     check_end(scenario, &result, &series, &last);
+}
+
+/// Two things that `docs/ethernet.md` describes take more events than that, and the keys bound both.
+fn most_fruitless_events(scenario: &Scenario, network: &Value) -> u64 {
+    // Each message of a crowd is a flow of its own. If all are cut off, each has 100 retries of some ten events.
+    let is_cut_off = scenario.may_drop && scenario.keys["router"]["kind"] == "ethernet";
+    let retries = if is_cut_off { 1000 * scenario.crowd } else { 0 };
+    // Trimmed headers can fill a link until `max_trims` ends that, which the result then says.
+    let trims = if has_collapsed(scenario, network) {
+        20 * network["packets"]["trimmed"].as_u64().unwrap()
+    } else {
+        0
+    };
+    MOST_FRUITLESS_EVENTS + retries + trims
 }
 
 /// A run's time series.
@@ -56,13 +71,10 @@ impl Series {
 }
 
 /// Runs the model again, in this process, and fails if it gets stuck for a while.
-fn watch(scenario: &Scenario, series: &Series) -> Last {
+fn watch(scenario: &Scenario, series: &Series, limit: u64) -> Last {
     let mut keys = scenario.keys.clone();
     keys["output"]["records"] = ["messages", "events"].into();
     keys.as_object_mut().unwrap().remove("model");
-    // Each message of a crowd is a flow of its own on Ethernet. If all are cut off, each has 100 retries of some ten events.
-    let is_cut_off = scenario.may_drop && keys["router"]["kind"] == "ethernet";
-    let limit = MOST_FRUITLESS_EVENTS + if is_cut_off { 1000 * scenario.crowd } else { 0 };
     let network = Network::build(serde_json::from_value(keys).unwrap(), &mut Files(scenario)).unwrap();
     let tables = network.tables();
     let [messages, events] =
