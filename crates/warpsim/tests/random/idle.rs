@@ -28,9 +28,16 @@ fn lone_message(dice: &mut Dice, trial: &Trial) {
         keep_to_one_path(&mut keys);
         make_roomy(&mut keys);
     }
-    let run = run(trial, "lone", with_flow(keys.clone(), pair(dice, endpoints), size));
-    let [latency, idle] = ["latency_ps", "idle_latency_ps"].map(|column| only_message(&run, column));
-    assert_eq!(latency, idle, "a lone message does not take its idle latency");
+    // The figure is for one of the shortest paths. A dragonfly's may have their local and global links in another order, which
+    // matters to a short last packet if their bandwidths differ. The seed picks the path.
+    let has_choice = keys["topology"]["kind"] == "dragonfly" && keys["links"]["bandwidth"].is_object();
+    let keys = with_flow(keys, pair(dice, endpoints), size);
+    let takes_idle_latency = (0..if has_choice { 30 } else { 1 }).any(|draw| {
+        let run =
+            run(trial, &format!("lone-{draw}"), merge(keys.clone(), json!({ "seed": trial.seed + draw })));
+        only_message(&run, "latency_ps") == only_message(&run, "idle_latency_ps")
+    });
+    assert!(takes_idle_latency, "a lone message does not take its idle latency");
 }
 
 /// It takes the same time, whatever numbers its ends and the other endpoints have. But marks, trims and the order of events
