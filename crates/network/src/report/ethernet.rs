@@ -87,6 +87,7 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
         ports.map(|(number, port)| measure((Node::Endpoint(id), number), port, network, output)).sum();
     let paused =
         sender.ports.iter().zip(&sender.counters).map(|(port, counters)| port.paused_for(counters, end).0);
+    output.statistics.window_stalls.held_back += u128::from(sender.held_back.0);
     if let Some(stalls) = &sender.window_stalls {
         output.statistics.window_stalls.add_sender(stalls, network);
     }

@@ -65,6 +65,8 @@ statistics! {
         classes: Keyed<StallClass, ClassTally>,
         /// Of the senders whose paths were uncongested, the one that waited longest, and how long.
         worst_sender: Max<(Time, EndpointId)>,
+        /// The picoseconds for which Ethernet senders waited for a grant or a shrunken window, which are sending time too.
+        pub(super) held_back: Sum<u128>,
     }
 }
 
@@ -104,7 +106,7 @@ impl Stalls {
                 needed = needed.max(link.bytes_in(class.round_trip) * u64::from(network.placement.planes));
             }
         }
-        let stalled: u128 = self.classes.values().map(|class| class.picoseconds).sum();
+        let stalled = self.held_back + self.classes.values().map(|class| class.picoseconds).sum::<u128>();
         let mean_bandwidth = capacity as f64 / f64::from(network.topology.shape().endpoints);
         let sending = accepted as f64 / mean_bandwidth;
         let share = lost / (stalled as f64 + sending).max(1.0);

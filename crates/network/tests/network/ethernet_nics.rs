@@ -179,3 +179,16 @@ fn a_small_window_gets_a_warning_only_where_it_holds_flows_back() {
         }
     }
 }
+
+#[test]
+fn a_flood_that_mostly_waits_for_grants_is_not_blamed_on_its_first_window() {
+    let study = Study::whole(
+        "topology = { kind = 'fat-tree', radix = 4, tiers = 3, planes = 2 }
+        links = { bandwidth = '100Gbps', latency = { endpoint = '50ns', local = '200ns', global = '1500ns' } }
+        router = { kind = 'ethernet', delay = '200ns', ecn = true, trimming = true }
+        transport = { kind = 'uet', congestion_control = 'rccc', window = '64KiB' }",
+    );
+    let flood =
+        "kind = 'incast', endpoints.first = 4, to = [0], arrivals = 'together', messages = 1, size = '1MB'";
+    assert!(!study.traffic(flood).run().warns_of("window_limited"));
+}

@@ -50,6 +50,8 @@ pub struct Sender {
     pub counters: Vec<PortCounters>,
     /// Few endpoints have any.
     pub window_stalls: Option<Box<SenderStalls>>,
+    /// For how long all its links have stood idle in the measuring window while congestion held a flow back.
+    pub held_back: Time,
 }
 
 impl Sender {
@@ -75,6 +77,7 @@ impl Sender {
             trimmed_out: 0,
             counters: Vec::new(),
             window_stalls: None,
+            held_back: Time::ZERO,
         }
     }
 
@@ -127,9 +130,10 @@ impl Sender {
         } else if flow.waits_for == WaitsFor::Answer {
             let round_trip = flow.window_round_trip(nic.now);
             self.schedule_flow(first, network, cx);
-            match round_trip.filter(|_| network.recording.window.contains(nic.now)) {
+            match round_trip {
+                _ if !network.recording.window.contains(nic.now) => self.serve(network, cx),
                 Some(round_trip) => self.serve_after_stall(answer, round_trip, network, cx),
-                None => self.serve(network, cx),
+                None => self.serve_after_congestion(network, cx),
             }
         }
         Ok(0..0)
@@ -149,6 +153,16 @@ impl Sender {
             let stall = WindowStall::of_frame(answer, duration, round_trip);
             self.window_stalls.get_or_insert_default().add(stall);
             cx.observe(Observation::WindowStall(stall));
+        }
+    }
+
+    /// The same for a flow that waited for anything but its largest window.
+    fn serve_after_congestion(&mut self, network: &Network, cx: &mut Context) {
+        let gone_at = |ports: &[Port]| ports.iter().map(|port| port.data_gone_at).max().unwrap_or_default();
+        let idle_since = gone_at(&self.ports);
+        self.serve(network, cx);
+        if gone_at(&self.ports) > idle_since {
+            self.held_back += cx.now().saturating_sub(idle_since);
         }
     }
 
