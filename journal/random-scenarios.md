@@ -14,6 +14,9 @@ that events tie. `crates/warpsim/tests/random` then runs the program.
   runs stop at `--until`, or are killed at a commit, and resume with other flags. One in twenty has several hosts.
 - **Conservation.** Every packet and message is accounted for, the tables add up to the result, and no utilisation exceeds 1. The generator knows how many messages each entry sends, and whether
   anything in the scenario could explain a drop, a deadlock, an unfinished job or exit status 3.
+- **An idle network** (`idle.rs`). On the seed's design, a lone message takes exactly its `idle_latency_ps`, a lone flow takes the same time however the endpoints are numbered, and a light load is not `saturated`.
+- **Endings** (`endings.rs`). A million real events do not pass with nothing delivered or given up, senders that get nothing through soon stop, and the run ends within the stated time.
+  A fabric that loses nothing sends nothing twice without a warning. [The campaign](../docs/fault-campaigns.md#random-scenarios) has what these found, and what they allow.
 - **Another build**, on request: the same delivery time for each message, the same histograms, and the same bytes on each link.
 
 ```sh
@@ -32,6 +35,11 @@ Instead a test fails while the schema has a key or a kind that is never generate
 | an RPC server's `serving_until` is left out of saved state | 23, and 8 of the 400 in all |
 | a packet with no path is dropped without being counted | 14 |
 | `two-choices` breaks ties the other way (against 47b31c8) | 8 |
+| N2: full wires are taken for queues | 8 |
+| N4: every Ethernet NIC goes by endpoint 0's link | 420 |
+| N7: the idle latency omits the wait before a faster link | 52 |
+| E2: timers are set for the whole timeout | 405 |
+| E3: a sender never gives a message up | 56 |
 
 ## What it found
 

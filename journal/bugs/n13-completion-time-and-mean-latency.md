@@ -15,4 +15,5 @@ the accepted load counts packets. The sum has 128 bits.
 **Cost.** `completion_time_ps` falls in runs whose last packet belongs to a failed message. An endpoint's state is a few
 bytes larger.
 
-**Checked independently.** 60 runs with faults agreed with their tables of messages. The overflow itself was not tried.
+**Checked independently.** 60 runs with faults agreed with their tables of messages. Then 28 runs whose sums of latencies pass 2⁶⁴ ps, with credits and Ethernet,
+planes, scale-up switches, RPCs and faults: each endpoint's mean, and each entry's mean and completion time, agreed with that table. Nothing broke.

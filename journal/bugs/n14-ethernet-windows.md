@@ -12,3 +12,7 @@
 **Cost.** No figure moves. A congestion control of a user's own gets the warning only if it implements that method.
 
 **Checked independently.** 300 lone flows, with and without small windows: each that took a quarter longer than its time on the wire was warned of, and none at full speed. Nothing broke.
+A second attempt compared 200 floods, shifts and lone flows on mixed links and planes with the same under larger windows. No warning was missed where those gained a quarter. But a flood under `rccc`
+was blamed on its first window, since waits for grants and for a shrunken window were left out of a sender's time. They now count, as with credits
+(`a_flood_that_mostly_waits_for_grants_is_not_blamed_on_its_first_window`). In 14 of the 150 runs that are still warned, a larger window ends no sooner. The warning goes by senders' waits
+on uncongested paths, and can't tell whether another link would then set the pace.

@@ -27,3 +27,6 @@ have drawn the same. `so_has_one_of_a_dozen_messages` is expected to fail.
 standard errors (`more_long_paths_in_the_last_quarter_by_chance_are_no_saturation`). That leaves 1 in 1,001, of 12 messages from each source, which is `not_steady` too.
 
 **Checked independently.** After the second fix, none of 221 light streams was called saturated, and 109 of 112 overloads were.
+
+**A swell by chance.** The random scenarios found one more, in 5,000 light streams: it was older than its slowest message, and by chance had more on its long links at the window's end.
+Growth within four standard deviations of that number now needs another sign of queues too (`more_messages_on_long_links_by_chance_are_no_saturation`).

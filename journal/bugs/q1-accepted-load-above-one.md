@@ -17,3 +17,5 @@ A partial result can't know of a packet whose last bit has yet to come, so its l
 window that ends there counts. The kernel's test of their equality now accounts for them exactly.
 
 **Checked independently.** In 388 varied runs, with intervals from 7 ns up, no load was above 1 and the series added up to the total. Nothing broke.
+A second attempt had 300 runs with mixed and slowed links, planes, cut-through, packets of one byte, windows of 1 ps and `--until`. No load was above 1, and without slowed links
+the total equalled one worked out from the table of events. Nothing broke.
