@@ -265,8 +265,7 @@ impl Leader {
             ));
         }
         let mut epoch = Epoch::new(cx.now, plan, cx.config);
-        epoch.lacks_former_hosts = self.etcd.lacks_former_hosts(&self.followers);
-        epoch.is_up_to_date &= epoch.lacks_former_hosts.is_none();
+        epoch.is_up_to_date &= self.etcd.has_former_hosts(&self.followers, cx.config);
         if let Some(end) = epoch.leases_end.as_mut().filter(|_| members < all) {
             *end += cx.out.lease.until_last_line(cx.config);
         }
@@ -309,6 +308,7 @@ impl Leader {
 
     fn recover(&mut self, host: HostId, failure: Failure, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
+        let hang = if let Failure::Hung(_, waited, _) = failure { Some(waited) } else { None };
         let (why, suspects) = self.policy.examine(&epoch.plan, host, failure).map_err(Ending::Failed)?;
         // Nobody is blamed if this host is alone, or if a suspect has fallen silent, since that already explains the
         // failure.
@@ -320,11 +320,11 @@ impl Leader {
                     host != worst && self.evictions.penalty(host) != Some(Penalty::Quarantined)
                 });
                 let do_commits_need_it = !cx.config.can_commit(rest);
-                self.evictions.consider_quarantine(
-                    worst,
-                    self.policy.failure_counts.blamed,
-                    do_commits_need_it,
-                );
+                let in_a_row = self.policy.failure_counts.blamed;
+                match hang {
+                    Some(waited) => self.evictions.quarantine_after_hang(worst, waited),
+                    None => self.evictions.consider_quarantine(worst, in_a_row, do_commits_need_it),
+                }
             }
         }
         cx.out.notice(format!("recovering, because of {host}: {why}"));
@@ -339,13 +339,6 @@ impl Leader {
             cx.config.needs_etcd_lease() && !self.etcd.grants_lease(epoch.plan.epoch, cx);
         let granted = self.etcd.state.clone().filter(|state| state.epoch == epoch.plan.epoch);
         if let Some(state) = granted {
-            // The site's etcd knows nothing of the commits that were made before the run was given it.
-            if let (EtcdMode::Site, None, Some(why)) =
-                (cx.config.etcd, &state.commit, &epoch.lacks_former_hosts)
-            {
-                self.etcd.note_outage(why.clone(), cx);
-                return false;
-            }
             epoch.note_granted(state.number, cx);
             let (mine, others) = match state.commit {
                 Some(commit) if commit.checkpoint.epoch == epoch.plan.epoch => (Some(commit), Time::ZERO),
@@ -367,6 +360,9 @@ impl Leader {
                     "other hosts have committed {floor}, so these begin again to catch up{advice}"
                 ));
                 self.change_view(false, cx);
+                return false;
+            }
+            if !self.etcd.has_taken_over(&epoch.plan, &self.followers, cx) {
                 return false;
             }
             (epoch.is_up_to_date, epoch.floor) = (true, epoch.floor.max(floor));

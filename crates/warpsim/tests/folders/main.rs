@@ -2,8 +2,10 @@
 
 mod bad_paths;
 mod desk;
+mod failing_writes;
 mod other_runs;
 mod other_users;
+mod readers;
 mod sequential;
 mod stale_files;
 mod users_files;
