@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, mpsc};
 
 use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
 use warpsim_catalog::EpochId;
-use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, timeouts};
+use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, Plan, timeouts};
 use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Network, PendingLinks};
@@ -61,6 +62,8 @@ pub(crate) enum Event {
     HostResult(EpochId, HostId, Box<HostResult>),
     /// All that is needed to publish has been collected.
     Collected(EpochId, Outcome),
+    /// The writing of that outcome is overdue.
+    PublishingHangs(EpochId, Failure),
     Show(Status),
     Fatal(Error),
 }
@@ -71,6 +74,22 @@ pub(crate) struct StoreHealth {
     pub has_ever_worked: AtomicBool,
     /// Set by any request that fails, and cleared by the disk's probe.
     pub is_failing: AtomicBool,
+}
+
+/// What the deadline for one file goes by.
+#[derive(Default)]
+pub(crate) struct Hangs {
+    pub probe_answers: Notify,
+    /// Each call that is given up doubles the deadline of later ones, since the disk may be merely slow.
+    pub doublings: AtomicU32,
+}
+
+/// What the epochs, and the task that reads this host's files again, tell each other.
+#[derive(Default)]
+pub(crate) struct Scrub {
+    /// The latest plan that this host has had a part in.
+    pub plan: watch::Sender<Option<Arc<Plan>>>,
+    pub is_past_head_start: watch::Sender<bool>,
 }
 
 pub(crate) struct Context {
@@ -86,6 +105,8 @@ pub(crate) struct Context {
     pub shared: Option<Store>,
     pub all_runs: Option<SharedStore>,
     pub store_health: StoreHealth,
+    pub hangs: Hangs,
+    pub scrub: Scrub,
     /// A lone host has none.
     pub network: Option<Arc<Network>>,
     pub pending_links: Arc<PendingLinks>,
@@ -108,7 +129,9 @@ impl Context {
     }
 
     pub fn notice(&self, text: impl ToString) {
-        self.raise(Event::Show(Status::Announcement(Announcement::Notice(text.to_string()))));
+        self.raise(Event::Show(Status::Announcement(Announcement::Notice(warpsim_store::held::named(
+            &text.to_string(),
+        )))));
     }
 
     /// Waits for a task. If that takes seconds, it tells the user what the run is waiting for.

@@ -7,30 +7,32 @@
 //! .lock            locked while a host uses the folder
 //! log              what the host has done, and why
 //! uses-store       there if checkpoints go to a shared store
+//! peers            the hosts that may keep checkpoints in another DIR, one a line
 //! probe            synced every second, to see that the disk answers
 //! etcd.json        which etcd the run has, and which hosts files it has had
 //! etcd*            the data and log of this host's member
 //! ```
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, TryLockError};
-use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use tracing_appender::non_blocking::NonBlockingBuilder;
+use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
-use warpsim_store::{Store, entries_of, own};
+use warpsim_store::{Lock, Store, entries_of, own};
 use warpsim_transport::Hosts;
 
 use crate::tenancy::LOCK;
-use crate::{Completion, Error, Tenancy, saved_name, write_atomically};
+use crate::{Completion, Error, Place, Tenancy, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
+const PEERS: &str = "peers";
 const LOG: &str = "log";
 const COMPLETION: &str = "completion";
 pub(crate) const ETCD_DATA: &str = "etcd";
@@ -44,25 +46,21 @@ const DYING_TIME: Duration = Duration::from_secs(3);
 /// A host's folder, which no other host may use meanwhile.
 pub struct Folder {
     path: PathBuf,
-    _lock: File,
+    _lock: Lock,
     tenancy: Arc<Tenancy>,
 }
 
-/// Locks a folder until the file is dropped.
-pub fn lock(folder: &Path, exclusive: bool) -> Result<File, Error> {
-    let name = folder.display();
-    let file = own::lock_file(&folder.join(LOCK))
-        .map_err(|error| Error::of_path(format_args!("can't lock {name}"), &error))?;
-    let began = Instant::now();
-    // A file system without locks is no reason to refuse: two runs in one folder only waste work.
-    while let Err(TryLockError::WouldBlock) = if exclusive { file.try_lock() } else { file.try_lock_shared() }
-    {
-        if began.elapsed() > DYING_TIME {
-            return Err(Error::Busy(format!("another warpsim is running in {name}")));
+/// Locks a folder. A file system without locks is no reason to refuse: two runs in one folder only waste work.
+pub fn lock(folder: &Path, exclusive: bool) -> Result<Lock, Error> {
+    let (name, began) = (folder.display(), Instant::now());
+    loop {
+        match Lock::try_take(&folder.join(LOCK), exclusive) {
+            Ok(Some(lock)) => return Ok(lock),
+            Ok(None) if began.elapsed() <= DYING_TIME => std::thread::sleep(Duration::from_millis(20)),
+            Ok(None) => return Err(Error::Busy(format!("another warpsim is running in {name}"))),
+            Err(error) => return Err(Error::of_path(format_args!("can't lock {name}"), &error)),
         }
-        std::thread::sleep(Duration::from_millis(20));
     }
-    Ok(file)
 }
 
 impl Folder {
@@ -160,10 +158,32 @@ impl Folder {
         Self::all(out).iter().flatten().any(|(_, host)| host.join(USES_STORE).exists())
     }
 
-    /// Whether the only folder here is that of a host without peers, which must have every file itself.
-    pub fn is_of_a_lone_host(out: &Path) -> bool {
-        let has_no_name = |host: &Path| own::read(&host.join(MACHINE)).is_ok_and(|name| name.is_empty());
-        matches!(Self::all(out).as_deref(), Ok([(_, host)]) if has_no_name(host))
+    /// Notes which hosts the run has, so that `verify` knows whether their folders are all here. It lists none if they are
+    /// sure to be, since one command has started them all on this machine.
+    pub(crate) fn note_peers(&self, place: &Place) {
+        let hosts = place.cluster.iter().flat_map(|(hosts, _)| &hosts.0);
+        let mut lines = Vec::from_iter(hosts.map(|host| format!("{}\n", host.name)));
+        if place.launcher_floor.is_some() && lines.iter().all(|line| *line == lines[0]) {
+            lines.clear();
+        }
+        if write_atomically(&self.path, PEERS, lines.concat().as_bytes()).is_err() {
+            _ = fs::remove_file(self.path.join(PEERS));
+        }
+    }
+
+    /// Whether some hosts here have recorded a commit as late as this, and all their peers have their folders here too.
+    pub fn has_all_hosts_of(out: &Path, job: &Job, commit: Time) -> bool {
+        let (folders, job) = (Self::all(out).unwrap_or_default(), saved_name(job));
+        let peers_of = |folder: &Path| own::read_to_string(&folder.join(PEERS)).ok();
+        let witnesses = folders
+            .iter()
+            .filter(|(_, it)| Store::last_recorded(&it.join(&job)).is_ok_and(|last| last >= commit));
+        let lists = BTreeSet::from_iter(witnesses.map(|(_, folder)| peers_of(folder)));
+        let are_here = |list: &Option<String>| {
+            let has_same_list = |(host, _)| peers_of(&Self::of(out, HostId(host))) == *list;
+            list.as_ref().is_some_and(|list| (0..).zip(list.lines()).all(has_same_list))
+        };
+        !lists.is_empty() && lists.iter().all(are_here)
     }
 
     /// Makes an empty subfolder that only its owner can enter.
@@ -198,14 +218,13 @@ impl Folder {
             let is_orphan = name_of(*host).is_none_or(|name| Some(name) != name_of(me) && was_here);
             if is_orphan
                 && own::require(folder, STORE_LEVELS).is_ok()
-                && let Ok(idle) = own::lock_file(&folder.join(LOCK))
+                && let Ok(Some(idle)) = Lock::try_take(&folder.join(LOCK), true)
             {
                 let theirs = folder.join(job);
-                match (idle.try_lock(), name_of(*host)) {
-                    (Err(TryLockError::WouldBlock), _) => continue,
+                match (idle.is_enforced, name_of(*host)) {
                     // If the disk is shared after all, the host that is listed must still find its files.
                     (_, Some(_)) if Store::link_files(&theirs, &mine).is_ok() => {}
-                    (Err(_), Some(_)) => continue,
+                    (false, Some(_)) => continue,
                     _ => {
                         Store::move_files(&theirs, &mine).map_err(unusable)?;
                         _ = fs::remove_dir_all(folder.join(ETCD_DATA));

@@ -1,7 +1,8 @@
 //! What a run shows as it goes: a progress bar, or JSON lines.
 
 use std::io::{self, Write};
-use std::path::Path;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,7 @@ use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, Move};
 use warpsim_runtime::Progress;
+use warpsim_store::held;
 use warpsim_transport::Hosts;
 
 use crate::directory;
@@ -42,12 +44,14 @@ pub(crate) fn note_written(outcome: io::Result<()>) {
 
 /// Fails if any of standard output was lost.
 pub(crate) fn check_output() -> Result<(), Failure> {
+    // NFS reports a failed write when any descriptor of the file is closed.
+    note_written(io::stdout().as_fd().try_clone_to_owned().map_or(Ok(()), warpsim_store::close));
     LOST_OUTPUT.get().map_or(Ok(()), Err).while_("writing to standard output")
 }
 
 /// Prints a line on standard error, and ignores errors.
 pub(crate) fn warn(line: &str) {
-    let _ = writeln!(io::stderr(), "{line}");
+    let _ = writeln!(io::stderr(), "{}", held::named(line));
 }
 
 /// Says that the disk of a folder is being waited for, unless the guard is dropped within seconds.
@@ -213,6 +217,7 @@ impl Display {
     /// Prints a partial result's summary, and where the result is.
     pub fn partial_result(&self, summary: &str, file: &Path) {
         summary.lines().for_each(|line| self.print_final(line));
+        let file = &*PathBuf::from(held::named(&file.to_string_lossy()));
         let file = std::env::current_dir().ok().and_then(|here| file.strip_prefix(here).ok()).unwrap_or(file);
         self.print_final(&format!("These figures are partial, and are in {}", file.display()));
     }
@@ -240,8 +245,8 @@ impl Display {
             return Err(Failure::Impossible(read_json(&out.join("diagnostic.json"))?));
         }
         let read = |name: &str| warpsim_store::own::read(&out.join(name)).ok();
-        let location_json = ("result", json!(result.to_string_lossy()));
-        self.summarise(&read_json(&result)?, read, location_json, &format!("in {}", result.display()));
+        let name = held::named(&result.to_string_lossy());
+        self.summarise(&read_json(&result)?, read, ("result", json!(name)), &format!("in {name}"));
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_catalog::{CheckpointId, Commit};
+use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
     Completion, Error, Folder, Host, Place, Publication, Settings, Source, Status, StatusEvent, StopHandle,
 };
@@ -38,7 +38,8 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     scenario.require_memory(count_machines(&hosts))?;
     let out = common.out();
     let starting = warn_if_disk_is_slow(&out);
-    let claim = Claim::new(&out, &scenario.job)?;
+    let claim = Claim::hold(&out, &scenario.job)?;
+    let out = claim.out.clone();
     let _lock = claim.lock(false)?;
     let secret =
         Secret::for_hosts_file(&arguments.hosts).map_err(|why| Failure::BadInput(miette!("{why}")))?;
@@ -94,6 +95,7 @@ pub(crate) fn supervise(
     launch: Instant,
     signals: StopSignals,
 ) -> Result<Ending, Failure> {
+    let settings = claim.localise(settings);
     let (mut preemption, mut led_last_commit) = (Preemption::new(signals), false);
     let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
         if let Some(StatusEvent { status, source }) = event
@@ -128,7 +130,7 @@ pub(crate) fn supervise(
         ending => ending?,
     };
     claim.confirm()?;
-    if let Ending::Reached(Commit { checkpoint, .. }) = ending
+    if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending
         && (!has_peers || writes_partial_result(me, led_last_commit, checkpoint, folder, &settings)?)
     {
         let parts = (Parts::default(), has_peers && settings.store.is_none());

@@ -38,11 +38,14 @@ use protocol::{HostConfig, HostMessage};
 use recorder::Recorder;
 use supervisor::Supervisor;
 use waits::Waits;
-use warpsim_catalog::{CheckpointId, Commit};
-use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent, say_if_slow};
+use warpsim_catalog::{CheckpointId, CommitDelta};
+use warpsim_cluster::{
+    Error, Publication, Settings, Source, Status, StatusEvent, refuse_removed_run, say_if_slow,
+};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
 use warpsim_runtime::Simulation;
+use warpsim_store::held;
 use warpsim_transport::Secret;
 
 use crate::claim::Claim;
@@ -52,8 +55,6 @@ use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
 
-/// In the launcher's folder.
-const SECRET: &str = "secret";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// For this long after the leader of a quorum was heard, the output of a minority is not shown.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -75,7 +76,7 @@ struct Launcher<'a> {
     /// The last commit that any launcher is known to have recorded. It may not have been shown, but no earlier one may be.
     floor: Time,
     /// A commit that is to be shown once it is recorded.
-    held_back: Option<Commit>,
+    held_back: Option<CommitDelta>,
     partial_result: Parts,
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
@@ -100,12 +101,13 @@ pub(crate) fn run(
 ) -> Result<(), Failure> {
     let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
-    let is_relaunch = directory::of_launcher(out).join(SECRET).exists();
+    let is_relaunch = directory::secret(out).exists();
     let mut config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
     drop(starting);
     let floor = recorder.as_ref().map_or(Time::ZERO, Recorder::synced);
     config.floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.hosts_floor);
+    refuse_removed_run(out, config.settings.options.until, floor.max(config.floor))?;
     let mut launcher = Launcher { recorder, floor, ..Launcher::new(fleet, claim, display, signals) };
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
@@ -124,7 +126,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     if !is_local {
         let folder = directory::of_launcher(out);
         directory::make(&folder)?;
-        secret = Secret::kept_in(&folder.join(SECRET), secret)
+        secret = Secret::kept_in(&directory::secret(out), secret)
             .while_(format_args!("keeping the secret in {}", folder.display()))?;
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
         warpsim_cluster::require_etcd()?;
@@ -193,12 +195,13 @@ impl<'a> Launcher<'a> {
             }
             if let Some(ending) = self.handle_events()? {
                 self.claim.confirm()?;
-                if let Ending::Reached(Commit { checkpoint, .. }) = ending {
+                if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
                     let parts = self.await_partial_result(checkpoint);
+                    self.check_not_overtaken(checkpoint.time)?;
                     partial::publish_checkpoint(
                         checkpoint,
                         (parts, false),
-                        &config.settings,
+                        &self.claim.localise(config.settings.clone()),
                         simulation,
                         self.display,
                     )?;
@@ -378,6 +381,8 @@ impl<'a> Launcher<'a> {
                 return Err(Error::Stopped);
             }
             Err(error) => {
+                // Starting it again would not bring this launcher's own folder back.
+                held::confirm(self.out).map_err(Error::of_lost_folder)?;
                 self.display.warn(&format!("{host}: {error}"));
                 supervisor.count_failure(error);
             }
@@ -448,15 +453,27 @@ impl<'a> Launcher<'a> {
         self.floor = self.floor.max(self.recorder.as_mut().and_then(Recorder::look).unwrap_or_default());
     }
 
-    fn is_news(&self, commit: &Commit) -> bool {
+    /// Fails if such a launcher has committed a later time, since the folder's partial result is then for it to write.
+    fn check_not_overtaken(&mut self, reached: Time) -> Result<(), Error> {
+        let floor = self.floor.max(self.recorder.as_mut().and_then(Recorder::look_now).unwrap_or_default());
+        if floor <= reached {
+            return Ok(());
+        }
+        self.is_taken_over = true;
+        Err(Error::Other(format!(
+            "this launch reached {reached}, but another launcher has taken the run on to {floor}"
+        )))
+    }
+
+    fn is_news(&self, commit: &CommitDelta) -> bool {
         commit.time() >= self.floor && Some(commit.time()) > self.last_commit
     }
 
     /// Records a commit and then shows it, unless a later one has been shown already.
-    fn show_commit(&mut self, commit: Commit) {
+    fn show_commit(&mut self, commit: CommitDelta) {
         if self.is_news(&commit) {
             // Lines keep their order while the disk is well. One that is not must not hold up all else.
-            let is_well = self.recorder.as_mut().is_none_or(|recorder| recorder.record(commit.clone()));
+            let is_well = self.recorder.as_mut().is_none_or(|recorder| recorder.record(&commit));
             self.held_back = Some(commit);
             self.release_commit(if is_well { timeouts::WAIT_NOTICE } else { Duration::ZERO });
         }
@@ -464,7 +481,7 @@ impl<'a> Launcher<'a> {
 
     /// Shows the commit that is held back, if it is recorded within this time. Returns whether none is left.
     fn release_commit(&mut self, wait: Duration) -> bool {
-        let Some(time) = self.held_back.as_ref().map(Commit::time) else { return true };
+        let Some(time) = self.held_back.as_ref().map(CommitDelta::time) else { return true };
         let warn = |text: &str| self.display.warn(text);
         let is_recorded = self.recorder.as_mut().is_none_or(|recorder| recorder.await_sync(time, wait, warn));
         if is_recorded {

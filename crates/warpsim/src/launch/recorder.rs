@@ -1,17 +1,18 @@
 //! The launcher's record of the commits that it announces. Each is synced before its line is printed, so the record is a
 //! floor that outlives every host's disk. It is written by a thread of its own, since that disk may hang.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use warpsim_catalog::Commit;
-use warpsim_cluster::{Folder, last_recorded, saved_name};
+use warpsim_catalog::{Commit, CommitDelta};
+use warpsim_cluster::{Folder, last_recorded, note_removal, saved_name};
 use warpsim_model::Time;
 use warpsim_recovery::timeouts;
 use warpsim_runtime::Job;
-use warpsim_store::Store;
+use warpsim_store::{Error, Store};
 
 use crate::failure::{Failure, While};
 use crate::{directory, display, records};
@@ -20,6 +21,25 @@ use crate::{directory, display, records};
 const RETRY: Duration = Duration::from_millis(500);
 /// The record only grows, so listing it may take one part in so many of the launcher's time.
 const LOOK_SHARE: u32 = 10;
+/// The pause after each record that is read again.
+const SCRUB_PAUSE: Duration = Duration::from_millis(16);
+
+/// Reads the records again and again. Only the latest is needed, so a later one takes the place of any that is damaged.
+async fn discard_damaged(store: &Store) {
+    let mut named = BTreeSet::new();
+    loop {
+        for checkpoint in store.checkpoints().await.into_iter().flatten() {
+            if let Err(error @ Error::Damaged(_)) = store.commit(checkpoint).await
+                && named.insert(checkpoint)
+            {
+                display::warn(&format!("{error}; a later record takes its place"));
+                store.discard_record(checkpoint).await;
+            }
+            thread::sleep(SCRUB_PAUSE);
+        }
+        thread::sleep(timeouts::SCRUB);
+    }
+}
 
 pub(super) struct Recorder {
     folder: PathBuf,
@@ -49,13 +69,22 @@ impl Recorder {
             }
         }
         let ((commits, to_record), (answer, answers)) = (mpsc::channel::<Commit>(), mpsc::channel());
-        let runtime = records::runtime()?;
+        let (runtime, scrubber, scrubbed) = (records::runtime()?, records::runtime()?, store.clone());
+        thread::spawn(move || scrubber.block_on(discard_damaged(&scrubbed)));
+        let out = out.to_owned();
+        let record = move |commit: &Commit| {
+            // Only a launcher that starts makes the secret, so the folder has been removed since.
+            if !directory::secret(&out).exists() {
+                note_removal(&out).map_err(|error| error.to_string())?;
+            }
+            runtime.block_on(store.record(commit)).map_err(|error| error.to_string())
+        };
         thread::spawn(move || {
             let mut next = to_record.recv().ok();
             while let Some(commit) = next {
-                let written = runtime.block_on(store.record(&commit)).map(|()| commit.time());
+                let written = record(&commit).map(|()| commit.time());
                 let is_written = written.is_ok();
-                if answer.send(written.map_err(|error| error.to_string())).is_err() {
+                if answer.send(written).is_err() {
                     return;
                 }
                 next = if is_written {
@@ -85,10 +114,12 @@ impl Recorder {
     /// The last commit in the record as it is now, unless the disk fails or it has just been listed.
     /// Another launcher may be adding to it.
     pub fn look(&mut self) -> Option<Time> {
+        if self.has_complained || Instant::now() < self.next_look { None } else { self.look_now() }
+    }
+
+    /// Likewise, however lately it has been listed.
+    pub fn look_now(&mut self) -> Option<Time> {
         let began = Instant::now();
-        if self.has_complained || began < self.next_look {
-            return None;
-        }
         let (folder, (answer, answers)) = (self.folder.clone(), mpsc::channel());
         thread::Builder::new().spawn(move || answer.send(Store::last_recorded(&folder))).ok()?;
         let answer = answers.recv_timeout(timeouts::WAIT_NOTICE);
@@ -97,8 +128,10 @@ impl Recorder {
     }
 
     /// Begins to record a commit. Returns whether the disk has been keeping up.
-    pub fn record(&self, commit: Commit) -> bool {
-        self.commits.send(commit).is_ok() && !self.has_complained
+    ///
+    /// The record lists no rows, since a floor needs none. So no checkpoint may be loaded by it.
+    pub fn record(&self, &CommitDelta { checkpoint, totals, .. }: &CommitDelta) -> bool {
+        self.commits.send(Commit { checkpoint, totals, rows: Vec::new() }).is_ok() && !self.has_complained
     }
 
     /// Waits at most this long for a commit of this time to be recorded, and says so if it is not.
