@@ -164,7 +164,6 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [E1: an incast under `rccc` never ended](bugs/e1-rccc-never-ends.md)
 - [E2: timers that guarded nothing kept a run going](bugs/e2-idle-timers.md)
 - [E3: a failed message was still tried, packet by packet](bugs/e3-giving-up.md)
-- [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
 - [H1: hosts that kept pausing stopped a healthy majority for ever](bugs/h1-waits-put-off-for-ever.md)
 - [H2: each recovery made heartbeats and etcd's value larger](bugs/h2-commits-grow-with-epochs.md)
 - [H3: hosts that listed their disks slowly were left out for ever](bugs/h3-slow-listings.md)
@@ -212,17 +211,19 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Q10: `SLURM_EXACT` or `SLURM_DEBUG` made every `srun` fail](bugs/q10-slurm-variables.md)
 - [Q11: panics on bad input, and exit 0 with nothing written](bugs/q11-exit-statuses.md)
 - [Q11: paths that can't be used gave status 1, or a panic](bugs/q11-paths-that-cannot-be-used.md)
-- [T: tests that failed now and then](bugs/t-flaky-tests.md)
 - [T: faults that no test made](bugs/t-blind-spots.md)
+- [T: tests that failed now and then](bugs/t-flaky-tests.md)
 - [T: checks that had been loosened](bugs/t-loosened-checks.md)
 - [T: tests that were skipped counted as passed](bugs/t-skipped-tests.md)
 - [T: a spare that had been silent was in no list of `run.json`](bugs/t-spare-in-no-list.md)
+- [`check` forecast too little memory for small runs](bugs/check-forecasts-too-little-for-small-runs.md)
 - [D: traces from PyTorch were refused with advice that could not help](bugs/d-advice-for-pytorch-traces.md)
 - [A damaged record of an earlier commit was never replaced](bugs/damaged-old-records-stay.md)
 - [Damaged pieces of rows were not copied again](bugs/damaged-pieces-are-found-late.md)
+- [Errors at `close` were ignored, and `explain` hid failed writes](bugs/errors-at-close.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
-- [Errors at `close` were ignored, and `explain` hid failed writes](bugs/errors-at-close.md)
+- [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)
