@@ -76,6 +76,7 @@ fn run(input: &[u8]) {
         Ok(Pause::Ended) => drop(replay.conclude().expect("the model failed at its end")),
         Ok(_) => {}
         Err(Failure::Hook(panic)) => panic!("{panic}"),
+        Err(Failure::Witness(_)) => unreachable!("only the check mode has a witness"),
         // That is status 1, and no verdict. A scenario can ask for so many packets, but must meet no other limit.
         Err(Failure::Impossible(bug))
             if bug.is_limit() && bug.reason.ends_with("packets from one endpoint") => {}

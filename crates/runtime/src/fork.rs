@@ -33,7 +33,7 @@ const ROOM_FOR_ONE_SOCKET: usize = rustix::cmsg_space!(ScmRights(1));
 /// A template that is stopped for this long is killed, and the epoch starts again.
 const LONGEST_STOP: Duration = Duration::from_secs(2);
 /// One that is blocked for this long in building the model is killed too, and the run ends.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// A worker process, as its host sees it. It is killed when this is dropped.
 pub(crate) struct WorkerProcess {
@@ -76,7 +76,8 @@ impl Drop for WorkerProcess {
 /// For the host: has the template fork the workers, and adopts them. Returns each with the socket to it.
 /// An error of the kind `Deadlock` is the model's fault, and would recur on any host.
 pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
-    let (mut template, socket) = spawn_template()?;
+    process::set_child_subreaper(Some(process::getpid()))?;
+    let (mut template, socket) = spawn_copy(WORKER_COMMAND)?;
     let (built, news) = mpsc::channel::<()>();
     let (pid, mut workers) = (Pid::from_child(&template), Vec::new());
     let was_blocked = &AtomicBool::new(false);
@@ -123,14 +124,13 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
     workers.into_iter().map(|(_, worker, socket)| Ok((worker, socket.ok_or_else(too_many)?))).collect()
 }
 
-/// Starts the template, with a socket as its standard input.
-fn spawn_template() -> io::Result<(Child, UnixStream)> {
-    process::set_child_subreaper(Some(process::getpid()))?;
+/// Starts a copy of this program, with a socket as its standard input.
+pub(crate) fn spawn_copy(command: &str) -> io::Result<(Child, UnixStream)> {
     let (ours, theirs) = UnixStream::pair()?;
     // Not the program's path, at which another build may have been installed since.
     let child = Command::new("/proc/self/exe")
         .arg0(std::env::args_os().next().unwrap_or_default())
-        .arg(WORKER_COMMAND)
+        .arg(command)
         .stdin(OwnedFd::from(theirs))
         .stdout(io::stderr())
         .spawn()?;
@@ -139,7 +139,12 @@ fn spawn_template() -> io::Result<(Child, UnixStream)> {
 
 /// Nothing else watches the template, and the host would wait for ever for one that is stopped or blocked.
 /// `news` brings a message once the model is built, and is closed once the template has ended.
-fn kill_if_stuck(template: Pid, news: &mpsc::Receiver<()>, longest_wait: Duration, was_blocked: &AtomicBool) {
+pub(crate) fn kill_if_stuck(
+    template: Pid,
+    news: &mpsc::Receiver<()>,
+    longest_wait: Duration,
+    was_blocked: &AtomicBool,
+) {
     let (mut watchdog, limits) =
         (Watchdog::default(), WatchdogLimits { handler: Duration::MAX, pause: LONGEST_STOP });
     let (pid, mut is_building) = (template.as_raw_nonzero().get() as u32, true);
@@ -232,9 +237,9 @@ fn fork_each(
     Ok(None)
 }
 
-/// Returns the child's id in the parent, and nothing in the child.
-fn fork() -> io::Result<Option<Pid>> {
-    // SAFETY: the process has no other thread, as `fork_workers` has checked.
+/// Returns the child's id in the parent, and nothing in the child. The process must [be alone](threads::is_alone).
+pub(crate) fn fork() -> io::Result<Option<Pid>> {
+    // SAFETY: the process has no other thread, as its callers have checked.
     match unsafe { libc::fork() } {
         -1 => Err(match io::Error::last_os_error() {
             error if error.kind() == io::ErrorKind::WouldBlock => io::Error::other(PROCESS_ADVICE),

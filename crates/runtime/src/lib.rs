@@ -29,6 +29,7 @@ mod timeline;
 mod usage;
 mod waiting;
 mod watchdog;
+mod witness;
 mod worker;
 mod worker_stats;
 
@@ -50,5 +51,6 @@ pub use starvation::Starvation;
 pub use time_breakdown::TimeBreakdown;
 pub use usage::Usage;
 pub use watchdog::{Watchdog, WatchdogLimits};
+pub use witness::{WITNESS_COMMAND, Witness, WitnessProcess};
 pub use worker::Template;
 pub use worker_stats::WorkerStats;

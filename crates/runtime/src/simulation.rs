@@ -14,8 +14,8 @@ use warpsim_engine::{Diagnostic, Ledger, Scaling, Totals, catch_hook_panics, cou
 use warpsim_model::kernel::{Rows, Shares, TableSize};
 use warpsim_model::{Divergence, Model, Segment, Statistics, Summary, Table, TableId, Time};
 
-use crate::Template;
 use crate::shared::{AddressSpace, SharedHeap};
+use crate::{Template, Witness, WitnessProcess};
 
 /// What the runtime and the program need of a model.
 pub trait Simulation: Any + Send + Sync {
@@ -39,8 +39,9 @@ pub trait Simulation: Any + Send + Sync {
         Scaling::new(&self.layout(), self.expected_events().zip(self.expected_end()))
     }
 
-    /// Starts a sequential run. It is in the check mode if it is given a `twin`, which was built from the same scenario.
-    fn replay<'a>(&'a self, twin: Option<&'a dyn Simulation>) -> Box<dyn Replay + 'a>;
+    /// Starts a sequential run. It is in the check mode if it is given a twin and a witness, which were built from the
+    /// same scenario.
+    fn replay<'a>(&'a self, check: Option<(&'a dyn Simulation, WitnessProcess)>) -> Box<dyn Replay + 'a>;
 
     /// Goes on sequentially from a whole checkpoint.
     fn resume(&self, checkpoint: &Checkpoint) -> Result<Box<dyn Replay + '_>, Damaged>;
@@ -60,6 +61,9 @@ pub trait Simulation: Any + Send + Sync {
 
     /// Does the work of a worker process.
     fn work(&self, template: Template) -> io::Result<()>;
+
+    /// Does the work of a witness.
+    fn witness(&self, witness: Witness) -> io::Result<()>;
 
     /// Adds up the [ledgers](crate::WorkerResult::ledgers) of some workers, so that one need be sent in their place.
     fn merge_ledgers(&self, ledgers: &[&[u8]]) -> io::Result<Vec<u8>>;
@@ -151,15 +155,17 @@ impl<M: Model> Simulation for M {
         Model::expected_events(self)
     }
 
-    fn replay<'a>(&'a self, twin: Option<&'a dyn Simulation>) -> Box<dyn Replay + 'a> {
-        let Some(twin) = twin else {
+    fn replay<'a>(&'a self, check: Option<(&'a dyn Simulation, WitnessProcess)>) -> Box<dyn Replay + 'a> {
+        let Some((twin, mut witness)) = check else {
             return Box::new(Reference { model: self, run: Sequential::new(self), checker: None });
         };
         let twin = (twin as &dyn Any).downcast_ref().expect("a twin is of the same model");
         // The run allocates from a shared heap as a worker would, so that memory from before it can be told apart.
         let heap = SharedHeap::create(1, AddressSpace::Half, true)
             .expect("a process can make a heap for one checked run");
-        let checker = Checker::new(self, twin).watch_memory(SharedHeap::private_frees);
+        let checker = Checker::new(self, twin)
+            .watch_memory(SharedHeap::private_frees)
+            .with_witness(Box::new(move |calls| witness.repeat(calls)));
         let run = heap.within(0, || Sequential::new(self));
         Box::new(Reference { model: self, run, checker: Some((checker, heap)) })
     }
@@ -187,6 +193,10 @@ impl<M: Model> Simulation for M {
 
     fn work(&self, template: Template) -> io::Result<()> {
         template.serve(self)
+    }
+
+    fn witness(&self, witness: Witness) -> io::Result<()> {
+        witness.serve(self)
     }
 
     fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Verdict> {

@@ -56,4 +56,7 @@ pub(crate) enum Command {
     /// Be one of a run's worker processes
     #[command(name = warpsim_runtime::WORKER_COMMAND, hide = true)]
     Worker,
+    /// Repeat the calls of a run with --check-handlers
+    #[command(name = warpsim_runtime::WITNESS_COMMAND, hide = true)]
+    Witness,
 }

@@ -46,7 +46,7 @@ pub use scenario::ModelKind;
 use scenario::Scenario;
 use warpsim_model::Bytes;
 use warpsim_recovery::HostId;
-use warpsim_runtime::{Simulation, Template};
+use warpsim_runtime::{Simulation, Template, Witness};
 
 #[cfg(feature = "allocator")]
 #[global_allocator]
@@ -92,6 +92,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Schema(arguments) => scenario::schema::print(&arguments, models),
         Command::Report { folders } => report::report(&folders, models),
         Command::Worker => work(models),
+        Command::Witness => witness(models),
     };
     exit_code(outcome.and_then(|()| if is_run { Ok(()) } else { display::check_output() }))
 }
@@ -116,6 +117,11 @@ pub fn load<'a>(
         Err(Failure::BadInput(report)) => Err(format!("{report:?}")),
         Err(failure) => Err(failure.to_string()),
     }
+}
+
+fn witness(models: &[ModelKind]) -> Result<(), Failure> {
+    let witness = Witness::receive().while_("waiting for a run's orders")?;
+    scenario::rebuild(witness.job(), models)?.witness(witness).while_("repeating a run's calls")
 }
 
 fn work(models: &[ModelKind]) -> Result<(), Failure> {

@@ -12,7 +12,7 @@ use warpsim_engine::{Diagnostic, check};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, HostId};
 use warpsim_rows::Sorter;
-use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage};
+use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage, WitnessProcess};
 
 use crate::claim::Claim;
 use crate::display::{self, Display, Process};
@@ -26,6 +26,8 @@ use crate::{arguments, partial};
 
 /// How many events a sequential run lets happen between two looks at the progress bar.
 pub(crate) const EVENTS_PER_UPDATE: u64 = 1 << 18;
+
+const WITNESSING: &str = "repeating the model's calls in another process";
 
 pub(crate) fn run(
     arguments: &arguments::Run,
@@ -59,6 +61,8 @@ pub(crate) fn run(
         });
     let mut checkpoints = checkpoints.transpose()?;
     let twin = arguments.check_handlers.then(|| scenario::rebuild(&scenario.job, models)).transpose()?;
+    let witness = || WitnessProcess::start(&scenario.job, arguments.common.handler_limit).while_(WITNESSING);
+    let check = twin.as_deref().map(|twin| witness().map(|witness| (twin, witness))).transpose()?;
     let (mut replay, start) = match branch {
         Some(branch) => {
             for piece in branch.pieces() {
@@ -75,7 +79,7 @@ pub(crate) fn run(
                 branch.commit.time(),
             )
         }
-        None => (scenario.simulation.replay(twin.as_deref()), Time::ZERO),
+        None => (scenario.simulation.replay(check), Time::ZERO),
     };
     let inherited_events = replay.totals().events();
     cuts.retain(|&cut| start < cut && cut < until);
@@ -121,6 +125,7 @@ pub(crate) fn run(
             }
             Err(check::Failure::Handler(diagnostic)) => return Err(Failure::Handler(diagnostic)),
             Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
+            Err(check::Failure::Witness(error)) => return Err(error).while_(WITNESSING),
         }
     }
 }
@@ -134,7 +139,8 @@ pub(crate) fn check_prefix(
 ) -> Result<(), Failure> {
     watch_handlers(scenario.simulation.clone(), handler_limit)?;
     let twin = scenario::rebuild(&scenario.job, models)?;
-    let mut replay = scenario.simulation.replay(Some(&*twin));
+    let witness = WitnessProcess::start(&scenario.job, handler_limit).while_(WITNESSING)?;
+    let mut replay = scenario.simulation.replay(Some((&*twin, witness)));
     loop {
         match replay.run(until, EVENTS_PER_UPDATE) {
             Ok(Pause::BudgetSpent(_)) => drop(replay.take_rows()),
@@ -142,6 +148,7 @@ pub(crate) fn check_prefix(
             Ok(Pause::Reached | Pause::Ended) | Err(check::Failure::Impossible(_)) => break,
             Err(check::Failure::Handler(diagnostic)) => return Err(Failure::Handler(diagnostic)),
             Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
+            Err(check::Failure::Witness(error)) => return Err(error).while_(WITNESSING),
         }
     }
     display.note(&format!("The handlers have passed their check, up to {until}."));

@@ -116,6 +116,7 @@ fn advance(
             Ok(Pause::Reached | Pause::Ended) => return Ok(None),
             Err(check::Failure::Impossible(bug) | check::Failure::Handler(bug)) => return Ok(Some(bug)),
             Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
+            Err(check::Failure::Witness(_)) => unreachable!("only the check mode has a witness"),
         }
     }
 }

@@ -3,14 +3,17 @@
 //! It finds the ways in which a model can make a parallel run differ from a sequential one: a state or an
 //! event that does not come back, a `start` or a handler that is not deterministic, a state that holds memory which
 //! other workers can't reach, credits that can't be counted early, statistics that depend on the order of events, and
-//! a model that changes during the run or is not built alike each time.
+//! a model that changes during the run or is not built alike each time or in each process.
 
 mod behaviour;
 mod credits;
 mod hindsight;
+mod isolation;
 mod output;
 mod start;
 mod travel;
+
+use std::io;
 
 use warpsim_model::kernel::{Call, Effects, Envelope, Key};
 use warpsim_model::{Impossible, LpId, Model, Output, Time, impossible};
@@ -18,6 +21,8 @@ use warpsim_model::{Impossible, LpId, Model, Output, Time, impossible};
 use self::behaviour::{Behaviour, reload, save};
 use self::credits::CreditCheck;
 use self::hindsight::Hindsight;
+use self::isolation::{Isolation, Occasion};
+pub use self::isolation::{PastCall, Repeater, Witness};
 use self::output::{End, OrderCheck, Published, result_at_zero};
 use self::travel::travel;
 use crate::current_event::CurrentEvent;
@@ -30,6 +35,9 @@ use crate::{Diagnostic, HookPanic, Ledger};
 /// A partial result may be drawn at any time, so `finish` is checked after one event in so many.
 const FINISH_EVERY: u64 = 61;
 
+/// So many events are run between two looks at whether the witness has enough to repeat. Their states may be large.
+const EVENTS_AT_A_TIME: u64 = 16;
+
 /// Why a checked run stopped short.
 #[derive(Debug)]
 pub enum Failure {
@@ -39,6 +47,8 @@ pub enum Failure {
     Handler(Box<Diagnostic>),
     /// Other code of the model's has panicked. Only a caller that [catches](crate::catch_hook_panics) that finds it.
     Hook(HookPanic),
+    /// The [`Witness`] has failed, so the model could not be checked.
+    Witness(io::Error),
 }
 
 /// Runs a whole model in the check mode, and returns its ledger.
@@ -65,6 +75,7 @@ pub struct Checker<'m, M: Model> {
     events: u64,
     credits: CreditCheck<M>,
     hindsight: Hindsight<M>,
+    isolation: Option<Isolation<'m, M>>,
     order: OrderCheck<M>,
     /// See [`Self::watch_memory`].
     private_frees: fn() -> u64,
@@ -83,6 +94,7 @@ impl<'m, M: Model> Checker<'m, M> {
             events: 0,
             credits: CreditCheck::new(lps),
             hindsight: Hindsight::new(lps),
+            isolation: None,
             order: OrderCheck::new(model),
             private_frees: || 0,
         }
@@ -94,30 +106,64 @@ impl<'m, M: Model> Checker<'m, M> {
         Self { private_frees, ..self }
     }
 
+    /// Also has a `witness` repeat every call.
+    pub fn with_witness(self, witness: Witness<'m>) -> Self {
+        Self { isolation: Some(Isolation::new(self.model, witness)), ..self }
+    }
+
     /// As [`Sequential::run`], with every event checked.
-    pub fn run(&mut self, run: &mut Sequential<M>, until: Time, budget: u64) -> Result<Pause, Failure> {
+    pub fn run(&mut self, run: &mut Sequential<M>, until: Time, mut budget: u64) -> Result<Pause, Failure> {
         if self.first_result.is_none() {
             self.check_starts(run).map_err(Failure::Handler)?;
+            self.isolate(|isolation| {
+                let starts = (0..run.lps().0.len() as u32).map(|id| Occasion::Start(LpId(id)));
+                [Occasion::Design]
+                    .into_iter()
+                    .chain(starts)
+                    .try_for_each(|call| isolation.note(call, Vec::new()))
+            })?;
         }
+        let end = loop {
+            let events = budget.min(EVENTS_AT_A_TIME);
+            budget -= events;
+            match self.run_events(run, until, events)? {
+                Pause::Ended => break End { time: run.totals().end, is_partial: false },
+                Pause::Reached => break End { time: until, is_partial: true },
+                pause if budget == 0 => return Ok(pause),
+                Pause::BudgetSpent(_) => self.isolate(Isolation::repeat_if_due)?,
+            }
+        };
+        let statistics = self.check_result(run.lps(), end).map_err(Failure::Handler)?;
+        self.isolate(|isolation| {
+            for (id, lp) in (0..).map(LpId).zip(run.lps().0) {
+                isolation.note(Occasion::Finish(id, end), save(lp).unwrap_or_default())?;
+            }
+            statistics.map_or(Ok(()), |saved| isolation.note(Occasion::Conclude(end), saved))?;
+            isolation.conclude()
+        })?;
+        Ok(if end.is_partial { Pause::Reached } else { Pause::Ended })
+    }
+
+    fn isolate(
+        &mut self,
+        check: impl FnOnce(&mut Isolation<'m, M>) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        self.isolation.as_mut().map_or(Ok(()), check)
+    }
+
+    fn run_events(&mut self, run: &mut Sequential<M>, until: Time, budget: u64) -> Result<Pause, Failure> {
         let mut at_fault = false;
         let result = run.run_with(until, budget, |lp, envelope, call| {
             CurrentEvent::around(envelope.key, envelope.to, || self.run_twice(lp, envelope, call))
                 .inspect_err(|_| at_fault = true)?
         });
-        let pause = result.map_err(|bug| if at_fault { Failure::Handler(bug) } else { self.judge(bug) })?;
-        let end = match pause {
-            Pause::Ended => End { time: run.totals().end, is_partial: false },
-            Pause::Reached => End { time: until, is_partial: true },
-            Pause::BudgetSpent(_) => return Ok(pause),
-        };
-        self.check_result(run.lps(), end).map_err(Failure::Handler)?;
-        Ok(pause)
+        result.map_err(|bug| if at_fault { Failure::Handler(bug) } else { self.judge(bug) })
     }
 
     /// A handler's failure is the design's, unless something that LPs share may have caused it.
     fn judge(&mut self, bug: Box<Diagnostic>) -> Failure {
         match self.hindsight.repeat_all(self.twin) {
-            Ok(()) => Failure::Impossible(bug),
+            Ok(()) => self.isolate(Isolation::conclude).err().unwrap_or(Failure::Impossible(bug)),
             Err(reason) => Failure::Handler(Box::new(Diagnostic { reason: reason.to_string(), ..*bug })),
         }
     }
@@ -145,11 +191,12 @@ impl<'m, M: Model> Checker<'m, M> {
         Ok(())
     }
 
+    /// Returns the run's statistics, as saved.
     fn check_result(
         &mut self,
         (lps, lookaheads): (&[Process<M>], &Lookaheads),
         end: End,
-    ) -> Result<(), Box<Diagnostic>> {
+    ) -> Result<Option<Vec<u8>>, Box<Diagnostic>> {
         for (id, lp) in (0..).map(LpId).zip(lps) {
             end.check_finish(self.model, id, lp)
                 .map_err(|reason| Diagnostic::of_finish(self.model, id, &lp.state, end.time, &reason))?;
@@ -157,14 +204,14 @@ impl<'m, M: Model> Checker<'m, M> {
         let blame = |reason| Box::new(Diagnostic::of_conclusion(end.time, &reason));
         self.hindsight.repeat_all(self.twin).map_err(blame)?;
         let order = std::mem::replace(&mut self.order, OrderCheck::new(self.model));
-        order.conclude([self.model, self.twin], lps, end).map_err(blame)?;
+        let statistics = order.conclude([self.model, self.twin], lps, end).map_err(blame)?;
         if self.first_result != Some(result_at_zero(self.model, lookaheads)) {
             return Err(blame(impossible!(
                 "`start`, `finish` or `conclude` gives something else than before the run. It reads what the run has \
                  left in the model or a `static`, which each worker keeps to itself: use `Context::observe`"
             )));
         }
-        Ok(())
+        Ok(statistics)
     }
 
     /// The outer error is a broken rule; the inner one is the handler's own.
@@ -218,6 +265,9 @@ impl<'m, M: Model> Checker<'m, M> {
         call.effects.sends.iter().try_for_each(|sent| travel(sent.event).map(drop))?;
         self.credits.note(call.effects.sends.iter());
         self.order.note([self.model, self.twin], &call.effects.observations);
+        if let Some(isolation) = &mut self.isolation {
+            isolation.note_event((envelope, saved.clone()), &original, call.effects);
+        }
         if original.verdict.is_ok() {
             self.check_later(lp, envelope, saved, &original)?;
         }

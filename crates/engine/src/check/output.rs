@@ -1,5 +1,6 @@
 //! Checks that what `tally`, `finish` and `conclude` give depends neither on earlier calls, nor on what saving loses.
 
+use serde::{Deserialize, Serialize};
 use warpsim_model::kernel::{Call, Effects, Rows};
 use warpsim_model::{Impossible, LpId, Model, Output, Statistics, Table, TableId, Time, ensure};
 
@@ -28,7 +29,7 @@ struct Part<M: Model> {
 }
 
 /// All that is published of a run, but for its rows, of which it has hashes.
-#[derive(PartialEq)]
+#[derive(PartialEq, Hash)]
 pub(super) struct Published {
     totals: Option<(String, u64)>,
     conclusions: Option<(String, u64)>,
@@ -52,21 +53,23 @@ impl<M: Model> OrderCheck<M> {
         }
     }
 
-    /// Finishes the LPs, and compares the two results. An LP whose `finish` panics ends the run anyway.
+    /// Finishes the LPs, and compares the two results. Returns the statistics, as saved, unless a `finish` panics, which
+    /// ends the run anyway.
     pub fn conclude(
         mut self,
         [model, twin]: [&M; 2],
         lps: &[Process<M>],
         end: End,
-    ) -> Result<(), Impossible> {
+    ) -> Result<Option<Vec<u8>>, Impossible> {
         self.tally_batch([model, twin]);
         let lps = (0..lps.len() as u32).map(LpId).zip(lps);
         for (id, lp) in lps.clone() {
             if self.in_order.finish(model, (id, lp), end, &self.tables).is_none() {
-                return Ok(());
+                return Ok(None);
             }
         }
         lps.rev().for_each(|lp| self.scatter(|part, tables| part.finish(twin, lp, end, tables)));
+        let saved = attempt(|| postcard::to_stdvec(&self.in_order.output.statistics).ok());
         let expected = self.in_order.publish(model, end, &self.tables);
         let found = self.scattered.map(|whole| whole.publish(twin, end, &self.tables));
         ensure!(
@@ -79,7 +82,7 @@ impl<M: Model> OrderCheck<M> {
             "`conclude` gives something else when it is called again. It must depend only on the design and the \
              statistics, and not on the order of a hash map"
         );
-        Ok(())
+        Ok(saved)
     }
 
     fn tally_batch(&mut self, [model, twin]: [&M; 2]) {
@@ -159,6 +162,17 @@ impl<M: Model> Part<M> {
     }
 }
 
+/// Of what `conclude` makes of some `saved` statistics.
+pub(super) fn hash_conclusion<M: Model>(model: &M, saved: &[u8], end: End, tables: &[Table]) -> Option<u64> {
+    let mut whole = Part::new();
+    whole.output.statistics = postcard::from_bytes(saved).ok()?;
+    Some(hash_in_any_order([whole.publish(model, end, tables)]))
+}
+
+pub(super) fn hash_output<S: Statistics>(output: Output<S>, tables: &[Table]) -> u64 {
+    hash_in_any_order([(hash_rows(output.rows(), tables), show_total(output.statistics))])
+}
+
 /// Rows are sorted when they are published, so their order does not count.
 fn hash_rows(rows: &Rows, tables: &[Table]) -> u64 {
     hash_in_any_order(tables.iter().enumerate().flat_map(|(id, table)| {
@@ -168,7 +182,7 @@ fn hash_rows(rows: &Rows, tables: &[Table]) -> u64 {
 }
 
 /// Where a result is drawn.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct End {
     pub time: Time,
     pub is_partial: bool,
@@ -194,7 +208,7 @@ impl End {
         Ok(())
     }
 
-    fn finish<M: Model>(
+    pub fn finish<M: Model>(
         self,
         model: &M,
         id: LpId,

@@ -1,8 +1,8 @@
 //! What a model keeps outside its LPs, and code of its that only a parallel run calls.
 
 use std::collections::HashMap;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{LazyLock, Mutex};
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::check::{self, Failure};
@@ -23,8 +23,6 @@ enum Habit {
     Signals,
     /// They fail when they see it.
     SignalsAndFails,
-    /// Only one event reads it, long after the start.
-    SignalsOnce,
     CountsForFinish,
     CountsForConclude,
     NumbersRows,
@@ -32,8 +30,6 @@ enum Habit {
     HashesInStart,
     HashesInHandler,
     HashesInConclude,
-    /// The handler goes by the order of a map that each process makes once.
-    HashesInStatic,
     PacksWithLargeForm,
     PanicsInLane,
     PanicsInWarmUp,
@@ -70,9 +66,7 @@ impl Clocks {
 
     /// With this habit, a number that depends on the map's order.
     fn order(&self, habit: Habit) -> u64 {
-        static MAP: LazyLock<HashMap<u64, u64>> = LazyLock::new(|| Clocks::new(Habit::Harmless).map);
-        let map = if habit == Habit::HashesInStatic { &MAP } else { &self.map };
-        let keys = map.keys().filter(|_| self.habit == habit);
+        let keys = self.map.keys().filter(|_| self.habit == habit);
         keys.fold(0, |hash: u64, key| hash.wrapping_mul(37).wrapping_add(*key))
     }
 
@@ -111,9 +105,7 @@ impl Model for Clocks {
         cx: &mut Context<Self>,
     ) -> Result<(), Impossible> {
         match self.habit {
-            Habit::Signals | Habit::SignalsAndFails | Habit::SignalsOnce
-                if (cx.me(), number) == (LpId(0), 70) =>
-            {
+            Habit::Signals | Habit::SignalsAndFails if (cx.me(), number) == (LpId(0), 70) => {
                 self.shared.store(1, Relaxed);
             }
             Habit::CountsForFinish | Habit::CountsForConclude => {
@@ -123,12 +115,7 @@ impl Model for Clocks {
         }
         ensure!(cx.me() == LpId(0) || self.shared(Habit::SignalsAndFails) == 0, "the flag is up");
         *sum += *self.squares.lock().unwrap().entry(number).or_insert(u64::from(number * number));
-        *sum ^= self.shared(Habit::Signals)
-            ^ self.order(Habit::HashesInHandler)
-            ^ self.order(Habit::HashesInStatic);
-        if (cx.me(), number) == (LpId(LPS - 1), 80) {
-            *sum += self.shared(Habit::SignalsOnce);
-        }
+        *sum ^= self.shared(Habit::Signals) ^ self.order(Habit::HashesInHandler);
         self.map.values().filter(|_| number == 5).for_each(|&value| cx.observe(value));
         if number < TICKS {
             let form = if self.habit == Habit::PacksWithLargeForm { Packed::FORMS } else { 0 };
@@ -188,13 +175,6 @@ fn a_flag_that_lps_share_is_named() {
     assert_named(Habit::Signals, "now that later events have happened");
 }
 
-/// This is still open. The one event that reads the flag finds it up whenever it is repeated.
-#[test]
-#[should_panic(expected = "was not named")]
-fn a_flag_that_only_one_event_reads_is_named() {
-    assert_named(Habit::SignalsOnce, "");
-}
-
 #[test]
 fn a_failure_that_a_shared_flag_causes_is_no_verdict_on_the_design() {
     assert_named(Habit::SignalsAndFails, "now that later events have happened");
@@ -217,13 +197,6 @@ fn the_order_of_a_hash_map_in_the_model_is_named() {
     [Habit::HashesInStart, Habit::HashesInHandler, Habit::HashesInConclude]
         .into_iter()
         .for_each(|habit| assert_named(habit, "hash map"));
-}
-
-/// This is still open. The order differs between processes, and the check has only one.
-#[test]
-#[should_panic(expected = "was not named")]
-fn the_order_of_a_hash_map_in_a_static_is_named() {
-    assert_named(Habit::HashesInStatic, "");
 }
 
 #[test]

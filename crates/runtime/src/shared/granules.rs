@@ -160,7 +160,7 @@ unsafe fn map_shared(start: *mut u8, bytes: usize) -> io::Result<*mut u8> {
 }
 
 /// Values in shared memory of their own.
-pub(super) fn shared_slice<T>(length: usize, make: impl Fn(usize) -> T) -> io::Result<&'static [T]> {
+pub(crate) fn shared_slice<T>(length: usize, make: impl Fn(usize) -> T) -> io::Result<&'static [T]> {
     // SAFETY: the mapping is new, page-aligned, long enough and never unmapped, and every value is written first.
     unsafe {
         let start = map_shared(ptr::null_mut(), length * size_of::<T>())?.cast::<T>();

@@ -5,7 +5,7 @@ use crate::program::{Finished, Program};
 
 /// Checks that a run has published nothing, and has said all of `phrases`, however its lines are wrapped.
 #[track_caller]
-fn assert_named(run: &Finished, phrases: &[&str]) {
+pub fn assert_named(run: &Finished, phrases: &[&str]) {
     let words =
         Vec::from_iter(run.stderr.split_whitespace().filter(|word| !["│", "|"].contains(word))).join(" ");
     assert!(run.status == Some(1) && phrases.iter().all(|phrase| words.contains(phrase)), "{words}");

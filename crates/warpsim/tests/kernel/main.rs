@@ -5,6 +5,7 @@ mod bad_input;
 mod deadline;
 mod exactness;
 mod habits;
+mod isolation;
 mod known_issues;
 mod limits;
 mod memory_estimate;

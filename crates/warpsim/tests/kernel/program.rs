@@ -37,7 +37,13 @@ impl Program {
         Self { path, scenario: "tests/fixtures/relay_race.toml".into(), flags: flags.to_owned() }
     }
 
-    /// The other program in `fixtures`.
+    /// The one whose LPs read from outside.
+    pub fn clocks(flags: &str) -> Self {
+        let path = Path::new(WARPSIM).with_file_name("examples/clocks");
+        Self { path, scenario: "tests/fixtures/clocks.toml".into(), flags: flags.to_owned() }
+    }
+
+    /// The one with bad habits.
     pub fn habit(habit: &str) -> Self {
         let path = Path::new(WARPSIM).with_file_name("examples/habits");
         Self { path, scenario: "tests/fixtures/habits.toml".into(), flags: format!("--set habit={habit}") }
