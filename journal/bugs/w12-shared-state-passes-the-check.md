@@ -14,6 +14,17 @@ time zero before and after the run. It calls the two hints, and checks the form.
 **Test.** `engine/tests/habits/sharing.rs`. A cache in the model, and rows in the order of a hash map, still pass.
 
 **Cost.** The check holds the model twice and a few hundred saved states, and is a little slower. Other runs are not touched.
-**Still open:** one process can't show an input that is constant within it, such as a hash map in a `static`; and a sample can miss a
-flag that few events read. `the_order_of_a_hash_map_in_a_static_is_named` and `a_flag_that_only_one_event_reads_is_named` are
-expected to fail. `warpsim verify` finds most of those.
+
+**Second fix** (not yet checked independently). One process can't show an input that is constant within it, such as a hash map in a
+`static`, and a sample can miss a flag that few events read. So the check starts a *witness*, which builds the model and forks a process for
+each LP. That repeats all of the LP's calls, the last first (`check/isolation.rs`). At the end all events run again on the used model, which
+shows a flag that is raised only after it is read. Tests: `warpsim/tests/kernel/isolation.rs`, which has the two that were expected to fail.
+The check takes about three times as long, and holds the model a third time, the LPs twice and 64 MiB of calls.
+
+**Open.** A flag that the reader's own LP raises before and after the reading, within one batch of calls. Only a process for each call would
+show it. A batch has at most 127, which LPs share by their numbers. With 1,021, a check of 1,000 endpoints spent most of its time forking.
+`so_is_one_that_the_reader_raises_before_and_after` is expected to fail.
+
+**What no finite check can find.** A check sees some runs of the model, and safe Rust may read the clock, a file or the machine's name. For any
+finite set of runs, some model agrees in all of them and differs in the next. Likewise a hash map of two keys has one order in n processes,
+one time in 2ⁿ⁻¹. And a handler may misbehave only in a state that a wrong guess leads to, of which there is no end.

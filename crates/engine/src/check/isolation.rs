@@ -21,9 +21,9 @@ use crate::panics::attempt;
 use crate::sequential::Sequential;
 
 /// Calls are repeated once they take so many bytes.
-const BATCH_BYTES: usize = 32 << 20;
+const BATCH_BYTES: usize = 64 << 20;
 /// A batch takes at most so many processes. In a larger model, LPs that are this far apart share one.
-const PROCESSES: u32 = 1021;
+const PROCESSES: u32 = 127;
 
 /// Has a new process repeat some calls with a [`Repeater`], and returns the place of the first that does something else.
 pub type Witness<'a> = Box<dyn FnMut(&[PastCall]) -> io::Result<Option<usize>> + 'a>;

@@ -28,6 +28,13 @@ fn a_flag_that_only_one_event_reads_is_named() {
     }
 }
 
+/// This is still open. Only a process for each event would show it.
+#[test]
+#[should_panic(expected = "was not named")]
+fn so_is_one_that_the_reader_raises_before_and_after() {
+    assert_eq!(check("flag-in-static", "handler", "[49,0,100]").status, Some(1), "it was not named");
+}
+
 #[test]
 fn so_is_one_that_only_tally_reads() {
     assert_named(&check("flag-in-static", "tally", EARLIER), &["LP 49", "`tally`", IN_A_NEW_PROCESS]);
