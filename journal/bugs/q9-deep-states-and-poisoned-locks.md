@@ -16,5 +16,9 @@ poisoned lock after an earlier panic ends its process. As after any abort, new w
 own, or a model that speculation changes in another way, is not helped.
 
 **Checked independently.** Both tests hold. A real panic under a lock that `name` also takes ends with status 1 in parallel, and
-not with its diagnostic. That is **open**: `a_panic_under_a_lock_that_name_takes_too_gets_its_diagnostic` is expected to fail. A lock
-that `finish` takes was tried too, and does no harm.
+not with its diagnostic. A lock that `finish` takes was tried too, and does no harm.
+
+**Second fix** (not yet checked independently). The worker panicked again as it named the LP, and took that poison for speculation's. Now a
+panic is described at once, by the process that had it, and only the poison of an earlier failure ends that process. So the diagnostic is the
+sequential one, in which the name "can't be shown". Test: `a_panic_under_a_lock_that_name_takes_too_gets_its_diagnostic`. Each speculative
+panic now prints its LP's state.

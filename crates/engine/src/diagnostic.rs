@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::kernel::Envelope;
 use warpsim_model::{Impossible, LpId, Model, Time};
 
-use crate::panics::attempt;
+use crate::current_event::CurrentEvent;
+use crate::panics::{attempt, describe};
 
 /// Stands in a diagnostic for what a failure outside any event does not have.
 const NONE: &str = "(none)";
@@ -43,19 +44,21 @@ impl Diagnostic {
         state: &M::Lp,
         reason: &Impossible,
     ) -> Self {
-        Self {
+        let print = || Self {
             lp: show(|| model.name(envelope.to)),
             time_ps: envelope.key.time().0,
             event: show(|| format!("{:?}", envelope.event)),
             sender: show(|| model.name(envelope.key.sender())),
             reason: reason.to_string(),
             state: show(|| format!("{state:?}")),
-        }
+        };
+        // If this ends the process, the event is passed again without speculation.
+        CurrentEvent::around(envelope.key, envelope.to, || describe(print))
     }
 
     pub(crate) fn of_start<M: Model>(model: &M, lp: LpId, reason: &Impossible) -> Self {
         Self {
-            lp: show(|| model.name(lp)),
+            lp: describe(|| show(|| model.name(lp))),
             ..Self::between_events("(the start of the run)", Time::ZERO, reason)
         }
     }
@@ -67,7 +70,7 @@ impl Diagnostic {
         end: Time,
         reason: &Impossible,
     ) -> Self {
-        let (lp, state) = (show(|| model.name(lp)), show(|| format!("{state:?}")));
+        let (lp, state) = describe(|| (show(|| model.name(lp)), show(|| format!("{state:?}"))));
         Self { lp, state, ..Self::of_conclusion(end, reason) }
     }
 

@@ -6,7 +6,6 @@
 
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Once, OnceLock};
 
 use warpsim_model::{Impossible, impossible, kernel};
@@ -17,6 +16,10 @@ thread_local! {
     static LAST_PANIC: Cell<Option<(String, String)>> = const { Cell::new(None) };
     /// The hook out of which a panic is unwinding.
     static PANICKED_HOOK: Cell<Option<&'static str>> = const { Cell::new(None) };
+    /// How many panics there have been, and how many when a failure was last [described](describe).
+    static PANICS: Cell<u64> = const { Cell::new(0) };
+    static DESCRIBED: Cell<u64> = const { Cell::new(0) };
+    static IS_DESCRIBING: Cell<bool> = const { Cell::new(false) };
 }
 
 static ON_POISONED_LOCK: OnceLock<fn() -> !> = OnceLock::new();
@@ -91,10 +94,26 @@ pub fn on_poisoned_lock(leave: fn() -> !) {
     _ = ON_POISONED_LOCK.set(leave);
 }
 
+/// Describes the last failure. A lock that this failure has poisoned itself is no reason to [leave](on_poisoned_lock),
+/// since a sequential run finds it so too.
+pub(crate) fn describe<T>(print: impl FnOnce() -> T) -> T {
+    IS_DESCRIBING.set(true);
+    let description = print();
+    IS_DESCRIBING.set(false);
+    DESCRIBED.set(PANICS.get());
+    description
+}
+
+/// Whether there has been a panic since a failure was last [described](describe).
+pub(crate) fn has_new_panic() -> bool {
+    PANICS.get() > DESCRIBED.get()
+}
+
 fn mind_poison(message: &str) {
-    static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
+    let panics = PANICS.replace(PANICS.get() + 1);
+    let earlier = if IS_DESCRIBING.get() { DESCRIBED.get() } else { panics };
     let is_poisoned = ["PoisonError", "previously been poisoned"].iter().any(|words| message.contains(words));
-    if HAS_PANICKED.swap(true, Relaxed) && is_poisoned {
+    if earlier > 0 && is_poisoned {
         ON_POISONED_LOCK.get().inspect(|leave| leave());
     }
 }

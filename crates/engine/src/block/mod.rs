@@ -49,9 +49,10 @@ use lanes::Lanes;
 use lp::Lp;
 use quantum_room::QuantumRoom;
 pub(crate) use saving_time::SavingTime;
+use suspension::Suspension;
 use unconfirmed::LazyCancellation;
 use warpsim_model::kernel::{Call, Effects, Envelope, Key};
-use warpsim_model::{Impossible, LpId, Model, Output, Time};
+use warpsim_model::{LpId, Model, Output, Time};
 
 use crate::execution::Process;
 use crate::panics::hook;
@@ -112,9 +113,6 @@ pub(crate) struct Block<M: Model> {
     revival: Key,
     spent: Spent,
 }
-
-/// The event that an LP found impossible, and why.
-type Suspension<E> = (Envelope<E>, Impossible);
 
 /// What a block has done on speculation in one round of GVT.
 #[derive(Default)]

@@ -10,6 +10,15 @@ use warpsim_model::{Impossible, LpId, Model};
 use super::page::{Before, Status};
 use super::{Block, Turn};
 use crate::Diagnostic;
+use crate::panics::has_new_panic;
+
+/// The event that an LP found impossible, and why.
+pub(super) struct Suspension<E> {
+    envelope: Envelope<E>,
+    reason: Impossible,
+    /// A panic is described at once, as in a sequential run. It may have poisoned a lock in this process alone.
+    diagnostic: Option<Box<Diagnostic>>,
+}
 
 impl<M: Model> Turn<'_, M> {
     /// Freezes an LP at an event that it found impossible. A safe event has no `before`, since nothing can undo it.
@@ -25,7 +34,10 @@ impl<M: Model> Turn<'_, M> {
     ) {
         self.worker.effects.clear();
         self.record(envelope, Status::Failed, before.unwrap_or(Before::NOTHING));
-        self.block.suspended.insert((envelope.key, envelope.to), (envelope, reason));
+        let state = &self.block.lps[self.block.index(envelope.to)].process.state;
+        let diagnostic =
+            has_new_panic().then(|| Diagnostic::of_event(self.model, &envelope, state, &reason).into());
+        self.block.suspended.insert((envelope.key, envelope.to), Suspension { envelope, reason, diagnostic });
         self.worker.activity.suspensions += 1;
     }
 
@@ -52,7 +64,9 @@ impl<M: Model> Block<M> {
         if let Some((_, diagnostic)) = self.bug.as_ref().filter(|&&(failed, _)| failed == trigger) {
             return Some(Diagnostic::clone(diagnostic));
         }
-        let (envelope, reason) = self.suspended.values().next().filter(|(first, _)| first.key == trigger)?;
-        Some(Diagnostic::of_event(model, envelope, &self.lps[self.index(envelope.to)].process.state, reason))
+        let Suspension { envelope, reason, diagnostic } =
+            self.suspended.values().next().filter(|first| first.envelope.key == trigger)?;
+        let state = &self.lps[self.index(envelope.to)].process.state;
+        diagnostic.as_deref().cloned().or_else(|| Some(Diagnostic::of_event(model, envelope, state, reason)))
     }
 }

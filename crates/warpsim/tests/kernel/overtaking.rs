@@ -17,3 +17,15 @@ fn a_lock_that_a_speculative_panic_poisons_is_no_bug_of_the_design() {
     let race = Program::relay_race("--set bug=poison-when-overtaken");
     assert_eq!(race.run(FAR_AHEAD).result(), race.run("--sequential").result());
 }
+
+#[test]
+fn a_panic_under_a_lock_that_name_takes_too_gets_its_diagnostic() {
+    let race = Program::relay_race("--set bug=poison-for-name");
+    let reference = race.run("--sequential");
+    assert_eq!(reference.status, Some(3));
+    for flags in ["--workers 1 --optimism none", "--workers 3", FAR_AHEAD] {
+        let run = race.run(flags);
+        assert_eq!(run.status, Some(3), "there is no diagnostic: {}", run.stderr);
+        assert_eq!(run.json("diagnostic.json"), reference.json("diagnostic.json"));
+    }
+}
