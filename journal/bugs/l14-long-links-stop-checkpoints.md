@@ -26,9 +26,10 @@ of such a model now saves states, and on two hosts took 14,415 rounds where look
 with `--optimism none`, hardly any `--memory`, huge states), it takes up to a round for each event. A burst far denser than an event a
 nanosecond still makes a long round.
 
-**Open: several hosts with `--optimism none`.** The short stride was tried there too. It saves the burst, but a sparse run's rounds (counted on
-one host) rose from 8,013 to 2,000,002, each of which would be an exchange. A quiet host can't know of another's burst, so it must either wait
-often or be able to go back. Such runs keep the long stride, by a flag in the reports, since hosts may differ in `--optimism`.
-`so_is_such_a_burst_on_hosts_that_may_not_speculate` is expected to fail.
-
 **Checked independently.** After the second fix, sparse and bursty networks held on one and two hosts, under each optimism.
+
+**Third fix** (not yet checked independently), for several hosts with `--optimism none`. The short stride alone had failed there: a sparse run's
+rounds rose from 8,013 to 2,000,002. A quiet host can't know of another's burst, so it must be able to go back. It now runs the rest of its
+lookahead with a history, which only a cut can undo, and reports once it has run 4,096 events. Those events are certain, so no handler sees a
+guess, which the seeded simulation asserts. Test: `so_is_such_a_burst_on_hosts_that_may_not_speculate`. Such runs now save states, within
+`--memory`, and may count events as rolled back. With no room for that, they take up to an exchange for each event. Reports lose their extra byte.

@@ -111,9 +111,7 @@ fn so_is_such_a_burst_on_two_hosts() {
     assert!(longest <= 4 * ROUND_WORK, "{longest} events went unsaved");
 }
 
-/// This is still open. Short strides would make a sparse run crawl, so a quiet spell lets them grow to the whole lookahead.
 #[test]
-#[should_panic(expected = "events went unsaved")]
 fn so_is_such_a_burst_on_hosts_that_may_not_speculate() {
     let longest = on_two_hosts(&undeclared_burst(), [Optimism::None; 2], true).longest_unsaved;
     assert!(longest <= 4 * ROUND_WORK, "{longest} events went unsaved");

@@ -146,7 +146,7 @@ impl Quota {
             kept: (options.memory.0 / 4).min(KEPT_BYTES) as usize / blocks,
             spare: options.memory.0 as usize / 8 / blocks,
             work: options.tuning.speculation.div_ceil(blocks),
-            limits_saving: options.optimism == Optimism::Auto,
+            limits_saving: matches!(options.optimism, Optimism::Auto | Optimism::None),
         }
     }
 }

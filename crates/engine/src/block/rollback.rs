@@ -34,6 +34,7 @@ impl<M: Model> Turn<'_, M> {
                 activity.woken_by_anti_message += u64::from(cause == Cause::AntiMessage);
             }
         }
+        activity.corrected += u64::from(undone > 0 && cause != Cause::Caution);
         block.lps[index].was_undone |= undone > 0;
         block.stale.extend((undone > 0).then_some(id));
         self.worker.work += undone;

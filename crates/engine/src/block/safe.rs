@@ -96,7 +96,7 @@ impl<M: Model> Turn<'_, M> {
     }
 
     #[inline]
-    fn note_real_sends(&mut self) {
+    pub(super) fn note_real_sends(&mut self) {
         let Workspace { effects, last_real, .. } = self.worker;
         for sent in effects.sends.iter().filter(|sent| !sent.event.is_maintenance()) {
             *last_real = sent.key.max(*last_real);

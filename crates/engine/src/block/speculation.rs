@@ -62,7 +62,7 @@ impl<M: Model> Turn<'_, M> {
         // Keep-alives never run out, so a block with nothing real to do would fill its memory with them
         // in every round, only for the next real event to undo them all.
         if envelope.event.is_maintenance() && envelope.key > last_real {
-            if block.spent.past_the_end >= block.quota.work.div_ceil(8) {
+            if self.plan.is_certain || block.spent.past_the_end >= block.quota.work.div_ceil(8) {
                 block.calendar.push(&envelope);
                 return None;
             }
@@ -83,7 +83,7 @@ impl<M: Model> Turn<'_, M> {
         if work > FREE_SAVING && block.quota.limits_saving {
             block.saving_debt += REPAYMENT * (work - FREE_SAVING);
         }
-        self.worker.activity.speculated += 1;
+        self.worker.activity.speculated += u64::from(!self.plan.is_certain);
 
         if let Err(reason) = self.execute(&envelope, Certainty::Speculative) {
             return self.suspend(envelope, Some(before), reason);
@@ -95,7 +95,11 @@ impl<M: Model> Turn<'_, M> {
         if is_revival {
             self.worker.effects.clear();
         }
+        self.worker.work += self.worker.effects.sends.len() / WEIGHING;
         self.record(envelope, Status::Ran, before);
+        if self.plan.is_certain {
+            self.note_real_sends();
+        }
         self.dispatch();
         if is_revival {
             self.roll_back(envelope.to, envelope.key, Cause::Caution);

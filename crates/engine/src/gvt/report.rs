@@ -43,7 +43,7 @@ impl Report {
         processed: 0,
         rolled_back: 0,
         frame_bytes: 0,
-        pace: Pace { workers: 0, elapsed: 0, waited: 0, busiest: 0, needs_long_strides: false },
+        pace: Pace { workers: 0, elapsed: 0, waited: 0, busiest: 0 },
     };
 
     /// Combines two reports.
@@ -81,8 +81,6 @@ pub struct Pace {
     pub waited: u64,
     /// The events that the busiest worker of each of a host's rounds has committed, added up since the last GVT.
     pub busiest: u64,
-    /// Whether any of them has peers and may not speculate. Hosts can differ in that, but must agree on the stride.
-    pub needs_long_strides: bool,
 }
 
 impl Pace {
@@ -93,7 +91,6 @@ impl Pace {
             elapsed: self.elapsed.max(other.elapsed),
             waited: self.waited.saturating_add(other.waited),
             busiest: self.busiest.max(other.busiest),
-            needs_long_strides: self.needs_long_strides || other.needs_long_strides,
         }
     }
 }

@@ -29,6 +29,8 @@ counts! {
     speculated,
     /// Events undone.
     rolled_back,
+    /// Rollbacks for a straggler or an anti-message. Only those follow a state that the run never has.
+    corrected,
     /// Sent events that were cancelled, within a worker or between two.
     anti_messages,
     /// Sends of undone events that were repeated, and so needed no anti-message.

@@ -17,6 +17,8 @@ pub(crate) struct RoundPlan {
     pub horizon: Key,
     /// Events below this key may run on speculation.
     pub limit: Key,
+    /// Whether those are all certain to happen, and have a history only so that a cut can undo them.
+    pub is_certain: bool,
     /// Nothing at or after this key may run, because a checkpoint is to be cut there.
     pub barrier: Key,
     /// The latest real event that is known to belong to the run.

@@ -40,6 +40,11 @@ pub(super) struct Coordinator {
     /// round before.
     goal: Key,
     reached: Key,
+    /// Or when it has finished its safe events and run `enough_work` in this round of GVT, if all that is certain.
+    work: u64,
+    enough_work: u64,
+    /// Whether it has peers, and may not speculate.
+    is_conservative: bool,
     /// The bytes that it had sent at the last GVT, and a moving average of those between two, times [`RECENT`].
     sent_bytes: u64,
     recent_bytes: u64,
@@ -85,6 +90,7 @@ impl Coordinator {
                 decision: None,
                 horizon: Key::ZERO,
                 limit: Key::ZERO,
+                is_certain: false,
                 barrier: termination.barrier(),
                 last_real: Key::ZERO,
                 gvt_rounds: 0,
@@ -102,17 +108,16 @@ impl Coordinator {
             safe: Key::ZERO,
             goal: Key::ZERO,
             reached: Key::ZERO,
+            work: 0,
+            enough_work: options.tuning.speculation as u64,
+            is_conservative: host.has_peers() && options.optimism == Optimism::None,
             sent_bytes: 0,
             recent_bytes: 0,
             termination,
             stride: Stride::new(layout, &options.tuning),
             window: Window::new(options.optimism, &options.tuning, host.has_peers()),
             counts: Report::EMPTY,
-            pace: Pace {
-                workers: host.workers() as u32,
-                needs_long_strides: host.has_peers() && options.optimism == Optimism::None,
-                ..Pace::default()
-            },
+            pace: Pace { workers: host.workers() as u32, ..Pace::default() },
             began: None,
             recent_work: 0,
             solo_round: options.tuning.solo_round,
@@ -134,7 +139,10 @@ impl Coordinator {
         self.plan.reports.clear();
         let run = match &mut self.exchange {
             Some(exchange) => {
-                let is_done = host.gvt() >= self.goal || host.gvt() <= self.reached;
+                self.work += round.processed;
+                let is_busy =
+                    self.plan.is_certain && host.gvt() >= self.safe && self.work >= self.enough_work;
+                let is_done = host.gvt() >= self.goal || host.gvt() <= self.reached || is_busy;
                 self.reached = host.gvt();
                 let run = exchange.advance(&host, is_done, &mut self.plan.reports);
                 run.map(|run| self.termination.check(run)).transpose()?
@@ -192,7 +200,8 @@ impl Coordinator {
             self.counts.frame_bytes - std::mem::replace(&mut self.sent_bytes, self.counts.frame_bytes);
         self.recent_bytes = self.recent_bytes - self.recent_bytes / RECENT + bytes;
         self.plan.last_real = self.plan.last_real.max(run.last_real);
-        self.pace.busiest = 0;
+        (self.pace.busiest, self.work) = (0, 0);
+        self.plan.is_certain = self.is_conservative && least_delay == Time::ZERO;
         self.stride.adapt(run, self.lookahead(), least_delay);
         let decision = self.termination.decide(run, self.stride.span());
         self.plan.is_storm = self.window.is_storm(run);
@@ -216,10 +225,16 @@ impl Coordinator {
         plan.barrier = self.termination.barrier();
         self.safe = horizon(gvt, span).min(plan.barrier).min(self.window.ceiling(gvt));
         plan.horizon = plan.horizon.max(self.safe.min(horizon(host_gvt, self.balancer.lookahead)));
-        plan.limit = self.window.limit(gvt, self.safe).min(plan.barrier);
+        let limit = match plan.is_certain {
+            // The stride is short, and a sparse run that kept to it would need an exchange for each event.
+            true => horizon(gvt, self.host_lookahead).min(plan.barrier),
+            false => self.window.limit(gvt, self.safe).min(plan.barrier),
+        };
+        plan.limit =
+            if plan.is_certain { limit.min(horizon(host_gvt, self.balancer.lookahead)) } else { limit };
         // A host also finishes its window, and repairs what stragglers undid in it, before it reports. Its own rounds
         // are much quicker than those between hosts, and whatever it sends only after its report waits for the next.
-        self.goal = if self.window.is_unbounded() { self.safe } else { self.safe.max(plan.limit) };
+        self.goal = if self.window.is_unbounded() { self.safe } else { self.safe.max(limit) };
     }
 
     fn demand(&self, round: &Report, has_news: bool) -> Option<Demand> {

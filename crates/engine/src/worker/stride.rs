@@ -55,18 +55,16 @@ impl Stride {
         if self.span > Time::ZERO && work > self.round_work {
             self.length = Time(self.span.0 / work.div_ceil(self.round_work));
         } else if self.span > Time::ZERO && work <= self.round_work / 2 && gvt > self.gvt {
-            self.length = self.length.saturating_add(self.length).min(self.longest(run, least_delay));
+            self.length = self.length.saturating_add(self.length).min(self.longest(least_delay));
         }
         self.length = self.length.max(Time(1));
         let allowed = self.gvt.saturating_add(self.span).saturating_sub(gvt);
         (self.gvt, self.span) = (gvt, self.length.max(allowed).min(lookahead));
     }
 
-    fn longest(&self, run: &Report, least_delay: Time) -> Time {
+    fn longest(&self, least_delay: Time) -> Time {
         let shortest = match least_delay {
-            // A sparse run would need an exchange between hosts for each event.
-            Time::ZERO if run.pace.needs_long_strides => self.shortest_seam,
-            // The window covers the rest of a quiet spell on speculation, which a cut can undo.
+            // The rest of a quiet spell is run ahead, with a history, so that a cut can undo it.
             Time::ZERO => self.shortest_seam.min(ASSUMED_DELAY),
             declared => declared,
         };

@@ -102,6 +102,7 @@ impl Trial {
         }
         let activity = cluster.activity();
         assert!(setup.options.optimism != Optimism::None || activity.speculated == 0, "it ran ahead unasked");
+        assert!(setup.options.optimism != Optimism::None || activity.corrected == 0, "it guessed unasked");
         self.coverage.note_activity(&activity);
         cluster.note_situations(&mut self.coverage);
         self.coverage.note_witness(&model.witness());
