@@ -10,6 +10,9 @@ use crate::round::mail::{AntiMessage, Mailbox};
 use crate::round::plan::RoundOutput;
 use crate::round::routes::Routes;
 
+/// Sends are put in the mail once there are so many, so that few are held twice.
+const MOST_OUTGOING: usize = 1024;
+
 impl<M: Model> Turn<'_, M> {
     /// Takes the events and anti-messages that were sent to the block in the round before.
     #[inline(never)]
@@ -86,6 +89,9 @@ impl<M: Model> Turn<'_, M> {
             }
         }
         effects.sends.clear();
+        if outgoing.len() >= MOST_OUTGOING {
+            self.post_outgoing();
+        }
     }
 
     /// Puts those sends in the mail. A write to a mailbox must take its line from the core that last read it, so one

@@ -59,6 +59,20 @@ impl<M: Model> Turn<'_, M> {
         if self.block.calendar.earliest() < midpoint {
             self.roll_all_back(midpoint);
         }
+        self.free_all_that_is_undone();
+    }
+
+    /// Gives up the history if a crowded bucket is due, which would otherwise have to be opened.
+    #[cold]
+    pub(super) fn give_way_to_crowd(&mut self) {
+        let earliest = self.block.calendar.earliest();
+        if earliest < self.plan.horizon {
+            self.roll_all_back(earliest);
+            self.free_all_that_is_undone();
+        }
+    }
+
+    fn free_all_that_is_undone(&mut self) {
         self.cancel_unconfirmed();
         self.commit_final_events();
         self.free_pages(false);

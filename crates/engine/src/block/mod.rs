@@ -204,6 +204,7 @@ impl<M: Model> Block<M> {
     /// Adds the block's part to the round's report, after a turn that took so much `work`.
     #[inline]
     pub fn report(&mut self, work: usize, output: &mut RoundOutput<M>) {
+        self.calendar.trim(work.max(self.last_cost as usize));
         self.last_cost = work as u64;
         self.saving_debt = self.saving_debt.saturating_sub(work);
         self.work += work as u64;
@@ -334,6 +335,7 @@ impl<M: Model> Turn<'_, M> {
     pub fn end(&mut self) {
         self.post_outgoing();
         self.block.calendar.swap_room(&mut self.worker.calendar_room);
+        self.block.calendar.horizon = self.plan.horizon.time();
         self.block.floor = self.block.calendar.earliest();
     }
 }

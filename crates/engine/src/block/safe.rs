@@ -22,6 +22,9 @@ impl<M: Model> Turn<'_, M> {
     pub fn run_safe_events(&mut self) -> bool {
         let (enough, horizon) = (self.worker.work + self.setup.tuning.safe_stretch, self.plan.horizon);
         while self.worker.work < enough {
+            if self.block.has_history() && self.block.calendar.is_crowded(self.block.quota.memory) {
+                self.give_way_to_crowd();
+            }
             let in_run = horizon.min(self.worker.last_real.next());
             let has_more = self.block.bug.is_none()
                 && match self.run_quantum(in_run) {

@@ -11,7 +11,7 @@ use super::{Block, Spent, Turn, Workspace};
 /// In a storm, a block does only one part in so many of its quota of work, and that in a whole round of GVT.
 const STORM_RATION: usize = 32;
 
-/// A block weighs its history after so much work, in events. Saving a large state counts as many.
+/// A block weighs its history after so much work, in events. Saving a large state counts as many, and so does sending much.
 const WEIGHING: usize = 8;
 
 /// Saving a state may take this much work, in events, which is 64 KiB and more than a router has unless its queues are
@@ -38,6 +38,11 @@ impl<M: Model> Turn<'_, M> {
     fn speculate_until(&mut self, end: usize) {
         let mut next_weighing = 0;
         while self.worker.work < end && self.block.saving_debt == 0 {
+            if self.block.calendar.is_crowded(self.block.quota.memory) {
+                self.worker.activity.memory_stalls +=
+                    u64::from(self.block.calendar.earliest() < self.plan.limit);
+                return;
+            }
             if self.worker.work >= next_weighing {
                 if self.block.is_short_of_memory() {
                     self.worker.activity.memory_stalls +=

@@ -304,6 +304,12 @@ impl<E: Copy> Buckets<E> {
         self.spare.truncate(MOST_SPARE);
     }
 
+    /// Keeps empty pages for so many events at most.
+    #[inline]
+    pub fn trim(&mut self, events: usize) {
+        self.spare.truncate(events / PAGE);
+    }
+
     /// Removes the event at `key` from a bucket, and says whether there was one.
     pub fn remove(&mut self, bucket: u64, key: Key) -> bool {
         let list = (bucket % RING) as usize;

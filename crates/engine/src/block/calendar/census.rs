@@ -3,6 +3,9 @@
 use warpsim_model::Time;
 use warpsim_model::kernel::RING;
 
+/// Long buckets of more pending events than this would take much room to sort.
+const MANY: usize = 1 << 15;
+
 pub(super) struct Census {
     /// By the number of bits in the delay.
     delays: [u32; 65],
@@ -36,15 +39,18 @@ impl Census {
     }
 
     /// The longest bucket with which nearly as many delays as possible land in the ring, as a power of two. It
-    /// prefers one within the model's `least_delay`, and keeps the `current` one if that is nearly as good.
-    pub fn best_shift(&self, current: u32, least_delay: Time) -> u32 {
+    /// prefers one within the model's `least_delay`, and keeps the `current` one if that is nearly as good. Otherwise it
+    /// takes the shortest, if very many events are `pending`.
+    pub fn best_shift(&self, current: u32, least_delay: Time, pending: usize) -> u32 {
         let hits =
             |shift: u32| self.delays[shift as usize + 1..][..RING.ilog2() as usize].iter().sum::<u32>();
         let shifts = 0..=u64::BITS - RING.ilog2();
         let (all, most) = (self.delays.iter().sum::<u32>(), shifts.clone().map(hits).max().unwrap_or(0));
-        let best = shifts.rev().find(|&shift| most > 0 && hits(shift) + all / 32 >= most).unwrap_or(current);
+        let mut good = shifts.filter(|&shift| most > all / 32 && hits(shift) + all / 32 >= most);
+        let best = good.clone().next_back().unwrap_or(current);
         match least_delay.0.checked_ilog2() {
             Some(shift) if shift <= best && hits(shift) + all / 8 >= most => shift,
+            _ if pending > MANY => good.next().unwrap_or(current),
             _ if current.abs_diff(best) <= 1 && hits(current) + all / 16 >= most => current,
             _ => best,
         }

@@ -2,7 +2,8 @@
 //!
 //! The coming stretch of time is cut into [`RING`] equal buckets, and an event is dropped unsorted into its bucket.
 //! Credits have buckets of their own. Whatever falls outside the ring, far ahead or in the past after a rollback, goes
-//! to a B-tree, so no pattern of times costs more than a logarithm.
+//! to a B-tree, so no pattern of times costs more than a logarithm. An event takes more room there, so the ring goes back
+//! if many fall behind it.
 //!
 //! Events leave in one of two ways. A [quantum](super::quantum) takes a bucket as it is. Otherwise the bucket is *opened*:
 //! it is sorted into the *current* list, from which events are taken one by one.
@@ -11,6 +12,7 @@ mod census;
 pub(super) mod sorting;
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::ops::Range;
 
 use census::Census;
@@ -21,6 +23,12 @@ use warpsim_model::{Credit, Event, Time};
 /// The most events that one insertion may move, and that one removal may move or look through.
 const MOST_MOVED: usize = 64;
 const MOST_SEARCHED: usize = 1024;
+/// The ring may go back once so many events have fallen behind it. It is a power of two.
+const FEW_BEHIND: usize = 256;
+/// A bucket of so few events may always be opened.
+const FEW_OPENED: usize = 4;
+/// There is always room kept for so many more events.
+const LEAST_SPARE: usize = 256;
 /// Quanta take part of one bucket so often at most. After that it is quicker to open it.
 const MOST_CUTS: u32 = 4;
 /// Warming buckets up pays by following their chains side by side, so it takes at least so many.
@@ -48,8 +56,12 @@ pub(crate) struct Calendar<E: Copy> {
     credits: Buckets<Credit>,
     outliers: BTreeMap<Key, Envelope<E>>,
     first_outlier: Key,
+    /// How many have become outliers by falling behind the ring, since that last went back or had a bucket opened.
+    behind: usize,
     /// About the time of the last event taken.
     now: u64,
+    /// Events before this time were safe in the block's last turn.
+    pub horizon: Time,
     census: Census,
     /// The model's, which a bucket had better not exceed.
     pub least_delay: Time,
@@ -78,7 +90,9 @@ impl<E: Event> Calendar<E> {
             credits: Buckets::default(),
             outliers: BTreeMap::new(),
             first_outlier: Key::MAX,
+            behind: 0,
             now: now.0,
+            horizon: now,
             census: Census::new(0),
             least_delay: Time::ZERO,
             sorting: Box::default(),
@@ -111,19 +125,22 @@ impl<E: Event> Calendar<E> {
     /// Tells the census of an event that stands for so many.
     #[inline(always)]
     pub fn count_delay(&mut self, key: Key, events: u32) {
-        self.census.count(key.time().0.saturating_sub(self.now), events);
+        // A straggler's delay says how long buckets should be once the block has gone back.
+        let time = key.time().0;
+        self.census.count(time.checked_sub(self.now).unwrap_or(time.saturating_sub(self.horizon.0)), events);
     }
 
     /// Adds events, and leaves it to the caller to [count](Self::count_delay) them.
     #[inline(always)]
     pub fn file(&mut self, envelopes: &[Envelope<E>]) {
-        let (shift, first) = (self.shift, self.next_bucket);
+        let (shift, mut first) = (self.shift, self.next_bucket);
         for envelope in envelopes {
             let bucket = envelope.key.time().0 >> shift;
             if bucket >= first && bucket - first < RING {
                 self.events.push(bucket, envelope);
             } else {
                 self.file_outside(*envelope);
+                first = self.next_bucket;
             }
         }
     }
@@ -131,20 +148,22 @@ impl<E: Event> Calendar<E> {
     /// The same for credits that will never be cancelled.
     #[inline(always)]
     pub fn file_credits(&mut self, credits: &[Envelope<Credit>]) {
-        let (shift, first) = (self.shift, self.next_bucket);
+        let (shift, mut first) = (self.shift, self.next_bucket);
         for credit in credits {
             let bucket = credit.key.time().0 >> shift;
             if bucket >= first && bucket - first < RING {
                 self.credits.push(bucket, credit);
             } else {
                 self.file_outside(as_event(credit));
+                first = self.next_bucket;
             }
         }
     }
 
     #[inline(never)]
     fn file_outside(&mut self, envelope: Envelope<E>) {
-        if self.bucket_of(envelope.key) < self.next_bucket {
+        let is_behind = self.bucket_of(envelope.key) < self.next_bucket;
+        if is_behind {
             self.census.early += 1;
             let start = self.current.len().saturating_sub(MOST_MOVED);
             let place = start + self.current[start..].partition_point(|other| other.key > envelope.key);
@@ -154,6 +173,33 @@ impl<E: Event> Calendar<E> {
         }
         self.first_outlier = self.first_outlier.min(envelope.key);
         self.outliers.insert(envelope.key, envelope);
+        self.behind += usize::from(is_behind);
+        if is_behind && self.behind >= FEW_BEHIND && self.behind.is_power_of_two() {
+            self.rewind();
+        }
+    }
+
+    /// Moves the ring back to the earliest event, unless that would displace more events than have fallen behind.
+    #[cold]
+    fn rewind(&mut self) {
+        let earliest = self.current.last().map_or(Key::MAX, |envelope| envelope.key).min(self.first_outlier);
+        let (first, held) = (self.bucket_of(earliest), self.held());
+        let dropped = first.saturating_add(RING).max(held.start)..held.end;
+        if self.current.len() + self.count_filed(dropped.clone()) > self.behind {
+            return;
+        }
+        let mut moved = take(&mut self.current);
+        for bucket in dropped {
+            self.events.take_into(bucket, &mut moved);
+            self.credits.take(bucket, |page| moved.extend(page.iter().map(as_event)));
+        }
+        // No more than have fallen behind, which pay for it.
+        for _ in 0..take(&mut self.behind) {
+            moved.extend(self.remove_outlier(self.first_outlier));
+        }
+        (self.next_bucket, self.cuts, self.now) =
+            (first, 0, self.now.min(earliest.time().min(self.horizon).0));
+        self.file(&moved);
     }
 
     /// Moves what the first bucket has before `horizon` to two empty lists, in no order.
@@ -233,6 +279,26 @@ impl<E: Event> Calendar<E> {
         self.is_ready(limit) || self.make_ready(limit)
     }
 
+    /// Whether the next bucket is yet to be opened, and would then take more than so many bytes beside its pages.
+    #[inline]
+    pub fn is_crowded(&self, bytes: u64) -> bool {
+        // An event is copied to the room for sorting, which grows by doubling, and then to the current list.
+        let most = FEW_OPENED.max(bytes as usize / (4 * size_of::<Envelope<E>>()));
+        self.current.is_empty()
+            && self.first_filed().is_some_and(|bucket| self.count_filed(bucket..bucket + 1) > most)
+    }
+
+    /// Frees the room that is more than a turn of so much `work` needs.
+    #[inline]
+    pub fn trim(&mut self, work: usize) {
+        let events = LEAST_SPARE + 4 * work;
+        self.events.trim(events);
+        self.credits.trim(events);
+        if self.current.capacity() > 4 * (events + self.current.len()) {
+            self.current.shrink_to(events);
+        }
+    }
+
     /// Some of the next events, the earliest last. They begin with the very next, if [`Self::has_before`] has just
     /// said that there is one.
     #[inline]
@@ -269,7 +335,7 @@ impl<E: Event> Calendar<E> {
 
     /// Makes `bucket` the current one.
     fn open(&mut self, bucket: u64) {
-        self.next_bucket = bucket + 1;
+        (self.next_bucket, self.behind) = (bucket + 1, 0);
         let (sorter, unsorted) = &mut *self.sorting;
         self.events.take_into(bucket, unsorted);
         self.credits.take(bucket, |page| unsorted.extend(page.iter().map(as_event)));
@@ -360,10 +426,14 @@ impl<E: Event> Calendar<E> {
     }
 
     fn len(&self) -> usize {
-        let filed = (0..RING).map(|bucket| {
+        self.current.len() + self.count_filed(0..RING) + self.outliers.len()
+    }
+
+    fn count_filed(&self, buckets: Range<u64>) -> usize {
+        let count = |bucket| {
             self.events.pages(bucket).flatten().count() + self.credits.pages(bucket).flatten().count()
-        });
-        self.current.len() + filed.sum::<usize>() + self.outliers.len()
+        };
+        buckets.map(count).sum()
     }
 
     #[inline]
@@ -376,22 +446,27 @@ impl<E: Event> Calendar<E> {
     /// Refiles everything if another length of bucket would do better, or if the ring has run ahead of the events.
     #[cold]
     fn tune(&mut self) {
-        let next = Census::new(self.len());
-        let census = std::mem::replace(&mut self.census, next);
-        let shift = census.best_shift(self.shift, self.least_delay);
+        let pending = self.len();
+        let census = std::mem::replace(&mut self.census, Census::new(pending));
+        let shift = census.best_shift(self.shift, self.least_delay, pending);
         let has_run_ahead = census.has_many_early() && self.next_bucket > (self.now >> self.shift) + 1;
         if shift == self.shift && !has_run_ahead {
             return;
         }
-        let (events, now) = (self.events(), Time(self.now).min(self.earliest().time()));
+        let now = Time(self.now).min(self.earliest().time());
+        let (current, outliers) = (take(&mut self.current), take(&mut self.outliers));
+        let (mut events, mut credits) = (take(&mut self.events), take(&mut self.credits));
+        (self.shift, self.next_bucket, self.now, self.first_outlier) =
+            (shift, now.0 >> shift, now.0, Key::MAX);
+        // The old room is freed on the way, so that the events are never there twice.
+        self.file(&current);
+        outliers.into_values().for_each(|envelope| self.file(&[envelope]));
         for bucket in 0..RING {
-            self.events.take(bucket, |_| {});
-            self.credits.take(bucket, |_| {});
+            events.take(bucket, |page| self.file(page));
+            credits.take(bucket, |page| self.file_credits(page));
+            events.trim(0);
+            credits.trim(0);
         }
-        self.current.clear();
-        (self.outliers, self.first_outlier) = (BTreeMap::new(), Key::MAX);
-        (self.shift, self.next_bucket, self.now) = (shift, now.0 >> shift, now.0);
-        self.file(&events);
     }
 
     #[inline]

@@ -1,7 +1,8 @@
-//! A bug that is still open. Its test says what should hold. It counts what the process allocates, so it is alone here.
+//! A block that has run ahead keeps to `--memory`. The tests count what the process allocates, so they take turns.
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
@@ -37,8 +38,14 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
-/// One LP waits for an alarm, a second from now. The other sends it a flood of letters meanwhile.
-struct Post;
+/// One LP waits for an alarm. The other sends it a flood of letters meanwhile.
+#[derive(Debug)]
+struct Post {
+    alarm: Time,
+    /// How many are sent in each nanosecond, and how far apart they arrive.
+    letters: u64,
+    gap: Time,
+}
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 enum Message {
@@ -65,7 +72,7 @@ impl Model for Post {
 
     fn start(&self, cx: &mut Context<Self>) {
         match cx.me() {
-            LpId(0) => cx.schedule(Time::from_ns(1_000_000_000), Message::Alarm),
+            LpId(0) => cx.schedule(self.alarm, Message::Alarm),
             _ => cx.schedule(FLIGHT, Message::Tick(100)),
         }
     }
@@ -73,30 +80,50 @@ impl Model for Post {
     fn handle(&self, (): &mut (), message: &Message, cx: &mut Context<Self>) -> Result<(), Impossible> {
         if let Message::Tick(left @ 1..) = *message {
             cx.schedule(Time::from_ns(1), Message::Tick(left - 1));
-            (0..4000).for_each(|nth| cx.send(LpId(0), Time::from_ns(20) + Time(nth), Message::Letter));
+            (0..self.letters)
+                .for_each(|nth| cx.send(LpId(0), Time::from_ns(20) + self.gap * nth, Message::Letter));
         }
         Ok(())
     }
 }
 
 /// The most that a run has allocated at one time. Its workers are stepped in turn, so that is always the same.
-fn peak(optimism: Optimism) -> u64 {
+fn peak(post: &Post, optimism: Optimism) -> u64 {
     let before = HELD.load(Relaxed);
     PEAK.store(before, Relaxed);
     let options = Options { optimism, memory: LIMIT, ..Options::default() };
-    let plan = Partition::new(&Post.layout(), &ClusterShape::even(1, WORKERS)).plan(0, 1);
-    let pool = Pool::new(&Post.layout(), &plan, Grid::new(1), &options, Time::ZERO);
-    let mut workers = Vec::from_iter((0..WORKERS).map(|me| Worker::new(&Post, &pool, me, None)));
+    let plan = Partition::new(&post.layout(), &ClusterShape::even(1, WORKERS)).plan(0, 1);
+    let pool = Pool::new(&post.layout(), &plan, Grid::new(1), &options, Time::ZERO);
+    let mut workers = Vec::from_iter((0..WORKERS).map(|me| Worker::new(post, &pool, me, None)));
     while !workers.is_empty() {
         workers.retain_mut(|worker| !matches!(worker.step(&mut NoPeers, false).unwrap(), Step::Outcome(_)));
     }
     PEAK.load(Relaxed) - before
 }
 
-/// Once a block has run ahead, its pending events may be behind its calendar, where each takes more room.
+fn assert_limit_holds(post: &Post) {
+    static ALONE: Mutex<()> = Mutex::new(());
+    let _alone = ALONE.lock();
+    let [calm, storm] = [Optimism::None, Optimism::Unbounded].map(|optimism| peak(post, optimism));
+    assert!(
+        storm <= calm + WORKERS as u64 * 2 * LIMIT.0,
+        "the limit is overrun: {storm} bytes for {calm}, in {post:?}"
+    );
+}
+
+/// The letters fall behind the calendar, where each would take more room.
+#[test]
+fn a_block_that_has_run_ahead_keeps_to_its_limit() {
+    for alarm in [1_000_000_000, 500].map(Time::from_ns) {
+        for (letters, gap) in [(4000, 1), (4000, 0), (4000, 1000), (500, 1)] {
+            assert_limit_holds(&Post { alarm, letters, gap: Time(gap) });
+        }
+    }
+}
+
+/// This is still open. What an event will send is known only once it has run.
 #[test]
 #[should_panic(expected = "the limit is overrun")]
-fn a_block_that_has_run_ahead_keeps_to_its_limit() {
-    let [calm, storm] = [Optimism::None, Optimism::Unbounded].map(peak);
-    assert!(storm <= calm + WORKERS as u64 * 2 * LIMIT.0, "the limit is overrun: {storm} bytes for {calm}");
+fn so_does_one_whose_events_each_send_more_than_the_limit() {
+    assert_limit_holds(&Post { alarm: Time::from_ns(500), letters: 9000, gap: Time(30) });
 }
