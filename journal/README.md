@@ -177,7 +177,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [H11: a crowded instant stalled GVT](bugs/h11-crowded-instant-stalls-gvt.md)
 - [H12: a handler that loops on speculation restarted the run again and again](bugs/h12-speculative-loop-restarts-without-end.md)
 - [H13: `--memory` was overrun by fan-in, and by a block that had run ahead](bugs/h13-memory-limit-overrun.md)
-- [H14: each block keeps its peak memory (open)](bugs/h14-each-block-keeps-its-peak.md)
+- [H14: each block kept its peak memory](bugs/h14-each-block-keeps-its-peak.md)
 - [H14, in a sweep: a trace was held once for each run](bugs/h14-sweep-holds-traces.md)
 - [H15: tasks of one sweep died on a beginning that another had removed](bugs/h15-removed-beginning.md)
 - [H16: a host outlived Ctrl-C, and some paths of the program started no host](bugs/h16-host-outlives-ctrl-c.md)

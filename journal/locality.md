@@ -36,7 +36,7 @@ A zone for each block in granules of 2 MiB, as in the trial, would have wasted a
 Beside `a61cfa7`, an event of the main job then took 118, 124 and 119 ns against 157, 132 and 135.
 
 **It costs memory.** Room that one block frees is of no use to another. The main job takes 1.69 GiB, where it took 1.47, and so no longer fits the 1.6 that we aimed for. `aurora-day`, whose congestion
-moves about, takes 4.6 GiB where it took 3.2. A zone could give back stretches that have become empty, which has not been tried.
+moves about, takes 4.6 GiB where it took 3.2. Zones have since been made to [stop growing](bugs/h14-each-block-keeps-its-peak.md) once too much of them is unused.
 
 ## Smaller changes
 

@@ -2,10 +2,15 @@
 //!
 //! An arena has *zones*, which are small arenas that take their memory from it. Each keeps the small allocations of one
 //! block of LPs together. A turn then touches a few hundred pages and not thousands, and misses the TLB far less often.
+//!
+//! What one block frees in its zone is of no use to another. So zones stop growing once too much of them lies unused, as
+//! when the load has moved on, and what does not fit in them comes from the arena.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
 use std::ptr::{NonNull, null_mut};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossbeam_utils::{Backoff, CachePadded};
@@ -22,6 +27,9 @@ const RETRY: Duration = Duration::from_micros(200);
 const LARGE: usize = 16 << 10;
 /// A zone grows by so many stretches at most, and by one while it is small.
 const MOST_STRETCHES: usize = 4;
+/// An arena's zones grow while no more than so many of their bytes are unused, and one in so many of those in use.
+const MOST_UNUSED: usize = 2 << 20;
+const UNUSED_ONE_IN: usize = 4;
 /// What `dlmalloc` puts before an allocation. A zone leaves room for that, so that the next stretch can be allocated.
 const HEADER: usize = 2 * size_of::<usize>();
 
@@ -31,22 +39,76 @@ pub(super) struct Arena {
     heap: CachePadded<SpinMutex<Dlmalloc<Source>>>,
     /// The arena that it is a zone of.
     parent: Option<&'static Arena>,
+    /// How many bytes of it are in use. It changes only under the lock.
+    used: AtomicUsize,
+    zones: OnceLock<&'static [Arena]>,
+    /// How many bytes its zones have taken.
+    zone_bytes: AtomicUsize,
 }
 
 impl Arena {
     pub fn new(granules: Granules, number: usize) -> Self {
         // The kernel leaves shared memory out of its limit on a process's data, so each arena keeps to that itself.
         let limit = getrlimit(Resource::Data).current.map_or(usize::MAX, |bytes| bytes as usize / GRANULE);
-        Self::with(Source { granules, number, taken: Cell::new(0), limit, parent: None })
+        Self::with(Source { granules, number, taken: Cell::new(0), limit: limit.into(), parent: None })
     }
 
     /// The zone that has this `number` among all of the heap's.
     pub fn zone(&'static self, granules: Granules, number: usize) -> Self {
-        Self::with(Source { granules, number, taken: Cell::new(0), limit: usize::MAX, parent: Some(self) })
+        Self::with(Source {
+            granules,
+            number,
+            taken: Cell::new(0),
+            limit: usize::MAX.into(),
+            parent: Some(self),
+        })
     }
 
     fn with(source: Source) -> Self {
-        Self { parent: source.parent, heap: SpinMutex::new(Dlmalloc::new_with_allocator(source)).into() }
+        Self {
+            parent: source.parent,
+            heap: SpinMutex::new(Dlmalloc::new_with_allocator(source)).into(),
+            used: 0.into(),
+            zones: OnceLock::new(),
+            zone_bytes: 0.into(),
+        }
+    }
+
+    /// Tells it which its zones are.
+    pub fn adopt(&self, zones: &'static [Arena]) {
+        _ = self.zones.set(zones);
+    }
+
+    /// Has `allocate` take `size` bytes from where they belong, or from the parent if the zone is full.
+    #[inline]
+    pub fn allocate(&self, size: usize, allocate: impl Fn(&mut Dlmalloc<Source>) -> *mut u8) -> *mut u8 {
+        let arena = self.for_size(size);
+        match (arena.resize(0, size, &allocate), arena.parent) {
+            (pointer, Some(parent)) if pointer.is_null() => parent.resize(0, size, &allocate),
+            (pointer, _) => pointer,
+        }
+    }
+
+    /// Has `change` turn an allocation of `old` bytes into one of `new` bytes. It has failed if it returns null.
+    #[inline]
+    pub fn resize(
+        &self,
+        old: usize,
+        new: usize,
+        change: impl FnOnce(&mut Dlmalloc<Source>) -> *mut u8,
+    ) -> *mut u8 {
+        let mut heap = self.lock();
+        let pointer = change(&mut heap);
+        if !pointer.is_null() {
+            self.used.store(self.used.load(Relaxed) + new - old, Relaxed);
+        }
+        pointer
+    }
+
+    fn may_zones_grow(&self) -> bool {
+        let used: usize =
+            self.zones.get().into_iter().copied().flatten().map(|zone| zone.used.load(Relaxed)).sum();
+        self.zone_bytes.load(Relaxed) <= used + used / UNUSED_ONE_IN + MOST_UNUSED
     }
 
     /// Where an allocation of this size belongs.
@@ -56,7 +118,7 @@ impl Arena {
     }
 
     #[inline]
-    pub fn lock(&self) -> SpinMutexGuard<'_, Dlmalloc<Source>> {
+    fn lock(&self) -> SpinMutexGuard<'_, Dlmalloc<Source>> {
         self.heap.try_lock().unwrap_or_else(|| self.wait_for_lock())
     }
 
@@ -83,7 +145,7 @@ pub(super) struct Source {
     number: usize,
     /// How many of those it has, and may have.
     taken: Cell<usize>,
-    limit: usize,
+    limit: Cell<usize>,
     parent: Option<&'static Arena>,
 }
 
@@ -92,19 +154,25 @@ impl Source {
         let (count, taken) = (size.div_ceil(GRANULE), self.taken.get());
         // An arena that stays small stays on small pages, and so does a large list, which may never be filled.
         let wants_huge_page = taken > 0 && count == 1;
-        let is_allowed = count <= self.limit - taken;
+        let is_allowed = count <= self.limit.get() - taken;
         let start = is_allowed.then(|| self.granules.take(count, self.number, wants_huge_page))??;
         self.taken.set(taken + count);
         Some((start, count * GRANULE))
     }
 
     fn take_stretches(&self, parent: &Arena, size: usize) -> Option<(*mut u8, usize)> {
+        if self.taken.get() == self.limit.get() || !parent.may_zones_grow() {
+            // For good, since to find that out takes far longer than an allocation.
+            self.limit.set(self.taken.get());
+            return None;
+        }
         let count = (size + HEADER).div_ceil(STRETCH).max(MOST_STRETCHES.min(self.taken.get() / 16));
         let bytes = count * STRETCH - HEADER;
         // SAFETY: the size is not zero, and the alignment is a power of two.
         let start = NonNull::new(unsafe { parent.lock().malloc(bytes, STRETCH) })?.as_ptr();
         self.granules.give_to_zone(start, count, self.number);
         self.taken.set(self.taken.get() + count);
+        parent.zone_bytes.fetch_add(bytes, Relaxed);
         Some((start, bytes))
     }
 }
@@ -154,10 +222,12 @@ mod tests {
         let granules = Granules::map(1, AddressSpace::All).unwrap();
         let arena: &Arena = Box::leak(Box::new(Arena::new(granules, 0)));
         let zones = [0, 1].map(|number| arena.zone(granules, number));
+        let zones = Box::leak(Box::new(zones));
+        arena.adopt(zones);
         for turn in 0..20_000 {
             let (number, size) = (turn % 2, if turn % 101 == 0 { LARGE } else { 1 + turn % 1500 });
             // SAFETY: the size is not zero, and the alignment is a power of two.
-            let start = unsafe { zones[number].for_size(size).lock().malloc(size, 8) };
+            let start = zones[number].allocate(size, |heap| unsafe { heap.malloc(size, 8) });
             for byte in [start, start.wrapping_add(size - 1)] {
                 assert_eq!(granules.zone_of(byte), (size < LARGE).then_some(number));
                 assert_eq!(granules.owner_of(byte), Some(0));

@@ -52,6 +52,7 @@ impl SharedHeap {
         let arenas = shared_slice(arenas, |number| Arena::new(granules, number))?;
         let each = LEAST_ZONES.max(ZONES / arenas.len());
         let zones = shared_slice(arenas.len() * each, |number| arenas[number / each].zone(granules, number))?;
+        arenas.iter().zip(zones.chunks(each)).for_each(|(arena, zones)| arena.adopt(zones));
         HEAP.set(Self { granules, arenas, zones })
             .map_err(|_| io::Error::other("it has a shared heap already"))?;
         Ok(HEAP.wait())
@@ -132,7 +133,7 @@ unsafe impl GlobalAlloc for SharedOrSystem {
         unsafe {
             match current_arena() {
                 Some(arena) => {
-                    arena.for_size(layout.size()).lock().malloc(layout.size(), alignment_for(layout))
+                    arena.allocate(layout.size(), |heap| heap.malloc(layout.size(), alignment_for(layout)))
                 }
                 None => System.alloc(layout),
             }
@@ -144,7 +145,9 @@ unsafe impl GlobalAlloc for SharedOrSystem {
         // SAFETY: the caller's promises are passed on.
         unsafe {
             match current_arena() {
-                Some(arena) => arena.for_size(layout.size()).lock().calloc(layout.size(), layout.align()),
+                Some(arena) => {
+                    arena.allocate(layout.size(), |heap| heap.calloc(layout.size(), layout.align()))
+                }
                 None => System.alloc_zeroed(layout),
             }
         }
@@ -156,7 +159,12 @@ unsafe impl GlobalAlloc for SharedOrSystem {
         unsafe {
             match owner_of(pointer) {
                 // It may have more alignment than `layout` says, so this is the call that needs no layout.
-                Some(arena) => arena.lock().c_free(pointer),
+                Some(arena) => {
+                    arena.resize(layout.size(), 0, |heap| {
+                        heap.c_free(pointer);
+                        pointer
+                    });
+                }
                 None => {
                     PRIVATE_FREES.set(PRIVATE_FREES.get() + 1);
                     System.dealloc(pointer, layout)
@@ -169,20 +177,24 @@ unsafe impl GlobalAlloc for SharedOrSystem {
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: the caller's promises are passed on.
         unsafe {
-            match owner_of(pointer) {
-                Some(zone) if !ptr::eq(zone.for_size(size), zone) => {
-                    let moved = zone.for_size(size).lock().malloc(size, layout.align());
-                    if !moved.is_null() {
-                        moved.copy_from_nonoverlapping(pointer, layout.size().min(size));
-                        self.dealloc(pointer, layout);
-                    }
-                    moved
+            let Some(arena) = owner_of(pointer) else { return System.realloc(pointer, layout, size) };
+            if ptr::eq(arena.for_size(size), arena) {
+                let resized = arena.resize(layout.size(), size, |heap| match layout.align() {
+                    ..=MALLOC_ALIGNMENT => heap.c_realloc(pointer, size),
+                    // With more alignment than that, it was allocated with exactly this much.
+                    align => heap.realloc(pointer, layout.size(), align, size),
+                });
+                if !resized.is_null() {
+                    return resized;
                 }
-                Some(arena) if layout.align() <= MALLOC_ALIGNMENT => arena.lock().c_realloc(pointer, size),
-                // With more alignment than that, it was allocated with exactly this much.
-                Some(arena) => arena.lock().realloc(pointer, layout.size(), layout.align(), size),
-                None => System.realloc(pointer, layout, size),
             }
+            // It has outgrown its zone, or that is full.
+            let moved = arena.allocate(size, |heap| heap.malloc(size, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(pointer, layout.size().min(size));
+                self.dealloc(pointer, layout);
+            }
+            moved
         }
     }
 }

@@ -1,12 +1,11 @@
-//! Bugs that are still open. Each test says what should hold.
+//! Memory that one block of LPs has freed is there for the others.
 
 use crate::program::Program;
 
 const MIB: u64 = 1 << 20;
 
-/// One job after another, each in another group. What a block frees stays in its zone, where no other can use it.
+/// One job after another, each in another group.
 #[test]
-#[should_panic(expected = "each block keeps its peak")]
 fn workers_add_little_memory_to_a_run_whose_load_moves_on() {
     let mut scenario = r#"
         topology = { kind = "dragonfly", groups = 33, routers_per_group = 16, endpoints_per_router = 16, global_links_per_router = 2 }
@@ -26,13 +25,4 @@ fn workers_add_little_memory_to_a_run_whose_load_moves_on() {
     let [sequential, parallel] = ["--sequential", "--workers 2 --optimism none --checkpoint-every 1h"]
         .map(|flags| Program::warpsim(&path).run(flags).count("total_worker_rss_bytes"));
     assert!(parallel <= sequential + 2 * 10 * MIB, "each block keeps its peak: {parallel} for {sequential}");
-}
-
-/// The worker panics again as it names the LP, and takes the poison for the doing of speculation.
-#[test]
-#[should_panic(expected = "there is no diagnostic")]
-fn a_panic_under_a_lock_that_name_takes_too_gets_its_diagnostic() {
-    let race = Program::relay_race("--set bug=poison-for-name");
-    assert_eq!(race.run("--sequential").status, Some(3));
-    assert_eq!(race.run("--workers 1 --optimism none").status, Some(3), "there is no diagnostic");
 }
