@@ -15,11 +15,12 @@ use crate::etcd::Etcd;
 use crate::memory::Memory;
 use crate::peers::{Listener, Peers};
 use crate::results::Collector;
+use crate::shared_store::open_store;
 use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
     saved_name,
 };
-use crate::{disk_probe, disk_queue, distribution, open_store};
+use crate::{disk_probe, disk_queue, distribution, scrub};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
@@ -92,6 +93,7 @@ impl Host {
             });
         let _log = folder.start_log();
         folder.note_store(self.settings.store.is_some());
+        folder.note_peers(&self.place);
         // Two threads carry frames; all that blocks is sent elsewhere.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let runtime = runtime.map_err(Error::other)?;
@@ -103,10 +105,12 @@ impl Host {
         let context = &supervisor.context;
         let disk = context.spawn(disk_queue::serve(context.clone(), folder.path().into(), disk_actions));
         let probe = context.spawn(disk_probe::watch(context.clone(), folder.path().into()));
+        let scrubber = context.spawn(scrub::run(context.clone()));
         let ending = supervisor.supervise(&inbox).inspect_err(|error| tracing::error!("{error}"));
 
         let Supervisor { epoch, disk_queue, peers, .. } = supervisor;
         probe.abort();
+        scrubber.abort();
         drop((epoch, disk_queue));
         peers.into_iter().for_each(Peers::close);
         _ = runtime.block_on(tokio::time::timeout(timeouts::TRANSFER, disk));
@@ -146,6 +150,8 @@ impl Host {
             shared: settings.own_store()?,
             all_runs,
             store_health: Default::default(),
+            hangs: Default::default(),
+            scrub: Default::default(),
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
             unreachable_holders: Default::default(),
@@ -174,13 +180,8 @@ impl Host {
     }
 
     fn show(&self, source: Source, status: Status, deadline: Option<Instant>) {
-        match &status {
-            // Its list of rows grows with every epoch, and would fill the disk.
-            Status::Announcement(Announcement::Commit(commit)) => {
-                tracing::info!("Commit({:?}, {:?})", commit.checkpoint, commit.totals)
-            }
-            Status::Announcement(announcement) => tracing::info!("{announcement:?}"),
-            _ => {}
+        if let Status::Announcement(announcement) = &status {
+            tracing::info!("{announcement:?}");
         }
         // If nobody listens, the run goes on all the same.
         _ = self.status_events.send((StatusEvent { source, status }, deadline));
@@ -249,10 +250,17 @@ impl Supervisor {
                     self.collector.take(epoch, &self.node).filter(|_| !self.is_publishing)
                 {
                     let (plan, publisher) = (statistics.plan.clone(), self.host.publisher.clone());
+                    let ledgers = statistics.worker_result.ledgers.iter().map(|it| it.len() as u64);
+                    let rows = if let Outcome::Ended(rows) = &outcome { rows.packed_bytes() } else { 0 };
+                    let bytes = rows + ledgers.sum::<u64>();
                     let write = move || publisher(outcome, statistics);
-                    self.context.spawn(distribution::publish(self.context.clone(), plan, write));
+                    self.context.spawn(distribution::publish(self.context.clone(), plan, bytes, write));
                     self.is_publishing = true;
                 }
+            }
+            Event::PublishingHangs(epoch, failure) => {
+                self.is_publishing = false;
+                return Ok(Input::Failed(epoch, failure));
             }
         }
         Ok(Input::Tick)

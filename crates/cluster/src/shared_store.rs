@@ -14,14 +14,20 @@ use warpsim_runtime::Job;
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
 use crate::context::{Context, offload};
-use crate::{Settings, build_hash};
+use crate::{Settings, build_hash, hangs};
 
 /// How many of another run's files are copied at once.
 const COPIES_AT_ONCE: usize = 8;
 
 /// What all runs of a job by this build have in the store at `url`.
-pub fn open_store(url: &str, job: &Job) -> Result<SharedStore, crate::Error> {
+pub(crate) fn open_store(url: &str, job: &Job) -> Result<SharedStore, crate::Error> {
     SharedStore::open(url, &job.fingerprint(), build_hash().map_err(crate::Error::other)?).map_err(unusable)
+}
+
+/// The same for a reader, which makes nothing there.
+pub fn existing_store(url: &str, job: &Job) -> Result<Option<SharedStore>, crate::Error> {
+    SharedStore::existing(url, &job.fingerprint(), build_hash().map_err(crate::Error::other)?)
+        .map_err(unusable)
 }
 
 fn unusable(error: Error) -> crate::Error {
@@ -170,8 +176,10 @@ async fn copy(
 ) -> Result<(), Error> {
     context.disk.claim(commit.checkpoint.epoch).await?;
     let copy = async |id| {
-        let file = persist(context, || from.get(id)).await?;
-        persist(context, || to.put(&file)).await
+        let file = persist(context, || hangs::get(context, from, id)).await?;
+        let (task, put) = (format!("write {}", to.name_of(id)), persist(context, || to.put(&file)));
+        let written = hangs::limit(context, &task, file.bytes().len() as u64, put).await;
+        written.map_err(|hung| Error::Other(to.name_of(id), hung.into()))?
     };
     let ids = files.iter().copied().map(FileId::Checkpoint).chain(pieces_of(commit).map(FileId::Piece));
     stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
