@@ -22,8 +22,10 @@ by about 600 sends to other blocks. A larger `--memory` gives that back. Small l
 - Crowded buckets were opened, which copies them twice. Speculation now stops at one, and a block gives up its history when one is due.
 - Tuning copied all events, and a turn held all its sends twice. Neither does now, and a calendar of very many events takes short buckets.
 - Eight events ran between two weighings, however much they sent. Sends now count.
+- The balancer cut blocks afresh, which holds them twice. Unless optimism is `none`, it now leaves those that take over half the limit.
 
-Test: `engine/tests/running_ahead.rs`. Under a small limit, dense runs speculate less. To move the ring back was not enough by itself (37 MB).
+Test: `engine/tests/running_ahead.rs` and `so_does_one_under_a_small_limit`. Under a small limit, dense runs speculate less, and are balanced less finely.
+To move the ring back was not enough by itself (37 MB).
 
 **Open.** What an event sends is known only once it has run. With 9,000 sends each, or 0.8 MiB under a limit of 0.5, two workers allocate 4.4 MiB
 more, on 33. `so_does_one_whose_events_each_send_more_than_the_limit` is expected to fail.

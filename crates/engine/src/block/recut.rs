@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use warpsim_model::kernel::Key;
+use warpsim_model::kernel::{Envelope, Key};
 use warpsim_model::{Model, Time};
 
 use super::lp::Lp;
@@ -18,6 +18,11 @@ impl<M: Model> Block<M> {
         self.history.open_steps() == 0
             && self.unconfirmed.footprint() == 0
             && self.first_trigger() == Key::MAX
+    }
+
+    /// About how many bytes a recut of it copies.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.lps[..]) + self.calendar.len() * size_of::<Envelope<M::Event>>()
     }
 
     /// Makes blocks with the given tasks and LPs from the `old` ones, which have the same LPs, no history, and

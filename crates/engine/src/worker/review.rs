@@ -8,6 +8,7 @@ use super::coordinator::Coordinator;
 use super::pool::{Pool, Task};
 use crate::Malformed;
 use crate::block::{Block, Quota, Turn, Workspace};
+use crate::round::options::{Optimism, Options};
 use crate::round::plan::RoundOutput;
 use crate::round::scheduler::Closing;
 
@@ -30,6 +31,7 @@ impl<M: Model> Review<'_, M> {
         });
         // New cuts may shorten the lookahead, so no block may be left behind the horizon that the old one gave.
         if let Some(planned) = planned
+            && self.has_room_for(&planned)
             && self.settle(&planned)
             && gvt >= self.round.control.plan.horizon
         {
@@ -39,13 +41,20 @@ impl<M: Model> Review<'_, M> {
         Ok(())
     }
 
+    /// Whether the blocks that a plan replaces are small beside the memory limit, since they are held twice for a while.
+    fn has_room_for(&mut self, planned: &[Part]) -> bool {
+        let Closing { control, tasks, .. } = &mut self.round;
+        let Options { optimism, memory, .. } = self.pool.options;
+        optimism == Optimism::None
+            || replaced(&control.balancer.parts, planned)
+                .all(|task| tasks.get(task).block().bytes() as u64 <= memory.0 / 2)
+    }
+
     /// Stops the speculation of the blocks that a plan replaces, until the next review. Says whether none has any left.
     fn settle(&mut self, planned: &[Part]) -> bool {
         let Closing { control, tasks, .. } = &mut self.round;
-        let is_kept =
-            |part: &Part| starting_at(planned, part.lps.start).is_some_and(|new| new.task == part.task);
         let mut is_settled = true;
-        for task in control.balancer.parts.iter().filter(|part| !is_kept(part)).filter_map(|part| part.task) {
+        for task in replaced(&control.balancer.parts, planned) {
             let block = tasks.get(task).block();
             // In a cluster, GVT may stand still for long, and speculation is all that a host can do meanwhile.
             block.is_settling = self.pool.links.is_empty();
@@ -109,6 +118,12 @@ impl<M: Model> Review<'_, M> {
         // Links go first, so that the network works while the workers do.
         tasks.set_queues(self.pool.links.iter().copied().chain(dealt));
     }
+}
+
+/// The tasks of the `old` blocks that a plan does not keep.
+fn replaced(old: &[Part], planned: &[Part]) -> impl Iterator<Item = usize> {
+    let is_kept = |part: &Part| starting_at(planned, part.lps.start).is_some_and(|new| new.task == part.task);
+    old.iter().filter(move |part| !is_kept(part)).filter_map(|part| part.task)
 }
 
 fn starting_at(parts: &[Part], lp: u32) -> Option<&Part> {

@@ -23,6 +23,17 @@ fn a_storm_keeps_to_the_limit() {
     assert_storm_is_bounded(2, 40);
 }
 
+/// Its blocks are larger than the limit, so there is no room to cut them afresh.
+#[test]
+fn so_does_one_under_a_small_limit() {
+    let phold = Program::phold("lps=20000 start_events=1 remote=1.0 lookahead=1ns mean=999ns end=100us");
+    let [calm, storm] = ["none", "unbounded"].map(|optimism| {
+        let flags = format!("--workers 2 --optimism {optimism} --memory 512KiB --checkpoint-every 1h");
+        phold.run(&flags).count("total_worker_rss_bytes")
+    });
+    assert!(storm <= calm + 2 * 2 * (512 << 10), "{storm} bytes, and {calm} with no optimism");
+}
+
 /// On two cores, whichever workers are running steal the others' blocks.
 #[test]
 fn a_thief_does_not_take_on_the_history_of_the_blocks_that_it_steals() {

@@ -425,7 +425,7 @@ impl<E: Event> Calendar<E> {
         all
     }
 
-    fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.current.len() + self.count_filed(0..RING) + self.outliers.len()
     }
 
