@@ -8,12 +8,15 @@
 //! The leader proposes the new etcd. Each host agrees by syncing its name, which also ends that host's member of
 //! the old one. Once the founders have agreed, their latest record is the new etcd's floor, and its members start.
 
+use warpsim_catalog::CheckpointId;
+use warpsim_model::Time;
+
 use super::former_hosts;
 use super::membership::first_members;
 use crate::context::Context;
 use crate::followers::{Followers, latest_floor};
 use crate::message::Status;
-use crate::{Config, EtcdCluster, Founders, HostId};
+use crate::{Config, EtcdCluster, EtcdMode, Founders, HostId, Plan};
 
 /// How many disks may come back old or empty without taking a commit back, if the launcher's record is lost too.
 const LOST_DISKS: usize = 2;
@@ -85,9 +88,10 @@ pub(crate) fn advance(
     // Any leader may finish what another has proposed. The members are the same, and each starts only once.
     let id_on_disk =
         |status: &Status| status.etcd.remembered.as_ref().map(|known| (known.generation, known.id));
-    let agreement = last
-        .founders
-        .check(followers, cx.config, |status| id_on_disk(status) == Some((last.generation, last.id)));
+    let has_agreed = |status: &Status| id_on_disk(status) == Some((last.generation, last.id));
+    let agreement = last.founders.check(followers, cx.config, has_agreed).and_then(|()| {
+        former_hosts::check((Some(last), Time::ZERO), followers, cx.config, |_, status| has_agreed(status))
+    });
     if agreement.is_ok() && !is_lost {
         (last.version, last.floor) = (1, last.floor.max(latest_floor(followers)));
         tracing::info!(etcd = ?last, "founding etcd");
@@ -102,7 +106,7 @@ pub(crate) fn advance(
 fn propose(etcd: &mut Option<EtcdCluster>, followers: &Followers, cx: &mut Context) -> Result<(), String> {
     let founders = Founders::succeeding(etcd.as_ref(), followers, cx.config);
     founders.check(followers, cx.config, |_| true)?;
-    former_hosts::check(etcd.as_ref(), followers)?;
+    former_hosts::check((etcd.as_ref(), Time::ZERO), followers, cx.config, |_, _| true)?;
     let voters =
         first_members(followers, cx.config).ok_or("its members keep stopping; their hosts say why")?;
     let (former, last) =
@@ -111,4 +115,46 @@ fn propose(etcd: &mut Option<EtcdCluster>, followers: &Followers, cx: &mut Conte
         (cx.out.unique(), former.unwrap_or(last.generation) + 1, last.floor.max(latest_floor(followers)));
     *etcd = Some(EtcdCluster { id, generation, version: 0, founders, floor, voters, learner: None });
     Err("it is starting".into())
+}
+
+/// Takes a step towards making the site's etcd, or a lone host's disk, the run's latest etcd. `committed` is the commit
+/// that it holds. The hosts agree to it in the same two steps, but only the former hosts are needed as founders.
+pub(crate) fn take_over(
+    etcd: &mut Option<EtcdCluster>,
+    committed: Option<CheckpointId>,
+    plan: &Plan,
+    followers: &Followers,
+    config: &Config,
+) -> Result<(), String> {
+    let open = former_hosts::open(etcd.as_ref(), followers);
+    let former = former_hosts::generation_after(etcd.as_ref(), followers);
+    // A lone host that takes over from nobody has nothing to record.
+    if etcd.is_none() && open.is_empty() && config.etcd == EtcdMode::None {
+        return Ok(());
+    }
+    // Only the members' records are in the plan's floor.
+    let is_member = |host, _: &Status| plan.member(host).is_some();
+    let time = committed.map_or(Time::ZERO, |commit| commit.time);
+    former_hosts::check((etcd.as_ref(), time), followers, config, is_member)?;
+    let is_due = etcd.as_ref().is_none_or(|last| last.is_founded() && !open.is_empty()) || former.is_some();
+    let etcd = etcd.get_or_insert_default();
+    if is_due {
+        (etcd.generation, etcd.version) = (former.unwrap_or(etcd.generation) + 1, 0);
+    }
+    if !etcd.is_founded() {
+        let floors = open.iter().map(|former| former.last.floor.max(plan.floor).max(time));
+        etcd.floor = floors.fold(etcd.floor, Time::max);
+        let has_agreed = |host, status: &Status| {
+            let known = status.etcd.remembered.as_ref();
+            is_member(host, status) && known.is_some_and(|known| known.generation == etcd.generation)
+        };
+        former_hosts::check((Some(etcd), time), followers, config, has_agreed)
+            .map_err(|_| "the former machines have yet to record that the hosts file has changed")?;
+        etcd.version = 1;
+    }
+    // What a new folder finds in the site's etcd may be another run's. It is this one's floor once it has committed there.
+    if committed.is_some_and(|commit| commit.epoch == plan.epoch) && etcd.floor < plan.floor {
+        (etcd.version, etcd.floor) = (etcd.version + 1, plan.floor);
+    }
+    Ok(())
 }
