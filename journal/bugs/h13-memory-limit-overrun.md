@@ -23,6 +23,7 @@ by about 600 sends to other blocks. A larger `--memory` gives that back. Small l
 - Tuning copied all events, and a turn held all its sends twice. Neither does now, and a calendar of very many events takes short buckets.
 - Eight events ran between two weighings, however much they sent. Sends now count.
 - The balancer cut blocks afresh, which holds them twice. Unless optimism is `none`, it now leaves those that take over half the limit.
+- What a block freed in its zone was of no use while it speculated. Under a limit below 6 MiB there are now no zones.
 
 Test: `engine/tests/running_ahead.rs` and `so_does_one_under_a_small_limit`. Under a small limit, dense runs speculate less, and are balanced less finely.
 To move the ring back was not enough by itself (37 MB).

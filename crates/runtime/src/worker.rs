@@ -31,8 +31,9 @@ const HOLD_UP: Duration = Duration::from_millis(2);
 /// worker need not wait.
 const CELLS_IN_A_BATCH: usize = 1 << 15;
 
-/// An arena that grew by whole huge pages would overrun a smaller limit on speculation than this.
-const LEAST_FOR_HUGE_PAGES: Bytes = Bytes(6 << 20);
+/// An arena that grew by whole huge pages would overrun a smaller limit on speculation than this. So would one with
+/// zones, whose free room a block can't use while it speculates.
+const ROOMY: Bytes = Bytes(6 << 20);
 
 /// A worker's part of the ledger, if the run ended well.
 type FinalLedger<M> = Option<Ledger<<M as Model>::Statistics>>;
@@ -65,14 +66,14 @@ impl Template {
         let (plan, grid, seats) = (&config.plan, config.plan.grid(), config.plan.workers());
         let region: &Region =
             Box::leak(Box::new(Region::open(&config.region, seats, grid.channels(plan.rank))?));
-        let heap =
-            SharedHeap::create(seats + 1, AddressSpace::All, config.options.memory >= LEAST_FOR_HUGE_PAGES)?;
+        let is_roomy = config.options.memory >= ROOMY;
+        let heap = SharedHeap::create(seats + 1, AddressSpace::All, is_roomy)?;
         let pool: &Pool<M> =
             heap.leak(seats, || Pool::new(&layout, plan, grid, &config.options, config.start))?;
         drop(layout);
         let timeline = Timeline::open(plan.rank)?;
         // All that a seat refers to is made before the fork, and so has the same address in each of its workers.
-        let enter_arena = |arena, zone| match zone {
+        let enter_arena = |arena, zone: Option<usize>| match zone.filter(|_| is_roomy) {
             Some(zone) => heap.enter_zone(arena, zone),
             None => heap.enter(arena),
         };
