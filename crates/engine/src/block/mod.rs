@@ -49,10 +49,9 @@ use lanes::Lanes;
 use lp::Lp;
 use quantum_room::QuantumRoom;
 pub(crate) use saving_time::SavingTime;
-use suspension::Suspension;
 use unconfirmed::LazyCancellation;
 use warpsim_model::kernel::{Call, Effects, Envelope, Key};
-use warpsim_model::{LpId, Model, Output, Time};
+use warpsim_model::{Impossible, LpId, Model, Output, Time};
 
 use crate::execution::Process;
 use crate::panics::hook;
@@ -112,6 +111,14 @@ pub(crate) struct Block<M: Model> {
     /// A maintenance event that would send a real one, and waits to hear that the run has not ended.
     revival: Key,
     spent: Spent,
+}
+
+/// The event that an LP found impossible, and why.
+struct Suspension<E> {
+    envelope: Envelope<E>,
+    reason: Impossible,
+    /// A panic is described at once, as in a sequential run. It may have poisoned a lock in this process alone.
+    diagnostic: Option<Box<Diagnostic>>,
 }
 
 /// What a block has done on speculation in one round of GVT.

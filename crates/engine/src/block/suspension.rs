@@ -8,17 +8,9 @@ use warpsim_model::kernel::{Envelope, Key};
 use warpsim_model::{Impossible, LpId, Model};
 
 use super::page::{Before, Status};
-use super::{Block, Turn};
+use super::{Block, Suspension, Turn};
 use crate::Diagnostic;
 use crate::panics::has_new_panic;
-
-/// The event that an LP found impossible, and why.
-pub(super) struct Suspension<E> {
-    envelope: Envelope<E>,
-    reason: Impossible,
-    /// A panic is described at once, as in a sequential run. It may have poisoned a lock in this process alone.
-    diagnostic: Option<Box<Diagnostic>>,
-}
 
 impl<M: Model> Turn<'_, M> {
     /// Freezes an LP at an event that it found impossible. A safe event has no `before`, since nothing can undo it.

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::kernel::{Call, Effects, Envelope};
 use warpsim_model::{LpId, Model, Output, Table, Time, impossible};
 
-use super::Failure;
 use super::behaviour::{Behaviour, hash_in_any_order, reload, save};
+use super::failure::Failure;
 use super::output::{End, hash_conclusion, hash_output};
 use crate::Diagnostic;
 use crate::current_event::CurrentEvent;

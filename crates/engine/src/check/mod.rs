@@ -7,19 +7,19 @@
 
 mod behaviour;
 mod credits;
+mod failure;
 mod hindsight;
 mod isolation;
 mod output;
 mod start;
 mod travel;
 
-use std::io;
-
 use warpsim_model::kernel::{Call, Effects, Envelope, Key};
 use warpsim_model::{Impossible, LpId, Model, Output, Time, impossible};
 
 use self::behaviour::{Behaviour, reload, save};
 use self::credits::CreditCheck;
+pub use self::failure::Failure;
 use self::hindsight::Hindsight;
 use self::isolation::{Isolation, Occasion};
 pub use self::isolation::{PastCall, Repeater, Witness};
@@ -30,26 +30,13 @@ use crate::diagnostic::show;
 use crate::execution::{Process, count_lps};
 use crate::lookahead::Lookaheads;
 use crate::sequential::{Pause, Sequential};
-use crate::{Diagnostic, HookPanic, Ledger};
+use crate::{Diagnostic, Ledger};
 
 /// A partial result may be drawn at any time, so `finish` is checked after one event in so many.
 const FINISH_EVERY: u64 = 61;
 
 /// So many events are run between two looks at whether the witness has enough to repeat. Their states may be large.
 const EVENTS_AT_A_TIME: u64 = 16;
-
-/// Why a checked run stopped short.
-#[derive(Debug)]
-pub enum Failure {
-    /// The design reached an impossible state, as it would in any run.
-    Impossible(Box<Diagnostic>),
-    /// A handler breaks the rules of the model API.
-    Handler(Box<Diagnostic>),
-    /// Other code of the model's has panicked. Only a caller that [catches](crate::catch_hook_panics) that finds it.
-    Hook(HookPanic),
-    /// The [`Witness`] has failed, so the model could not be checked.
-    Witness(io::Error),
-}
 
 /// Runs a whole model in the check mode, and returns its ledger.
 pub fn simulate<M: Model>(model: &M) -> Result<Ledger<M::Statistics>, Failure> {
