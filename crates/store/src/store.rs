@@ -84,6 +84,13 @@ impl Store {
     /// A folder that is there, to read from. Nothing is made in it.
     pub fn existing(folder: &std::path::Path) -> Result<Self, Error> {
         let place = folder.display().to_string();
+        // A prefix of its own would be resolved to the folder's name.
+        if crate::held::is_held(folder) {
+            let prefix =
+                Path::from_absolute_path(folder).map_err(|error| explain(place.clone(), error.into()))?;
+            let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
+            return Ok(Self::new(files, Some(folder.into()), place));
+        }
         match LocalFileSystem::new_with_prefix(folder) {
             Ok(files) => Ok(Self::new(files.with_fsync(true), Some(folder.into()), place)),
             Err(error) => Err(explain(place, error.into())),

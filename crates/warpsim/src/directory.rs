@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -9,15 +10,16 @@ use std::{fs, io};
 use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use warpsim_cluster::{Error, drafted_name, write_atomically, write_once};
-use warpsim_store::own;
+use warpsim_cluster::{
+    Error, LOCK, RECEIPTS, REPORT, drafted_name, require_outputs, write_atomically, write_once, write_output,
+};
+use warpsim_store::{Lock, held, own};
 
 use crate::failure::{Failure, While};
 
 pub(crate) const JOB: &str = "job.json";
 pub(crate) const TABLES: &str = "tables";
 pub(crate) const PARTIAL: &str = "partial.json";
-pub(crate) const REPORT: &str = "report.html";
 pub(crate) const HOSTS: &str = "hosts";
 pub(crate) const LAUNCHER: &str = "launcher";
 /// Lists the runs in a sweep's folder.
@@ -36,12 +38,13 @@ pub(crate) const SWEEP_TABLES: &[&str] =
 pub(crate) const SWEEP_FOLDERS: &[&str] = &["runs", "beginnings"];
 /// What a sweep adds to the folder of each of its runs.
 const SWEEP_NOTES: &[&str] = &["log.txt", "failure.txt", "probe.json"];
-pub(crate) const LOCK: &str = ".lock";
 const LOCKS: &[&str] = &[LOCK, ".table", ".claim"];
 
 fn is_output(name: &str) -> bool {
-    let lists = [VERDICT, BY_PRODUCTS, ADDITIONS, SWEEP_TABLES, SWEEP_FOLDERS, SWEEP_NOTES, LOCKS];
-    [JOB, SWEEP, HOSTS, LAUNCHER].contains(&name) || lists.iter().any(|list| list.contains(&name))
+    let lists = [VERDICT, BY_PRODUCTS, ADDITIONS, SWEEP_TABLES, SWEEP_FOLDERS, SWEEP_NOTES];
+    [JOB, SWEEP, HOSTS, LAUNCHER, RECEIPTS].contains(&name)
+        || LOCKS.contains(&Lock::name_of(name))
+        || lists.iter().any(|list| list.contains(&name))
 }
 
 fn is_draft(name: &str) -> bool {
@@ -99,6 +102,21 @@ fn foreign(refusal: io::Error) -> Failure {
     Failure::BadInput(miette!(help = "give --out a folder of your own, by its real path", "{refusal}"))
 }
 
+/// Refuses a folder in which the user has put a file under one of these names, or has edited one.
+pub(crate) fn require_replaceable(out: &Path, names: &[&str]) -> Result<(), Failure> {
+    blame_users_file(out, require_outputs(out, names), "looking into")
+}
+
+fn blame_users_file(out: &Path, outcome: io::Result<()>, doing: &str) -> Result<(), Failure> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            let help = "move that file, and give the same command again";
+            Err(Failure::BadInput(miette!(help = help, "in {}, {error}", out.display())))
+        }
+        outcome => outcome.while_(format_args!("{doing} {}", out.display())),
+    }
+}
+
 /// Makes the folder if need be.
 pub(crate) fn make(out: &Path) -> Result<(), Failure> {
     own::make(out).map_err(|error| unusable(format_args!("can't make the folder {}", out.display()), error))
@@ -138,7 +156,10 @@ pub(crate) fn remove_run(out: &Path) {
 }
 
 fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
-    for entry in fs::read_dir(out).into_iter().flatten().flatten() {
+    // It is listed and emptied as the open folder, since its name may be made to lead to another.
+    let Ok(folder) = own::open_folder(out) else { return };
+    for entry in fs::read_dir(format!("/proc/self/fd/{}", folder.as_raw_fd())).into_iter().flatten().flatten()
+    {
         if entry.file_name().to_str().is_some_and(&is_unwanted) {
             _ = fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path()));
         }
@@ -150,6 +171,11 @@ pub(crate) fn of_launcher(out: &Path) -> PathBuf {
     warpsim_cluster::Folder::of_launcher(out)
 }
 
+/// The file in which a launcher keeps the secret of hosts that are not its children.
+pub(crate) fn secret(out: &Path) -> PathBuf {
+    of_launcher(out).join("secret")
+}
+
 /// Writes a file that appears whole or not at all.
 pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
     let _slow = warn_if_file_is_slow(out.join(name).display().to_string());
@@ -157,10 +183,16 @@ pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Resul
         .while_(format_args!("writing {}", out.join(name).display()))
 }
 
+/// Likewise for an output, which never replaces a file of the user's.
+pub(crate) fn publish(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
+    let _slow = warn_if_file_is_slow(out.join(name).display().to_string());
+    blame_users_file(out, write_output(out, name, contents.as_ref()), &format!("writing {name} in"))
+}
+
 /// Says that a file is being waited for, unless the guard is dropped within seconds. A process that works alone can't go
 /// on without it.
 pub(crate) fn warn_if_file_is_slow(file: String) -> impl Sized {
-    warpsim_cluster::say_if_slow(file, |text| _ = writeln!(io::stderr(), "{text}"))
+    warpsim_cluster::say_if_slow(file, |text| _ = writeln!(io::stderr(), "{}", held::named(&text)))
 }
 
 /// A temporary folder that no other user can look into.

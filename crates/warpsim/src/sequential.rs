@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::Status;
+use warpsim_cluster::{Status, refuse_removed_run};
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
@@ -15,6 +15,7 @@ use warpsim_rows::Sorter;
 use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage, WitnessProcess};
 
 use crate::claim::Claim;
+use crate::directory::{self, BY_PRODUCTS, VERDICT};
 use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While};
 use crate::kept_checkpoints::CheckpointWriter;
@@ -40,11 +41,14 @@ pub(crate) fn run(
     watch_handlers(scenario.simulation.clone(), arguments.common.handler_limit)?;
     let me = [Process { host: 0, pid: std::process::id() }];
     display.started(HostId(0), &me, &me);
-    let out = arguments.common.out();
+    let out = claim.out.clone();
+    // It publishes even where the run is over.
+    directory::require_replaceable(&out, &[VERDICT, BY_PRODUCTS].concat())?;
     // It starts afresh, but like any run it announces nothing below the folder's last commit.
     let last =
         Stores::of_run(&out, &scenario.job, None)?.last_commit().while_("looking for the last commit")?;
     let floor = last.map_or(Time::ZERO, |last| last.time);
+    refuse_removed_run(&out, arguments.common.until, floor)?;
     let until = arguments.common.until.map_or(Time::MAX, |until| until.max(floor));
     let storing = format!("storing the rows of tables in {}", out.display());
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
@@ -90,6 +94,7 @@ pub(crate) fn run(
         if let Some(checkpoints) = &mut checkpoints {
             checkpoints.add_rows(&new_rows).while_(&storing)?;
             if matches!(pause, Ok(Pause::Reached)) {
+                claim.confirm()?;
                 checkpoints.keep(replay.cut(stop), replay.totals()).while_("storing a checkpoint")?;
             }
         }
