@@ -23,5 +23,9 @@ the flood still failed. And by the second rule, so did one anywhere whose first 
 
 **The last fix.** A packet's last four transmissions are marked, and so are their answers. Whoever drops one tells the sender, by a maintenance event. The first rule needs all four to be
 dropped, and the second one since the last answer. So where nothing is dropped, no message fails (`so_is_such_a_flood_where_links_might_have_lost_packets`, and the tests after it).
-Telling of every drop would be exact, but adds events to every run with a fault. One exception stays: a design with too few virtual channels goes by the second rule without any drop,
-since a deadlock that holds only the answers would otherwise be tried window by window. Digests move where packets get that far: [version 23](../version-23.md).
+Telling of every drop would be exact, but adds events to every run with a fault. Digests move where packets get that far: [version 23](../version-23.md).
+
+**Checked independently.** An exception broke. A design with too few virtual channels went by the second rule without any drop, so its floods failed in runs that never deadlocked
+(`so_is_one_in_a_design_that_might_have_deadlocked`). Too few depended on whether the scenario has faults, so a fault at 10 s changed the first microseconds, which what-ifs rule out
+(`what_is_given_up_does_not_depend_on_a_fault_that_is_yet_to_come`). The exception is gone, since no length of silence tells a deadlock from answers that starve. The cost: a sender whose answers alone are stuck
+in a deadlock delivers one window in each round of retries, 51 ms by default, and hellos go on meanwhile. The test that had it give up now has it deliver its message and then stop.

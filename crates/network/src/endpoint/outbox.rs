@@ -192,11 +192,9 @@ impl Outbox {
         let silence = blocked.silences.entry(destination, Silence::default);
         silence.given_up += u64::from(piece.payload);
         let unanswered = u128::from(silence.given_up) * (u128::from(transport.max_retries) + 1);
-        // A deadlock drops nothing, and may hold up only the answers, so that the sender never stalls.
-        let may_be_cut_off = silence.has_loss || network.routing.channels.may_deadlock;
         drop_front(
             messages,
-            may_be_cut_off && unanswered >= UNANSWERED_WINDOWS * u128::from(transport.window),
+            silence.has_loss && unanswered >= UNANSWERED_WINDOWS * u128::from(transport.window),
         );
         if messages.is_empty() {
             blocked.messages.remove(destination);

@@ -18,8 +18,6 @@ pub struct Channels {
     /// How many channels a router must be built with for each priority class: as many as the scenario gives, or
     /// else as it needs unless a detour is long.
     pub count: u8,
-    /// Whether the scenario gives too few.
-    pub may_deadlock: bool,
     /// How many channels share the flows of each of those classes.
     copies: u8,
     last: u8,
@@ -46,12 +44,11 @@ impl Channels {
                 );
                 return Err(keys.invalid("virtual_channels", problem, "use fewer values of `traffic.class`"));
             }
-            return Ok(Self { classes, count: with_detours, may_deadlock: false, copies: 1, last });
+            return Ok(Self { classes, count: with_detours, copies: 1, last });
         };
         let count = keys.within("virtual_channels", Some(count), 1..=most.into())? as u8;
         let needed = if given.faults.is_empty() { classes } else { with_detours };
-        let may_deadlock = count < needed;
-        if may_deadlock {
+        if count < needed {
             let detours = if needed > classes { " and its detours" } else { "" };
             let problem = format!("with {count}, {rule} routing{detours} may deadlock");
             inputs.warn(keys.invalid(
@@ -60,13 +57,7 @@ impl Channels {
                 format!("use {needed}, or leave the key out"),
             ));
         }
-        Ok(Self {
-            classes,
-            count,
-            may_deadlock,
-            copies: (count.saturating_sub(spare) / classes).max(1),
-            last: count - 1,
-        })
+        Ok(Self { classes, count, copies: (count.saturating_sub(spare) / classes).max(1), last: count - 1 })
     }
 
     /// How many channels routers need for a detour to have this class to itself.

@@ -137,6 +137,14 @@ fn so_is_one_that_has_had_no_answer_for_many_windows() {
 }
 
 #[test]
+fn so_is_one_in_a_design_that_might_have_deadlocked() {
+    let ring = "topology = { kind = 'torus', dimensions = [4], endpoints_per_router = 10 }";
+    let deep = "router = { buffer = '1MiB', virtual_channels = 1 }\ntransport.window = '1200B'";
+    let outcome = hasty_flood().with(ring).with(deep).run();
+    assert!(!outcome.deadlocked() && outcome.count("packets/dropped") == 0 && outcome.delivered_everything());
+}
+
+#[test]
 fn so_is_one_that_loses_a_few_of_its_retries() {
     let outcome = hasty_flood().with("links.loss = 0.02\ntransport.window = '1200B'").run();
     assert!(outcome.count("packets/dropped") > 100 && outcome.delivered_everything());
@@ -155,7 +163,7 @@ fn a_sender_whose_answers_are_all_dropped_gives_up_too() {
 }
 
 #[test]
-fn so_does_one_whose_answers_are_stuck_in_a_deadlock() {
+fn one_whose_answers_are_stuck_in_a_deadlock_delivers_its_message_and_then_stops() {
     let ring = mesh("[8]").with("topology = { kind = 'torus', endpoints_per_router = 2 }");
     let jam = "kind = 'shift', by = 3, endpoints.stride = 2, messages = 300, size = '1200B', load = 1";
     let against = "kind = 'incast', endpoints.list = [3], to = [1], start = '100us', arrivals = 'together', \
@@ -163,5 +171,16 @@ fn so_does_one_whose_answers_are_stuck_in_a_deadlock() {
     let study =
         ring.with("router = { buffer = '1250B', virtual_channels = 1 }\ntransport.retransmit_after = '10us'");
     let outcome = study.with(&format!("traffic = [{{ {jam} }}, {{ {against} }}]")).run();
-    assert!(outcome.deadlocked() && outcome.totals.end.0 < 30_000 * MICROSECOND, "{}", outcome.totals.end);
+    assert!(outcome.deadlocked() && outcome.count("traffic/1/messages/delivered") == 1);
+    // A packet is given up after 5,110 µs.
+    assert!(idle_tail(&outcome) < 5200 * MICROSECOND, "{}", idle_tail(&outcome));
+}
+
+#[test]
+fn what_is_given_up_does_not_depend_on_a_fault_that_is_yet_to_come() {
+    let line = "topology = { dimensions = [2], endpoints_per_router = 20 }\nhello = { every = '10us', dead_after = 2 }";
+    let deep = "router = { buffer = '1MiB', virtual_channels = 1 }\ntransport.window = '1200B'";
+    let study = hasty_flood().with(line).with(deep);
+    let later = study.fault("kind = 'link-down', at = '10s', routers = [0, 1]");
+    assert_eq!(study.run().json["packets"], later.run().json["packets"]);
 }
