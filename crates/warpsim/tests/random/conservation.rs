@@ -48,7 +48,7 @@ pub fn check(scenario: &Scenario, run: &Run) {
 pub fn check_with_more_retries(trial: &Trial, reference: &Run) {
     if reference.outcome() == "lossy" && may_use_up_retries(&trial.scenario) {
         let patient = trial.run("patient", "--sequential --set transport.max_retries=10000");
-        assert_ne!(patient.outcome(), "lossy", "more retries do not help");
+        assert_is_cured(&trial.scenario, &patient);
         check(&trial.scenario, &patient);
     }
     if reference.outcome() == "unfinished"
@@ -61,8 +61,20 @@ pub fn check_with_more_retries(trial: &Trial, reference: &Run) {
             if trial.scenario.may_give_up || may_use_up_retries(&trial.scenario) { 10_000 } else { 20 };
         let patient = trial.run("patient", &format!("--sequential --set transport.max_retries={retries}"));
         assert_ne!(patient.outcome(), "unfinished", "more retries do not help");
+        if may_use_up_retries(&trial.scenario) {
+            assert_is_cured(&trial.scenario, &patient);
+        }
         check(&trial.scenario, &patient);
     }
+}
+
+/// Nothing may fail in another way instead.
+fn assert_is_cured(scenario: &Scenario, patient: &Run) {
+    let outcome = patient.outcome();
+    assert!(
+        outcome != "lossy" && (outcome != "unfinished" || scenario.has_stuck_trace),
+        "with more retries it is {outcome}"
+    );
 }
 
 /// A fabric that loses nothing sends nothing twice without a warning.

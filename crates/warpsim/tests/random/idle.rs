@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
+use warpsim_model::Bytes;
 
 use crate::dice::Dice;
 use crate::generator::{merge, remove_nulls};
@@ -30,7 +31,11 @@ fn lone_message(dice: &mut Dice, trial: &Trial) {
     }
     // The figure is for one of the shortest paths. A dragonfly's may have their local and global links in another order, which
     // matters to a short last packet if their bandwidths differ. The seed picks the path.
-    let has_choice = keys["topology"]["kind"] == "dragonfly" && keys["links"]["bandwidth"].is_object();
+    let mtu = keys["transport"]["mtu"].as_str().map_or(4096, |mtu| mtu.parse::<Bytes>().unwrap().0);
+    let has_choice = keys["topology"]["kind"] == "dragonfly"
+        && keys["links"]["bandwidth"].is_object()
+        && size > mtu
+        && size % mtu > 0;
     let keys = with_flow(keys, pair(dice, endpoints), size);
     let takes_idle_latency = (0..if has_choice { 30 } else { 1 }).any(|draw| {
         let run =
@@ -41,7 +46,8 @@ fn lone_message(dice: &mut Dice, trial: &Trial) {
 }
 
 /// It takes the same time, whatever numbers its ends and the other endpoints have. But marks, trims and the order of events
-/// that tie are drawn by those numbers, along with the seed and the time. Where they matter, it has the same range of times.
+/// that tie are drawn by those numbers, along with the seed and the time. On Ethernet and among planes, where they matter, it has the
+/// same range of times.
 fn renumbered_flow(dice: &mut Dice, trial: &Trial) {
     let (mut keys, tree) = (design(trial), Tree::new(dice));
     if ["valiant", "ugal"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
@@ -55,7 +61,8 @@ fn renumbered_flow(dice: &mut Dice, trial: &Trial) {
         (name, with_flow(keys.clone(), ends.map(|end| numbers[end as usize]), size))
     });
     let mut latencies = [BTreeSet::new(), BTreeSet::new()];
-    for draw in 0..12 {
+    let has_chance = keys["router"]["kind"] == "ethernet" || !keys["topology"]["planes"].is_null();
+    for draw in 0..if has_chance { 12 } else { 1 } {
         for ((name, keys), latencies) in variants.iter().zip(&mut latencies) {
             let mut keys = merge(keys.clone(), json!({ "seed": draw }));
             keys["traffic"][0]["start"] = json!(format!("{draw}ps"));
