@@ -9,3 +9,5 @@
 **Test.** `memory_estimate::check_predicts_memory_within_a_factor_of_two`, in the kernel suite, now has that scenario as it stands.
 
 **Cost.** None.
+
+**Checked independently.** The sequential runs of all nine `examples/*.toml` take 0.8 to 1.9 times the forecast, in release and development builds. The most is `ai-cluster`'s.

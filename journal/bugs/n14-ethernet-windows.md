@@ -16,3 +16,7 @@ A second attempt compared 200 floods, shifts and lone flows on mixed links and p
 was blamed on its first window, since waits for grants and for a shrunken window were left out of a sender's time. They now count, as with credits
 (`a_flood_that_mostly_waits_for_grants_is_not_blamed_on_its_first_window`). In 14 of the 150 runs that are still warned, a larger window ends no sooner. The warning goes by senders' waits
 on uncongested paths, and can't tell whether another link would then set the pace.
+
+**Checked independently.** Of 200 more runs, 165 were warned, and 13 of those gained under 3% from the window that the warning names. In five of them a link was never idle, so the warning was false. A lone job like that
+no longer gets it (`a_job_that_keeps_a_link_full_is_not_held_back_by_its_window`). Five others gain 2 to 3%. The last three gain nothing, which it takes the other run to find out:
+`nor_is_one_that_would_only_overload_a_slower_link` is expected to fail.

@@ -218,6 +218,9 @@ impl Port {
     /// Drops a frame for which its queue has no room.
     #[cold]
     pub fn tail_drop(&self, frame: &Frame, cx: &mut Context) {
+        if !frame.is_counted() {
+            cx.observe(Observation::ControlDropped);
+        }
         drop_frame(frame, cx.now(), DropSite::Queue(self.peer.lp(), self.peer_port), cx);
     }
 

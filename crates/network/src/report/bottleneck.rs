@@ -120,6 +120,11 @@ impl Bottleneck {
             .map(|link| link.name)
     }
 
+    /// Whether all that some link has sent takes about so long.
+    pub fn fills(&self, time: Time) -> bool {
+        time > Time::ZERO && self.most_sending >= full_time(time)
+    }
+
     /// Packets wait for credits behind any congestion, and larger buffers would not cure that. So buffers are blamed
     /// only if some link needs longer for its credits than any link needs for its bytes.
     pub fn warning(&self, network: &Network) -> Option<Warning> {

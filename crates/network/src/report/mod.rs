@@ -108,6 +108,8 @@ pub enum Observation {
         time: Time,
         site: DropSite,
     },
+    /// An acknowledgement, a request or a grant found a switch's control queue full.
+    ControlDropped,
     /// A packet arrived for the first time.
     Delivered(Delivery),
     /// It arrived again.

@@ -3,34 +3,42 @@
 use warpsim_model::{Time, Warning};
 
 use super::series::Sample;
+use super::totals::Totals;
 use crate::Network;
 use crate::rounding::roughly;
 
 /// Where packets are lost too, the warning is given if this share of the packets, or more, arrived again.
 const LEAST_SHARE: f64 = 0.01;
 
-/// A lost acknowledgement causes a duplicate too. So if anything can have been lost by the run's `end`, the timer is blamed
+/// A lost acknowledgement causes a duplicate too. So if anything is stuck or can have been lost by the run's `end`, the timer is blamed
 /// only if packets were slow enough to set it off, and there are far more duplicates than losses.
-pub fn warning(packets: &Sample, duplicates: u64, end: Time, network: &Network) -> Option<Warning> {
+pub fn warning(packets: &Sample, totals: &Totals, end: Time, network: &Network) -> Option<Warning> {
+    let &Totals { duplicates, control_dropped, stuck, .. } = totals;
     let (timer, slowest) = (network.transport.rto(0), Time(packets.latency_max));
-    let is_lossless = packets.dropped + packets.trimmed == 0 && !network.may_have_lost_packets(end);
+    let is_lossless = packets.dropped + packets.trimmed + stuck == 0 && !network.may_have_lost_packets(end);
     let is_common = duplicates as f64 >= LEAST_SHARE * packets.delivered as f64;
     let is_to_blame = match is_lossless {
         true => duplicates > 0 && packets.retransmitted > 0,
         false => is_common && duplicates > 3 * packets.dropped && slowest.0 > timer.0 / 2,
     };
-    let cause = match slowest.0 > timer.0 / 2 {
-        true => format!(
-            "Packets took up to {} one way, so a timer of {timer} retransmitted some that were only late.",
+    let raise = "Raise `transport.retransmit_after`.";
+    let cause = if slowest.0 > timer.0 / 2 {
+        format!(
+            "Packets took up to {} one way, so a timer of {timer} retransmitted some that were only late. {raise}",
             roughly(slowest.0 as f64)
-        ),
-        false => format!("No data was lost, but some acknowledgements did not come within {timer}."),
+        )
+    } else if control_dropped > 0 {
+        format!(
+            "No data was lost, but switches dropped {control_dropped} control packets. Raise `router.control_queue`."
+        )
+    } else {
+        format!("No data was lost, but some acknowledgements did not come within {timer}. {raise}")
     };
     is_to_blame.then(|| Warning {
         code: "spurious_retransmissions",
         text: format!(
-            "{duplicates} packets arrived again, beside {} that were new. {cause} Raise `transport.retransmit_after`.",
-            packets.delivered,
+            "{duplicates} packets arrived again, beside {} that were new. {cause}",
+            packets.delivered
         ),
     })
 }

@@ -31,6 +31,8 @@ statistics! {
         pub(super) scale_up_messages: Sum,
         pub(super) scale_up_bytes: Sum,
         pub(super) duplicates: Sum,
+        /// Acknowledgements, requests and grants that found a switch's control queue full.
+        pub(super) control_dropped: Sum,
         /// Delivered by way of a waypoint, and round dead links.
         pub(super) indirect: Sum,
         pub(super) detoured: Sum,
@@ -140,6 +142,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Sent { time, retry: true } => totals.sample(time, network).retransmitted += 1,
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
         Observation::Lost { .. } => {}
+        Observation::ControlDropped => totals.control_dropped += 1,
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
         Observation::Duplicate => totals.duplicates += 1,
         Observation::ChannelsNeeded(channels) => totals.channels_needed.record(channels),

@@ -30,7 +30,11 @@ pub fn all(
     ending: Ending,
     network: &Network,
 ) -> Vec<Warning> {
+    // No window would let a lone job end sooner than its busiest link does.
+    let is_at_link_speed = matches!(&network.traffic[..], [job] if job.offered_load().is_none()
+        && totals.bottleneck.fills(totals.last_delivery.saturating_sub(job.volume().start)));
     let window_limited = totals.window_stalls.warning(totals.accepted, totals.capacity, window, network);
+    let window_limited = window_limited.filter(|_| !is_at_link_speed);
     let buffer_limited = totals.bottleneck.warning(network).filter(|_| !matches!(ending, Ending::Deadlocked));
     let cause = if buffer_limited.is_some() {
         Some("The buffers are too small for this load: raise `router.buffer`.")
@@ -49,7 +53,7 @@ pub fn all(
     warnings.extend(network.routing.channels.warning(totals.channels_needed));
     warnings.extend(window_limited);
     warnings.extend(buffer_limited);
-    warnings.extend(retransmissions::warning(packets, totals.duplicates, end, network));
+    warnings.extend(retransmissions::warning(packets, totals, end, network));
     warnings.extend(retransmissions::collapse(totals.trimmed_out, network));
     match ending {
         // The slowest messages have yet to arrive, so there is no telling a trend.

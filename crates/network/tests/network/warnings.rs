@@ -380,3 +380,57 @@ fn a_fault_is_late_only_once_nothing_more_is_sent() {
     let early = || "at = '0ns', repair_at = '1us'".to_owned();
     assert!(with(&[early(), after(with(&[early()]), 50_000_000)]).warns_of("fault_after_end"));
 }
+
+#[test]
+fn the_timer_is_not_blamed_for_acknowledgements_that_a_switch_has_dropped() {
+    let study = ethernet(&Study::new("topology = { kind = 'fat-tree', radix = 8, tiers = 2 }"));
+    let study = study.with("router = { queue = '16MiB', control_queue = '64B' }");
+    let outcome =
+        study.with("transport.retransmit_after = '10s'").traffic("kind = 'alltoall', size = '1200B'").run();
+    assert!(outcome.count("packets/dropped") == 0 && outcome.count("packets/duplicates") > 0);
+    let text = outcome.json["warnings"].to_string();
+    assert!(text.contains("`router.control_queue`") && !text.contains("retransmit_after"), "{text}");
+}
+
+#[test]
+fn nor_for_those_that_are_stuck_in_a_deadlock() {
+    let ring = mesh("[8]").with("topology = { kind = 'torus', endpoints_per_router = 2 }");
+    let jam = "kind = 'shift', by = 3, endpoints.stride = 2, messages = 300, size = '1200B', load = 1";
+    let against = "kind = 'incast', endpoints.list = [3], to = [1], start = '100us', arrivals = 'together', \
+                   messages = 1, size = '1B'";
+    let study = ring.with("router = { buffer = '1250B', virtual_channels = 1 }");
+    let outcome = study.with(&format!("traffic = [{{ {jam} }}, {{ {against} }}]")).run();
+    assert!(outcome.deadlocked() && outcome.count("packets/duplicates") > 0);
+    assert!(!outcome.warns_of("spurious_retransmissions"));
+}
+
+#[test]
+fn a_job_that_keeps_a_link_full_is_not_held_back_by_its_window() {
+    let study = mesh("[2]")
+        .with("links = { bandwidth = { endpoint = '100Gbps', local = '25Gbps' }, latency.local = '2us' }");
+    let job = |window: &str| {
+        let study = study.with(&format!("transport.window = '{window}'"));
+        study.flow(0, 1, "arrivals = 'together', messages = 1, size = '12MB'").run()
+    };
+    let [small, enough, large] = ["12000B", "15600B", "1MiB"].map(job);
+    assert_eq!(enough.count("completion_time_ps"), large.count("completion_time_ps"));
+    assert!(small.warns_of("window_limited") && !enough.warns_of("window_limited"));
+}
+
+#[test]
+#[should_panic(expected = "a larger window ends no sooner")]
+fn nor_is_one_that_would_only_overload_a_slower_link() {
+    let study = Study::whole(
+        "seed = 54
+        topology = { kind = 'fat-tree', radix = 8, tiers = 2 }
+        links = { bandwidth = { endpoint = '400Gbps', global = '25Gbps' }, latency = { endpoint = '100ns', global = '2us' } }
+        router = { kind = 'ethernet', delay = '100ns', ecn = true, trimming = true }
+        transport = { kind = 'uet', congestion_control = 'rccc', retransmit_after = '2ms' }",
+    );
+    let [small, large] = ["64KiB", "1MiB"].map(|window| {
+        let study = study.with(&format!("transport.window = '{window}'"));
+        study.flow(8, 0, "arrivals = 'together', messages = 1, size = '1MiB'").run()
+    });
+    let gains = large.count("completion_time_ps") < small.count("completion_time_ps");
+    assert!(gains || !small.warns_of("window_limited"), "a larger window ends no sooner");
+}
