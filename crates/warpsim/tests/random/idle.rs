@@ -55,26 +55,36 @@ fn renumbered_flow(dice: &mut Dice, trial: &Trial) {
     }
     let mut numbers = Vec::from_iter(0..tree.endpoints.len() as u64);
     let (ends, size) = (pair(dice, numbers.len() as u64), dice.number(1..=400_000));
-    let variants = ["numbered", "renumbered"].map(|name| {
+    let numberings = ["numbered", "renumbered"].map(|name| {
         dice.shuffle(&mut numbers);
-        tree.use_in(&mut keys, &numbers, &format!("{name}.csv"), trial);
-        (name, with_flow(keys.clone(), ends.map(|end| numbers[end as usize]), size))
+        (name, numbers.clone())
     });
-    let mut latencies = [BTreeSet::new(), BTreeSet::new()];
-    let has_chance = keys["router"]["kind"] == "ethernet" || !keys["topology"]["planes"].is_null();
-    for draw in 0..if has_chance { 12 } else { 1 } {
-        for ((name, keys), latencies) in variants.iter().zip(&mut latencies) {
-            let mut keys = merge(keys.clone(), json!({ "seed": draw }));
+    let latencies = |tree: &Tree, draw: u64| {
+        numberings.each_ref().map(|(name, numbers)| {
+            let (name, mut keys) = (format!("{name}-{draw}"), merge(keys.clone(), json!({ "seed": draw })));
+            tree.use_in(&mut keys, numbers, &format!("{name}.csv"), trial);
+            let mut keys = with_flow(keys, ends.map(|end| numbers[end as usize]), size);
             keys["traffic"][0]["start"] = json!(format!("{draw}ps"));
-            let run = run(trial, &format!("{name}-{draw}"), keys);
-            latencies.insert(only_message(&run, "latency_ps"));
-        }
-        let [a, b] = &latencies;
-        if a.first() <= b.last() && b.first() <= a.last() {
-            return;
-        }
+            only_message(&run(trial, &name, keys), "latency_ps")
+        })
+    };
+    let (mut a, mut b) = (BTreeSet::new(), BTreeSet::new());
+    let has_chance = keys["router"]["kind"] == "ethernet" || !keys["topology"]["planes"].is_null();
+    let overlap = (0..12).any(|draw| {
+        let [first, second] = latencies(&tree, draw);
+        assert!(
+            has_chance || first == second,
+            "a lone flow takes {first} or {second} ps, by the endpoints' numbers"
+        );
+        a.insert(first);
+        b.insert(second);
+        a.first() <= b.last() && b.first() <= a.last()
+    });
+    if !overlap {
+        // Ties that recur at a fixed period fall in much the same pattern from any start. Without them, nothing may differ.
+        let [first, second] = latencies(&tree.out_of_step(), 12);
+        assert_eq!(first, second, "a lone flow's time depends on the endpoints' numbers: {a:?} or {b:?}");
     }
-    panic!("a lone flow's time depends on the endpoints' numbers: {latencies:?}");
 }
 
 /// All of it together is a tenth of what the slowest link carries, and is never `saturated`. Its messages may spend
@@ -191,6 +201,15 @@ impl Tree {
                 .collect(),
             endpoints: (0..dice.number(2..=8)).map(|_| (dice.index(routers), link(dice))).collect(),
         }
+    }
+
+    /// With each link a little faster, so that no rate is a multiple of another.
+    fn out_of_step(mut self) -> Self {
+        let links = self.links.iter_mut().chain(self.endpoints.iter_mut().map(|(_, link)| link));
+        for (nth, link) in (1..).zip(links) {
+            *link = link.replace("Gbps", &format!(".{:03}Gbps", 17 * nth));
+        }
+        self
     }
 
     /// Makes it a scenario's topology, with these `numbers` for its endpoints.
