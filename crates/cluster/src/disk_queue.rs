@@ -35,6 +35,9 @@ pub(crate) async fn serve(
                     shared_store::adopt(context, all_runs, shared).await.unwrap_or_else(notice);
                 }
                 let listed = persist(context, || shared.inventory(notice)).await;
+                if let Some(latest) = listed.as_ref().ok().and_then(|store| store.commits.first()) {
+                    complete_record(context, latest).await.unwrap_or_else(notice);
+                }
                 listed.map_err(|error| context.fail(error)).ok().map(|store| Input::StoreListed(epoch, store))
             }
             (Action::Start(started, _), shared) => {
@@ -92,6 +95,18 @@ async fn record(
         context.check_write(persist(context, || write(shared)).await)?;
     }
     context.check_write(write(&context.disk).await)
+}
+
+/// Gives the disk the store's `latest` record, if a crash came between the two writes. A commit past `--until` that no
+/// disk knows of would be taken for another run's. The leader lists its disk after the store, and so finds it.
+async fn complete_record(context: &Context, latest: &Commit) -> Result<(), Error> {
+    if context.config.until.is_some_and(|until| until < latest.time())
+        && context.disk.has_claimed(latest.checkpoint.epoch).await?
+        && let Err(Error::Missing(_)) = context.disk.commit(latest.checkpoint).await
+    {
+        context.disk.record(latest).await?;
+    }
+    Ok(())
 }
 
 /// A run that keeps its checkpoints removes none, and makes sure that the one it began with is kept too.

@@ -234,6 +234,11 @@ impl Store {
         self.mark(name::of_mark(name::EPOCHS, epoch)).await
     }
 
+    /// Whether this disk has [claimed](Self::claim) the epoch.
+    pub async fn has_claimed(&self, epoch: EpochId) -> Result<bool, Error> {
+        self.has(&name::of_mark(name::EPOCHS, epoch)).await
+    }
+
     async fn mark(&self, path: Path) -> Result<(), Error> {
         // A write that was cut short may have left a mark that can be seen, and is not synced.
         let was_synced = lock(&self.synced_marks).contains(&path);

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use crate::files::{json_in, records_in};
 use crate::site::{SCENARIO, Site, WARPSIM};
 use crate::wiring::{Wiring, shell};
 
@@ -87,4 +88,28 @@ fn a_sequential_run_says_which_file_it_waits_for() {
     site.wait_until("it says so", |site| site.stderr().contains("/checkpoints/").then_some(()));
     child.kill().unwrap();
     child.wait().unwrap();
+}
+
+#[test]
+fn a_commit_that_only_the_store_had_recorded_at_a_crash_is_still_the_runs_own() {
+    for hosts in ["", "--hosts 1"] {
+        let (mut site, mut command) = (recording_site(1), Command::new(WARPSIM));
+        let store = site.path("store");
+        site.flags = format!("--store {} --workers 2 {hosts}", store.display());
+        site.checkpoint_every = "1h";
+        site.run(&["--until", "10us"]);
+        assert_eq!(site.await_exit(0), Some(0));
+
+        let records = records_in(&site.disk(0))[0].parent().unwrap().to_owned();
+        hang(&site, ONCE);
+        command.args(["run", SCENARIO, "--until", "30us"]);
+        site.spawn(sick(&site, command, "write", records.to_str().unwrap()), site.disk(0));
+        site.wait_until("it writes the disk's record", |site| (!site.path(ONCE).exists()).then_some(()));
+        site.cut_power();
+        site.assert_no_process_is_left();
+
+        site.run(&["--until", "20us"]);
+        assert_eq!(site.await_exit(0), Some(0));
+        assert_eq!(json_in(&site.disk(0).join("partial.json")).unwrap()["until_ps"], 30_000_000);
+    }
 }
