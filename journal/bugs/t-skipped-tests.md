@@ -12,5 +12,5 @@ comparison with another build is marked as ignored, and fails if it is asked for
 
 **Cost.** CI needs root, and the right to make network namespaces.
 
-**Checked independently.** One later test skipped itself unseen on a kernel without Landlock, and now says so. That does not fail under `CI`,
-since no package can mend it. No other test returns early.
+**Checked independently.** One later test skipped itself unseen on a kernel without Landlock, and now says so. Under `CI` it fails
+instead, since the kernel there has Landlock. No other test returns early.

@@ -29,6 +29,7 @@ fn a_run_commits_in_a_folder_that_can_hold_no_sockets() {
     shell(&format!("echo '{CONFINE}' | cc -xc - -o {program:?}"));
     fs::create_dir(&spare).unwrap();
     if !Command::new(&program).env("TMPDIR", &spare).arg("true").status().unwrap().success() {
+        assert!(std::env::var_os("CI").is_none(), "it needs Landlock, and CI may skip no test");
         // The harness would hide what `eprintln!` says.
         _ = writeln!(
             std::io::stderr(),
