@@ -12,7 +12,8 @@ burst may follow a quiet spell with no warning, so the stride also stays within 
 **Test.** `engine/tests/long_links.rs`. A quarter of the seeded simulation's epochs now have short strides.
 
 **Cost.** A few comparisons in each round, and one more number in the reports between hosts. Where the lookahead is above
-both 1 µs and 1,024 least delays, a quiet run has more rounds. The bound counts events, so very slow handlers still make long
+both 1 µs and 1,024 least delays, a quiet run has more rounds: with 5 ms links and `--optimism none`, one took about 125 times as many,
+and 3.0 s on two hosts where it had taken 1.3 s. The bound counts events, so very slow handlers still make long
 rounds. So does a burst in a model whose shortest declared delay is itself long.
 
 **Checked independently.** By reading, the stride has the same inputs on every host, and GVT plus the span falls only after a

@@ -12,3 +12,4 @@
 **Cost.** None.
 
 **Checked independently.** Some thirty of `srun`'s variables were tried with the launcher's flags, on Slurm 22.05. That found the two for GPUs.
+The test fails without them.

@@ -15,5 +15,6 @@ puts the other to sleep where it would wait.
 
 **Cost.** One more system call as a worker starts.
 
-**Checked independently.** The first fix held, and the attempt found the second case, whose fix has not been checked. A worker that is stopped before it
+**Checked independently.** The first fix held, and the attempt found the second case, whose fix held too: with a third of the workers killed
+as they exit, on one host and on three, results were the sequential one's, and no epoch ended without a kill. A worker that is stopped before it
 is tied stays until it is continued, and then exits.
