@@ -132,6 +132,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [W6: a what-if missed files that were added or removed](bugs/w6-what-if-misses-added-files.md)
 - [W7, from Python: `until` gave the figures of a later time](bugs/w7-python-until.md)
 - [W7: `--until` gave the figures of another run's later time](bugs/w7-until-stops-at-another-runs-commit.md)
+- [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [W8: a failed listing published a result without tables](bugs/w8-failed-listing-publishes-no-tables.md)
 - [W9: a flipped bit in `etcd.json` was believed](bugs/w9-etcd-json-unchecked.md)
 - [W10: a panic in `finish` named another LP in parallel](bugs/w10-finish-names-another-lp.md)
@@ -172,6 +173,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [H5: a damaged file that could not be removed failed every epoch](bugs/h5-damaged-file-that-stays.md)
 - [H6: a passing fault was final at the launcher](bugs/h6-passing-fault-retires-a-host.md)
 - [H6, in a store: a short outage ended the run](bugs/h6-store-outage-ends-the-run.md)
+- [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
 - [H7: the result never arrived if the launcher's disk was slow](bugs/h7-slow-disk-at-the-launcher.md)
 - [H8: a run waited in silence](bugs/h8-waits-in-silence.md)
 - [H9: the launcher ran out of files at 337 hosts](bugs/h9-launcher-runs-out-of-files.md)

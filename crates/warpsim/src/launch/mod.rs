@@ -29,6 +29,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
 use grace_period::ANSWER_TIMEOUT;
 pub(crate) use host_side::run_host;
@@ -80,6 +81,7 @@ struct Launcher<'a> {
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
     starts: Vec<(HostId, Announcement)>,
+    leader_failures: LeaderFailures,
     outage: OutageTimer,
     waits: Waits,
     /// When work began, or the run last committed.
@@ -170,6 +172,7 @@ impl<'a> Launcher<'a> {
             partial_result: Parts::default(),
             preemption: Preemption::new(signals),
             starts: Vec::new(),
+            leader_failures: LeaderFailures::default(),
             outage: OutageTimer::default(),
             waits: Waits::default(),
             worked_at: None,
@@ -379,7 +382,13 @@ impl<'a> Launcher<'a> {
             }
             Err(error) => {
                 self.display.warn(&format!("{host}: {error}"));
-                supervisor.count_failure(error);
+                supervisor.count_failure(error.clone());
+                if self.starts.last().is_some_and(|(leader, _)| *leader == host)
+                    && let Some(error) = self.leader_failures.add(host, error, Instant::now())
+                    && !self.preemption.wants_checkpoint()
+                {
+                    return Err(error.clone());
+                }
             }
         }
         Ok(None)
@@ -404,6 +413,7 @@ impl<'a> Launcher<'a> {
             Status::Announcement(Announcement::Commit(commit)) => {
                 self.worked_at = Some(Instant::now());
                 self.supervisors.iter_mut().for_each(Supervisor::note_commit);
+                self.leader_failures = LeaderFailures::default();
                 // A deposed leader's `started` line may have come late, and must not stand for the epoch that commits.
                 if self.starts.last().is_some_and(|(leader, _)| *leader != host)
                     && let Some((_, started)) = self.starts.iter().find(|(leader, _)| *leader == host)
@@ -550,6 +560,24 @@ mod tests {
             destroy(launcher, 1);
             assert!(launcher.check_for_failure(MINUTE).is_ok(), "the machines may be rebooting");
         });
+    }
+
+    #[test]
+    fn a_launcher_gives_up_if_one_leader_after_another_keeps_failing_with_no_commit_between() {
+        for has_committed in [false, true] {
+            with_hosts(7, |launcher| {
+                let full = || Error::Other("the disk is full".into());
+                for (turn, minutes_ago) in (0..).zip((1..17).rev()) {
+                    let then = Instant::now() - minutes_ago * MINUTE;
+                    launcher.leader_failures.add(HostId(1 + turn % 2), full(), then);
+                }
+                for status in [started(0)].into_iter().chain(has_committed.then(|| commit(100))) {
+                    launcher.show_status(HostId(0), StatusEvent { source: Source::Leader, status });
+                }
+                assert!(launcher.on_finished(HostId(3), Err(full())).is_ok());
+                assert_eq!(launcher.on_finished(HostId(0), Err(full())).is_ok(), has_committed);
+            });
+        }
     }
 
     /// Has host 0 lead the run to 200 ps, and then stops it with SIGTERM. `meanwhile` comes just before the signal.

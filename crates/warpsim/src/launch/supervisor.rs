@@ -10,7 +10,7 @@ use warpsim_recovery::HostId;
 use warpsim_recovery::timeouts::WAIT_NOTICE;
 use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, PROCESS_ADVICE};
 
-use super::failures::Failures;
+use super::failures::{Failures, WELL_AFTER};
 use super::process::{Process, ProcessEvent};
 use super::protocol::{CHECKPOINT_REQUEST, HostMessage, STOP_REQUEST};
 use crate::claim::Claim;
@@ -21,8 +21,6 @@ const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
 /// A host whose command has run this long is not in a crash loop.
 const STABLE_AFTER: Duration = Duration::from_secs(5);
-/// A host that has run this long is well again, even with no commit. No wait after which a host gives up is longer.
-const WELL_AFTER: Duration = Duration::from_secs(180);
 /// The wait before a host that has given up is started again. By then the others have, if the whole run has failed.
 const DELAY_AFTER_GIVING_UP: Duration = Duration::from_secs(20);
 /// The longest wait before a restart while the run is stopping.
@@ -65,6 +63,7 @@ struct ProcessState {
     /// A heartbeat has come, so the command has got through to the host.
     is_connected: bool,
     has_finished: bool,
+    has_failed: bool,
     has_closed_output: bool,
     is_killed: bool,
     /// The signal that the host has received, and when it said so.
@@ -119,12 +118,10 @@ impl Supervisor {
         match event {
             ProcessEvent::OutputClosed => self.state.has_closed_output = true,
             ProcessEvent::Message(HostMessage::Heartbeat) => {
-                // A crash may take any time to come again, so only a commit makes up for one.
-                let has_crashed = self.failures.as_ref().is_some_and(Failures::has_crashed);
-                if !self.has_ever_run || self.has_run_for(WELL_AFTER) && !has_crashed {
+                if !self.has_ever_run {
                     self.failures = None;
-                } else if self.has_run_for(WELL_AFTER) {
-                    self.failures.iter_mut().for_each(|failures| failures.note_well(Instant::now()));
+                } else if self.has_run_for(WELL_AFTER) && !self.state.has_failed {
+                    self.failures.iter_mut().for_each(Failures::note_well);
                 }
                 if !self.state.is_connected && !self.has_run_for(LOGIN_TIMEOUT) {
                     self.login_timeout = LOGIN_TIMEOUT;
@@ -187,7 +184,8 @@ impl Supervisor {
             warning = format!("{host} ran out of memory");
             self.count_crash(format!("{warning}. {MEMORY_ADVICE}"));
         } else if status.code() == Some(OUT_OF_THREADS_STATUS.into()) {
-            self.count_crash(format!("{host} can't start a thread. {PROCESS_ADVICE}"));
+            // Other programs may be using the places up, and three crashes would take only a second.
+            self.count_failure(Error::Other(format!("{host} can't start a thread. {PROCESS_ADVICE}")));
         } else if !self.has_ever_run || status.code() == Some(PANIC_STATUS) {
             // A machine that has run the host before may be rebooting, so only a panic is counted there.
             self.count_crash(format!("most hosts can't be started; {host}: {status}"));
@@ -213,6 +211,7 @@ impl Supervisor {
 
     /// Counts an error that the host has reported.
     pub fn count_failure(&mut self, error: Error) {
+        self.state.has_failed = true;
         Failures::add(&mut self.failures, error, false, Instant::now());
     }
 
@@ -307,6 +306,27 @@ mod tests {
         supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
         supervisor.count_failure(Error::Other("the disk is full".into()));
         assert!(supervisor.permanent_error(Some(long_ago)).is_none());
+    }
+
+    #[test]
+    fn a_host_whose_error_always_comes_after_minutes_is_not_restarted_for_ever() {
+        let mut supervisor = Supervisor::new(HostId(1), &Claim::unused(), mpsc::channel().0);
+        supervisor.has_ever_run = true;
+        let mut tries_until_hopeless = || {
+            supervisor.note_commit();
+            (1..100).find(|_| {
+                supervisor.start(Command::new("true"), "".into()).unwrap();
+                supervisor.process.as_mut().unwrap().started -= 2 * WELL_AFTER;
+                // However often one try fails, it is one try.
+                for _ in 0..3 {
+                    supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
+                    supervisor.count_failure(Error::Other("the disk is full".into()));
+                }
+                supervisor.wait_or_kill(Instant::now());
+                supervisor.permanent_error(Some(Instant::now())).is_some()
+            })
+        };
+        assert_eq!([tries_until_hopeless(), tries_until_hopeless()], [Some(6), Some(5)]);
     }
 
     fn runs_out_of_memory_each_time_after(time: Duration) {

@@ -1,41 +1,70 @@
 //! The limit on processes. It does not bind root, so a preloaded library stands in for it.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::process::Command;
 
 use tempfile::TempDir;
 
 use crate::program::{Program, Running};
 
-/// A host can start two threads, and has time to greet its launcher before the next fails.
-const LIBRARY: &str = r#"
-    #define _GNU_SOURCE
-    #include <dlfcn.h>
-    #include <errno.h>
-    #include <string.h>
-    #include <unistd.h>
-    static int is_host, threads;
-    __attribute__((constructor)) static void start(int count, char **words) {
-        is_host = count > 1 && !strcmp(words[1], "host");
-    }
-    int pthread_create(void *thread, void *options, void *work, void *argument) {
-        if (is_host && ++threads > 2) return usleep(300000), EAGAIN;
-        return ((int (*)(void *, void *, void *, void *))dlsym(RTLD_NEXT, "pthread_create"))(thread, options, work, argument);
-    }"#;
+const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/kernel/thread_limit.c");
+const SHORTAGE: &str = "shortage";
+
+fn scenario() -> Program {
+    Program::phold("lps=1000 end=10us")
+}
+
+/// Launches a host while the processes of this subcommand are short of threads, as `thread_limit.c` explains.
+fn launch_with_shortage(of: &str, folder: &TempDir) -> Running {
+    let [library, shortage] = ["library.so", SHORTAGE].map(|name| folder.path().join(name));
+    let built = Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-ldl", "-o"]).arg(&library).status();
+    assert!(built.unwrap().success());
+    fs::write(&shortage, "").unwrap();
+    let (mut command, out) = scenario().command("--hosts 1 --workers 2");
+    command.env("LD_PRELOAD", library).env("SHORT_OF", of).env("SHORTAGE", shortage);
+    command.env("RUST_BACKTRACE", "0");
+    Running::new((command, out))
+}
+
+/// Reads standard error until the words have come so often, or it ends.
+fn await_complaints(run: &mut Running, words: &str, count: usize) {
+    let lines = BufReader::new(run.child.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    lines.filter(|line| line.contains(words)).nth(count - 1);
+}
+
+fn end_shortage_and_finish(run: Running, folder: &TempDir) {
+    fs::remove_file(folder.path().join(SHORTAGE)).unwrap();
+    assert_eq!(run.finish().result(), scenario().run("--sequential").result());
+}
 
 #[test]
 fn a_host_that_can_start_too_few_threads_is_not_restarted_for_ever() {
     let folder = TempDir::new().unwrap();
-    let [source, library] = ["limit.c", "limit.so"].map(|name| folder.path().join(name));
-    fs::write(&source, LIBRARY).unwrap();
-    let built =
-        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl").status();
-    assert!(built.unwrap().success());
-    let (mut command, out) = Program::phold("lps=1000 end=10us").command("--hosts 1");
-    command.env("LD_PRELOAD", library).env("RUST_BACKTRACE", "0");
-    let run = Running::new((command, out)).finish();
+    let run = launch_with_shortage("host", &folder).finish();
     assert_eq!(run.status, Some(1));
-    let (restarts, error) = run.stderr.rsplit_once("warpsim can't start a thread").unwrap();
-    assert!(restarts.matches("warpsim can't start a thread").count() < 3, "{}", run.stderr);
+    let (_, error) = run.stderr.rsplit_once("warpsim can't start a thread").unwrap();
     assert!(error.contains("host 0 can't start a thread"), "{}", run.stderr);
+}
+
+#[test]
+fn a_passing_shortage_of_threads_does_not_end_a_launch() {
+    let folder = TempDir::new().unwrap();
+    let mut run = launch_with_shortage("host", &folder);
+    await_complaints(&mut run, "warpsim can't start a thread", 4);
+    end_shortage_and_finish(run, &folder);
+}
+
+#[test]
+fn a_launcher_leaves_no_child_behind_for_which_it_could_start_no_threads() {
+    let folder = TempDir::new().unwrap();
+    let mut run = launch_with_shortage("run", &folder);
+    await_complaints(&mut run, "can't run", 3);
+    let parent = format!("\nPPid:\t{}\n", run.child.id());
+    let processes = fs::read_dir("/proc").unwrap().flatten();
+    let statuses = processes.filter_map(|process| fs::read_to_string(process.path().join("status")).ok());
+    let children = statuses.filter(|status| status.contains(&parent)).count();
+    end_shortage_and_finish(run, &folder);
+    // Later tries may come and go while the processes are listed, but each is there only for a moment.
+    assert!(children < 3, "it had {children} children");
 }
