@@ -11,11 +11,15 @@ use std::{fs, thread};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
-use warpsim_cluster::{Folder, Publication, build_hash, saved_name};
+use warpsim_cluster::{
+    Error, Folder, LOCK, Publication, RECEIPTS, Settings, build_hash, note_removal, saved_name,
+};
 use warpsim_runtime::Job;
-use warpsim_store::own;
+use warpsim_store::{Lock, held, own};
 
-use crate::directory::{self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, LOCK, SWEEP, VERDICT, read_json};
+use crate::directory::{
+    self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, TABLES, VERDICT, read_json,
+};
 use crate::failure::{Failure, While};
 use crate::scenario::settings;
 
@@ -69,16 +73,48 @@ impl Claim {
                 return Err(directory::occupied(out, "a sweep"));
             }
         }
-        Ok(Self { out: out.to_owned(), job: job.clone() })
+        let claim = Self { out: out.to_owned(), job: job.clone() };
+        claim.require_room().map(|()| claim)
     }
 
-    /// Fails if the folder has become another's, or another user has put a result in it. If it has only been emptied, it is
+    /// Likewise for this process's own run. From then on the folder must be used by the claim's path, since that of its name
+    /// may be another user's to change.
+    pub fn hold(name: &Path, job: &Job) -> Result<Self, Failure> {
+        // One that is refused must not be made, or made sticky.
+        examine(name, job)?;
+        let out = held::hold(name).map_err(|error| {
+            directory::unusable(format_args!("can't make the folder {}", name.display()), error)
+        })?;
+        Self::new(&out, job)
+    }
+
+    /// The settings for this process, which uses the folder by the claim's path.
+    pub fn localise(&self, settings: Settings) -> Settings {
+        if held::is_held(&self.out) { Settings { out: self.out.clone(), ..settings } } else { settings }
+    }
+
+    /// Fails if the run has yet to publish, and a file of the user's is in its way.
+    fn require_room(&self) -> Result<(), Failure> {
+        match Publication::is_in(&self.out) {
+            true => Ok(()),
+            false => directory::require_replaceable(&self.out, &[&[TABLES], BY_PRODUCTS].concat()),
+        }
+    }
+
+    /// Fails if the folder has become another's, or somebody has put an output in it. If it has only been emptied, it is
     /// claimed again.
     pub fn confirm(&self) -> Result<(), Failure> {
+        held::confirm(&self.out).map_err(Error::of_lost_folder)?;
         match examine(&self.out, &self.job)? {
-            Standing::Claimed => Ok(()),
-            _ => Self::new(&self.out, &self.job).map(drop),
+            Standing::Claimed => self.require_room(),
+            Standing::Damaged => Self::new(&self.out, &self.job).map(drop),
+            Standing::Free => Self::new(&self.out, &self.job)?.note_removal(),
         }
+    }
+
+    /// Marks the folder as one that was removed or emptied while the job's run was going on.
+    pub fn note_removal(&self) -> Result<(), Failure> {
+        note_removal(&self.out).while_(format_args!("writing in {}", self.out.display()))
     }
 
     /// Calls `on_loss`, on another thread, if the folder becomes another's. A host that went on would disturb that run's
@@ -101,7 +137,7 @@ impl Claim {
 
     /// Locks the folder. An `exclusive` lock keeps every other process out, and a shared one only those that want it
     /// exclusively.
-    pub fn lock(&self, exclusive: bool) -> Result<Option<fs::File>, Failure> {
+    pub fn lock(&self, exclusive: bool) -> Result<Option<Lock>, Failure> {
         match warpsim_cluster::lock(&self.out, exclusive) {
             // A finished run may have been copied without its lock, to where it can only be read.
             Err(_) if Publication::is_in(&self.out) && !self.out.join(LOCK).exists() => Ok(None),
@@ -126,7 +162,7 @@ pub(crate) fn require_claimable(out: &Path, job: &Job) -> Result<(), Failure> {
 }
 
 fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
-    directory::require_own(out, &[&[JOB, HOSTS, LAUNCHER], VERDICT, BY_PRODUCTS].concat())?;
+    directory::require_own(out, &[&[JOB, HOSTS, LAUNCHER, RECEIPTS], VERDICT, BY_PRODUCTS].concat())?;
     if has_job(out, job) {
         return Ok(Standing::Claimed);
     }

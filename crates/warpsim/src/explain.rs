@@ -8,7 +8,7 @@ use clap::Args;
 use miette::miette;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use warpsim_cluster::write_atomically;
+use warpsim_cluster::write_output;
 use warpsim_engine::Diagnostic;
 use warpsim_engine::retrace::{OnProgress, PastEvent};
 use warpsim_model::Time;
@@ -153,7 +153,8 @@ fn read<T: DeserializeOwned>(out: &Path, name: &str) -> Result<Option<T>, Failur
 
 /// In a folder that is someone else's, or can only be read, the printed answer is all that can be expected.
 fn save(out: &Path, name: &str, contents: &str) -> Result<(), Failure> {
-    let written = write_atomically(out, name, contents.as_bytes());
+    directory::require_replaceable(out, &[name])?;
+    let written = write_output(out, name, contents.as_bytes());
     let is_refused =
         written.as_ref().is_err_and(|it| matches!(it.kind(), PermissionDenied | ReadOnlyFilesystem));
     match written.while_(format_args!("writing {}", out.join(name).display())) {

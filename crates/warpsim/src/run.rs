@@ -2,7 +2,8 @@
 
 use std::time::Instant;
 
-use warpsim_cluster::{Folder, Place, Publication, Settings};
+use warpsim_cluster::{Folder, Place, Publication, Settings, refuse_removed_run};
+use warpsim_model::Time;
 use warpsim_recovery::HostId;
 
 use crate::arguments::{self, HostsFlag};
@@ -66,11 +67,15 @@ fn run_in_folder(
     // A what-if that has begun can do without its parent.
     let parent = parent
         .or_else(|failure| if claim::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
-    let claim = Claim::new(&out, &scenario.job)?;
+    let claim = Claim::hold(&out, &scenario.job)?;
+    let out = claim.out.clone();
     let _lock = claim.lock(exclusive)?;
     if exclusive {
         directory::remove_drafts(&out);
     }
+
+    // Commits are looked at by whoever would announce them.
+    refuse_removed_run(&out, common.until, Time::ZERO)?;
 
     drop(starting);
     let mut display = common.display(&scenario);
@@ -99,10 +104,10 @@ fn run_in_folder(
     }
     let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
     let settings = Settings { cores, ..common.settings(&scenario, &full_path.to_string_lossy())? };
-    let hosts = fleet.as_ref().map_or(1, Fleet::count_hosts);
-    if parent.as_ref().map_or(Ok(false), |parent| parent.is_needed(&settings, hosts))?
+    let (here, hosts) = (claim.localise(settings.clone()), fleet.as_ref().map_or(1, Fleet::count_hosts));
+    if parent.as_ref().map_or(Ok(false), |parent| parent.is_needed(&here, hosts))?
         && let Some(branch) = branch(parent, &display)
-        && let Err(failure) = branch.install(&settings, hosts)
+        && let Err(failure) = branch.install(&here, hosts)
     {
         display.warn(&format!("The run starts from zero after all: {failure}"));
     }

@@ -24,6 +24,7 @@ use super::grace_period::GracePeriod;
 use super::protocol::{self, HostConfig, HostMessage};
 use super::subscribers::Subscribers;
 use crate::claim::{self, Claim};
+use crate::directory::JOB;
 use crate::display::{self, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::host;
@@ -63,7 +64,7 @@ pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> 
         true => Err(Error::Stopped),
         false => serve(me, config, &launchers, &grace_period, models),
     };
-    launchers.broadcast(&HostMessage::Finished(ending));
+    launchers.broadcast(&HostMessage::Finished(ending.map_err(Error::named)));
     launchers.close();
     Ok(())
 }
@@ -101,7 +102,14 @@ fn serve(
         return Err(Error::BadInput("it has another build of warpsim than its launcher".into()));
     }
     let starting = warn_if_disk_is_slow(&out);
-    let claim = Claim::new(&out, &settings.job)?;
+    // A local host's launcher has claimed this very folder.
+    let was_removed = is_local && !out.join(JOB).exists();
+    let claim = Claim::hold(&out, &settings.job)?;
+    if was_removed {
+        claim.note_removal()?;
+    }
+    let settings = claim.localise(settings);
+    let out = settings.out.clone();
     let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;
     drop(starting);
     let simulation = scenario::rebuild(&settings.job, models)?;

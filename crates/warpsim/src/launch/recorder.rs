@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use warpsim_catalog::{Commit, CommitDelta};
-use warpsim_cluster::{Folder, last_recorded, saved_name};
+use warpsim_cluster::{Folder, last_recorded, note_removal, saved_name};
 use warpsim_model::Time;
 use warpsim_recovery::timeouts;
 use warpsim_runtime::Job;
@@ -71,12 +71,20 @@ impl Recorder {
         let ((commits, to_record), (answer, answers)) = (mpsc::channel::<Commit>(), mpsc::channel());
         let (runtime, scrubber, scrubbed) = (records::runtime()?, records::runtime()?, store.clone());
         thread::spawn(move || scrubber.block_on(discard_damaged(&scrubbed)));
+        let out = out.to_owned();
+        let record = move |commit: &Commit| {
+            // Only a launcher that starts makes the secret, so the folder has been removed since.
+            if !directory::secret(&out).exists() {
+                note_removal(&out).map_err(|error| error.to_string())?;
+            }
+            runtime.block_on(store.record(commit)).map_err(|error| error.to_string())
+        };
         thread::spawn(move || {
             let mut next = to_record.recv().ok();
             while let Some(commit) = next {
-                let written = runtime.block_on(store.record(&commit)).map(|()| commit.time());
+                let written = record(&commit).map(|()| commit.time());
                 let is_written = written.is_ok();
-                if answer.send(written.map_err(|error| error.to_string())).is_err() {
+                if answer.send(written).is_err() {
                     return;
                 }
                 next = if is_written {
@@ -106,10 +114,12 @@ impl Recorder {
     /// The last commit in the record as it is now, unless the disk fails or it has just been listed.
     /// Another launcher may be adding to it.
     pub fn look(&mut self) -> Option<Time> {
+        if self.has_complained || Instant::now() < self.next_look { None } else { self.look_now() }
+    }
+
+    /// Likewise, however lately it has been listed.
+    pub fn look_now(&mut self) -> Option<Time> {
         let began = Instant::now();
-        if self.has_complained || began < self.next_look {
-            return None;
-        }
         let (folder, (answer, answers)) = (self.folder.clone(), mpsc::channel());
         thread::Builder::new().spawn(move || answer.send(Store::last_recorded(&folder))).ok()?;
         let answer = answers.recv_timeout(timeouts::WAIT_NOTICE);

@@ -8,7 +8,8 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::thread;
 
-use rustix::process::{Uid, geteuid};
+use rustix::fs::FlockOperation;
+use rustix::process::{Pid, Signal, Uid, geteuid, kill_process};
 
 use crate::desk::{Desk, wait_until};
 
@@ -16,7 +17,7 @@ const STRANGER: u32 = 65534;
 const PRIVATE: &str = "b6f1c07a9d3e45e2a8c4917f0b5d62e3";
 
 /// If not, it says so where the harness does not hide it.
-fn has_root() -> bool {
+pub fn has_root() -> bool {
     if !geteuid().is_root() {
         assert!(std::env::var_os("CI").is_none(), "it needs root, and CI may skip no test");
         _ = writeln!(std::io::stderr(), "SKIPPED, for it needs root: {}", thread::current().name().unwrap());
@@ -24,7 +25,7 @@ fn has_root() -> bool {
     geteuid().is_root()
 }
 
-fn as_stranger<T: Send>(act: impl FnOnce() -> T + Send) -> T {
+pub fn as_stranger<T: Send>(act: impl FnOnce() -> T + Send) -> T {
     let act = || {
         rustix::thread::set_thread_uid(Uid::from_raw(STRANGER)).unwrap();
         act()
@@ -288,4 +289,93 @@ fn a_run_stores_nothing_in_a_folder_that_another_user_puts_in_the_place_of_its_o
     });
     run.finish().ends_with(2, "another user");
     assert!(desk.files("scratch/theirs/out").is_empty());
+}
+
+#[test]
+fn another_user_who_may_read_everything_blocks_no_lock_and_rivals_are_still_kept_out() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    let sweep = "sweep design.toml --seeds 1 --workers 1 --out sweep";
+    desk.run("--workers 1 --out run --until 5us");
+    desk.call(sweep).ends_with(0, "");
+    // The files that take the place of the first are opened to all in their turn.
+    let mut locks = Vec::new();
+    for until in [6, 7] {
+        desk.shell("rm sweep/runs/*/result.json; chmod -R a+rX run sweep");
+        let files = ["run", "sweep"].map(|out| desk.files(out).into_keys().map(move |file| (out, file)));
+        let paths = Vec::from_iter(files.into_iter().flatten().map(|(out, file)| desk.path(out).join(file)));
+        for file in as_stranger(|| Vec::from_iter(paths.iter().map(|path| File::open(path).unwrap()))) {
+            _ = file.try_lock();
+            rustix::fs::fcntl_lock(&file, FlockOperation::NonBlockingLockShared).unwrap();
+            locks.push(file);
+        }
+        desk.run(&format!("--workers 1 --out run --until {until}us"));
+        desk.call(sweep).ends_with(0, "");
+        assert!(desk.read("sweep/results.csv").contains(",done,"));
+    }
+
+    desk.write("leash", "10us");
+    let run = desk.start("run design.toml --json --workers 1 --out run --leash leash --checkpoint-every 1h");
+    run.await_line("started");
+    drop(locks);
+    desk.call("run design.toml --workers 1 --out run").ends_with(2, "another warpsim is running");
+}
+
+#[test]
+fn nor_anywhere_else_if_that_happens_just_after_it_has_looked() {
+    if !has_root() {
+        return;
+    }
+    for way in ["", "--hosts 1", "--hosts hosts.txt --launch env"] {
+        let desk = shared_desk();
+        desk.write("hosts.txt", "127.0.0.1\n");
+        desk.write("leash", "10us");
+        as_stranger(|| fs::create_dir(desk.path("scratch/theirs")).unwrap());
+        let flags = format!("--workers 1 --leash leash --checkpoint-every 1h --until 11us {way}");
+        let run = desk.start(&format!("run design.toml --json --out scratch/theirs/out {flags}"));
+        run.await_line("started");
+        // The run reaches its checkpoint well within the second that it leaves between two looks.
+        let out = desk.path("scratch/theirs/out");
+        as_stranger(|| {
+            fs::rename(&out, out.with_file_name("moved"))
+                .and_then(|()| symlink(desk.path("home"), &out))
+                .unwrap()
+        });
+        fs::remove_file(desk.path("leash")).unwrap();
+        let run = run.finish();
+        assert_eq!(desk.files("home").len(), 1, "{way}");
+        assert!(run.status != Some(0) && run.stderr.contains("scratch/theirs/out"), "{}", run.stderr);
+    }
+}
+
+#[test]
+fn a_run_in_a_colleagues_project_folder_is_like_any_other() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.shell(&format!(
+        "mkdir project; chown {STRANGER}:{STRANGER} project; chmod 2775 project; echo 10us > leash"
+    ));
+    desk.run("--sequential --out right");
+    desk.run("--workers 3 --hosts 3 --out project/out --until 5us");
+    let held = "--workers 1 --leash leash --checkpoint-every 1h --until 20us";
+    let run = desk.start(&format!("run design.toml --json --out project/out {held}"));
+    assert_eq!(run.await_line("resumed")["time_ps"], 5_000_000);
+    desk.call("run design.toml --out project/out").ends_with(2, "another warpsim is running in project/out");
+
+    // Its disk may be wiped under it.
+    let signal = |signal| kill_process(Pid::from_child(&run.child), signal).unwrap();
+    signal(Signal::STOP);
+    desk.shell("until rm -rf project/out; do :; done");
+    signal(Signal::CONT);
+    wait_until("it has a folder again", || desk.path("project/out").exists().then_some(()));
+    desk.shell("rm leash");
+    assert_eq!(run.finish().ends_with(0, "").times("commit").last(), Some(&20));
+
+    assert!(desk.run("--workers 1 --out project/out").stdout.contains(r#""project/out/result.json""#));
+    assert_eq!(desk.read("project/out/result.json"), desk.read("right/result.json"));
+    assert!(desk.files("project/out/tables") == desk.files("right/tables"));
 }
