@@ -7,12 +7,16 @@
 **Fix.** On that error the process tries to map 64 MiB. If it can, the advice names `ulimit -u`, and so does a failed `fork`.
 
 **Test.** `runtime/src/memory.rs`: `a_thread_that_cannot_start_while_there_is_memory_is_put_down_to_the_limit_on_processes`.
-The limit does not bind root, so no test sets it.
+The limit does not bind root, so in `crates/warpsim/tests/kernel/thread_limit.rs` a preloaded library stands in for it.
 
-**Cost.** None.
+**Cost.** A lasting shortage ends a run only after a minute, and hosts after 15 minutes once work has begun. The other hosts wait 12 s for one that can't start its workers.
 
 **Checked independently.** Under real limits of 1 to 60, as an unprivileged user, no run hung or spoke of memory. Each that
 failed had status 1; a few give only the system's own words. The test fails without the fix.
 With `--hosts` it broke: a host now ended with status 1, which its launcher takes for a lost machine, and was started again for 15 minutes
-or more. It now ends with status 11, which counts as a crash. Test: `a_host_that_can_start_too_few_threads_is_not_restarted_for_ever`. The launcher also
+or more. It now ends with status 11. Test: `a_host_that_can_start_too_few_threads_is_not_restarted_for_ever`. The launcher also
 waits for a command whose threads it could not start, since each such child used up a place for good.
+
+**Checked independently.** A passing shortage ended runs within seconds, in three ways, each now with a test. Status 11 counted as a crash, and now
+counts as an error, so the test above no longer demands an end after three tries. Workers that could not be forked were tried five times with no pause, and now
+have one. And each checkpoint needed a new thread, without which it is now packed all the same. A lone run that can't start any other thread still exits with status 1, and can be resumed.

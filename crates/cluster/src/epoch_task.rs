@@ -109,6 +109,11 @@ impl Work {
         let workers =
             offload(move || WorkerPool::start(pool_config, send_frame, move |item| drop(sender.send(item))))
                 .await;
+        if let Some(error) = workers.as_ref().err().filter(|it| it.kind() == std::io::ErrorKind::WouldBlock) {
+            self.context
+                .notice(format!("waiting for {} to be able to start workers: {error}", self.context.me));
+            tokio::time::sleep(timeouts::PROCESS_SHORTAGE).await;
+        }
         let workers = workers.map_err(|error| match error.kind() {
             std::io::ErrorKind::Deadlock => Failure::Fatal(error.to_string()),
             _ => Failure::Crashed(format!("it can't start workers: {error}")),

@@ -26,7 +26,9 @@ use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 use crate::control::{self, WorkerConfig};
 use crate::memory::PROCESS_ADVICE;
 use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
-use crate::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits};
+use crate::{
+    MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits,
+};
 use crate::{crew, procfs};
 
 const ROOM_FOR_ONE_SOCKET: usize = rustix::cmsg_space!(ScmRights(1));
@@ -74,7 +76,8 @@ impl Drop for WorkerProcess {
 }
 
 /// For the host: has the template fork the workers, and adopts them. Returns each with the socket to it.
-/// An error of the kind `Deadlock` is the model's fault, and would recur on any host.
+/// An error of the kind `Deadlock` is the model's fault, and would recur on any host. One of the kind `WouldBlock`
+/// is a shortage of processes or threads, and may pass.
 pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
     process::set_child_subreaper(Some(process::getpid()))?;
     let (mut template, socket) = spawn_copy(WORKER_COMMAND)?;
@@ -109,6 +112,9 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
             format!("the run ran out of memory. {MEMORY_ADVICE}"),
         ));
     }
+    if status.code() == Some(OUT_OF_THREADS_STATUS.into()) {
+        return Err(io::Error::new(io::ErrorKind::WouldBlock, PROCESS_ADVICE));
+    }
     if status.code() == Some(THREADS_STATUS.into()) {
         return Err(io::Error::new(io::ErrorKind::Deadlock, THREAD_LEFT));
     }
@@ -116,8 +122,9 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
         return Err(io::Error::new(io::ErrorKind::Deadlock, BUILD_BLOCKED));
     }
     if workers.len() < config.workers {
-        let why = received.err().map(|error| format!(": {error}")).unwrap_or_default();
-        return Err(io::Error::other(format!("the process that forks them ended ({status}){why}")));
+        let why = received.as_ref().err().map(|error| format!(": {error}")).unwrap_or_default();
+        let kind = received.err().map_or(io::ErrorKind::Other, |error| error.kind());
+        return Err(io::Error::new(kind, format!("the process that forks them ended ({status}){why}")));
     }
     let too_many = || io::Error::other("it has too many files open. Raise `ulimit -n`, or use fewer workers");
     workers.sort_by_key(|&(number, ..)| number);
@@ -203,7 +210,7 @@ pub(crate) fn fork_workers(
     }
     let template = std::process::id();
     for seat in 0..seats {
-        if fork()?.is_none() {
+        if fork_or_exit()?.is_none() {
             die_with(template)?;
             return match fork_each(&host, crew::members(seat, seats, workers))? {
                 None => signal_hook::low_level::exit(0),
@@ -214,8 +221,12 @@ pub(crate) fn fork_workers(
     for _ in 0..seats {
         // A helper that is stopped would hold the start up for ever. It dies with the template.
         let helper = rustix::io::retry_on_intr(|| process::wait(WaitOptions::UNTRACED))?;
-        if helper.is_none_or(|(_, status)| status.exit_status() != Some(0)) {
-            return Err(io::Error::other("a process that forks workers has failed"));
+        match helper.and_then(|(_, status)| status.exit_status()) {
+            Some(0) => {}
+            Some(status) if status == i32::from(OUT_OF_THREADS_STATUS) => {
+                signal_hook::low_level::exit(status)
+            }
+            _ => return Err(io::Error::other("a process that forks workers has failed")),
         }
     }
     Ok(None)
@@ -227,7 +238,7 @@ fn fork_each(
 ) -> io::Result<Option<(usize, UnixStream)>> {
     for number in numbers {
         let (ours, theirs) = UnixStream::pair()?;
-        let Some(pid) = fork()? else {
+        let Some(pid) = fork_or_exit()? else {
             // The host must see the end of the template's socket if the template dies.
             rustix::stdio::dup2_stdin(&ours)?;
             return Ok(Some((number, ours)));
@@ -242,10 +253,22 @@ pub(crate) fn fork() -> io::Result<Option<Pid>> {
     // SAFETY: the process has no other thread, as its callers have checked.
     match unsafe { libc::fork() } {
         -1 => Err(match io::Error::last_os_error() {
-            error if error.kind() == io::ErrorKind::WouldBlock => io::Error::other(PROCESS_ADVICE),
+            error if error.kind() == io::ErrorKind::WouldBlock => {
+                io::Error::new(error.kind(), PROCESS_ADVICE)
+            }
             error => error,
         }),
         pid => Ok(Pid::from_raw(pid)),
+    }
+}
+
+/// Likewise, but a shortage of processes ends this one with a status that tells the host of it.
+fn fork_or_exit() -> io::Result<Option<Pid>> {
+    match fork() {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            signal_hook::low_level::exit(OUT_OF_THREADS_STATUS.into())
+        }
+        forked => forked,
     }
 }
 

@@ -22,7 +22,7 @@ pub const PROCESS_ADVICE: &str =
 /// The exit status of a worker or a launched host that has run out of memory. It is `ENOMEM`.
 pub const OUT_OF_MEMORY_STATUS: u8 = 12;
 
-/// That of a launched host that can start no more threads. It is `EAGAIN`.
+/// That of a launched host that can start no more threads, and of a process that can fork no more workers. It is `EAGAIN`.
 pub const OUT_OF_THREADS_STATUS: u8 = 11;
 
 /// This much memory is set aside, so that the handler can allocate.

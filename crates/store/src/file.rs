@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 use std::panic::resume_unwind;
-use std::thread;
+use std::thread::{self, ScopedJoinHandle};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -133,12 +133,12 @@ impl DataFile {
 fn map_in_parallel<A: Sync, B: Send>(shards: &[A], work: impl Fn(&A) -> B + Sync) -> Vec<B> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let parts = shards.chunks(shards.len().div_ceil(cores).max(SHARDS_PER_THREAD));
+    let map = &|part: &[A]| Vec::from_iter(part.iter().map(&work));
     thread::scope(|scope| {
-        let threads =
-            Vec::from_iter(parts.map(|part| scope.spawn(|| Vec::from_iter(part.iter().map(&work)))));
-        threads
-            .into_iter()
-            .flat_map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
-            .collect()
+        // Other programs may have used up the limit on processes for a moment. Then this thread does the work.
+        let start = |part| thread::Builder::new().spawn_scoped(scope, move || map(part)).map_err(|_| part);
+        let threads = Vec::from_iter(parts.map(start));
+        let join = |thread: ScopedJoinHandle<_>| thread.join().unwrap_or_else(|panic| resume_unwind(panic));
+        threads.into_iter().flat_map(|thread| thread.map_or_else(map, join)).collect()
     })
 }

@@ -3,6 +3,8 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
 use tempfile::TempDir;
 
@@ -15,16 +17,34 @@ fn scenario() -> Program {
     Program::phold("lps=1000 end=10us")
 }
 
-/// Launches a host while the processes of this subcommand are short of threads, as `thread_limit.c` explains.
-fn launch_with_shortage(of: &str, folder: &TempDir) -> Running {
+/// Starts a run whose shortage, once it is begun, is `of` what `thread_limit.c` explains.
+fn start(program: &Program, flags: &str, of: &str, folder: &TempDir) -> Running {
     let [library, shortage] = ["library.so", SHORTAGE].map(|name| folder.path().join(name));
     let built = Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-ldl", "-o"]).arg(&library).status();
     assert!(built.unwrap().success());
-    fs::write(&shortage, "").unwrap();
-    let (mut command, out) = scenario().command("--hosts 1 --workers 2");
+    let (mut command, out) = program.command(flags);
     command.env("LD_PRELOAD", library).env("SHORT_OF", of).env("SHORTAGE", shortage);
     command.env("RUST_BACKTRACE", "0");
     Running::new((command, out))
+}
+
+fn begin_shortage(folder: &TempDir) {
+    fs::write(folder.path().join(SHORTAGE), "").unwrap();
+}
+
+fn launch_with_shortage(of: &str, folder: &TempDir) -> Running {
+    begin_shortage(folder);
+    start(&scenario(), "--hosts 1 --workers 2", of, folder)
+}
+
+/// Lets the shortage last for some seconds from its first refusal.
+fn outlast_shortage(folder: &TempDir) {
+    let shortage = folder.path().join(SHORTAGE);
+    while fs::metadata(&shortage).unwrap().len() == 0 {
+        sleep(Duration::from_millis(10));
+    }
+    sleep(Duration::from_secs(3));
+    fs::remove_file(shortage).unwrap();
 }
 
 /// Reads standard error until the words have come so often, or it ends.
@@ -58,7 +78,7 @@ fn a_passing_shortage_of_threads_does_not_end_a_launch() {
 #[test]
 fn a_launcher_leaves_no_child_behind_for_which_it_could_start_no_threads() {
     let folder = TempDir::new().unwrap();
-    let mut run = launch_with_shortage("run", &folder);
+    let mut run = launch_with_shortage("pipes", &folder);
     await_complaints(&mut run, "can't run", 3);
     let parent = format!("\nPPid:\t{}\n", run.child.id());
     let processes = fs::read_dir("/proc").unwrap().flatten();
@@ -67,4 +87,28 @@ fn a_launcher_leaves_no_child_behind_for_which_it_could_start_no_threads() {
     end_shortage_and_finish(run, &folder);
     // Later tries may come and go while the processes are listed, but each is there only for a moment.
     assert!(children < 3, "it had {children} children");
+}
+
+#[test]
+fn a_passing_shortage_of_processes_for_workers_does_not_end_a_run() {
+    // With more workers than cores, helpers fork them.
+    for flags in ["--workers 1", "--workers 70"] {
+        let folder = TempDir::new().unwrap();
+        begin_shortage(&folder);
+        let run = start(&scenario(), flags, "workers", &folder);
+        outlast_shortage(&folder);
+        assert_eq!(run.finish().result(), scenario().run("--sequential").result());
+    }
+}
+
+#[test]
+fn a_passing_shortage_of_threads_for_checkpoints_does_not_end_a_run() {
+    let (folder, endless) = (TempDir::new().unwrap(), Program::phold("lps=1000 end=1000s"));
+    let mut run = start(&endless, "--workers 1 --checkpoint-every 200ms", "threads", &folder);
+    run.wait_for("commit");
+    begin_shortage(&folder);
+    outlast_shortage(&folder);
+    let status = run.child.try_wait().unwrap();
+    run.child.kill().unwrap();
+    assert_eq!(status, None, "{}", run.finish().stderr);
 }
