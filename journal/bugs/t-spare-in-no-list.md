@@ -14,3 +14,5 @@ checks that there are never more. It demands the exact lists unless a host has d
 
 **Checked independently.** It broke at `--until`, where the leader has finished, and has no followers, before `run.json` is written. It now remembers
 those that it had. Test: `so_it_is_when_the_run_stops_at_until`.
+
+**Checked independently.** That held with ten launched hosts, of whose two spares one was stopped for 2 s.
