@@ -63,7 +63,7 @@ pub(crate) enum Event {
     /// All that is needed to publish has been collected.
     Collected(EpochId, Outcome),
     /// The writing of that outcome is overdue.
-    PublishingHangs(EpochId, Failure),
+    PublishingHangs(Failure),
     Show(Status),
     Fatal(Error),
 }
@@ -80,7 +80,7 @@ pub(crate) struct StoreHealth {
 #[derive(Default)]
 pub(crate) struct Hangs {
     pub probe_answers: Notify,
-    /// Each call that is given up doubles the deadline of later ones, since the disk may be merely slow.
+    /// Each call that takes half of its time doubles the deadline of later ones, since the disk may be merely slow.
     pub doublings: AtomicU32,
 }
 

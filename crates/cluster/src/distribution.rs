@@ -39,7 +39,7 @@ pub(crate) async fn publish(
     let published = match context.say_if_slow(format!("{} to {task}", context.me), in_time).await {
         Ok(published) => published,
         Err(hung) => {
-            context.raise(Event::PublishingHangs(plan.epoch, hung.blame(&context)));
+            context.raise(Event::PublishingHangs(hung.blame(&context)));
             publish.await
         }
     };

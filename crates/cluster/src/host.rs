@@ -261,9 +261,12 @@ impl Supervisor {
                     self.is_publishing = true;
                 }
             }
-            Event::PublishingHangs(epoch, failure) => {
+            Event::PublishingHangs(failure) => {
                 self.is_publishing = false;
-                return Ok(Input::Failed(epoch, failure));
+                // Another epoch may have begun since, and its outcome been dropped.
+                if let Some(epoch) = self.epoch.as_ref().filter(|_| self.leads_epoch()) {
+                    return Ok(Input::Failed(epoch.plan.epoch, failure));
+                }
             }
         }
         Ok(Input::Tick)

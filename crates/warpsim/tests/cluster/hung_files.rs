@@ -74,6 +74,18 @@ fn another_host_publishes_if_the_leaders_tables_hang() {
 }
 
 #[test]
+fn so_it_does_if_a_new_epoch_has_begun_meanwhile() {
+    let mut site = recording_site(4);
+    start(&mut site, &[0, 1, 2, 3], "sync", ".parquet");
+    site.await_commit();
+    hang(&site, ONCE);
+    site.unleash();
+    site.wait_until("the leader hangs", |site| (!site.path(ONCE).exists()).then_some(()));
+    site.kill((site.leader() + 1) % 4);
+    site.finish();
+}
+
+#[test]
 fn a_sequential_run_says_which_file_it_waits_for() {
     let (mut site, mut command) = (recording_site(1), Command::new(WARPSIM));
     command.args(["run", SCENARIO, "--sequential", "--until", "20us", "--out"]).arg(site.disk(0));
