@@ -9,7 +9,7 @@ use std::time::Duration;
 use warpsim_recovery::{Failure, timeouts};
 use warpsim_store::{DataFile, Error, FileId, Store};
 
-use crate::context::Context;
+use crate::context::{Context, Hangs};
 
 /// How often the deadline is doubled at most.
 const MOST_DOUBLINGS: u32 = 3;
@@ -36,16 +36,10 @@ pub(crate) async fn limit<T>(
     bytes: u64,
     call: impl Future<Output = T>,
 ) -> Result<T, Hung> {
-    let (Context { me, hangs, .. }, doublings) = (context, context.hangs.doublings.load(Relaxed));
-    let allowed = timeouts::for_file(bytes) * (1 << doublings);
+    let me = context.me;
     let overdue = async {
-        for waited in (1..).map(|count| timeouts::DISK_PROBE * count).take_while(|&it| it <= allowed) {
-            hangs.probe_answers.notified().await;
-            if waited == timeouts::WAIT_NOTICE {
-                context.notice(format!("waiting for {me} to {task}"));
-            }
-        }
-        hangs.doublings.fetch_max(MOST_DOUBLINGS.min(doublings + 1), Relaxed);
+        let on_slow = || context.notice(format!("waiting for {me} to {task}"));
+        let allowed = await_deadline(&context.hangs, bytes, on_slow).await;
         let why =
             format!("{me} has taken over {} s to {task}, on a disk that answers all else", allowed.as_secs());
         Hung { waited: allowed, why }
@@ -57,6 +51,23 @@ pub(crate) async fn limit<T>(
     }
 }
 
+/// Returns once a call is overdue, with the time that it was allowed.
+async fn await_deadline(hangs: &Hangs, bytes: u64, on_slow: impl Fn()) -> Duration {
+    let doublings = hangs.doublings.load(Relaxed);
+    let allowed = timeouts::for_file(bytes) * (1 << doublings);
+    for waited in (1..).map(|count| timeouts::DISK_PROBE * count).take_while(|&it| it <= allowed) {
+        hangs.probe_answers.notified().await;
+        if waited == timeouts::WAIT_NOTICE {
+            on_slow();
+        }
+        // On a slow store the first host to give up ends all others' calls, and they must learn from it too.
+        if waited * 2 >= allowed {
+            hangs.doublings.fetch_max(MOST_DOUBLINGS.min(doublings + 1), Relaxed);
+        }
+    }
+    allowed
+}
+
 /// Reads a file. One that hangs is unreadable.
 pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<DataFile, Error> {
     let (file, task) = (store.name_of(id), format!("read {}", store.name_of(id)));
@@ -65,4 +76,31 @@ pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<
         limit(context, &task, size, store.get(id)).await
     };
     read.await.unwrap_or_else(|hung| Err(Error::Unreadable(file, hung.into())))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    /// Whether a call is given up by the time that the probe has been answered so often.
+    fn is_overdue(hangs: &Hangs, answers: u32) -> bool {
+        let mut deadline = pin!(await_deadline(hangs, 0, || {}));
+        (0..=answers).any(|_| {
+            hangs.probe_answers.notify_waiters();
+            deadline.as_mut().now_or_never().is_some()
+        })
+    }
+
+    #[test]
+    fn a_slow_call_that_is_cut_short_leaves_the_next_more_time_and_a_quick_one_does_not() {
+        for (first, is_next_overdue) in [(10, true), (28, false)] {
+            let hangs = Hangs::default();
+            assert!(!is_overdue(&hangs, first));
+            assert_eq!(is_overdue(&hangs, 40), is_next_overdue);
+        }
+    }
 }

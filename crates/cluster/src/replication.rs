@@ -96,7 +96,7 @@ pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<
 /// Tries this host's disk, then each other holder's, then the shared store. With `lps`, only their shards may come.
 ///
 /// A holder that could not be reached is tried last from then on, or each of a run's files would wait for it in vain.
-/// So is this host's disk, once a file has hung.
+/// So is this host's disk, once a file has been slow.
 pub(crate) async fn fetch(
     context: &Context,
     leader: HostId,

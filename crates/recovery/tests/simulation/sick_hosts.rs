@@ -1,7 +1,7 @@
 //! Runs drawn from seeds, in which one host falls sick at some moment and never recovers. As often as not it leads.
 
 use warpsim_model::Time;
-use warpsim_recovery::HostId;
+use warpsim_recovery::{Failure, HostId, Input, timeouts};
 
 use crate::SECOND;
 use crate::machine::Sickness;
@@ -17,6 +17,25 @@ fn no_host_behind_a_firewall_keeps_the_others_from_the_result() {
 #[test]
 fn no_host_whose_disk_hangs_keeps_the_others_from_the_result() {
     for_each_seed(|world| finish_despite(world, Sickness::DiskHangs));
+}
+
+#[test]
+fn commits_go_on_after_files_have_hung_on_any_hosts() {
+    for_each_seed(|world| {
+        world.boot_all();
+        assert!(world.commits_within(20 * SECOND));
+        let waited = timeouts::for_file(0);
+        for _ in 0..=world.random.below(6) {
+            let wait = STEP * world.random.below(200) as u32;
+            world.run_for(wait);
+            let (plan, host) = (world.last_plan().clone(), world.pick_host());
+            let culprit = if world.random.chance(0.5) { plan.leader } else { world.pick_host() };
+            world.log(format_args!("{host} says that a file of {culprit} has hung"));
+            world.tell(host, Input::Failed(plan.epoch, Failure::Hung(culprit, waited, "it hangs".into())));
+        }
+        world.run_for(SECOND);
+        assert!(world.commits_within(waited + 30 * SECOND));
+    });
 }
 
 #[test]
