@@ -28,9 +28,15 @@ impl Store {
 fn reread(path: &Path, entry: Entry) -> io::Result<bool> {
     let file = own::open(path)?;
     // The kernel's copy may be sound where the disk's is not.
-    _ = fadvise(&file, 0, None, Advice::DontNeed);
-    match entry {
-        Entry::File(id) => checksum::check_stream(file, &id),
-        Entry::Record(checkpoint) => checksum::check_stream(file, &checkpoint),
+    let forget = || _ = fadvise(&file, 0, None, Advice::DontNeed);
+    forget();
+    let is_intact = match entry {
+        Entry::File(id) => checksum::check_stream(&file, &id),
+        Entry::Record(checkpoint) => checksum::check_stream(&file, &checkpoint),
+    };
+    // Or the other way round, after one bad read. That must not condemn what may be the only copy.
+    if !matches!(is_intact, Ok(true)) {
+        forget();
     }
+    is_intact
 }

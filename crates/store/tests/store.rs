@@ -121,3 +121,30 @@ async fn a_piece_that_vanishes_is_missed_until_the_next_inventory() {
     assert_eq!(store.inventory(drop).await.unwrap().rows, [PieceRange { first: 1, ..LOG }]);
     assert!(!store.has_lost_pieces().await.unwrap());
 }
+
+/// Whether this file's first byte can be read without asking the disk. Not all file systems can say.
+fn is_cached(path: &std::path::Path) -> bool {
+    let (file, flags) = (fs::File::open(path).unwrap(), rustix::io::ReadWriteFlags::NOWAIT);
+    rustix::io::preadv2(file, &mut [std::io::IoSliceMut::new(&mut [0])], 0, flags).is_ok()
+}
+
+#[tokio::test]
+async fn a_file_that_has_read_badly_once_is_next_read_from_the_disk() {
+    let folder = tempdir().unwrap();
+    let store = Store::folder(folder.path()).unwrap();
+    store.put(&file(5)).await.unwrap();
+    let path = fs::read_dir(folder.path().join("checkpoints")).unwrap().next().unwrap().unwrap().path();
+    fs::write(&path, [0; 100]).unwrap();
+    let opened = fs::File::open(&path).unwrap();
+    opened.sync_all().unwrap();
+    // The kernel need not take advice, and on some file systems never does.
+    let (mut heeded, mut forgotten) = (0, 0);
+    for _ in 0..50 {
+        fs::read(&path).unwrap();
+        rustix::fs::fadvise(&opened, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        heeded += u32::from(!is_cached(&path));
+        assert!(!store.is_intact(FileId::Checkpoint(id(5)).into()).await);
+        forgotten += u32::from(!is_cached(&path));
+    }
+    assert!(forgotten > 0 || heeded < 25);
+}
