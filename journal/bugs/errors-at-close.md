@@ -11,3 +11,6 @@
 **Test.** `folders/failing_writes.rs`.
 
 **Cost.** None. Logs and the file of `WARPSIM_TIMELINE` are still not checked when they are closed.
+
+**Checked independently.** Where `explain` could not write anyway, it failed if the owner's explanation was private or edited, or had no receipt. Now it tries to write first:
+`a_colleagues_run_is_explained_whatever_has_become_of_their_own_explanation`. A read-only mount held.

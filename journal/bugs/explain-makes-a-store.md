@@ -10,3 +10,5 @@ folders of checkpoints that were missing, as empty ones are after some kinds of 
 **Test.** `folders/readers.rs`.
 
 **Cost.** None.
+
+**Checked independently.** `explain` and `verify` work on a read-only mount, and the tests hold beside the receipts.

@@ -153,10 +153,12 @@ fn read<T: DeserializeOwned>(out: &Path, name: &str) -> Result<Option<T>, Failur
 
 /// In a folder that is someone else's, or can only be read, the printed answer is all that can be expected.
 fn save(out: &Path, name: &str, contents: &str) -> Result<(), Failure> {
-    directory::require_replaceable(out, &[name])?;
     let written = write_output(out, name, contents.as_bytes());
     let is_refused =
         written.as_ref().is_err_and(|it| matches!(it.kind(), PermissionDenied | ReadOnlyFilesystem));
+    if written.is_err() && !is_refused {
+        directory::require_replaceable(out, &[name])?;
+    }
     match written.while_(format_args!("writing {}", out.join(name).display())) {
         Err(failure) if is_refused => {
             display::warn(&format!("warning: {failure}"));

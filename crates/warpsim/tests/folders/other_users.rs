@@ -379,3 +379,24 @@ fn a_run_in_a_colleagues_project_folder_is_like_any_other() {
     assert_eq!(desk.read("project/out/result.json"), desk.read("right/result.json"));
     assert!(desk.files("project/out/tables") == desk.files("right/tables"));
 }
+
+#[test]
+fn a_colleagues_run_is_explained_whatever_has_become_of_their_own_explanation() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    let program = desk.another_build();
+    let call_as = |user, arguments: &str| {
+        let mut command = Command::new(&program);
+        command.uid(user).gid(user);
+        desk.spawn(command, arguments).finish().ends_with(0, "")
+    };
+    call_as(STRANGER, "run design.toml --workers 1 --out scratch/theirs");
+    call_as(STRANGER, "explain scratch/theirs");
+    desk.shell("find scratch/theirs ! -name .lock -exec chmod a+rX,go-w {} +");
+    for change in ["echo >>explanation.json", "chmod 600 explanation.json", "rm -r .written"] {
+        desk.shell(&format!("cd scratch/theirs; {change}"));
+        call_as(STRANGER - 1, "explain scratch/theirs");
+    }
+}
