@@ -217,6 +217,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [T: checks that had been loosened](bugs/t-loosened-checks.md)
 - [T: tests that were skipped counted as passed](bugs/t-skipped-tests.md)
 - [T: a spare that had been silent was in no list of `run.json`](bugs/t-spare-in-no-list.md)
+- [T: tests that starve a host failed on a busy machine](bugs/t-starved-host-on-a-busy-machine.md)
 - [D: traces from PyTorch were refused with advice that could not help](bugs/d-advice-for-pytorch-traces.md)
 - [A damaged record of an earlier commit was never replaced](bugs/damaged-old-records-stay.md)
 - [Damaged pieces of rows were not copied again](bugs/damaged-pieces-are-found-late.md)

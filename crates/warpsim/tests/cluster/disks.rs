@@ -68,7 +68,8 @@ fn a_commit_is_on_three_disks_old_ones_go_and_lost_copies_are_made_again() {
 
 #[test]
 fn a_commit_is_on_three_disks_though_a_host_is_relieved() {
-    let mut site = Site::under_way(Wiring::loopback(5));
+    let mut site = Site::new(Wiring::loopback(5));
+    site.start_all_on_own_cores();
     site.starve(1);
     check_copies(site);
 }

@@ -19,7 +19,8 @@ fn relieve_the_leader(site: &mut Site) {
 fn a_leader_that_is_stopped_most_of_the_time_is_relieved_of_work_and_still_gets_the_result() {
     // One of three is still needed for its copies, and one of four is not.
     for hosts in [3, 4] {
-        let mut site = Site::under_way(Wiring::loopback(hosts));
+        let mut site = Site::new(Wiring::loopback(hosts));
+        site.start_all_on_own_cores();
         relieve_the_leader(&mut site);
         site.await_commit();
         site.finish();
@@ -30,7 +31,7 @@ fn a_leader_that_is_stopped_most_of_the_time_is_relieved_of_work_and_still_gets_
 fn a_relieved_leader_leaves_the_account_of_until_to_its_heir() {
     let mut site = Site::new(Wiring::loopback(4));
     site.flags = "--until 700us".into();
-    site.start_all();
+    site.start_all_on_own_cores();
     relieve_the_leader(&mut site);
     site.unleash();
     (0..4).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));

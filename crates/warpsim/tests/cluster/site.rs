@@ -14,10 +14,11 @@ use tempfile::TempDir;
 
 use crate::files::files_in;
 use crate::promises;
-use crate::wiring::Wiring;
+use crate::wiring::{Wiring, shell};
 
 pub const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
 pub const SCENARIO: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/scenario.toml");
+const OWN_CORES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/own_cores.c");
 /// Makes every round of GVT last some milliseconds, and a run a thousand rounds or so.
 const PACE: &str = "--json --optimism 1us --delay-messages 6ms";
 /// A third of the run. Until [`Site::finish`], it goes further only by a few rounds for each checkpoint,
@@ -85,6 +86,19 @@ impl Site {
         let mut site = Self::new(wiring);
         site.start_all();
         site
+    }
+
+    /// Like [`Self::start_all`], for a test that will [starve](Self::starve) a host. None is relieved while others are short
+    /// of cores too, so they must not see how busy this machine is.
+    pub fn start_all_on_own_cores(&mut self) {
+        let library = self.path("own-cores.so");
+        shell(&format!("cc -shared -fPIC {OWN_CORES:?} -o {library:?} -ldl"));
+        for host in 0..self.wiring.hosts() {
+            let mut command = self.host_command(host);
+            command.env("LD_PRELOAD", &library);
+            self.spawn(command, self.disk(host));
+        }
+        self.await_commit();
     }
 
     pub fn start_all(&mut self) {
@@ -245,6 +259,7 @@ impl Site {
     /// Keeps a host stopped for most of the time, until the run goes on without its workers.
     pub fn starve(&mut self, host: usize) {
         let pid = self.pid(host);
+        _ = std::os::unix::fs::symlink(pid.to_string(), self.path("starved"));
         self.wait_until("it is relieved", |site| {
             for (how, millis) in [(Signal::STOP, 150), (Signal::CONT, 50)] {
                 signal(&pid, how);
