@@ -12,5 +12,6 @@ another are counted like a single host's, and end the launch by themselves. One 
 **Test.** In `warpsim/src/launch`: `a_host_whose_error_always_comes_after_minutes_is_not_restarted_for_ever`,
 `leaders_that_take_turns_at_failing_are_hopeless_after_a_quarter_of_an_hour_and_a_single_one_never` and
 `a_launcher_gives_up_if_one_leader_after_another_keeps_failing_with_no_commit_between`. On real processes each case takes over 15 minutes, so those were run by hand.
+Without the fix both were still going after 23 minutes. With it they ended with status 1 after 20 and 16.
 
 **Cost.** One more reason for a launcher to exit with status 1. An error that takes an hour to come is met six times.
