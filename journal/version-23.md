@@ -11,4 +11,5 @@ These fixes change some results, and so raised the version from 22.
 | N2, a swell by chance | A short, light stream on long links loses a false `saturated`. No figure moves. |
 | N14, waits for grants | The share of time in an Ethernet run's `window_limited` falls where congestion holds senders back too, and the warning may go. No figure moves. |
 | E3, too few virtual channels | Such a design no longer gives a backlog up unless packets are dropped. Its floods are delivered, and a deadlocked run may deliver more and last longer. |
+| [RoCE over planes](bugs/roce-over-planes-goes-by-the-senders-number.md) | A `roce` sender that sprays over planes starts its packets a picosecond apart, so far fewer arrive out of order. No kept result has planes. |
 | False warnings | A lone job that keeps a link full loses `window_limited`. A deadlocked run may lose `spurious_retransmissions`, whose text changes where control queues drop acknowledgements. No figure moves. |

@@ -192,3 +192,17 @@ fn a_flood_that_mostly_waits_for_grants_is_not_blamed_on_its_first_window() {
         "kind = 'incast', endpoints.first = 4, to = [0], arrivals = 'together', messages = 1, size = '1MB'";
     assert!(!study.traffic(flood).run().warns_of("window_limited"));
 }
+
+#[test]
+fn a_roce_flow_over_idle_planes_arrives_in_order_whichever_endpoint_sends_it() {
+    let roce = "router = { kind = 'ethernet', pfc = true, shared_buffer = '4MiB' }
+        transport = { kind = 'roce', load_balancing = 'oblivious' }";
+    for planes in [3, 4] {
+        let study = switch(5).with(roce).with(&format!("topology.planes = {planes}"));
+        let outcomes = [0, 1, 2, 3]
+            .map(|from| study.flow(from, 4, "arrivals = 'together', messages = 1, size = '1200kB'").check());
+        let times = outcomes.each_ref().map(|outcome| outcome.count("completion_time_ps"));
+        assert_eq!(times, [times[0]; 4]);
+        assert!(outcomes.iter().all(|outcome| outcome.count("packets/retransmitted") == 0));
+    }
+}

@@ -10,6 +10,7 @@ use super::design::Profile;
 use super::flow::{Expiry, Flow, NicContext, WaitsFor};
 use super::flow_table::FlowTable;
 use crate::capacity::ReleaseSpare;
+use crate::congestion::Protocol;
 use crate::endpoint::HostInterface;
 use crate::endpoint::submission::Submission;
 use crate::endpoint::timer::next_check;
@@ -38,6 +39,8 @@ pub struct Sender {
     waiting_flows: u32,
     /// The plane that is offered the next packet first.
     next_plane: u16,
+    /// No data packet is to start sooner, in any plane.
+    earliest_start: Time,
     /// When it will next be woken, or [`Time::MAX`].
     wake_at: Time,
     random: Random,
@@ -69,6 +72,7 @@ impl Sender {
             ready_flows: vec![VecDeque::new(); queues_per_class * usize::from(fabric.switch.classes)],
             waiting_flows: 0,
             next_plane: (id.0 % u32::from(planes)) as u16,
+            earliest_start: Time::ZERO,
             wake_at: Time::MAX,
             random: Random::new(network.seed, STREAMS + u64::from(id.0)),
             next_sequence: 0,
@@ -281,7 +285,7 @@ impl Sender {
             if self.waiting_flows == 0 {
                 return;
             }
-            if self.ports[plane].free_at <= cx.now() {
+            if self.ports[plane].free_at.max(self.earliest_start) <= cx.now() {
                 self.send_data(plane, network, cx);
             }
         }
@@ -295,8 +299,9 @@ impl Sender {
         }
         let wanted =
             self.ports.iter().enumerate().filter(|&(plane, _)| self.next_queue(plane, network).is_some());
+        let soonest = self.earliest_start.max(cx.now());
         if let Some(time) =
-            wanted.map(|(_, port)| port.free_at.max(cx.now())).min().filter(|&time| time < self.wake_at)
+            wanted.map(|(_, port)| port.free_at.max(soonest)).min().filter(|&time| time < self.wake_at)
         {
             self.wake_at = time;
             cx.schedule(time - cx.now(), Event::Wake(PortId(0)));
@@ -333,6 +338,10 @@ impl Sender {
             self.retransmitted += u64::from(retry);
             cx.observe(Observation::Sent { time: start, retry });
             self.ports[plane].send_data(&frame, network, cx);
+            // Packets that left together would arrive together, and go-back-N would drop whichever won the tie.
+            if nic.design.protocol == Protocol::Roce && nic.design.is_sprayed() && self.ports.len() > 1 {
+                self.earliest_start = self.earliest_start.max(start + Time(1));
+            }
             self.next_plane = if plane + 1 == self.ports.len() { 0 } else { plane as u16 + 1 };
             return self.schedule_flow(first, network, cx);
         }
