@@ -18,7 +18,12 @@ own, or a model that speculation changes in another way, is not helped.
 **Checked independently.** Both tests hold. A real panic under a lock that `name` also takes ends with status 1 in parallel, and
 not with its diagnostic. A lock that `finish` takes was tried too, and does no harm.
 
-**Second fix** (not yet checked independently). The worker panicked again as it named the LP, and took that poison for speculation's. Now a
+**Second fix.** The worker panicked again as it named the LP, and took that poison for speculation's. Now a
 panic is described at once, by the process that had it, and only the poison of an earlier failure ends that process. So the diagnostic is the
 sequential one, in which the name "can't be shown". Test: `a_panic_under_a_lock_that_name_takes_too_gets_its_diagnostic`. Each speculative
 panic now prints its LP's state.
+
+**Checked independently.** A handler's panic holds, also on two hosts. One in `start` or `finish`, under a lock that another block of the same
+worker then took, still ended with status 1. Now a worker does both in ascending order, and after a failure leaves the rest out and steals no
+more. That has had no second check. Test: `so_does_one_under_a_lock_that_other_lps_take_as_they_start_or_finish`. `--check-handlers` names
+such a model, with status 1, since the poison is something that its LPs share.

@@ -41,7 +41,9 @@ impl<S: Statistics> Ledger<S> {
         lps: impl Iterator<Item = (u32, &'a M::Lp)>,
         end: Time,
     ) {
-        for (id, state) in lps.map(|(id, state)| (LpId(id), state)) {
+        // Those after a failure do not matter, and might meet a lock that it has poisoned.
+        let failed = self.failure.as_ref().map_or(u32::MAX, |(lp, _)| lp.0);
+        for (id, state) in lps.take_while(|&(id, _)| id < failed).map(|(id, state)| (LpId(id), state)) {
             if let Err(reason) = catch("`finish`", || model.finish(id, state, end, &mut self.output)) {
                 let diagnostic = Diagnostic::of_finish(model, id, state, end, &reason);
                 return self.note_failure(Some((id, Box::new(diagnostic))));

@@ -248,6 +248,8 @@ pub(crate) struct Workspace<M: Model> {
     pub last_real: Key,
     /// All that it has done, in events.
     pub work: usize,
+    /// Why an LP could not be started.
+    failed_start: Option<Box<Diagnostic>>,
     /// The least delay to an LP, by its closeness.
     lookaheads: [Time; 3],
     effects: Effects<M>,
@@ -270,6 +272,7 @@ impl<M: Model> Workspace<M> {
             saving_time: SavingTime::default(),
             last_real: Key::ZERO,
             work: 0,
+            failed_start: None,
             lookaheads: setup.lookaheads.by_closeness.map(|delay| delay.max(model.least_delay())),
             effects,
             outgoing: Vec::new(),
@@ -293,6 +296,10 @@ pub(crate) struct Turn<'a, M: Model> {
 impl<M: Model> Turn<'_, M> {
     /// Builds the LPs, at time zero.
     pub fn start(&mut self) {
+        // A worker starts its blocks in order. Those after a failure might meet a lock that it has poisoned.
+        if let Some(diagnostic) = self.worker.failed_start.clone() {
+            return self.fail_to_start(LpId(self.block.ids.start), diagnostic);
+        }
         self.block.lps.reserve_exact(self.block.ids.len());
         let mut snapshot = Vec::new();
         for id in self.block.ids.clone().map(LpId) {

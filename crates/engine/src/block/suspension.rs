@@ -39,6 +39,7 @@ impl<M: Model> Turn<'_, M> {
         // An event at time zero has a zero-delay depth, so its key is above all of these.
         let trigger = Key::from_bits(u128::from(lp.0) + 1);
         self.worker.last_real = self.worker.last_real.max(trigger);
+        self.worker.failed_start = Some(diagnostic.clone());
         self.block.bug = Some((trigger, diagnostic));
     }
 }

@@ -97,6 +97,7 @@ impl<Control, Task, Output> Scheduler<Control, Task, Output> {
             round: Round::NONE,
             exhausted: 0,
             is_solo: false,
+            never_steals: false,
             state: State::Idle,
         }
     }
@@ -152,6 +153,8 @@ pub(crate) struct Participant<'s, Control, Task, Output> {
     exhausted: usize,
     /// Whether it has that round to itself.
     is_solo: bool,
+    /// It may be set only in the last round, which must be a full one.
+    pub never_steals: bool,
     state: State,
 }
 
@@ -282,7 +285,7 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
         }
         let workers = self.scheduler.workers.len();
         let queues = match may_steal || self.is_solo || self.round.is_full() {
-            true if self.round != Round::FIRST => workers,
+            true if self.round != Round::FIRST && !self.never_steals => workers,
             _ => 1,
         };
         let mut task = None;

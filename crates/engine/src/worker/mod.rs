@@ -188,6 +188,8 @@ impl<'p, M: Model> Worker<'p, M> {
                 Phase::Running(work) => {
                     let (done, next) = self.run_task(work, transport)?;
                     self.phase = next.map_or(Phase::Claiming, Phase::Running);
+                    // A panic in `finish` may have poisoned a lock, which lower LPs must not find so.
+                    self.participant.never_steals = self.workspace.ledger.failure.is_some();
                     if self.workspace.work >= self.pause_at {
                         self.pause_at = self.workspace.work + self.pool.setup.tuning.least_step;
                         return Ok(Step::Worked(done));
@@ -348,8 +350,21 @@ impl<'p, M: Model> Worker<'p, M> {
             coordinator.close_round(report, self.model.least_delay(), self.workspace.saving_time.clock)?;
         self.awaited.clear();
         self.awaited.extend(coordinator.awaited());
+        if matches!(coordinator.plan.decision, Some(Decision::End(_))) {
+            self.queue_in_order();
+        }
         self.phase = Phase::Opening(closed.demand);
         Ok(Step::Closed(closed.run))
+    }
+
+    /// Has each worker finish its LPs in ascending order, as a sequential run does.
+    fn queue_in_order(&mut self) {
+        let Closing { control, mut tasks, .. } =
+            self.participant.closing().expect("it finished the last task");
+        let blocks = control.balancer.parts.iter().filter_map(|part| Some((part.worker, part.task?)));
+        if blocks.clone().next().is_some() {
+            tasks.set_queues(self.pool.links.iter().copied().chain(blocks));
+        }
     }
 
     fn open_round(&mut self, demand: Option<Demand>) -> Step<M::Statistics> {

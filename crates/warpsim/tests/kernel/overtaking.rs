@@ -29,3 +29,17 @@ fn a_panic_under_a_lock_that_name_takes_too_gets_its_diagnostic() {
         assert_eq!(run.json("diagnostic.json"), reference.json("diagnostic.json"));
     }
 }
+
+#[test]
+fn so_does_one_under_a_lock_that_other_lps_take_as_they_start_or_finish() {
+    for bug in ["poison-in-start", "poison-in-finish"] {
+        let race = Program::relay_race(&format!("--set bug={bug} --set runners=32 --set laps=40"));
+        let reference = race.run("--sequential");
+        assert_eq!(reference.status, Some(3));
+        for flags in ["--workers 1", "--workers 3", FAR_AHEAD] {
+            let run = race.run(flags);
+            assert_eq!(run.status, Some(3), "there is no diagnostic: {}", run.stderr);
+            assert_eq!(run.json("diagnostic.json"), reference.json("diagnostic.json"));
+        }
+    }
+}
