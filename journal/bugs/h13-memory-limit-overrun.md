@@ -17,7 +17,7 @@ by about 600 sends to other blocks. A larger `--memory` gives that back. Small l
 
 **Checked independently.** The fan-in holds. But a flood for a block that had run ahead took 32 MB in place of 17.
 
-**Second fix** (not yet checked independently). Running ahead changed how the model's own pending events were held, which no quota counted.
+**Second fix.** Running ahead changed how the model's own pending events were held, which no quota counted.
 - They fell behind the calendar, into its B-tree. The ring now goes back, and a straggler's delay counts from the horizon, so it is tuned well.
 - Crowded buckets were opened, which copies them twice. Speculation now stops at one, and a block gives up its history when one is due.
 - Tuning copied all events, and a turn held all its sends twice. Neither does now, and a calendar of very many events takes short buckets.
@@ -28,5 +28,10 @@ by about 600 sends to other blocks. A larger `--memory` gives that back. Small l
 Test: `engine/tests/running_ahead.rs` and `so_does_one_under_a_small_limit`. Under a small limit, dense runs speculate less, and are balanced less finely.
 To move the ring back was not enough by itself (37 MB).
 
-**Open.** What an event sends is known only once it has run. With 9,000 sends each, or 0.8 MiB under a limit of 0.5, two workers allocate 4.4 MiB
-more, on 33. `so_does_one_whose_events_each_send_more_than_the_limit` is expected to fail.
+**Checked independently.** The second fix gave no wrong result in 12,000 seeds with its thresholds set to a few events. But events that each
+sent 9,000 to 40,000 others overran a limit of 0.5 MiB by up to 15.
+
+**Third fix** (not yet checked independently). An event whose sends alone exceed its block's quota, and are more than 64, is undone at once and
+waits until it is safe. A long list of sends is not copied whole, and is freed. The delays of mail count from the horizon, and a very full
+calendar takes the shortest good bucket but one, since the ring was too short otherwise. Such an event runs twice. Its own list of sends is
+held while it runs, as in a sequential run. Test: `so_does_one_whose_events_each_send_more_than_the_limit`.

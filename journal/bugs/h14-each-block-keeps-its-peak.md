@@ -13,3 +13,5 @@ only the room that its last two turns would need. The two workers now take 89 Mi
 
 **Cost.** An addition in each allocation. Once the load has moved on, a block's memory is more scattered, and misses the TLB more often.
 Zones that all peaked together still keep that room, for their own blocks alone.
+
+**Checked independently.** By its script, and by reading the allocator's counts, its order of locks and `realloc` in a full zone. Nothing broke.

@@ -121,9 +121,10 @@ fn a_block_that_has_run_ahead_keeps_to_its_limit() {
     }
 }
 
-/// This is still open. What an event will send is known only once it has run.
+/// What an event will send is known only once it has run.
 #[test]
-#[should_panic(expected = "the limit is overrun")]
 fn so_does_one_whose_events_each_send_more_than_the_limit() {
-    assert_limit_holds(&Post { alarm: Time::from_ns(500), letters: 9000, gap: Time(30) });
+    for (letters, gap) in [(9000, 30), (9000, 1000), (20_000, 30), (40_000, 3)] {
+        assert_limit_holds(&Post { alarm: Time::from_ns(500), letters, gap: Time(gap) });
+    }
 }

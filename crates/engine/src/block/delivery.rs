@@ -79,6 +79,9 @@ impl<M: Model> Turn<'_, M> {
     /// Puts what an event has sent outside a quantum on its way.
     #[inline(always)]
     pub(super) fn dispatch(&mut self) {
+        if self.worker.effects.sends.capacity() > MOST_OUTGOING {
+            return self.dispatch_flood();
+        }
         let (block, Workspace { effects, outgoing, .. }) =
             (LpSpan::from(self.block.ids.clone()), &mut *self.worker);
         for sent in &effects.sends {
@@ -91,6 +94,15 @@ impl<M: Model> Turn<'_, M> {
         effects.sends.clear();
         if outgoing.len() >= MOST_OUTGOING {
             self.post_outgoing();
+        }
+    }
+
+    /// The same for a long list of sends, which is not copied whole, and whose room is freed.
+    #[cold]
+    fn dispatch_flood(&mut self) {
+        for part in std::mem::take(&mut self.worker.effects.sends).chunks(MOST_OUTGOING) {
+            self.worker.effects.sends = part.to_vec();
+            self.dispatch();
         }
     }
 

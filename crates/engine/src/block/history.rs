@@ -25,7 +25,7 @@ use crate::Ledger;
 use crate::execution::Process;
 
 /// An event that waits in a calendar's B-tree takes about so many times its size.
-const ROOM_IN_A_QUEUE: usize = 3;
+pub(super) const ROOM_IN_A_QUEUE: usize = 3;
 
 /// Saving or loading this many bytes of state takes about as long as running one quick event.
 const BYTES_PER_EVENT: usize = 256;

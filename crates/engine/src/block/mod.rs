@@ -110,6 +110,8 @@ pub(crate) struct Block<M: Model> {
     bug: Option<(Key, Box<Diagnostic>)>,
     /// A maintenance event that would send a real one, and waits to hear that the run has not ended.
     revival: Key,
+    /// An event that sends more than the block has room for, and so waits until it is safe.
+    oversized: Key,
     spent: Spent,
 }
 
@@ -183,6 +185,7 @@ impl<M: Model> Block<M> {
             suspended: BTreeMap::new(),
             bug: None,
             revival: Key::ZERO,
+            oversized: Key::ZERO,
             spent: Spent::default(),
         }
     }

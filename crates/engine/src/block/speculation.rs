@@ -3,6 +3,7 @@
 use warpsim_model::kernel::Envelope;
 use warpsim_model::{Event, Model};
 
+use super::history::ROOM_IN_A_QUEUE;
 use super::page::{Before, Mark, Status};
 use super::rollback::Cause;
 use super::safe::Certainty;
@@ -13,6 +14,11 @@ const STORM_RATION: usize = 32;
 
 /// A block weighs its history after so much work, in events. Saving a large state counts as many, and so does sending much.
 const WEIGHING: usize = 8;
+
+/// An event that sends no more than this is never undone for lack of room.
+const FEW_SENDS: usize = 64;
+/// A send is held in the history, in the mail and in a queue.
+const COPIES_OF_A_SEND: usize = 3;
 
 /// Saving a state may take this much work, in events, which is 64 KiB and more than a router has unless its queues are
 /// long. For each event of any excess, the block does [`REPAYMENT`] events of other work before it speculates again. So
@@ -64,6 +70,11 @@ impl<M: Model> Turn<'_, M> {
             return None;
         }
         let envelope = block.calendar.pop_before(self.plan.limit)?;
+        if envelope.key == block.oversized {
+            block.calendar.push(&envelope);
+            self.worker.activity.memory_stalls += 1;
+            return None;
+        }
         // Keep-alives never run out, so a block with nothing real to do would fill its memory with them
         // in every round, only for the next real event to undo them all.
         if envelope.event.is_maintenance() && envelope.key > last_real {
@@ -97,19 +108,32 @@ impl<M: Model> Turn<'_, M> {
         let is_revival = envelope.event.is_maintenance()
             && envelope.key > self.worker.last_real
             && self.worker.effects.sends.iter().any(|sent| !sent.event.is_maintenance());
-        if is_revival {
+        let is_oversized = self.worker.effects.sends.len() > FEW_SENDS && self.sends_exceed_quota();
+        self.worker.work += self.worker.effects.sends.len() / WEIGHING;
+        if is_revival || is_oversized {
             self.worker.effects.clear();
         }
-        self.worker.work += self.worker.effects.sends.len() / WEIGHING;
         self.record(envelope, Status::Ran, before);
         if self.plan.is_certain {
             self.note_real_sends();
         }
         self.dispatch();
-        if is_revival {
+        if is_revival || is_oversized {
             self.roll_back(envelope.to, envelope.key, Cause::Caution);
-            self.block.revival = envelope.key;
+            *if is_revival { &mut self.block.revival } else { &mut self.block.oversized } = envelope.key;
         }
+    }
+
+    /// Whether the history would charge more for the last event's sends alone than the block may hold.
+    #[cold]
+    fn sends_exceed_quota(&self) -> bool {
+        let rivals = self.setup.all_workers.saturating_sub(2);
+        let copies = |sent: &Envelope<_>| match self.block.ids.contains(&sent.to.0) {
+            true => COPIES_OF_A_SEND,
+            false => COPIES_OF_A_SEND + rivals * ROOM_IN_A_QUEUE,
+        };
+        let copies: usize = self.worker.effects.sends.iter().map(copies).sum();
+        (copies * size_of::<Envelope<M::Event>>()) as u64 > self.block.quota.memory
     }
 
     /// Rids an LP of its history before a safe event: what came later is undone, and the rest is final.

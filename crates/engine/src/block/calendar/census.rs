@@ -40,17 +40,17 @@ impl Census {
 
     /// The longest bucket with which nearly as many delays as possible land in the ring, as a power of two. It
     /// prefers one within the model's `least_delay`, and keeps the `current` one if that is nearly as good. Otherwise it
-    /// takes the shortest, if very many events are `pending`.
+    /// takes the shortest but one, if very many events are `pending`. The shortest may leave some of them outside the ring.
     pub fn best_shift(&self, current: u32, least_delay: Time, pending: usize) -> u32 {
         let hits =
             |shift: u32| self.delays[shift as usize + 1..][..RING.ilog2() as usize].iter().sum::<u32>();
         let shifts = 0..=u64::BITS - RING.ilog2();
         let (all, most) = (self.delays.iter().sum::<u32>(), shifts.clone().map(hits).max().unwrap_or(0));
-        let mut good = shifts.filter(|&shift| most > all / 32 && hits(shift) + all / 32 >= most);
+        let good = shifts.filter(|&shift| most > all / 32 && hits(shift) + all / 32 >= most);
         let best = good.clone().next_back().unwrap_or(current);
         match least_delay.0.checked_ilog2() {
             Some(shift) if shift <= best && hits(shift) + all / 8 >= most => shift,
-            _ if pending > MANY => good.next().unwrap_or(current),
+            _ if pending > MANY => good.take(2).last().unwrap_or(current),
             _ if current.abs_diff(best) <= 1 && hits(current) + all / 16 >= most => current,
             _ => best,
         }

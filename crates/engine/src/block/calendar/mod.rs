@@ -118,7 +118,11 @@ impl<E: Event> Calendar<E> {
     pub fn extend(&mut self, envelopes: &[Envelope<E>]) {
         // Of many, a sample will do. A prime step does not fall in with what handlers send by turns.
         let step = if envelopes.len() < 32 { 1 } else { 13 };
-        envelopes.iter().step_by(step).for_each(|envelope| self.count_delay(envelope.key, step as u32));
+        // A block that has run ahead may have to go back, and the ring should still reach them then.
+        let from = self.now.min(self.horizon.0);
+        for envelope in envelopes.iter().step_by(step) {
+            self.census.count(envelope.key.time().0.saturating_sub(from), step as u32);
+        }
         self.file(envelopes);
     }
 
