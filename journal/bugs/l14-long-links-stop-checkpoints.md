@@ -28,8 +28,11 @@ nanosecond still makes a long round.
 
 **Checked independently.** After the second fix, sparse and bursty networks held on one and two hosts, under each optimism.
 
-**Third fix** (not yet checked independently), for several hosts with `--optimism none`. The short stride alone had failed there: a sparse run's
+**Third fix,** for several hosts with `--optimism none`. The short stride alone had failed there: a sparse run's
 rounds rose from 8,013 to 2,000,002. A quiet host can't know of another's burst, so it must be able to go back. It now runs the rest of its
 lookahead with a history, which only a cut can undo, and reports once it has run 4,096 events. Those events are certain, so no handler sees a
 guess, which the seeded simulation asserts. Test: `so_is_such_a_burst_on_hosts_that_may_not_speculate`. Such runs now save states, within
 `--memory`, and may count events as rolled back. With no room for that, they take up to an exchange for each event. Reports lose their extra byte.
+
+**Checked independently.** The third fix held on two and three hosts, with frequent cuts, `--until`, 4 KiB of memory, real bugs, and handlers
+that abort on any guess. The simulation had stopped seeing a needless history, so it now also asserts that no other run goes back unasked.

@@ -103,6 +103,12 @@ impl Trial {
         let activity = cluster.activity();
         assert!(setup.options.optimism != Optimism::None || activity.speculated == 0, "it ran ahead unasked");
         assert!(setup.options.optimism != Optimism::None || activity.corrected == 0, "it guessed unasked");
+        // Only hosts with peers and no least delay to go by have a reason to keep a history unasked.
+        let keeps_history = setup.shape.workers.len() > 1 && model.least_delay() == Time::ZERO;
+        assert!(
+            setup.options.optimism != Optimism::None || keeps_history || activity.rolled_back == 0,
+            "it went back unasked"
+        );
         self.coverage.note_activity(&activity);
         cluster.note_situations(&mut self.coverage);
         self.coverage.note_witness(&model.witness());
