@@ -15,15 +15,26 @@ time zero before and after the run. It calls the two hints, and checks the form.
 
 **Cost.** The check holds the model twice and a few hundred saved states, and is a little slower. Other runs are not touched.
 
-**Second fix** (not yet checked independently). One process can't show an input that is constant within it, such as a hash map in a
+**Second fix.** One process can't show an input that is constant within it, such as a hash map in a
 `static`, and a sample can miss a flag that few events read. So the check starts a *witness*, which builds the model and forks a process for
 each LP. That repeats all of the LP's calls, the last first (`check/isolation.rs`). At the end all events run again on the used model, which
 shows a flag that is raised only after it is read. Tests: `warpsim/tests/kernel/isolation.rs`, which has the two that were expected to fail.
 The check takes about three times as long, and holds the model a third time, the LPs twice and 64 MiB of calls.
 
-**Open.** A flag that the reader's own LP raises before and after the reading, within one batch of calls. Only a process for each call would
+**Checked independently.** No sound model was accused: the examples, the tutorials' models, and traces by a relative path. No process was left.
+But a flag that another LP raised and lowered again passed the check, and gave one worker another result.
+
+**Third fix** (not yet checked independently). Each batch is also repeated twice in the checked process, all LPs' calls together and the last
+first. That is two more runs of each handler. Test: `so_is_one_that_is_lowered_again`.
+
+**Open.** The third fix failed where the other LP keeps lowering the flag all around the reading. Only to repeat each event after each other one
+would show that, and flags that several LPs share need every order of them. To name any write outside an LP would accuse a sound cache.
+`so_is_one_that_is_kept_lowered_around_the_reading` is expected to fail.
+
+**Also open.** A flag that the reader's own LP raises before and after the reading, within one batch of calls. Only a process for each call would
 show it. A batch has at most 127, which LPs share by their numbers. With 1,021, a check of 1,000 endpoints spent most of its time forking.
-`so_is_one_that_the_reader_raises_before_and_after` is expected to fail.
+A process for each call was tried, and names it. But that takes 0.8 ms a call, so 5,000 calls took 5 s in place of 0.1, and a small network's
+million would take a quarter of an hour. It was not kept. `so_is_one_that_the_reader_raises_before_and_after` is expected to fail.
 
 **What no finite check can find.** A check sees some runs of the model, and safe Rust may read the clock, a file or the machine's name. For any
 finite set of runs, some model agrees in all of them and differs in the next. Likewise a hash map of two keys has one order in n processes,

@@ -69,13 +69,14 @@
 //!
 //! `warpsim run --check-handlers` tests the rest. It builds the model twice, and repeats every `start` and every event
 //! with the second, also with credits counted early. It repeats some events much later, and draws the result in two ways.
-//! It repeats every call once more in a new process where no other LP has run, an LP's last call first, and at the end
-//! it runs all events again. It names the one at fault. It can't catch:
+//! It repeats every call once more in a new process where no other LP has run, an LP's last call first. It repeats
+//! all calls backwards, and at the end it runs all events again. It names the one at fault. It can't catch:
 //!
 //! - an input that is the same in all of those processes, but not elsewhere: a coarse clock, the environment, a file,
 //!   the platform's `ln`, or by chance the order of a very small hash map;
 //! - a flag that the reader's own LP raises outside its state, both before and after each event that reads it (LPs
 //!   whose numbers are a multiple of 127 apart count as one);
+//! - a flag that is up only for a while, and that an LP keeps lowering both before and after each event that reads it;
 //! - a mistake in code that the scenario never reaches, or that only a speculative state does.
 //!
 //! `warpsim verify` finds most of those, by comparing a parallel run with a sequential one in a new process.

@@ -1,8 +1,10 @@
 //! Repeats each call of the model's code in another process, in which no other LP has run.
 //!
 //! That process has none of what other LPs leave in the model or in a `static`, and its own hash maps and process id. An
-//! LP's own calls are repeated there backwards, so none finds what an earlier one left.
+//! LP's own calls are repeated there backwards, so none finds what an earlier one left. Then all LPs' calls are repeated
+//! backwards here, where each finds what the next one left.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -36,6 +38,9 @@ pub struct PastCall {
     #[serde(with = "serde_bytes")]
     input: Vec<u8>,
     outcome: Option<u64>,
+    /// It grows with each call of a batch.
+    #[serde(skip)]
+    order: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -148,7 +153,7 @@ impl<'m, M: Model> Isolation<'m, M> {
             _ => None,
         };
         let outcome = self.here.outcome(&occasion, &input);
-        self.record(process, PastCall { occasion, input, outcome });
+        self.record(process, PastCall { occasion, input, outcome, order: self.batch_bytes });
         self.repeat_if_due()
     }
 
@@ -161,7 +166,8 @@ impl<'m, M: Model> Isolation<'m, M> {
     ) {
         let outcome = self.count(behaviour, effects);
         let occasion = Occasion::Event(postcard::to_stdvec(envelope).unwrap_or_default());
-        self.record(Some(envelope.to.0 % PROCESSES), PastCall { occasion, input: saved, outcome });
+        let call = PastCall { occasion, input: saved, outcome, order: self.batch_bytes };
+        self.record(Some(envelope.to.0 % PROCESSES), call);
     }
 
     fn count(&mut self, behaviour: &Behaviour, effects: &Effects<M>) -> Option<u64> {
@@ -181,13 +187,18 @@ impl<'m, M: Model> Isolation<'m, M> {
 
     fn repeat_batch(&mut self) -> Result<(), Failure> {
         self.batch_bytes = 0;
-        for mut calls in std::mem::take(&mut self.batch).into_values() {
+        let (model, mut batch) = (self.here.model, std::mem::take(&mut self.batch));
+        for calls in batch.values_mut() {
             calls.reverse();
-            if let Some(place) = (self.witness)(&calls).map_err(Failure::Witness)? {
-                return Err(Failure::Handler(Box::new(calls[place].blame(self.here.model))));
+            if let Some(place) = (self.witness)(calls).map_err(Failure::Witness)? {
+                return Err(calls[place].blame(model, "in a new process, where no other LP has run"));
             }
         }
-        Ok(())
+        // Backwards, a flag that was raised for a while is up before that while. The second time it is up after it too.
+        let mut calls = Vec::from_iter(batch.values().flatten());
+        calls.sort_unstable_by_key(|call| Reverse(call.order));
+        let changed = calls.iter().chain(&calls).find(|call| !self.here.agrees(call));
+        changed.map_or(Ok(()), |call| Err(call.blame(model, "when all calls are repeated, the last first")))
     }
 
     /// Has the last calls repeated, and then runs all the events again. A worker may run an event after later ones of
@@ -236,12 +247,10 @@ const ADVICE: &str = "It reads something that changes outside its LP, in the mod
     between processes, such as the order of a hash map. Send an event instead, and use ordered collections";
 
 impl PastCall {
-    fn blame<M: Model>(&self, model: &M) -> Diagnostic {
-        let reason = |what| {
-            impossible!("{what} does something else in a new process, where no other LP has run. {ADVICE}")
-        };
+    fn blame<M: Model>(&self, model: &M, when: &str) -> Failure {
+        let reason = |what| impossible!("{what} does something else {when}. {ADVICE}");
         let state = || reload::<M>(&self.input).expect("it has been loaded before").state;
-        match self.occasion {
+        let diagnostic = match self.occasion {
             Occasion::Design => Diagnostic::of_start(model, LpId(0), &reason("`build`")),
             Occasion::Start(id) => Diagnostic::of_start(model, id, &reason("`start`")),
             Occasion::Event(ref envelope) => {
@@ -252,6 +261,7 @@ impl PastCall {
                 Diagnostic::of_finish(model, id, &state(), end.time, &reason("`finish`"))
             }
             Occasion::Conclude(end) => Diagnostic::of_conclusion(end.time, &reason("`conclude`")),
-        }
+        };
+        Failure::Handler(Box::new(diagnostic))
     }
 }

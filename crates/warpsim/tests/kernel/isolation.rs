@@ -36,6 +36,20 @@ fn so_is_one_that_the_reader_raises_before_and_after() {
 }
 
 #[test]
+fn so_is_one_that_is_lowered_again() {
+    for raised in ["[0,85,95]", "[0,70,70]", "[48,60,75]"] {
+        assert_named(&check("passing-flag", "handler", raised), &["LP 49", "outside its LP"]);
+    }
+}
+
+/// This is still open. Only to repeat each event after each other one would show it.
+#[test]
+#[should_panic(expected = "was not named")]
+fn so_is_one_that_is_kept_lowered_around_the_reading() {
+    assert_eq!(check("renewed-flag", "handler", "[0,85,95]").status, Some(1), "it was not named");
+}
+
+#[test]
 fn so_is_one_that_only_tally_reads() {
     assert_named(&check("flag-in-static", "tally", EARLIER), &["LP 49", "`tally`", IN_A_NEW_PROCESS]);
 }
