@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
+use warpsim_model::Bytes;
 
 use crate::dice::Dice;
 use crate::generator::{merge, remove_nulls};
@@ -30,7 +31,11 @@ fn lone_message(dice: &mut Dice, trial: &Trial) {
     }
     // The figure is for one of the shortest paths. A dragonfly's may have their local and global links in another order, which
     // matters to a short last packet if their bandwidths differ. The seed picks the path.
-    let has_choice = keys["topology"]["kind"] == "dragonfly" && keys["links"]["bandwidth"].is_object();
+    let mtu = keys["transport"]["mtu"].as_str().map_or(4096, |mtu| mtu.parse::<Bytes>().unwrap().0);
+    let has_choice = keys["topology"]["kind"] == "dragonfly"
+        && keys["links"]["bandwidth"].is_object()
+        && size > mtu
+        && size % mtu > 0;
     let keys = with_flow(keys, pair(dice, endpoints), size);
     let takes_idle_latency = (0..if has_choice { 30 } else { 1 }).any(|draw| {
         let run =
@@ -41,7 +46,8 @@ fn lone_message(dice: &mut Dice, trial: &Trial) {
 }
 
 /// It takes the same time, whatever numbers its ends and the other endpoints have. But marks, trims and the order of events
-/// that tie are drawn by those numbers, along with the seed and the time. Where they matter, it has the same range of times.
+/// that tie are drawn by those numbers, along with the seed and the time. On Ethernet and among planes, where they matter, it has the
+/// same range of times.
 fn renumbered_flow(dice: &mut Dice, trial: &Trial) {
     let (mut keys, tree) = (design(trial), Tree::new(dice));
     if ["valiant", "ugal"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
@@ -49,25 +55,36 @@ fn renumbered_flow(dice: &mut Dice, trial: &Trial) {
     }
     let mut numbers = Vec::from_iter(0..tree.endpoints.len() as u64);
     let (ends, size) = (pair(dice, numbers.len() as u64), dice.number(1..=400_000));
-    let variants = ["numbered", "renumbered"].map(|name| {
+    let numberings = ["numbered", "renumbered"].map(|name| {
         dice.shuffle(&mut numbers);
-        tree.use_in(&mut keys, &numbers, &format!("{name}.csv"), trial);
-        (name, with_flow(keys.clone(), ends.map(|end| numbers[end as usize]), size))
+        (name, numbers.clone())
     });
-    let mut latencies = [BTreeSet::new(), BTreeSet::new()];
-    for draw in 0..12 {
-        for ((name, keys), latencies) in variants.iter().zip(&mut latencies) {
-            let mut keys = merge(keys.clone(), json!({ "seed": draw }));
+    let latencies = |tree: &Tree, draw: u64| {
+        numberings.each_ref().map(|(name, numbers)| {
+            let (name, mut keys) = (format!("{name}-{draw}"), merge(keys.clone(), json!({ "seed": draw })));
+            tree.use_in(&mut keys, numbers, &format!("{name}.csv"), trial);
+            let mut keys = with_flow(keys, ends.map(|end| numbers[end as usize]), size);
             keys["traffic"][0]["start"] = json!(format!("{draw}ps"));
-            let run = run(trial, &format!("{name}-{draw}"), keys);
-            latencies.insert(only_message(&run, "latency_ps"));
-        }
-        let [a, b] = &latencies;
-        if a.first() <= b.last() && b.first() <= a.last() {
-            return;
-        }
+            only_message(&run(trial, &name, keys), "latency_ps")
+        })
+    };
+    let (mut a, mut b) = (BTreeSet::new(), BTreeSet::new());
+    let has_chance = keys["router"]["kind"] == "ethernet" || !keys["topology"]["planes"].is_null();
+    let overlap = (0..12).any(|draw| {
+        let [first, second] = latencies(&tree, draw);
+        assert!(
+            has_chance || first == second,
+            "a lone flow takes {first} or {second} ps, by the endpoints' numbers"
+        );
+        a.insert(first);
+        b.insert(second);
+        a.first() <= b.last() && b.first() <= a.last()
+    });
+    if !overlap {
+        // Ties that recur at a fixed period fall in much the same pattern from any start. Without them, nothing may differ.
+        let [first, second] = latencies(&tree.out_of_step(), 12);
+        assert_eq!(first, second, "a lone flow's time depends on the endpoints' numbers: {a:?} or {b:?}");
     }
-    panic!("a lone flow's time depends on the endpoints' numbers: {latencies:?}");
 }
 
 /// All of it together is a tenth of what the slowest link carries, and is never `saturated`. Its messages may spend
@@ -184,6 +201,15 @@ impl Tree {
                 .collect(),
             endpoints: (0..dice.number(2..=8)).map(|_| (dice.index(routers), link(dice))).collect(),
         }
+    }
+
+    /// With each link a little faster, so that no rate is a multiple of another.
+    fn out_of_step(mut self) -> Self {
+        let links = self.links.iter_mut().chain(self.endpoints.iter_mut().map(|(_, link)| link));
+        for (nth, link) in (1..).zip(links) {
+            *link = link.replace("Gbps", &format!(".{:03}Gbps", 17 * nth));
+        }
+        self
     }
 
     /// Makes it a scenario's topology, with these `numbers` for its endpoints.
