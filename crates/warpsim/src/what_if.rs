@@ -68,8 +68,13 @@ impl<'a> Parent<'a> {
         let own = Stores::of_run(&settings.out, &settings.job, settings.own_store()?)?;
         let Some(last) = own.last_commit().while_("looking for checkpoints")? else { return Ok(true) };
         let copies = if settings.store.is_some() { 1 } else { hosts.min(COPIES) };
-        Ok(self.stores.commit(last).is_ok()
-            && own.count_records(last).while_("looking for checkpoints")? < copies)
+        // Otherwise it would be said to branch earlier than it resumes.
+        let can_give_it = || {
+            let whole = self.stores.whole_checkpoints().unwrap_or_default();
+            settings.options.until.is_none_or(|until| last.time <= until)
+                && whole.iter().any(|(commit, _)| commit.checkpoint == last)
+        };
+        Ok(own.count_records(last).while_("looking for checkpoints")? < copies && can_give_it())
     }
 
     /// Converts its latest checkpoint up to `until` that the new job's differences can't have affected, and tells the user
