@@ -16,6 +16,7 @@ mod machine;
 mod moves;
 mod old_disks;
 mod promises;
+mod promptness;
 mod random;
 mod recoveries;
 mod regressions;

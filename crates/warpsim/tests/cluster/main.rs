@@ -1,7 +1,8 @@
 //! Real hosts, workers, etcd members, sockets and disks, and what becomes of a run when they fail.
 //!
 //! Each test ends in [`Site::finish`](site::Site::finish), which holds all that was printed and
-//! published to the promises. Only `promptness` measures time: the rest wait for what the run says.
+//! published to the promises. No test measures time: they wait for what the run says. How soon commits must come is
+//! tested in the recovery protocol's simulation, where time is exact.
 
 mod crashes;
 #[path = "../deadline/mod.rs"]
@@ -25,7 +26,6 @@ mod partitions;
 mod passing_faults;
 mod preemption;
 mod promises;
-mod promptness;
 mod rot;
 mod rows;
 mod sick_hosts;
