@@ -12,7 +12,7 @@ use warpsim_model::Time;
 use crate::context::Context;
 use crate::followers::Followers;
 use crate::message::{Activity, Measurements, Work};
-use crate::parts::Encoded;
+use crate::parts::{Encoded, Part, Receipt};
 use crate::slow_hosts::SlowHostDetector;
 use crate::slowdown::SlowdownMeter;
 use crate::{Action, Config, Failure, HostId, Member, Pids, Plan, Proposal, RunState, timeouts};
@@ -24,7 +24,10 @@ const INTERVAL_OVER_COST_ALONE: u32 = 100;
 pub(crate) struct Epoch {
     pub plan: Arc<Plan>,
     /// The plan, as it is sent to the members.
-    pub encoded_plan: Encoded,
+    encoded_plan: Encoded,
+    /// Whether its last part may be sent. A member that began while others had long to wait for theirs would take them
+    /// for lost, and the leader has its own at once.
+    may_begin: bool,
     pub began: Duration,
     pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
     /// Whether its checkpoints get all their copies, and their records reach enough hosts.
@@ -101,6 +104,7 @@ impl Epoch {
             balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
             has_advised: false,
             encoded_plan: Encoded::new(plan.epoch.0, &plan),
+            may_begin: false,
             plan: Arc::new(plan),
             roster,
             requested,
@@ -111,6 +115,21 @@ impl Epoch {
             cost,
             migration,
         }
+    }
+
+    /// Lets the members begin, once none lacks more of the plan than its last part.
+    pub fn note_receipts(&mut self, followers: &Followers) {
+        let is_ready = |member: &Member| {
+            matches!(followers.get(&member.host).map(|follower| &follower.status.activity),
+                Some(Activity::Listed(.., receipt)) if self.encoded_plan.is_nearly_received(*receipt))
+        };
+        self.may_begin = self.may_begin || self.plan.members.iter().all(is_ready);
+    }
+
+    /// The part of the plan that a member is to be sent now.
+    pub fn part_after(&self, receipt: Receipt) -> Option<Part> {
+        (self.may_begin || !self.encoded_plan.is_nearly_received(receipt))
+            .then(|| self.encoded_plan.part_after(receipt))
     }
 
     /// Every member's work, once all have begun; or else the first member that has failed.

@@ -94,7 +94,7 @@ impl Leader {
             heartbeat.retention = epoch.retention;
             match &follower.status.activity {
                 Activity::Listed(.., receipt) if epoch.plan.member(to).is_some() => {
-                    heartbeat.plan = Some(epoch.encoded_plan.part_after(*receipt))
+                    heartbeat.plan = epoch.part_after(*receipt)
                 }
                 Activity::Working(_, work) if !work.has_roster => heartbeat.roster = epoch.roster.clone(),
                 _ => {}
@@ -279,11 +279,13 @@ impl Leader {
                  hosts return"
             ));
         }
+        epoch.note_receipts(&self.followers);
         self.phase = Phase::Epoch(Box::new(epoch));
     }
 
     fn supervise(&mut self, is_review: bool, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &mut self.phase else { return Ok(()) };
+        epoch.note_receipts(&self.followers);
         match epoch.works(&self.followers) {
             Err((host, failure)) => return self.recover(host, failure, cx),
             Ok(Some(works)) if epoch.advance(cx.now, &works, &self.followers).map_err(Ending::Failed)? => {

@@ -44,9 +44,18 @@ impl Encoded {
         Self { id, bytes: postcard::to_stdvec(value).expect("it is plain data") }
     }
 
+    fn received(&self, receipt: Receipt) -> usize {
+        if receipt.id == self.id { receipt.bytes.min(self.bytes.len()) } else { 0 }
+    }
+
+    /// Whether a receiver lacks one part at most.
+    pub fn is_nearly_received(&self, receipt: Receipt) -> bool {
+        self.received(receipt) + PART_BYTES >= self.bytes.len()
+    }
+
     /// The part that a receiver needs next. It is empty if that has them all.
     pub fn part_after(&self, receipt: Receipt) -> Part {
-        let start = if receipt.id == self.id { receipt.bytes.min(self.bytes.len()) } else { 0 };
+        let start = self.received(receipt);
         let end = self.bytes.len().min(start + PART_BYTES);
         let after = Receipt { id: self.id, bytes: start };
         Part { after, bytes: self.bytes[start..end].into(), is_last: end == self.bytes.len() }

@@ -32,8 +32,10 @@ pub(crate) struct ViewChange {
 
 struct Seen {
     first: Duration,
-    /// For how long in all it has followed without having listed its disk.
+    /// For how long in all it has followed without having listed its disk, or since more of its report last came.
     unlisted_for: Duration,
+    /// The most bytes of its report that have come. One that keeps beginning again gains no time by that.
+    received: usize,
 }
 
 type Reports<'a> = BTreeMap<HostId, &'a Report>;
@@ -72,16 +74,24 @@ impl ViewChange {
         self.unlisted.clear();
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
         for (&host, follower) in followers {
-            let seen = self
-                .seen
-                .entry(host)
-                .or_insert(Seen { first: follower.arrived, unlisted_for: Duration::ZERO });
+            let seen = self.seen.entry(host).or_insert(Seen {
+                first: follower.arrived,
+                unlisted_for: Duration::ZERO,
+                received: 0,
+            });
             match (&follower.status.activity, follower.report.value()) {
                 _ if evictions.penalty(host) == Some(Penalty::Quarantined) => {}
                 (Activity::Listed(epoch, ..), Some(report)) if *epoch == self.epoch => {
                     _ = reports.insert(host, report)
                 }
-                _ => {
+                (activity, _) => {
+                    // A long report takes a round trip for each part, and would begin again in the next view change.
+                    let received = follower.report.receipt().bytes;
+                    if matches!(activity, Activity::Listed(epoch, ..) if *epoch == self.epoch)
+                        && received > seen.received
+                    {
+                        (seen.unlisted_for, seen.received) = (Duration::ZERO, received);
+                    }
                     // It sends heartbeats, but its disk may hang for ever.
                     let overdue = if host == config.me { Duration::ZERO } else { seen.unlisted_for };
                     let overdue = overdue.saturating_sub(limit);

@@ -1,10 +1,11 @@
 //! Runs with tables that go through hundreds of epochs. Each epoch adds to the rows that a commit lists.
 
+use warpsim_catalog::{EpochId, PieceRange};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 
-use crate::SECOND;
 use crate::world::{Setup, World};
+use crate::{SECOND, under_way};
 
 #[test]
 fn neither_messages_nor_the_value_in_etcd_grow_with_the_number_of_epochs() {
@@ -78,4 +79,29 @@ fn nor_do_they_with_the_runs_own_etcd_while_hosts_keep_falling_silent() {
         world.boot_all();
     }
     assert!(world.largest_message < 10_000, "{}", world.largest_message);
+}
+
+/// Reports and plans then take hundreds of round trips each, which is longer than any timeout stretches to.
+#[test]
+fn a_recovery_gets_through_with_as_many_rows_as_a_thousand_epochs_of_a_hundred_hosts_leave() {
+    let log = |index: u32| {
+        let epoch = EpochId(u64::MAX - u64::from(index / 100));
+        PieceRange { epoch, rank: index % 100, first: 0, end: 1 }
+    };
+    let rows = Vec::from_iter((0..100_000).map(log));
+    for hosts in [3, 5] {
+        let mut world = under_way(Setup { end: Time::MAX, ..Setup::of(hosts) });
+        world.cut_power();
+        for (index, machine) in world.machines.iter_mut().enumerate() {
+            machine.disk.commits.values_mut().flatten().for_each(|commit| commit.rows.clone_from(&rows));
+            let held = rows.iter().filter(|log| (log.rank as usize + index) % hosts < 3);
+            machine.disk.pieces.extend(held.flat_map(|log| log.ids()));
+        }
+        let epochs = world.promises.plans.len();
+        world.boot_all();
+        assert!(world.commits_within(200 * SECOND), "{hosts} hosts commit nothing");
+        let plan = world.last_plan();
+        assert_eq!((plan.members.len(), plan.inherited_rows().len(), plan.lost()), (hosts, rows.len(), None));
+        assert_eq!(world.promises.plans.len(), epochs + 1);
+    }
 }
