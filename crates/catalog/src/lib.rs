@@ -31,7 +31,20 @@ pub struct Commit {
     pub rows: Vec<PieceRange>,
 }
 
+/// What an abridged record lists. No host writes this piece, so such a record can't be taken for a whole one.
+const ABRIDGED: PieceRange = PieceRange { epoch: EpochId(0), rank: u32::MAX, first: 0, end: 1 };
+
 impl Commit {
+    /// A record that says what was committed, but not which rows belong to it. No checkpoint can be loaded by it.
+    pub fn abridged(checkpoint: CheckpointId, totals: Totals) -> Self {
+        Self { checkpoint, totals, rows: vec![ABRIDGED] }
+    }
+
+    /// Whether it is [such a record](Self::abridged).
+    pub fn is_abridged(&self) -> bool {
+        self.rows == [ABRIDGED]
+    }
+
     /// It covers the events earlier than this.
     pub fn time(&self) -> Time {
         self.checkpoint.time

@@ -92,7 +92,8 @@ impl Origin {
         let mut holders: BTreeMap<_, BTreeMap<CheckpointFileId, Vec<HostId>>> = BTreeMap::new();
         let mut commits = BTreeMap::new();
         for (host, inventory) in inventories {
-            commits.extend(inventory.commits.iter().map(|commit| (commit.checkpoint, commit)));
+            let whole = inventory.commits.iter().filter(|commit| !commit.is_abridged());
+            commits.extend(whole.map(|commit| (commit.checkpoint, commit)));
             for file in &inventory.files {
                 holders.entry(file.checkpoint).or_default().entry(*file).or_default().extend(host);
             }

@@ -9,8 +9,8 @@
 //! joined                                                    says that this disk's host has worked with others
 //! ```
 //!
-//! Every file is immutable and checksummed, and has its name only once it is synced. There is no index to go
-//! stale: a listing says all there is to know.
+//! Every file is checksummed, and has its name only once it is synced. None changes, except that a pruned checkpoint's
+//! record may be [abridged](Store::prune). There is no index to go stale: a listing says all there is to know.
 
 mod checksum;
 mod error;

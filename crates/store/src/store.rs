@@ -31,6 +31,8 @@ const PAUSES: [Duration; 4] = [
 ];
 /// Only so many are made on a disk that has bad files already. It may have thousands.
 const PAUSES_ON_A_BAD_DISK: usize = 2;
+/// A record with no more ranges of rows than this fits in one block of a disk, so abridging it would gain nothing.
+const SHORT_RECORD: usize = 256;
 
 /// A place for checkpoints. Clones are the same place.
 #[derive(Clone)]
@@ -54,6 +56,8 @@ struct Records {
     synced: Option<CheckpointId>,
     /// The damaged ones that are to go once that is another, and as late.
     discarded: BTreeSet<CheckpointId>,
+    /// The long ones that this process has written or read, which are abridged when their checkpoints are pruned.
+    long: BTreeSet<CheckpointId>,
 }
 
 impl Store {
@@ -202,8 +206,13 @@ impl Store {
             records.discarded.remove(&commit.checkpoint);
             records.synced = records.synced.max(Some(commit.checkpoint));
         }
+        self.note_if_long(commit);
         self.remove_discarded_records().await;
         Ok(())
+    }
+
+    fn note_if_long(&self, commit: &Commit) {
+        lock(&self.records).long.extend((commit.rows.len() > SHORT_RECORD).then_some(commit.checkpoint));
     }
 
     /// Gives up a damaged record of which there is no sound copy. Its name may be all that is left of the last commit,
@@ -215,7 +224,7 @@ impl Store {
 
     async fn remove_discarded_records(&self) {
         let superseded = {
-            let Records { synced, discarded } = &mut *lock(&self.records);
+            let Records { synced, discarded, .. } = &mut *lock(&self.records);
             let is_superseded =
                 |old: &CheckpointId| synced.is_some_and(|new| new != *old && new.time >= old.time);
             Vec::from_iter(discarded.extract_if(.., is_superseded))
@@ -294,7 +303,7 @@ impl Store {
                 .filter(|commit: &Commit| commit.checkpoint == checkpoint)
                 .ok_or(Damaged)
         };
-        self.read(&name::of_commit(checkpoint), open).await
+        self.read(&name::of_commit(checkpoint), open).await.inspect(|commit| self.note_if_long(commit))
     }
 
     /// Leaves a file that can't be used out of this process's listings, so that no epoch counts on it again.
@@ -358,7 +367,8 @@ impl Store {
     }
 
     /// Removes the checkpoint files that are no longer wanted, unless they are [kept](Self::keep). Pieces stay, and so
-    /// do commit records, for `warpsim verify`.
+    /// do commit records, for `warpsim verify`. But a long record is abridged: it lists the rows of every epoch so far,
+    /// and one of those for each commit would fill the disk.
     pub async fn prune(&self, retention: &Retention) -> Result<(), Error> {
         self.prune_where(|checkpoint| !retention.keeps(checkpoint)).await
     }
@@ -374,8 +384,18 @@ impl Store {
     async fn prune_where(&self, is_unwanted: impl Fn(CheckpointId) -> bool) -> Result<(), Error> {
         let (mut files, kept) =
             (self.checkpoint_files().await?, self.list(name::KEPT, name::to_epoch).await?);
-        files.retain(|file| is_unwanted(file.checkpoint) && !kept.contains(&file.checkpoint.epoch));
+        let goes = |checkpoint: &CheckpointId| is_unwanted(*checkpoint) && !kept.contains(&checkpoint.epoch);
+        files.retain(|file| goes(&file.checkpoint));
         self.remove(files.into_iter().map(FileId::Checkpoint)).await;
+        let long = Vec::from_iter(lock(&self.records).long.iter().copied().filter(goes));
+        for checkpoint in long {
+            // One that stays as it is does no harm.
+            if let Ok(Commit { totals, .. }) = self.commit(checkpoint).await {
+                let abridged = checksum::wrap(&Commit::abridged(checkpoint, totals));
+                _ = self.write(&name::of_commit(checkpoint), abridged).await;
+            }
+            lock(&self.records).long.remove(&checkpoint);
+        }
         Ok(())
     }
 

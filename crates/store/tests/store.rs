@@ -121,3 +121,30 @@ async fn a_piece_that_vanishes_is_missed_until_the_next_inventory() {
     assert_eq!(store.inventory(drop).await.unwrap().rows, [PieceRange { first: 1, ..LOG }]);
     assert!(!store.has_lost_pieces().await.unwrap());
 }
+
+#[tokio::test]
+async fn long_records_do_not_pile_up_even_across_restarts_unless_their_checkpoints_are_kept() {
+    let rows = Vec::from_iter((0..10_000).map(|rank| PieceRange { rank, ..LOG }));
+    let long = |time| Commit { rows: rows.clone(), ..commit(time) };
+    let (folder, mut store) = new_store();
+    let kept = Commit { checkpoint: CheckpointId { time: Time(1), epoch: EpochId(6) }, ..long(1) };
+    store.keep(kept.checkpoint.epoch).await.unwrap();
+    store.record(&kept).await.unwrap();
+    for time in 2..=20 {
+        if time % 5 == 0 {
+            store = Store::folder(folder.path()).unwrap();
+            store.inventory(drop).await.unwrap();
+        }
+        store.put(&file(time)).await.unwrap();
+        store.record(&long(time)).await.unwrap();
+        let last_two = [time - 1, time].map(|time| Some(id(time).checkpoint));
+        store.prune(&Retention { from: Time(time), last_two }).await.unwrap();
+    }
+    for time in 2..=18 {
+        let record = store.commit(id(time).checkpoint).await.unwrap();
+        assert!(record.is_abridged(), "the record at {time} has {} ranges", record.rows.len());
+    }
+    for whole in [kept, long(19), long(20)] {
+        assert!(store.commit(whole.checkpoint).await.unwrap() == whole);
+    }
+}

@@ -206,8 +206,13 @@ impl Stores {
         self.first_copy(id.into(), async |store| store.get(id).await)
     }
 
+    /// A record that is not abridged.
     pub fn commit(&self, checkpoint: CheckpointId) -> Result<Commit, Error> {
-        self.first_copy(Entry::Record(checkpoint), async |store| store.commit(checkpoint).await)
+        let entry = Entry::Record(checkpoint);
+        self.first_copy(entry, async |store| {
+            let whole = Some(store.commit(checkpoint).await?).filter(|commit| !commit.is_abridged());
+            whole.ok_or_else(|| Error::Missing(format!("the list of rows in {}", store.name_of(entry))))
+        })
     }
 
     fn wait<T>(&self, store: &Store, entry: Entry, call: impl Future<Output = T>) -> T {

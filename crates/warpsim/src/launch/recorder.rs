@@ -129,9 +129,9 @@ impl Recorder {
 
     /// Begins to record a commit. Returns whether the disk has been keeping up.
     ///
-    /// The record lists no rows, since a floor needs none. So no checkpoint may be loaded by it.
+    /// The record is abridged, since a floor needs no rows.
     pub fn record(&self, &CommitDelta { checkpoint, totals, .. }: &CommitDelta) -> bool {
-        self.commits.send(Commit { checkpoint, totals, rows: Vec::new() }).is_ok() && !self.has_complained
+        self.commits.send(Commit::abridged(checkpoint, totals)).is_ok() && !self.has_complained
     }
 
     /// Waits at most this long for a commit of this time to be recorded, and says so if it is not.
