@@ -14,9 +14,12 @@ The notice that ends a run at `--until`, and each commit on its way to a launche
 
 **Cost.** The messages and etcd's value have changed. A view change takes a round trip for each part, and in all still moves, once, some bytes
 for each range and host. A host's record on disk must name its rows, so it lists every range, in about 13 bytes each. Each range stands for a file of rows or more.
+Old records are [abridged](long-records-fill-the-disk.md).
 `report`, `explain` and `--from` can no longer use the launcher's record where every host's is damaged.
 A commit that only etcd knows of is no longer copied to the hosts' disks before it has been computed again.
 
 **Checked independently.** Tables were the sequential ones after 65 recoveries of nine hosts, with plans in several parts, wiped disks and power cuts. But each host still
 logged every range at every commit. It no longer does (`a_log_does_not_list_all_the_rows_at_each_commit`).
-The last two messages were mended after that check.
+The last two messages were mended after that check, and then attacked. After launched runs with tables, on shared and separate disks and with a store, no later run, `verify`,
+`report`, `explain` or `--from` took a launcher's record for a whole one. It is now marked as abridged all the same. What still grows broke twice:
+[old records](long-records-fill-the-disk.md), and [long reports and plans](long-plans-stall-recovery.md).
