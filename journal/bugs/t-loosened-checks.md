@@ -14,5 +14,5 @@ A busy machine can hold up any one recovery for any time, so the limit is in sim
 
 **Cost.** None but the tests' time.
 
-**Checked independently.** The wallet's, the what-if's and the states' checks are as strict as the old ones, or stricter. The first check of promptness took the quickest of
+**Checked independently.** The what-if's check is the old one again, and the states' covers what none did. The wallet's has 20 bits where the hash had 64, which is enough. The first check of promptness took the quickest of
 up to six real runs, which is to rerun a fault test until it passes, and was replaced by the one above. The replacement has not been checked in its turn.
