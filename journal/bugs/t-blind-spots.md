@@ -17,3 +17,6 @@ The recovery simulation has calls that fail and another run's checkpoints (`surr
 | `failing-calls` | 5 of 12 | a checkpoint is computed again, or a launcher gives up |
 
 **Cost.** None but the tests' time. etcd's own calls never fail, since they pass the harness's library by.
+
+**Checked independently.** The four plans of `scripts/faults short` each failed twice of twice on d49f008, for the right reason, and passed five times of five on two cores.
+Ten new seeds of each family, and of `what-ifs`, passed.
