@@ -27,6 +27,8 @@ use crate::{arguments, partial};
 
 /// How many events a sequential run lets happen between two looks at the progress bar.
 pub(crate) const EVENTS_PER_UPDATE: u64 = 1 << 18;
+/// A checked event takes hundreds of times as long.
+const CHECKED_EVENTS_PER_UPDATE: u64 = 1 << 10;
 
 const WITNESSING: &str = "repeating the model's calls in another process";
 
@@ -87,9 +89,10 @@ pub(crate) fn run(
     };
     let inherited_events = replay.totals().events();
     cuts.retain(|&cut| start < cut && cut < until);
+    let budget = if arguments.check_handlers { CHECKED_EVENTS_PER_UPDATE } else { EVENTS_PER_UPDATE };
     loop {
         let stop = cuts.first().copied().unwrap_or(until);
-        let (pause, new_rows) = (replay.run(stop, EVENTS_PER_UPDATE), replay.take_rows());
+        let (pause, new_rows) = (replay.run(stop, budget), replay.take_rows());
         rows.add_rows(&new_rows).while_(&storing)?;
         if let Some(checkpoints) = &mut checkpoints {
             checkpoints.add_rows(&new_rows).while_(&storing)?;

@@ -131,6 +131,15 @@ impl Desk {
     }
 }
 
+impl Drop for Desk {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.root.disable_cleanup(true);
+            println!("the folder has been kept: {}", self.root.path().display());
+        }
+    }
+}
+
 fn lines_of(kind: &str, text: &str) -> Vec<Value> {
     let lines = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
     lines.filter(|line| line["type"] == kind).collect()

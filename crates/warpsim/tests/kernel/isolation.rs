@@ -61,3 +61,10 @@ fn the_order_of_a_hash_map_in_a_static_is_named() {
         assert_named(&check("order-in-static", reader, EARLIER), &[&words, "hash map"]);
     }
 }
+
+#[test]
+fn a_check_shows_its_progress_long_before_a_plain_run_would() {
+    let run = Program::phold("lps=100 end=20us").run("--check-handlers");
+    let first = run.lines.iter().find(|line| line["type"] == "progress").expect("it showed no progress");
+    assert!(first["events"].as_u64() < Some(10_000), "{first}");
+}
