@@ -132,7 +132,6 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [W6: a what-if missed files that were added or removed](bugs/w6-what-if-misses-added-files.md)
 - [W7, from Python: `until` gave the figures of a later time](bugs/w7-python-until.md)
 - [W7: `--until` gave the figures of another run's later time](bugs/w7-until-stops-at-another-runs-commit.md)
-- [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [W8: a failed listing published a result without tables](bugs/w8-failed-listing-publishes-no-tables.md)
 - [W9: a flipped bit in `etcd.json` was believed](bugs/w9-etcd-json-unchecked.md)
 - [W10: a panic in `finish` named another LP in parallel](bugs/w10-finish-names-another-lp.md)
@@ -172,7 +171,6 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [H5: a damaged file that could not be removed failed every epoch](bugs/h5-damaged-file-that-stays.md)
 - [H6: a passing fault was final at the launcher](bugs/h6-passing-fault-retires-a-host.md)
 - [H6, in a store: a short outage ended the run](bugs/h6-store-outage-ends-the-run.md)
-- [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
 - [H7: the result never arrived if the launcher's disk was slow](bugs/h7-slow-disk-at-the-launcher.md)
 - [H8: a run waited in silence](bugs/h8-waits-in-silence.md)
 - [H9: the launcher ran out of files at 337 hosts](bugs/h9-launcher-runs-out-of-files.md)
@@ -220,12 +218,15 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [T: a spare that had been silent was in no list of `run.json`](bugs/t-spare-in-no-list.md)
 - [T: tests that starve a host failed on a busy machine](bugs/t-starved-host-on-a-busy-machine.md)
 - [`check` forecast too little memory for small runs](bugs/check-forecasts-too-little-for-small-runs.md)
+- [`--check-handlers` showed no progress for minutes](bugs/check-shows-no-progress.md)
 - [D: traces from PyTorch were refused with advice that could not help](bugs/d-advice-for-pytorch-traces.md)
 - [A damaged record of an earlier commit was never replaced](bugs/damaged-old-records-stay.md)
 - [Damaged pieces of rows were not copied again](bugs/damaged-pieces-are-found-late.md)
 - [Errors at `close` were ignored, and `explain` hid failed writes](bugs/errors-at-close.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
+- [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
+- [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
