@@ -36,6 +36,20 @@ fn so_is_one_that_the_reader_raises_before_and_after() {
 }
 
 #[test]
+fn so_is_one_that_is_lowered_again() {
+    for raised in ["[0,85,95]", "[0,70,70]", "[48,60,75]"] {
+        assert_named(&check("passing-flag", "handler", raised), &["LP 49", "outside its LP"]);
+    }
+}
+
+/// This is still open. Only to repeat each event after each other one would show it.
+#[test]
+#[should_panic(expected = "was not named")]
+fn so_is_one_that_is_kept_lowered_around_the_reading() {
+    assert_eq!(check("renewed-flag", "handler", "[0,85,95]").status, Some(1), "it was not named");
+}
+
+#[test]
 fn so_is_one_that_only_tally_reads() {
     assert_named(&check("flag-in-static", "tally", EARLIER), &["LP 49", "`tally`", IN_A_NEW_PROCESS]);
 }
@@ -60,4 +74,11 @@ fn the_order_of_a_hash_map_in_a_static_is_named() {
         let words = format!("{name} {IN_A_NEW_PROCESS}");
         assert_named(&check("order-in-static", reader, EARLIER), &[&words, "hash map"]);
     }
+}
+
+#[test]
+fn a_check_shows_its_progress_long_before_a_plain_run_would() {
+    let run = Program::phold("lps=100 end=20us").run("--check-handlers");
+    let first = run.lines.iter().find(|line| line["type"] == "progress").expect("it showed no progress");
+    assert!(first["events"].as_u64() < Some(10_000), "{first}");
 }
