@@ -229,6 +229,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
+- [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
 - [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)
