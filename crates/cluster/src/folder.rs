@@ -27,7 +27,7 @@ use warpsim_runtime::Job;
 use warpsim_store::{Lock, Store, entries_of, own};
 use warpsim_transport::Hosts;
 
-use crate::tenancy::LOCK;
+use crate::removal::LOCK;
 use crate::{Completion, Error, Place, Tenancy, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";

@@ -47,15 +47,15 @@ pub use memory::last_recorded;
 pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use parent_death::die_with_parent;
 pub use publication::{
-    Publication, REPORT, draft_of, drafted_name, write_atomically, write_once, write_output,
+    FINAL_FILES, Publication, REPORT, draft_of, drafted_name, write_atomically, write_once, write_output,
 };
 pub use publication_writer::{PublicationWriter, TableChunks};
-pub use receipts::{RECEIPTS, require_outputs, withdraw_output};
-pub use removal::{note_removal, refuse_removed_run};
+pub use receipts::{JOB, RECEIPTS, is_written, require_outputs, withdraw_output};
+pub use removal::{LOCK, note_removal, note_unmarked_removal, refuse_removed_run};
 pub use settings::{Place, Settings};
 pub use shared_store::existing_store;
 pub use slow_start::say_if_slow;
-pub use tenancy::{LOCK, Tenancy};
+pub use tenancy::Tenancy;
 use warpsim_store::{held, own};
 
 /// Why a host stopped before its run did.

@@ -13,7 +13,7 @@ use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
 use crate::receipts;
 
 /// A run is over once either of these is in its folder, so they are written last.
-const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
+pub const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
 const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
 pub(crate) const TABLES: &str = "tables";
 /// The page that `warpsim report` draws.
@@ -141,14 +141,14 @@ fn write_and_place(
 }
 
 impl Publication {
-    /// Whether the run in this folder is over.
+    /// Whether this folder has a verdict, whoever put it there.
     pub fn look_in(out: &Path) -> io::Result<bool> {
         FINAL_FILES.iter().try_fold(false, |is_over, name| Ok(is_over || out.join(name).try_exists()?))
     }
 
-    /// Whether it is seen to be over. This is for those who otherwise look again, or fetch or compute the files.
+    /// Whether its run is seen to be over, by a verdict of its own. This is for those who otherwise look again, or fetch or compute the files.
     pub fn is_in(out: &Path) -> bool {
-        Self::look_in(out).unwrap_or(false)
+        Self::look_in(out).unwrap_or(false) && receipts::require_outputs(out, &FINAL_FILES).is_ok()
     }
 
     /// Reads what is published. It fails if nothing is, since the files may then be incomplete.

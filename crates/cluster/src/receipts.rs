@@ -1,8 +1,8 @@
 //! Telling a run's outputs from files that its user has put in their place, or has edited.
 //!
-//! Before an output gets its name, an empty file that is named for its contents is synced in `DIR/.written`. So whatever a
-//! crash leaves has a receipt, and only a file that has one is ever replaced or removed. Receipts stay, since hosts that
-//! share the folder may be publishing at once.
+//! Before an output gets its name, an empty file that is named for its contents is synced among the receipts. So whatever a
+//! crash leaves has a receipt, and only a file that has one is ever replaced, removed or taken for the run's verdict. Receipts
+//! stay, since hosts that share the folder may be publishing at once.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
@@ -10,13 +10,19 @@ use std::path::{Path, PathBuf};
 
 use warpsim_store::{entries_of, own, unless_absent};
 
-/// The folder that holds them.
-pub const RECEIPTS: &str = ".written";
+/// The folder that holds them. It is not hidden, so that `cp -r DIR/*` takes it along.
+pub const RECEIPTS: &str = "warpsim-receipts";
+/// Says whose a run's folder is.
+pub const JOB: &str = "job.json";
 /// A table may be huge, and is known well enough by its length and its end, which has its index.
 const MOST_HASHED: u64 = 16 << 20;
 
 fn receipt(out: &Path, name: &Path, mut contents: impl Read + Seek) -> io::Result<PathBuf> {
     let (mut hasher, length) = (blake3::Hasher::new(), contents.seek(SeekFrom::End(0))?);
+    // Another job's receipts count for nothing, should they be copied here or left behind.
+    if let Some(job) = unless_absent(own::open(&out.join(JOB)))? {
+        hasher.update_reader(job)?;
+    }
     contents.seek(SeekFrom::Start(length.saturating_sub(MOST_HASHED)))?;
     hasher.update(&length.to_le_bytes()).update(name.as_os_str().as_encoded_bytes());
     Ok(out.join(RECEIPTS).join(&hasher.update_reader(contents)?.finalize().to_hex()[..32]))
@@ -52,6 +58,11 @@ fn files_under(out: &Path, name: &str) -> io::Result<Vec<PathBuf>> {
     }
     let files = entries_of(&out.join(name))?.into_iter().map(|entry| Path::new(name).join(entry.file_name()));
     Ok(files.filter(|file| file.extension().is_some_and(|kind| kind == "parquet")).collect())
+}
+
+/// Whether warpsim wrote the file that has this name.
+pub fn is_written(out: &Path, name: &str) -> bool {
+    own::open(&out.join(name)).and_then(|file| receipt(out, name.as_ref(), file)).is_ok_and(|it| it.exists())
 }
 
 /// Fails with [`io::ErrorKind::AlreadyExists`] if a user's file has one of these names.

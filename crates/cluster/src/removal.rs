@@ -5,12 +5,15 @@
 //! answer there with a later time than it was asked for is refused.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use warpsim_model::Time;
-use warpsim_store::{held, own};
+use warpsim_store::{Store, entries_of, held, own};
 
 use crate::{Error, write_atomically};
+
+/// The file that is locked, in a run's folder and in a host's.
+pub const LOCK: &str = ".lock";
 
 /// It is among the hosts' folders, so that it goes when their commits do.
 const MARK: &str = "remade";
@@ -25,6 +28,20 @@ pub fn note_removal(out: &Path) -> io::Result<()> {
     own::make(out)?;
     own::make(&hosts)?;
     write_atomically(&hosts, MARK, b"")
+}
+
+/// Marks it if a record has made it anew, because the removal came just after its run had looked. That run may have been
+/// killed before it looked again. The record is then in a folder that nobody has opened, among only a part of a store.
+pub fn note_unmarked_removal(out: &Path, job: &str) -> io::Result<()> {
+    let hosts =
+        entries_of(&out.join("hosts")).unwrap_or_default().into_iter().map(|host| (host.path(), LOCK));
+    let is_remade = |(folder, opened): (PathBuf, &str)| {
+        let store = folder.join(job);
+        matches!(folder.join(opened).try_exists(), Ok(false))
+            && Store::lacks_a_part(&store)
+            && Store::last_recorded(&store).is_ok_and(|last| last > Time::ZERO)
+    };
+    if hosts.chain([(out.join("launcher"), "secret")]).any(is_remade) { note_removal(out) } else { Ok(()) }
 }
 
 /// Refuses an `until` that is before a marked folder's last commit, which is at `floor`, or before its verdict.

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
-use warpsim_catalog::{CheckpointFileId, Commit, Inventory, PieceId, PieceRange};
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange};
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, Plan, timeouts};
 use warpsim_runtime::Job;
@@ -158,7 +158,7 @@ pub(crate) async fn adopt(context: &Context, all: &SharedStore, own: &Store) -> 
     }
     offers.sort_by_key(|(_, commit, _)| commit.checkpoint);
     for (other, commit, files) in offers.iter().rev() {
-        match copy(context, other, own, commit, files).await {
+        match copy(context, other.clone(), own, commit.checkpoint, files).await {
             Ok(()) => break,
             Err(error) => context.notice(format!("another run's checkpoint is passed over: {error}")),
         }
@@ -169,11 +169,14 @@ pub(crate) async fn adopt(context: &Context, all: &SharedStore, own: &Store) -> 
 /// The record is written last, so a copy that is cut short counts for nothing.
 async fn copy(
     context: &Context,
-    from: &Store,
+    from: Store,
     to: &Store,
-    commit: &Commit,
+    checkpoint: CheckpointId,
     files: &[CheckpointFileId],
 ) -> Result<(), Error> {
+    // Another user may have put theirs in its place since it was listed.
+    let from = &offload(move || from.held()).await?;
+    let commit = &from.commit(checkpoint).await?;
     context.disk.claim(commit.checkpoint.epoch).await?;
     let copy = async |id| {
         let file = persist(context, || hangs::get(context, from, id)).await?;

@@ -10,10 +10,7 @@ use std::sync::{Mutex, PoisonError};
 
 use warpsim_store::{Lock, held, own};
 
-use crate::{Error, note_removal};
-
-/// The file that is locked, in a run's folder and in a host's.
-pub const LOCK: &str = ".lock";
+use crate::{Error, LOCK, note_removal};
 
 /// A host's hold on its folder.
 pub struct Tenancy {

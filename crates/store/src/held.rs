@@ -1,14 +1,16 @@
-//! Holding a run's folder open, where another user can change a folder above it and so swap it at any moment.
+//! Holding a folder open, where another user can change a folder above it and so swap it at any moment.
 //!
 //! The folder is then used by a path through `/proc`, which leads to the open folder whatever has its name. So libraries and
-//! etcd, which work by paths, are safe too. A process has one run, and holds its folder until it exits.
+//! etcd, which work by paths, are safe too. A process holds only a few, such as its run's and its part of a store, and holds
+//! them until it exits.
 
+use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustix::io::{DupFlags, Errno, dup3};
 
@@ -21,10 +23,30 @@ struct Held {
     folder: Mutex<OwnedFd>,
 }
 
-static HELD: OnceLock<Held> = OnceLock::new();
+/// The longest paths come first, since the text of one may begin with another's.
+static HELD: Mutex<Vec<Arc<Held>>> = Mutex::new(Vec::new());
+
+fn all() -> MutexGuard<'static, Vec<Arc<Held>>> {
+    HELD.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn find(is_wanted: impl Fn(&Held) -> bool) -> Option<Arc<Held>> {
+    all().iter().find(|held| is_wanted(held)).cloned()
+}
+
+impl Held {
+    /// Makes its path lead to the user's folder that has its name now, which is made if need be.
+    fn follow_name(&self, folder: &mut OwnedFd) -> io::Result<()> {
+        own::make(&self.name)?;
+        Ok(dup3(own::open_folder(&self.name)?, folder, DupFlags::CLOEXEC)?)
+    }
+}
 
 /// Makes the user's folder if need be, and returns the path to use it by. That is its name, if nobody else can change it.
 pub fn hold(name: &Path) -> io::Result<PathBuf> {
+    if let Some(held) = find(|held| held.name == name) {
+        return follow(&held.path).map(|()| held.path.clone());
+    }
     own::make(name)?;
     if !own::is_exposed(name) {
         return Ok(name.into());
@@ -33,21 +55,28 @@ pub fn hold(name: &Path) -> io::Result<PathBuf> {
     // Not by `self`, which is another process to a child.
     let path =
         Path::new("/proc").join(fs::read_link("/proc/self")?).join(format!("fd/{}", folder.as_raw_fd()));
-    HELD.set(Held { name: name.into(), path: path.clone(), folder: folder.into() })
-        .ok()
-        .expect("a process has one run");
+    let mut all = all();
+    all.push(Arc::new(Held { name: name.into(), path: path.clone(), folder: folder.into() }));
+    all.sort_by_key(|held| Reverse(held.path.as_os_str().len()));
     Ok(path)
 }
 
-/// Whether a path leads through the folder that is held.
+/// Whether a path leads through a folder that is held.
 pub fn is_held(path: &Path) -> bool {
-    HELD.get().is_some_and(|held| path.starts_with(&held.path))
+    find(|held| path.starts_with(&held.path)).is_some()
+}
+
+/// Makes a path that is held lead where its name now does, if that is a folder of the user's.
+pub(crate) fn follow(path: &Path) -> io::Result<()> {
+    let Some(held) = find(|held| held.path == path) else { return Ok(()) };
+    held.follow_name(&mut held.folder.lock().unwrap_or_else(PoisonError::into_inner))
 }
 
 /// Fails if `out` is held, and its name no longer leads to it. If it has been removed, which no other user can do, its
 /// path is made to lead to a new folder of that name.
 pub fn confirm(out: &Path) -> io::Result<()> {
-    let Some(Held { name, path, folder }) = HELD.get().filter(|held| held.path == out) else { return Ok(()) };
+    let Some(held) = find(|held| held.path == out) else { return Ok(()) };
+    let Held { name, path, folder } = &*held;
     let mut folder = folder.lock().unwrap_or_else(PoisonError::into_inner);
     let identity = |found: fs::Metadata| (found.dev(), found.ino());
     let ours = match fs::metadata(path) {
@@ -55,10 +84,7 @@ pub fn confirm(out: &Path) -> io::Result<()> {
         Err(error) if ![Some(Errno::NOENT), Some(Errno::STALE)].contains(&Errno::from_io_error(&error)) => {
             return Ok(());
         }
-        _ => {
-            own::make(name)?;
-            return Ok(dup3(own::open_folder(name)?, &mut folder, DupFlags::CLOEXEC)?);
-        }
+        _ => return held.follow_name(&mut folder),
     };
     match unless_absent(own::open_folder(name).and_then(|named: File| named.metadata())) {
         Err(error) if own::is_refusal(&error) => Err(error),
@@ -70,8 +96,16 @@ pub fn confirm(out: &Path) -> io::Result<()> {
     }
 }
 
-/// A text for the user, in which the folder that is held has its name.
+/// A path as the user, or another process, knows it.
+pub fn name_of(path: &Path) -> PathBuf {
+    let rename = |held: &Arc<Held>| Some(held.name.join(path.strip_prefix(&held.path).ok()?));
+    all().iter().find_map(rename).unwrap_or_else(|| path.into())
+}
+
+/// A text for the user, in which the folders that are held have their names.
 pub fn named(text: &str) -> String {
-    HELD.get()
-        .map_or(text.into(), |held| text.replace(&*held.path.to_string_lossy(), &held.name.to_string_lossy()))
+    let rename = |text: String, held: &Arc<Held>| {
+        text.replace(&*held.path.to_string_lossy(), &held.name.to_string_lossy())
+    };
+    all().iter().fold(text.into(), rename)
 }

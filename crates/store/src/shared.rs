@@ -67,7 +67,7 @@ impl SharedStore {
                 .and_then(|()| make_folder_with(folder, &name::FOLDERS))
                 .map_err(|error| explain(folder.display().to_string(), error.into()))?;
         }
-        Ok(part)
+        part.held()
     }
 
     /// The parts of all runs, to read from.

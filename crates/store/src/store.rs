@@ -20,7 +20,7 @@ use warpsim_model::Time;
 
 use crate::error::{explain, is_refusal};
 use crate::folder::{entries_of, make_folder_with};
-use crate::{Damaged, DataFile, Entry, Error, FileId, checksum, name};
+use crate::{Damaged, DataFile, Entry, Error, FileId, checksum, held, name};
 
 /// The pauses between the tries to read from a folder. S3's client tries again by itself.
 const PAUSES: [Duration; 4] = [
@@ -85,7 +85,7 @@ impl Store {
     pub fn existing(folder: &std::path::Path) -> Result<Self, Error> {
         let place = folder.display().to_string();
         // A prefix of its own would be resolved to the folder's name.
-        if crate::held::is_held(folder) {
+        if held::is_held(folder) {
             let prefix =
                 Path::from_absolute_path(folder).map_err(|error| explain(place.clone(), error.into()))?;
             let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
@@ -95,6 +95,13 @@ impl Store {
             Ok(files) => Ok(Self::new(files.with_fsync(true), Some(folder.into()), place)),
             Err(error) => Err(explain(place, error.into())),
         }
+    }
+
+    /// The same store, which no other user can swap from now on. A folder must be the user's own.
+    pub fn held(self) -> Result<Self, Error> {
+        let Some(name) = &self.folder else { return Ok(self) };
+        let path = held::hold(name).map_err(|error| explain(self.place.to_string(), error.into()))?;
+        if path == *name { Ok(self) } else { Ok(Self { place: self.place, ..Self::existing(&path)? }) }
     }
 
     /// A store inside this one.
@@ -127,6 +134,11 @@ impl Store {
     /// Whether a folder has been made a store.
     pub fn is_in(folder: &std::path::Path) -> bool {
         name::FOLDERS.iter().any(|part| folder.join(part).is_dir())
+    }
+
+    /// Whether a folder is seen to lack any of those that a store is made with.
+    pub fn lacks_a_part(folder: &std::path::Path) -> bool {
+        name::FOLDERS.iter().any(|part| matches!(folder.join(part).try_exists(), Ok(false)))
     }
 
     /// Removes the half-written files that a crash left in a folder. Nobody may be writing to it.
@@ -386,6 +398,12 @@ impl Store {
     }
 
     async fn write(&self, path: &Path, file: Bytes) -> Result<(), Error> {
+        // A shared store that has been wiped, or mounted again, is found by its name.
+        if let Some(folder) = self.folder.clone().filter(|folder| held::is_held(folder)) {
+            let followed = tokio::task::spawn_blocking(move || held::follow(&folder)).await;
+            let followed = followed.unwrap_or_else(|error| Err(io::Error::other(error)));
+            followed.map_err(|error| explain(self.place.to_string(), error.into()))?;
+        }
         self.objects.put(path, file.into()).await.map(drop).map_err(|error| self.failure(path, error))
     }
 

@@ -41,7 +41,7 @@ impl Network {
     /// Listens on the first of this host's ports that is free, or else on a spare one.
     pub async fn bind(&self) -> Result<TcpListener, BindError> {
         let (host, mut held, mut free) = (&self.hosts[self.me], Vec::new(), None);
-        for port in host.ports.iter().copied().chain(self.spare_ports()) {
+        for port in host.ports.iter().copied().chain(self.spare_ports(self.me)) {
             let address = host.name.with_port(port);
             match self.socket(Some(port)).and_then(|socket| socket.listen(4096)) {
                 Ok(listener) => {

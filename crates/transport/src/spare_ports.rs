@@ -2,7 +2,7 @@
 //!
 //! Its spare ports are a long sequence that only the secret's holders can foresee, and it takes the first that is free. It
 //! then calls every peer, since a hello says where its sender listens. Two hosts that have both had to move can't call each
-//! other, so whoever misses a peer also tries a few of its spare ports.
+//! other, so whoever misses a peer also tries a few of its spare ports, and a host that has moved itself tries them all.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use tokio::task::JoinSet;
 use warpsim_engine::HostId;
 
 use crate::{Channel, Network};
@@ -23,6 +24,9 @@ const FAR: Range<u16> = 10_000..32_768;
 const COUNT_BITS: u32 = 12;
 /// A search tries this many from the start, and as many that are drawn from the rest.
 const SEARCHED: u32 = 8;
+/// A host that has moved tries this many at once. It waits little for them, since a stranger's may be silent.
+const WALKED: usize = 32;
+const WALK_TIMEOUT: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const CALL_PAUSE: Duration = Duration::from_millis(250);
 
@@ -37,9 +41,22 @@ impl Network {
             .then_some(port)
     }
 
-    /// This host's, in the order in which it tries them.
-    pub(crate) fn spare_ports(&self) -> impl Iterator<Item = u16> {
-        (0..1 << COUNT_BITS).filter_map(|number| self.spare_port(self.me, number))
+    /// A host's, in the order in which it tries them.
+    pub(crate) fn spare_ports(&self, host: HostId) -> impl Iterator<Item = u16> {
+        (0..1 << COUNT_BITS).filter_map(move |number| self.spare_port(host, number))
+    }
+
+    /// Tries a peer's spare ports in their order, until it is found there or elsewhere.
+    async fn walk_spare_ports(self: Arc<Self>, peer: HostId) {
+        let known = || self.locations[peer.index()].port.load(Relaxed);
+        let missed = known();
+        for ports in Vec::from_iter(self.spare_ports(peer)).chunks(WALKED) {
+            let dials = ports.iter().map(|&port| self.dial_port(peer, port, Channel::Control, WALK_TIMEOUT));
+            if join_all(dials).await.iter().any(Result::is_ok) || known() != missed {
+                return;
+            }
+            tokio::time::sleep(CALL_PAUSE).await;
+        }
     }
 
     /// Looks for a peer on some of its spare ports, for the sake of later dials. None waits for it, since a firewall may
@@ -61,11 +78,66 @@ impl Network {
 
     /// Keeps a peer told of this host's port. The link is silent, so it ends when the peer does or finds it idle.
     pub(crate) async fn keep_calling(self: Arc<Self>, peer: HostId) {
+        let mut walk = JoinSet::new();
         loop {
-            if let Ok(mut link) = self.dial(peer, Channel::Control, CALL_TIMEOUT).await {
-                _ = link.reader.receive(CALL_TIMEOUT).await;
+            _ = walk.try_join_next();
+            match self.dial(peer, Channel::Control, CALL_TIMEOUT).await {
+                Ok(mut link) => {
+                    walk.abort_all();
+                    _ = link.reader.receive(CALL_TIMEOUT).await;
+                }
+                Err(_) if walk.is_empty() => _ = walk.spawn(self.clone().walk_spare_ports(peer)),
+                Err(_) => {}
             }
             tokio::time::sleep(CALL_PAUSE).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Credentials, Secret};
+
+    /// Two hosts, on addresses that no other test has.
+    fn pair(port: &str) -> [Arc<Network>; 2] {
+        let ([a, b, ..], credentials) =
+            (crate::random().to_le_bytes(), Credentials::derive(&Secret::generate()));
+        let hosts = [2, 3].map(|last| format!("127.{}.{b}.{last}{port}", a | 1)).join("\n");
+        [0, 1].map(|me| Network::new(HostId(me), hosts.parse().unwrap(), &credentials, Vec::new()).unwrap())
+    }
+
+    fn hold(network: &Network, count: usize) -> Vec<std::net::TcpListener> {
+        let host = &network.hosts[network.me];
+        let ports = host.ports.iter().copied().chain(network.spare_ports(network.me)).take(count);
+        ports.filter_map(|port| std::net::TcpListener::bind(host.name.with_port(port)).ok()).collect()
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn hosts_find_each_other_though_hundreds_of_their_spare_ports_were_held() {
+        let networks = pair("");
+        let mut listeners = Vec::new();
+        for network in &networks {
+            let _held = hold(network, 600);
+            listeners.push(network.bind().await.unwrap());
+        }
+        for (network, listener) in networks.iter().zip(listeners) {
+            tokio::spawn(network.clone().serve(listener, |_, _, _| {}));
+        }
+        let meeting = async {
+            while networks[0].dial(HostId(1), Channel::Control, CALL_TIMEOUT).await.is_err() {
+                tokio::time::sleep(CALL_PAUSE).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), meeting).await.unwrap();
+    }
+
+    /// A known limit: see README.md.
+    #[tokio::test]
+    #[should_panic(expected = "InUse")]
+    async fn a_host_listens_though_the_port_on_its_line_is_held() {
+        let [network, _] = pair(":7411");
+        let _held = hold(&network, 1);
+        network.bind().await.unwrap();
     }
 }

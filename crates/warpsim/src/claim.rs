@@ -12,14 +12,13 @@ use std::{fs, thread};
 use miette::miette;
 use serde::{Deserialize, Serialize};
 use warpsim_cluster::{
-    Error, Folder, LOCK, Publication, RECEIPTS, Settings, build_hash, note_removal, saved_name,
+    Error, Folder, LOCK, Publication, RECEIPTS, Settings, build_hash, note_removal, note_unmarked_removal,
+    saved_name,
 };
 use warpsim_runtime::Job;
 use warpsim_store::{Lock, held, own};
 
-use crate::directory::{
-    self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, TABLES, VERDICT, read_json,
-};
+use crate::directory::{self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, VERDICT, read_json};
 use crate::failure::{Failure, While};
 use crate::scenario::settings;
 
@@ -82,10 +81,10 @@ impl Claim {
     pub fn hold(name: &Path, job: &Job) -> Result<Self, Failure> {
         // One that is refused must not be made, or made sticky.
         examine(name, job)?;
-        let out = held::hold(name).map_err(|error| {
-            directory::unusable(format_args!("can't make the folder {}", name.display()), error)
-        })?;
-        Self::new(&out, job)
+        let out = directory::hold(name)?;
+        let claim = Self::new(&out, job)?;
+        note_unmarked_removal(&out, &saved_name(job)).while_(format_args!("writing in {}", out.display()))?;
+        Ok(claim)
     }
 
     /// The settings for this process, which uses the folder by the claim's path.
@@ -97,7 +96,7 @@ impl Claim {
     fn require_room(&self) -> Result<(), Failure> {
         match Publication::is_in(&self.out) {
             true => Ok(()),
-            false => directory::require_replaceable(&self.out, &[&[TABLES], BY_PRODUCTS].concat()),
+            false => directory::require_replaceable(&self.out, &[VERDICT, BY_PRODUCTS].concat()),
         }
     }
 
@@ -177,7 +176,7 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
     // Checkpoints show that a run was here. They don't show that it was the last, and so made the verdict.
     let names = if has_our_checkpoints { VERDICT.into() } else { [VERDICT, BY_PRODUCTS, ADDITIONS].concat() };
     let taken = directory::first_taken(out, &names)?;
-    let taken = taken.or([HOSTS, LAUNCHER].into_iter().find(|name| out.join(name).is_file()));
+    let taken = taken.or([HOSTS, LAUNCHER, RECEIPTS].into_iter().find(|name| out.join(name).is_file()));
     let taken = taken.or(hosts.iter().any(|(_, host)| Folder::is_lookalike(host)).then_some(HOSTS));
 
     let (file, build) = (out.join(JOB), build_hash().while_("reading this program")?);

@@ -11,13 +11,14 @@ use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use warpsim_cluster::{
-    Error, LOCK, RECEIPTS, REPORT, drafted_name, require_outputs, write_atomically, write_once, write_output,
+    Error, LOCK, Publication, RECEIPTS, REPORT, drafted_name, require_outputs, withdraw_output,
+    write_atomically, write_once, write_output,
 };
 use warpsim_store::{Lock, held, own};
 
 use crate::failure::{Failure, While};
 
-pub(crate) const JOB: &str = "job.json";
+pub(crate) const JOB: &str = warpsim_cluster::JOB;
 pub(crate) const TABLES: &str = "tables";
 pub(crate) const PARTIAL: &str = "partial.json";
 pub(crate) const HOSTS: &str = "hosts";
@@ -37,7 +38,10 @@ pub(crate) const SWEEP_TABLES: &[&str] =
 /// The folders of a sweep's runs.
 pub(crate) const SWEEP_FOLDERS: &[&str] = &["runs", "beginnings"];
 /// What a sweep adds to the folder of each of its runs.
-const SWEEP_NOTES: &[&str] = &["log.txt", "failure.txt", "probe.json"];
+const SWEEP_NOTES: &[&str] = &[LOG, "failure.txt", "probe.json"];
+/// Gets such a run's standard error. It grows, so it is known by its first line and not by a receipt.
+pub(crate) const LOG: &str = "log.txt";
+const LOG_HEADING: &str = "warpsim: this run's standard error follows.\n";
 const LOCKS: &[&str] = &[LOCK, ".table", ".claim"];
 
 fn is_output(name: &str) -> bool {
@@ -107,7 +111,7 @@ pub(crate) fn require_replaceable(out: &Path, names: &[&str]) -> Result<(), Fail
     blame_users_file(out, require_outputs(out, names), "looking into")
 }
 
-fn blame_users_file(out: &Path, outcome: io::Result<()>, doing: &str) -> Result<(), Failure> {
+fn blame_users_file<T>(out: &Path, outcome: io::Result<T>, doing: &str) -> Result<T, Failure> {
     match outcome {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
             let help = "move that file, and give the same command again";
@@ -120,6 +124,12 @@ fn blame_users_file(out: &Path, outcome: io::Result<()>, doing: &str) -> Result<
 /// Makes the folder if need be.
 pub(crate) fn make(out: &Path) -> Result<(), Failure> {
     own::make(out).map_err(|error| unusable(format_args!("can't make the folder {}", out.display()), error))
+}
+
+/// Likewise, and returns the path to use it by, since its name may be another user's to change.
+pub(crate) fn hold(name: &Path) -> Result<PathBuf, Failure> {
+    held::hold(name)
+        .map_err(|error| unusable(format_args!("can't make the folder {}", name.display()), error))
 }
 
 /// Writes the file that claims a folder, unless another process has been quicker.
@@ -149,10 +159,34 @@ pub(crate) fn remove_drafts(out: &Path) {
 
 /// Removes the folder of one of a sweep's runs, but for any files that its user has put in it.
 pub(crate) fn remove_run(out: &Path) {
-    // The job goes last, so that a crash leaves nothing that can't be told to be its own.
-    remove_where(out, |name| name != JOB && (is_output(name) || is_draft(name)));
-    remove_where(out, |name| name == JOB);
+    for name in [VERDICT, BY_PRODUCTS, ADDITIONS, SWEEP_NOTES].concat() {
+        _ = withdraw_output(out, name);
+    }
+    remove_where(out, |name| match name {
+        LOG => !has_users_log(out),
+        REPORT => Publication::has_report(out),
+        _ => [HOSTS, LAUNCHER].contains(&name) || LOCKS.contains(&Lock::name_of(name)) || is_draft(name),
+    });
+    // These go last, so that a crash leaves nothing that can't be told to be the job's.
+    remove_where(out, |name| [JOB, RECEIPTS].contains(&name));
     _ = fs::remove_dir(out);
+}
+
+fn has_users_log(out: &Path) -> bool {
+    own::read(&out.join(LOG)).is_ok_and(|log| !log.is_empty() && !log.starts_with(LOG_HEADING.as_bytes()))
+}
+
+/// Begins the log of one of a sweep's runs afresh, unless a file of the user's has its name.
+pub(crate) fn start_log(out: &Path) -> Result<fs::File, Failure> {
+    let start = || {
+        if has_users_log(out) {
+            let why = format!("{LOG} is not as warpsim wrote it, and is in the way");
+            return Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
+        }
+        let mut log = own::create(&out.join(LOG))?;
+        log.write_all(LOG_HEADING.as_bytes()).map(|()| log)
+    };
+    blame_users_file(out, start(), "opening the log in")
 }
 
 fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {

@@ -240,6 +240,7 @@ impl Display {
 
     /// Tells what is published in `out`, whichever process or machine put it there.
     pub fn verdict(&self, out: &Path) -> Result<(), Failure> {
+        directory::require_replaceable(out, &warpsim_cluster::FINAL_FILES)?;
         let result = out.join("result.json");
         if !result.exists() {
             return Err(Failure::Impossible(read_json(&out.join("diagnostic.json"))?));

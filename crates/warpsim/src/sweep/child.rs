@@ -12,18 +12,17 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use warpsim_model::Time;
-use warpsim_store::own;
+use warpsim_store::{held, own};
 
 use super::point::Point;
 use super::scheduler::Resources;
 use crate::claim::Claim;
+use crate::directory::{self, LOG};
 use crate::failure::{Failure, While};
 use crate::slurm::Allocation;
 
 /// How often a sweep looks for runs that have ended.
 pub(super) const TICK: Duration = Duration::from_millis(10);
-/// Gets the run's standard error.
-const LOG: &str = "log.txt";
 
 pub(super) struct ChildRun {
     /// Its place in the plan.
@@ -61,11 +60,11 @@ impl ChildRun {
         // Not the program's path, at which another build may have been installed since.
         let mut command = Command::new("/proc/self/exe");
         command.arg0(std::env::args_os().next().unwrap_or_default());
-        command.arg("run").arg(&point.source.scenario).arg("--out").arg(folder);
+        command.arg("run").arg(&point.source.scenario).arg("--out").arg(held::name_of(folder));
         command.args(point.source.overrides.iter().map(|setting| format!("--set={setting}")));
         command.args(["--json", "--lenient", &format!("--workers={}", resources.cores)]).args(flags);
         Allocation::hide_from(&mut command);
-        let log = own::create(&folder.join(LOG)).while_("opening its log")?;
+        let log = directory::start_log(folder)?;
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
         let mut child = warpsim_cluster::die_with_parent(&mut command).spawn().while_("starting it")?;
 

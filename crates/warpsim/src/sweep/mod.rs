@@ -39,7 +39,7 @@ use progress::Progress;
 use scheduler::{Resources, Scheduler};
 use status::Status;
 use table::Table;
-use warpsim_store::Lock;
+use warpsim_store::{Lock, held};
 
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
@@ -62,8 +62,7 @@ struct Sweep<'a> {
 }
 
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
-    let ((run_flags, may_share), plan) = (flags.run_flags()?, Plan::new(flags, models)?);
-    plan.publish()?;
+    let ((run_flags, may_share), plan) = (flags.run_flags()?, Plan::new(flags, models)?.claim()?);
     let signals = StopSignals::catch()?;
     signals.catch_interrupt()?;
 
@@ -142,7 +141,8 @@ impl Sweep<'_> {
             let Ok(claim) = claim.inspect_err(|failure| self.leave(failure)) else { continue };
             let Some(claim) = claim.filter(|_| !Status::of(&folder).is_final()) else { continue };
             self.progress.started(point, resources.cores);
-            let from = self.beginnings.of_run(index).map(|parent| ["--from".into(), parent.into()]);
+            let from =
+                self.beginnings.of_run(index).map(|parent| ["--from".into(), held::name_of(parent).into()]);
             let flags = Vec::from_iter(self.run_flags.iter().cloned().chain(from.into_iter().flatten()));
             match ChildRun::start(index, point, &folder, resources, &flags) {
                 Ok(run) => self.running.push((run, claim)),

@@ -7,8 +7,8 @@ use std::path::PathBuf;
 
 use miette::miette;
 use serde_json::{Map, Value, json};
-use warpsim_cluster::{RECEIPTS, REPORT};
-use warpsim_store::own;
+use warpsim_cluster::{Error, RECEIPTS, REPORT};
+use warpsim_store::{held, own};
 
 use super::axis::{Axis, MOST_RUNS, combinations};
 use super::designs::Designs;
@@ -107,11 +107,28 @@ impl Plan {
             .collect()
     }
 
-    /// Makes the folder this sweep's, unless it is another's, and lists the runs in it.
+    /// Makes the folder this sweep's, unless it is another's. From then on it is used by the path that it is held by.
+    pub fn claim(mut self) -> Result<Self, Failure> {
+        self.require_folders()?;
+        self.out = directory::hold(&self.out)?;
+        self.publish().map(|()| self)
+    }
+
+    /// Fails if the folder has been moved.
+    pub fn confirm(&self) -> Result<(), Failure> {
+        Ok(held::confirm(&self.out).map_err(Error::of_lost_folder)?)
+    }
+
+    fn require_folders(&self) -> Result<(), Failure> {
+        self.require_folder()?;
+        self.points.iter().try_for_each(|point| point.require_folder(&self.path(point)))
+    }
+
+    /// Lists the runs in the folder.
     pub fn publish(&self) -> Result<(), Failure> {
         let out = &self.out;
-        self.require_folder()?;
-        self.points.iter().try_for_each(|point| point.require_folder(&self.path(point)))?;
+        self.confirm()?;
+        self.require_folders()?;
         directory::make(out)?;
         let runs = Vec::from_iter(self.points.iter().map(|point| self.entry(point)));
         let manifest = directory::pretty(&json!({

@@ -95,7 +95,8 @@ impl<'a> Progress<'a> {
 
     pub fn conclude(self, table: &Table) {
         self.bar.iter().for_each(ProgressBar::finish_and_clear);
-        let [csv, parquet, summary] = Table::FILES.map(|name| self.plan.out.join(name).display().to_string());
+        let [csv, parquet, summary] = Table::FILES
+            .map(|name| warpsim_store::held::name_of(&self.plan.out.join(name)).display().to_string());
         let means = self.plan.seeds.map_or(String::new(), |_| format!(", and their means in {summary}"));
         self.print(
             json!({ "type": "table", "csv": csv, "parquet": parquet, "summary": summary, "rows": table.rows }),

@@ -67,8 +67,7 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     let Flags { source, json, .. } = flags;
     let stream = Stream::new(source, flags.messages, models)?;
     let out = flags.out.clone().unwrap_or_else(|| format!("{}-saturation", source.name()).into());
-    let plan = Plan { command: SATURATE, ..Plan::empty(source, out, vec![LOAD.into()]) };
-    plan.publish()?;
+    let plan = Plan { command: SATURATE, ..Plan::empty(source, out, vec![LOAD.into()]) }.claim()?;
     let claim = status::try_lock(&plan.out).while_(format_args!("writing in {}", plan.out.display()))?;
     let _claim =
         claim.ok_or_else(|| Failure::BadInput(miette!("another search is using {}", plan.out.display())))?;
@@ -187,7 +186,10 @@ impl Search<'_> {
             (_, 1.0) => format!("It carries every load that was tried, up to {low}."),
             _ => format!("It saturates at a load of about {load}: {low} was carried, and {high} was not."),
         };
-        let text = format!("\n{finding}\nThe curve is in {}", self.plan.out.join(FILE).display());
+        let text = format!(
+            "\n{finding}\nThe curve is in {}",
+            warpsim_store::held::name_of(&self.plan.out.join(FILE)).display()
+        );
         print(&if self.json { answer.to_string() } else { text });
         Ok(())
     }

@@ -1,10 +1,11 @@
 //! How far a run has got. That is read from its folder, since other processes may work on the same sweep.
 
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
 use serde_json::Value;
-use warpsim_store::{Lock, own};
+use warpsim_cluster::{Publication, is_written, withdraw_output};
+use warpsim_store::{Lock, held, own};
 
 use crate::directory::{self, read_json};
 use crate::failure::Failure;
@@ -26,14 +27,17 @@ pub(super) enum Status {
 
 impl Status {
     pub fn of(folder: &Path) -> Self {
-        if let Ok(result) = read_json(&folder.join("result.json")) {
+        let is_over = Publication::is_in(folder);
+        if is_over && let Ok(result) = read_json(&folder.join("result.json")) {
             let assessment = Assessment::of(&result);
             Self::Published(result, assessment)
-        } else if let Ok(bug) = read_json::<Value>(&folder.join("diagnostic.json")) {
+        } else if is_over && let Ok(bug) = read_json::<Value>(&folder.join("diagnostic.json")) {
             let text = |key: &str| bug[key].as_str().unwrap_or_default().to_owned();
             Self::Bug(format!("{}: {}", text("lp"), text("reason")))
-        } else {
+        } else if is_written(folder, FAILURE) {
             own::read_to_string(&folder.join(FAILURE)).map_or(Self::Unfinished, Self::Failed)
+        } else {
+            Self::Unfinished
         }
     }
 
@@ -68,13 +72,13 @@ impl Status {
 }
 
 pub(super) fn record_failure(folder: &Path, why: &str) -> Result<(), Failure> {
-    directory::write(folder, FAILURE, why)
+    directory::publish(folder, FAILURE, held::named(why))
 }
 
 /// Takes a run for this process, until the lock is dropped, unless another has it.
 pub(super) fn claim(folder: &Path) -> io::Result<Option<Lock>> {
     folder.parent().into_iter().chain([folder]).try_for_each(own::make)?;
-    Ok(try_lock(folder)?.inspect(|_| _ = fs::remove_file(folder.join(FAILURE))))
+    Ok(try_lock(folder)?.inspect(|_| _ = withdraw_output(folder, FAILURE)))
 }
 
 /// Locks the folder of a run or a search, unless another process has.

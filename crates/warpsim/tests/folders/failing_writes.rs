@@ -35,7 +35,9 @@ fn call_with_fault(
 fn outputs(desk: &Desk) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut files = desk.files("out");
     files.retain(|path, _| {
-        !path.iter().any(|step| step == "hosts" || step.to_string_lossy().starts_with('.'))
+        !path.iter().any(|step| {
+            step == "hosts" || step == warpsim_cluster::RECEIPTS || step.to_string_lossy().starts_with('.')
+        })
     });
     for (_, bytes) in files.iter_mut().filter(|(path, _)| path.ends_with("run.json")) {
         *bytes = vec![serde_json::from_slice::<serde_json::Value>(bytes).is_ok().into()];

@@ -10,5 +10,6 @@ mod readers;
 mod removal;
 mod sequential;
 mod stale_files;
+mod swapped_folders;
 mod users_files;
 mod verify;

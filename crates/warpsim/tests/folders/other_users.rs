@@ -34,7 +34,7 @@ pub fn as_stranger<T: Send>(act: impl FnOnce() -> T + Send) -> T {
 }
 
 /// It has a folder in which anyone may make their own, and a file that only its user can read.
-fn shared_desk() -> Desk {
+pub fn shared_desk() -> Desk {
     let desk = Desk::new();
     desk.write("home/private", PRIVATE);
     desk.shell("chmod 700 home; chmod 600 home/private; mkdir -m 1777 scratch");

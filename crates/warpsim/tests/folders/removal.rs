@@ -58,3 +58,17 @@ fn nor_do_those_of_a_host_that_its_launcher_started_again_in_the_removed_folder(
         desk.call(&format!("{RUN} --workers 1 --until 5us")).ends_with(2, "was removed");
     }
 }
+
+#[test]
+fn nor_does_a_record_that_came_just_after_the_removal_and_was_the_runs_last() {
+    for (way, folder) in
+        [("--workers 1", "hosts"), ("--hosts hosts.txt --launch env --workers 1", "launcher")]
+    {
+        let desk = Desk::new();
+        desk.write("hosts.txt", "127.0.0.1\n");
+        desk.run(&format!("{way} --out removed --until 30us"));
+        desk.shell(&format!("mkdir out; cd removed; cp -r --parents $(find {folder} -name commits) ../out"));
+        let new = desk.call(&format!("{RUN} {way} --until 5us")).ends_with(2, "was removed");
+        assert_eq!(new.times("commit"), [0; 0]);
+    }
+}

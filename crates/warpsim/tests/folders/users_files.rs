@@ -128,3 +128,105 @@ fn what_a_run_had_published_when_it_crashed_is_not_in_its_way() {
         assert_eq!(desk.read("out/result.json"), result);
     }
 }
+
+#[test]
+fn another_runs_verdict_is_never_taken_for_a_stopped_runs() {
+    let desk = Desk::new();
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.run("--workers 1 --out other --set seed=7");
+    desk.run("--workers 1 --out out --until 5us");
+    let ways = [
+        "--workers 1",
+        "--workers 1 --hosts 1",
+        "--hosts hosts.txt --launch env",
+        "--sequential --until 9us",
+    ];
+    let runs = ways.map(|way| format!("run design.toml {way}"));
+    // Even if it comes with all else that the folder lacks.
+    desk.shell("for name in other/* other/.[a-z]*; do case $name in *receipts | *written) cp -r $name out; esac; done");
+    for name in ["result.json", "diagnostic.json"] {
+        desk.shell(&format!("cp other/result.json out/{name}"));
+        let before = desk.files("out");
+        for command in runs.iter().map(String::as_str).chain(["host design.toml --hosts hosts.txt --index 0"])
+        {
+            desk.call(&format!("{command} --out out")).ends_with(2, name);
+            assert!(desk.files("out") == before, "{name}: {command}");
+        }
+        desk.shell(&format!("rm out/{name}"));
+    }
+    assert_eq!(desk.run("--workers 1 --out out").times("resumed"), [5]);
+}
+
+#[test]
+fn nor_for_that_of_one_which_goes_on() {
+    for way in ["", "--hosts 1", "--hosts hosts.txt --launch env"] {
+        let desk = Desk::new();
+        desk.write("hosts.txt", "127.0.0.1\n");
+        desk.write("leash", "10us");
+        desk.run("--workers 1 --out other --set seed=7");
+        let run = desk.start(&format!("run design.toml --json --workers 1 --out out --leash leash {way}"));
+        run.await_line("started");
+        desk.shell("cp other/result.json out; rm leash");
+        let run = run.finish();
+        assert!(run.status != Some(0) && run.stderr.contains("result.json"), "{way}: {}", run.stderr);
+        assert_eq!(desk.read("out/result.json"), desk.read("other/result.json"));
+    }
+}
+
+/// The folder of a sweep's first run.
+fn first_run(desk: &Desk, out: &str) -> String {
+    format!("{out}/{}", desk.json(&format!("{out}/sweep.json"))["runs"][0]["folder"].as_str().unwrap())
+}
+
+#[test]
+fn nor_for_a_row_of_a_sweep() {
+    let (desk, sweep) = (Desk::new(), format!("{SWEEP} --out out"));
+    desk.run("--workers 1 --out other --set seed=7");
+    desk.call(&sweep).ends_with(0, "");
+    desk.shell(&format!("cp other/result.json {}", first_run(&desk, "out")));
+    desk.call(&sweep).ends_with(1, "");
+    assert!(!desk.read("out/results.csv").contains(",done,"));
+    desk.shell("rm out/runs/*/result.json");
+    desk.call(&sweep).ends_with(0, "");
+}
+
+#[test]
+fn a_copy_without_the_hidden_files_is_as_good_as_the_folder() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --out out --until 5us");
+    desk.shell("mkdir stopped; cp -r out/* stopped");
+    assert_eq!(desk.run("--workers 1 --out stopped").times("resumed"), [5]);
+    desk.shell("mkdir over; cp -r stopped/* over");
+    assert!(desk.run("--workers 1 --out over").stdout.contains("already_finished"));
+    desk.call(&format!("{SWEEP} --out sweep")).ends_with(0, "");
+    desk.shell("mkdir copy; cp -r sweep/* copy");
+    desk.call(&format!("{SWEEP} --out copy")).ends_with(0, "");
+}
+
+#[test]
+fn a_users_files_among_the_notes_of_a_sweep_or_a_search_are_kept() {
+    let desk = Desk::new();
+    let (sweep, search) = (format!("{SWEEP} --out sweep"), format!("{SATURATE} --out search"));
+    for command in [&sweep, &search] {
+        desk.call(command).ends_with(0, "");
+    }
+    let [run, probe] = ["sweep", "search"].map(|out| first_run(&desk, out));
+    for (command, folder, lost, name, status) in [
+        (&sweep, &run, "result.json", "failure.txt", 0),
+        (&sweep, &run, "result.json", "log.txt", 1),
+        (&search, &probe, "probe.json", "probe.json", 2),
+        (&search, &probe, "probe.json", "log.txt", 2),
+        (&search, &probe, "probe.json", "results.csv", 0),
+        (&search, &probe, "probe.json", "summary.txt", 2),
+    ] {
+        let file = format!("{folder}/{name}");
+        desk.shell(&format!("rm -f {folder}/{lost}"));
+        desk.write(&file, WORK);
+        desk.call(command).ends_with(status, "");
+        assert_eq!(desk.read(&file), WORK);
+        desk.shell(&format!("rm {file}"));
+    }
+    for command in [&sweep, &search] {
+        desk.call(command).ends_with(0, "");
+    }
+}

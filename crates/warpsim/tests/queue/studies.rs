@@ -93,8 +93,8 @@ fn a_search_ends_below_every_load_that_was_not_carried() {
     let lightest = json(&workdir, "saturation.json")["curve"][0].take();
     let mut saturated = lightest.clone();
     saturated["saturated"] = true.into();
-    let file = format!("out/{}/probe.json", lightest["folder"].as_str().unwrap());
-    fs::write(workdir.path(&file), saturated.to_string()).unwrap();
+    let folder = workdir.path(&format!("out/{}", lightest["folder"].as_str().unwrap()));
+    warpsim_cluster::write_output(&folder, "probe.json", saturated.to_string().as_bytes()).unwrap();
     expect(0, &workdir, "saturate", "--messages 100");
     let answer = json(&workdir, "saturation.json");
     let [low, high] = ["low", "high"].map(|bound| answer[bound].as_f64().unwrap());
