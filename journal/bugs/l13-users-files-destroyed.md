@@ -18,5 +18,9 @@ status 1. It is now refused untouched: `a_users_file_in_the_place_of_one_of_a_ru
 
 **Files that come later** were still written over, since a claimed folder's outputs were known by name alone. Now each output has a receipt for its contents, synced
 before it gets its name (`cluster/src/receipts.rs`), and only a file with one is replaced, removed or kept as a table. Test: `a_file_that_is_later_put_under_an_outputs_name_…` and
-the three after it. Folders gain `.written`, at three syncs an output. An unfinished run that is copied without it, or whose `partial.json` is damaged, is refused until those
-files are moved. A sweep's `log.txt`, `failure.txt` and `probe.json`, and the folders of its probes, still go by name.
+the three after it. Folders gain `warpsim-receipts`, at three syncs an output. An unfinished run that is copied without it, or whose `partial.json` is damaged, is refused until those
+files are moved.
+
+**Checked independently.** Three things broke, and are mended. The receipts were hidden, so `cp -r DIR/* NEW` made a stopped run or a sweep that was refused: `a_copy_without_the_hidden_files_…`.
+A sweep's notes and a probe's folder went by name. They now go by receipts, and `log.txt` by a first line that it gains: `a_users_files_among_the_notes_…`. And [a user's file was taken for the verdict](a-copied-verdict-was-taken-for-the-runs.md).
+A launcher whose hosts meet a user's file names it, and starts them again until it is moved or the outage has lasted too long. What a user adds to a sweep's own log is lost with it.

@@ -23,4 +23,7 @@ A host now looks each second and before each commit, and stops with status 2:
 **A swap just after a look** still got the next write: a link took a checkpoint into the user's home. Where another user can change a folder above, a run now holds its own open and uses it
 through `/proc` (`store/src/held.rs`). Refusing such folders would have shut out project folders. Tests: `nor_anywhere_else_if_that_happens_just_after_it_has_looked`,
 `a_run_in_a_colleagues_project_folder_is_like_any_other`. Such a run stops if its folder is moved, and a host's log has the path through `/proc`.
-A `--store`, and the tables and notes that a sweep itself writes, are still reached by name.
+
+**Checked independently.** A swapped `--store` took checkpoints into the user's home, and a swapped sweep a `failure.txt`. Both are now held too: `folders/swapped_folders.rs`.
+A store may be wiped or mounted again, so before each write its path is made to lead to whichever folder of the user's own has its name. Every way of running was tried
+as an ordinary user in a colleague's folder, and showed no path through `/proc` but in a host's log.

@@ -15,5 +15,8 @@ And nothing committed where DIR can hold no sockets. Two paused hosts of five, a
 
 **Whoever held all 16** still kept a host out. It now takes the first free one of 4,096 spare ports that are derived from the secret (`transport/src/spare_ports.rs`), and calls its peers, whose hellos
 have gained the sender's port. Peers that miss it also try 16 of those, in case all have moved. etcd's ports go on above their range. Test: `folders/held_ports.rs`.
-A peer that is down costs twice the dials. A stranger who has watched those dials and holds hundreds of the ports, on every machine, delays the start by minutes. A port that the hosts file names
-is still waited for, and so is one that a firewall lets through. Nothing can listen on a machine all of whose ports are held.
+A peer that is down costs twice the dials. Nothing can listen on a machine all of whose ports are held, and a spare port is of no use if a firewall closes it.
+
+**Checked independently.** Hundreds of held spare ports on every machine kept hosts apart for minutes. A host that has moved now tries all of a missing peer's in order, 128 a second, or 25 if they
+are silent: `hosts_find_each_other_though_hundreds_of_their_spare_ports_were_held`. A port that the hosts file names is still waited for, which is a limit in the README: the user has chosen it,
+as a rule for a firewall, and a host that left it would be cut off for good where one that waits is not.

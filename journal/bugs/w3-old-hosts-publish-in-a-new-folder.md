@@ -28,7 +28,9 @@ It now locks the folder again before such a commit: `a_run_that_commits_again_in
 
 Once it had ended, those commits still answered an earlier `--until`. A host can't tell removal from a lost disk, after which it must go on, and its commits must stay.
 So whoever makes the folder anew marks it first (`hosts/remade`, in `cluster/src/removal.rs`), and an `--until` before a marked folder's commit or verdict is refused with
-status 2: `folders/removal.rs`. That costs a run whose disk really was wiped under it the same refusal, in place of its last commit. A run that is killed
-between a record and the next, when the removal fell between its look and that record, leaves no mark.
+status 2: `folders/removal.rs`. That costs a run whose disk really was wiped under it the same refusal, in place of its last commit.
 
 **Checked independently.** Moving the folder, a host's or the launcher's under seven runs let no second run in.
+
+**Checked independently.** A run left no mark if the removal fell between its look and a record, and it was then killed. The next command now knows such a record by the
+half-made store around it, and marks the folder: `nor_does_a_record_that_came_just_after_the_removal_and_was_the_runs_last`.

@@ -1,6 +1,6 @@
 //! No command writes over a file that it did not make, or removes one.
 
-use crate::desk::Desk;
+use crate::desk::{Desk, wait_until};
 
 const WORK: &str = "a week's work";
 const SWEEP: &str = "sweep design.toml --seeds 1 --workers 1";
@@ -163,13 +163,15 @@ fn nor_for_that_of_one_which_goes_on() {
         let desk = Desk::new();
         desk.write("hosts.txt", "127.0.0.1\n");
         desk.write("leash", "10us");
-        desk.run("--workers 1 --out other --set seed=7");
         let run = desk.start(&format!("run design.toml --json --workers 1 --out out --leash leash {way}"));
         run.await_line("started");
+        desk.run("--workers 1 --out other --set seed=7");
         desk.shell("cp other/result.json out; rm leash");
-        let run = run.finish();
-        assert!(run.status != Some(0) && run.stderr.contains("result.json"), "{way}: {}", run.stderr);
+        wait_until("it names the file", || desk.read("0.stderr").contains("result.json").then_some(()));
         assert_eq!(desk.read("out/result.json"), desk.read("other/result.json"));
+        // A launcher starts its hosts again until the file has been moved.
+        desk.shell("rm out/result.json");
+        run.finish().ends_with(way.is_empty().into(), "in the way");
     }
 }
 
