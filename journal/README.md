@@ -119,6 +119,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [L11: commits were announced that the store lacked](bugs/l11-store-that-one-host-lacks.md)
 - [L12: hosts left before large tables were copied](bugs/l12-hosts-leave-before-the-result-is-copied.md)
 - [L13: a user's own files were overwritten and removed](bugs/l13-users-files-destroyed.md)
+- [Another run's `result.json` was taken for a run's own](bugs/a-copied-verdict-was-taken-for-the-runs.md)
 - [L14: with long links, a busy run took no checkpoint](bugs/l14-long-links-stop-checkpoints.md)
 - [L15: under `ulimit -v`, a run could not load its own checkpoint](bugs/l15-resume-fails-under-ulimit-v.md)
 - [L16: a signal saved less than was promised](bugs/l16-signal-saves-too-little.md)
