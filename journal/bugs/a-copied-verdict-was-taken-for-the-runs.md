@@ -8,7 +8,7 @@ A sweep made a row of it, and a search believed a copied `probe.json`.
 **Fix.** It is over only if that file has a receipt (`Publication::is_in`). Any other is in the way, and is refused with status 2. A receipt now covers `job.json` too,
 so another run's count for nothing if they are copied along.
 
-**Test.** `folders/users_files.rs`: `another_runs_verdict_is_never_taken_for_a_stopped_runs`, and the two after it.
+**Test.** `folders/users_files.rs`: `another_runs_verdict_is_never_taken_for_a_stopped_runs` and `nor_for_a_row_of_a_sweep`.
 
 **Cost.** `run` refuses a finished folder whose verdict or `job.json` has been edited, or that was copied without `warpsim-receipts`, since nothing else ties a result to its job.
 `report`, `explain` and `verify` read it as before, and the first two believe it. Each look at a receipt hashes `job.json`.

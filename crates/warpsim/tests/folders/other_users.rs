@@ -395,7 +395,7 @@ fn a_colleagues_run_is_explained_whatever_has_become_of_their_own_explanation() 
     call_as(STRANGER, "run design.toml --workers 1 --out scratch/theirs");
     call_as(STRANGER, "explain scratch/theirs");
     desk.shell("find scratch/theirs ! -name .lock -exec chmod a+rX,go-w {} +");
-    for change in ["echo >>explanation.json", "chmod 600 explanation.json", "rm -r .written"] {
+    for change in ["echo >>explanation.json", "chmod 600 explanation.json", "rm -r warpsim-receipts"] {
         desk.shell(&format!("cd scratch/theirs; {change}"));
         call_as(STRANGER - 1, "explain scratch/theirs");
     }

@@ -3,6 +3,8 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+
 use crate::desk::{Desk, wait_until};
 use crate::other_users::{as_stranger, has_root, shared_desk};
 
@@ -26,9 +28,9 @@ fn a_store_that_is_swapped_for_a_link_gets_nothing_and_is_used_again_once_it_is_
     run.await_line("started");
     let store = desk.path("scratch/theirs/store");
     as_stranger(|| {
-        fs::rename(&store, store.with_file_name("moved"))
-            .and_then(|()| symlink(desk.path("home"), &store))
-            .unwrap()
+        let link = store.with_file_name("link");
+        symlink(desk.path("home"), &link).unwrap();
+        renameat_with(CWD, &link, CWD, &store, RenameFlags::EXCHANGE).unwrap();
     });
     fs::remove_file(desk.path("leash")).unwrap();
     wait_until("it has tried to store a checkpoint", || {
