@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Segment, Time};
 
-use crate::{EtcdMode, FormerHosts, Founding, HostId};
+use crate::{EtcdMode, FormerHosts, HostId, Succession};
 
 /// On how many machines each file of a commit is kept.
 pub(crate) const COPIES: usize = 3;
@@ -72,7 +72,7 @@ pub struct Config {
     /// The other hosts files that those folders remember.
     pub former_hosts: Arc<[FormerHosts]>,
     /// The last etcd that they know to have been agreed on.
-    pub agreed: Founding,
+    pub agreed: Succession,
 }
 
 impl Config {

@@ -23,5 +23,5 @@ pub(crate) struct Follower {
 
 /// The time of the last commit that any of them knows of.
 pub(crate) fn latest_floor(followers: &Followers) -> Time {
-    followers.values().filter_map(|follower| follower.status.floor).max().unwrap_or_default()
+    followers.values().map(|it| it.status.floor.unwrap_or(it.status.etcd.floor)).max().unwrap_or_default()
 }

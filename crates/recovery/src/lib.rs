@@ -40,7 +40,7 @@ pub use announcement::{Announcement, Ending, Move, Pids};
 pub use config::{Config, Location, Spread};
 pub use etcd::{
     EtcdCluster, EtcdMember, EtcdMode, FormerHosts, Founders, Founding, HostsFile, HostsFiles, Ports,
-    Proposal, RunState,
+    Predecessors, Proposal, RunState, Succession,
 };
 pub use failure_policy::Failure;
 pub use io::{Action, Input};

@@ -56,7 +56,8 @@ impl Node {
         let mut out = Outbox { incarnation: config.incarnation, ..Outbox::default() };
         let (mut participant, now) = (Participant::default(), Duration::ZERO);
         participant.list_disk(now, EpochId::default(), &mut out);
-        participant.etcd.status.agreed = config.agreed;
+        participant.etcd.status.floor = config.floor;
+        participant.etcd.status.agreed = config.agreed.clone();
         remembered.into_iter().for_each(|etcd| participant.etcd.note_remembered(etcd));
         participant.etcd.status.former_hosts = config.former_hosts.clone();
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.

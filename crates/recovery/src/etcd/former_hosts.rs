@@ -12,7 +12,7 @@ use warpsim_model::Time;
 use crate::config::COPIES;
 use crate::followers::Followers;
 use crate::message::Status;
-use crate::{Config, EtcdCluster, FormerHosts, HostId};
+use crate::{Config, EtcdCluster, FormerHosts, HostId, Predecessors, Succession};
 
 fn all(followers: &Followers) -> impl Iterator<Item = &FormerHosts> + Clone {
     followers.values().flat_map(|follower| follower.status.etcd.former_hosts.iter())
@@ -26,16 +26,26 @@ pub(super) fn generation_after(last: Option<&EtcdCluster>, followers: &Followers
 
 /// The former hosts files from which no etcd is known to have taken over.
 pub(super) fn open<'f>(last: Option<&EtcdCluster>, followers: &'f Followers) -> Vec<&'f FormerHosts> {
-    let agreed = followers.values().map(|follower| follower.status.etcd.agreed);
-    let agreed = BTreeSet::from_iter(agreed.chain(last.map(EtcdCluster::agreed)));
+    let own = last.map(Succession::of);
+    let mut agreed = Vec::from_iter(own.iter().chain(followers.values().map(|it| &it.status.etcd.agreed)));
+    agreed.dedup();
     // Any few hosts may commit in the site's etcd, though this one has never heard of it.
     let may_have_committed = |former: &&FormerHosts| former.last.generation > 0 || former.had_site_etcd;
-    let is_open = |former: &&FormerHosts| !agreed.iter().any(|etcd| etcd.is_after(former.last));
+    let is_open = |former: &&FormerHosts| !agreed.iter().any(|etcd| etcd.has_taken_over_from(former));
     all(followers).filter(may_have_committed).filter(is_open).collect()
 }
 
+/// Names all that an etcd takes over from, once these followers have passed the [`check`].
+pub(super) fn predecessors(followers: &Followers) -> Predecessors {
+    let mut named = Predecessors::default();
+    followers.values().for_each(|follower| named.merge(&follower.status.etcd.agreed.predecessors));
+    named.forget_oldest();
+    all(followers).for_each(|former| named.add(former.id, former.last));
+    named
+}
+
 /// Checks that the followers that pass the test know of the last commit under every former hosts file. `in_site_etcd`
-/// is the last commit in the site's etcd. The error says what is missing.
+/// is what this very epoch has committed in the site's etcd. The error says what is missing.
 pub(super) fn check(
     (last, in_site_etcd): (Option<&EtcdCluster>, Time),
     followers: &Followers,
@@ -45,7 +55,7 @@ pub(super) fn check(
     let heard = followers.iter().filter(|(host, it)| it.status.floor.is_some() && test(**host, &it.status));
     let heard = Vec::from_iter(heard.map(|(_, follower)| &follower.status.etcd.former_hosts));
     let (are_all_here, mut checked) = (heard.len() == config.host_count(), BTreeSet::new());
-    // A commit above an etcd's floor was made after that etcd's time, by hosts that had taken over from it.
+    // An epoch that is announcing commits does not stop for a latecomer's old memories.
     let is_due = |former: &&FormerHosts| former.last.floor >= in_site_etcd && checked.insert(former.id);
     for former in open(last, followers).into_iter().filter(is_due) {
         let witnesses = heard.iter().flat_map(|known| known.iter()).filter(|other| other.id == former.id);

@@ -8,7 +8,6 @@
 //! The leader proposes the new etcd. Each host agrees by syncing its name, which also ends that host's member of
 //! the old one. Once the founders have agreed, their latest record is the new etcd's floor, and its members start.
 
-use warpsim_catalog::CheckpointId;
 use warpsim_model::Time;
 
 use super::former_hosts;
@@ -16,7 +15,7 @@ use super::membership::first_members;
 use crate::context::Context;
 use crate::followers::{Followers, latest_floor};
 use crate::message::Status;
-use crate::{Config, EtcdCluster, EtcdMode, Founders, HostId, Plan};
+use crate::{Config, EtcdCluster, EtcdMode, Founders, HostId, Plan, RunState};
 
 /// How many disks may come back old or empty without taking a commit back, if the launcher's record is lost too.
 const LOST_DISKS: usize = 2;
@@ -94,6 +93,7 @@ pub(crate) fn advance(
     });
     if agreement.is_ok() && !is_lost {
         (last.version, last.floor) = (1, last.floor.max(latest_floor(followers)));
+        last.predecessors = former_hosts::predecessors(followers);
         tracing::info!(etcd = ?last, "founding etcd");
         return Ok(());
     }
@@ -113,15 +113,16 @@ fn propose(etcd: &mut Option<EtcdCluster>, followers: &Followers, cx: &mut Conte
         (former_hosts::generation_after(etcd.as_ref(), followers), etcd.take().unwrap_or_default());
     let (id, generation, floor) =
         (cx.out.unique(), former.unwrap_or(last.generation) + 1, last.floor.max(latest_floor(followers)));
-    *etcd = Some(EtcdCluster { id, generation, version: 0, founders, floor, voters, learner: None });
+    *etcd =
+        Some(EtcdCluster { id, generation, version: 0, founders, floor, voters, ..EtcdCluster::default() });
     Err("it is starting".into())
 }
 
-/// Takes a step towards making the site's etcd, or a lone host's disk, the run's latest etcd. `committed` is the commit
-/// that it holds. The hosts agree to it in the same two steps, but only the former hosts are needed as founders.
+/// Takes a step towards making the site's etcd, or a lone host's disk, the run's latest etcd. `state` is what it
+/// holds. The hosts agree to it in the same two steps, but only the former hosts are needed as founders.
 pub(crate) fn take_over(
     etcd: &mut Option<EtcdCluster>,
-    committed: Option<CheckpointId>,
+    state: &RunState,
     plan: &Plan,
     followers: &Followers,
     config: &Config,
@@ -134,26 +135,33 @@ pub(crate) fn take_over(
     }
     // Only the members' records are in the plan's floor.
     let is_member = |host, _: &Status| plan.member(host).is_some();
+    let committed = state.commit.as_ref().map(|commit| commit.checkpoint);
     let time = committed.map_or(Time::ZERO, |commit| commit.time);
-    former_hosts::check((etcd.as_ref(), time), followers, config, is_member)?;
+    // An earlier epoch's commit may be from before a former etcd, though it is above that one's floor.
+    let own = committed.filter(|commit| commit.epoch == plan.epoch).map(|commit| commit.time);
+    former_hosts::check((etcd.as_ref(), own.unwrap_or_default()), followers, config, is_member)?;
     let is_due = etcd.as_ref().is_none_or(|last| last.is_founded() && !open.is_empty()) || former.is_some();
     let etcd = etcd.get_or_insert_default();
     if is_due {
         (etcd.generation, etcd.version) = (former.unwrap_or(etcd.generation) + 1, 0);
     }
     if !etcd.is_founded() {
-        let floors = open.iter().map(|former| former.last.floor.max(plan.floor).max(time));
+        let read = followers.values().map(|follower| follower.status.etcd.floor).fold(plan.floor, Time::max);
+        let floors = open.iter().map(|former| former.last.floor.max(read).max(time));
         etcd.floor = floors.fold(etcd.floor, Time::max);
         let has_agreed = |host, status: &Status| {
             let known = status.etcd.remembered.as_ref();
             is_member(host, status) && known.is_some_and(|known| known.generation == etcd.generation)
         };
-        former_hosts::check((Some(etcd), time), followers, config, has_agreed)
+        former_hosts::check((Some(etcd), own.unwrap_or_default()), followers, config, has_agreed)
             .map_err(|_| "the former machines have yet to record that the hosts file has changed")?;
-        etcd.version = 1;
+        (etcd.version, etcd.predecessors) = (1, former_hosts::predecessors(followers));
+    }
+    if config.etcd == EtcdMode::Site && etcd.epoch < state.number {
+        (etcd.version, etcd.epoch) = (etcd.version + 1, state.number);
     }
     // What a new folder finds in the site's etcd may be another run's. It is this one's floor once it has committed there.
-    if committed.is_some_and(|commit| commit.epoch == plan.epoch) && etcd.floor < plan.floor {
+    if own.is_some() && etcd.floor < plan.floor {
         (etcd.version, etcd.floor) = (etcd.version + 1, plan.floor);
     }
     Ok(())

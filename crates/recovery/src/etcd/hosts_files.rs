@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
-use crate::{Config, EtcdCluster, FormerHosts, Founding, HostId};
+use crate::{Config, EtcdCluster, FormerHosts, Founding, HostId, Succession};
 
 /// How many hosts files a folder remembers, beside the one that had the last etcd.
 const MOST: usize = 16;
@@ -37,7 +37,7 @@ pub struct HostsFiles {
     /// That names hosts by their lines, so it holds only under this hosts file.
     etcd_hosts_file: u64,
     /// The last that the hosts had agreed on, under any hosts file.
-    agreed: Founding,
+    agreed: Succession,
     /// Each with its last etcd, agreed on or not.
     hosts_files: Vec<(HostsFile, Founding)>,
 }
@@ -67,7 +67,7 @@ impl HostsFiles {
     /// Notes that the run has this etcd under this hosts file.
     pub fn remember(&mut self, id: u64, etcd: &EtcdCluster) {
         (self.etcd, self.etcd_hosts_file) = (Some(etcd.clone()), id);
-        self.agreed = self.agreed.max(etcd.agreed());
+        self.agreed.merge(&Succession::of(etcd));
         for (_, last) in self.hosts_files.iter_mut().filter(|(file, _)| file.id == id) {
             last.raise_to(etcd.founding());
         }
@@ -77,7 +77,7 @@ impl HostsFiles {
     /// folder was for, if its records have been seen. `announced` is the last commit in the launcher's record.
     pub fn tell(&self, config: &mut Config, current: &HostsFile, host: Option<HostId>, announced: Time) {
         let mut all = config.former_hosts.to_vec();
-        config.agreed = config.agreed.max(self.agreed);
+        config.agreed.merge(&self.agreed);
         for (file, last) in &self.hosts_files {
             config.floor = config.floor.max(last.floor);
             if all.iter().all(|former| former.id != file.id) && file.id != current.id {

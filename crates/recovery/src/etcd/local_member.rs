@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::EtcdStatus;
+use super::{EtcdStatus, Succession};
 use crate::message::Orders;
 use crate::outbox::Outbox;
 use crate::{Action, Config, EtcdCluster, EtcdMember, EtcdMode, Proposal, timeouts};
@@ -33,7 +33,7 @@ impl LocalMember {
 
     pub fn note_remembered(&mut self, etcd: EtcdCluster) {
         self.known.get_or_insert_with(|| etcd.clone());
-        self.status.agreed = self.status.agreed.max(etcd.agreed());
+        self.status.agreed.merge(&Succession::of(&etcd));
         self.status.remembered = Some(etcd);
     }
 

@@ -6,6 +6,7 @@ mod hosts_files;
 mod local_member;
 mod membership;
 mod session;
+mod succession;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ pub(crate) use local_member::LocalMember;
 pub(crate) use membership::Membership;
 use serde::{Deserialize, Serialize};
 pub(crate) use session::Session;
+pub use succession::{Founding, Predecessors, Succession};
 use warpsim_catalog::{CommitDelta, EpochId};
 use warpsim_model::Time;
 
@@ -65,6 +67,10 @@ pub struct EtcdCluster {
     pub founders: Founders,
     /// The time of the last commit before this etcd was founded.
     pub floor: Time,
+    /// For the site's, the number of its last epoch. The run may go back to that etcd without a new generation.
+    pub epoch: u64,
+    /// The etcds of other hosts files that it takes over from.
+    pub predecessors: Predecessors,
     /// The members that vote.
     pub voters: Vec<EtcdMember>,
     /// A new member, which has no vote until it has caught up.
@@ -86,11 +92,7 @@ impl EtcdCluster {
     }
 
     fn founding(&self) -> Founding {
-        Founding { generation: self.generation, floor: self.floor }
-    }
-
-    fn agreed(&self) -> Founding {
-        if self.is_founded() { self.founding() } else { Founding::default() }
+        Founding { generation: self.generation, floor: self.floor, epoch: self.epoch }
     }
 
     pub(crate) fn is_newer_than(&self, other: Option<&Self>) -> bool {
@@ -101,24 +103,6 @@ impl EtcdCluster {
         self.members().all(|member| member.host.index() < host_count)
             && self.is_own() == matches!(mode, EtcdMode::Own(_))
             && self.generation.max(self.version) < u32::MAX / 2
-    }
-}
-
-/// An etcd's place among those that the run has had.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Founding {
-    pub(crate) generation: u32,
-    floor: Time,
-}
-
-impl Founding {
-    /// Generations alone don't tell, since new machines that go on from a record count them afresh.
-    fn is_after(self, other: Self) -> bool {
-        self.generation > other.generation && self.floor >= other.floor
-    }
-
-    fn raise_to(&mut self, other: Self) {
-        (self.generation, self.floor) = (self.generation.max(other.generation), self.floor.max(other.floor));
     }
 }
 
@@ -159,9 +143,12 @@ pub(crate) struct EtcdStatus {
     /// The etcd that its disk names.
     pub remembered: Option<EtcdCluster>,
     /// The last one that it knows to have been agreed on, under any hosts file.
-    pub agreed: Founding,
+    pub agreed: Succession,
     /// Its [`Config::former_hosts`](crate::Config::former_hosts).
     pub former_hosts: Arc<[FormerHosts]>,
+    /// Its [`Config::floor`](crate::Config::floor). A launcher's record that it has read stands in for former machines,
+    /// even if its disk then hangs.
+    pub floor: Time,
     /// A member that it could run. Each is started once at most, so none ever votes with an old or empty disk.
     pub offered: Option<EtcdMember>,
     pub running: Option<EtcdMember>,

@@ -113,9 +113,8 @@ impl Session {
         }
         let before = self.cluster.clone();
         self.adopt_latest(followers);
-        let committed = self.state.as_ref().and_then(|state| state.commit.as_ref());
-        let committed = committed.map(|commit| commit.checkpoint);
-        if let Err(why) = founding::take_over(&mut self.cluster, committed, plan, followers, cx.config) {
+        let Some(state) = &self.state else { return false };
+        if let Err(why) = founding::take_over(&mut self.cluster, state, plan, followers, cx.config) {
             self.note_outage(why, cx);
             return false;
         }

@@ -23,7 +23,7 @@ pub struct Site {
 
 impl Site {
     /// Whose first machines have the run's hosts, one each.
-    fn of(hosts: usize) -> Self {
+    pub fn of(hosts: usize) -> Self {
         Self { disks: vec![Disk::default(); 16], lines: (0..hosts).collect(), etcds: BTreeMap::new() }
     }
 
@@ -98,6 +98,12 @@ impl Site {
         (world.lines, self.lines) = (lines.clone(), lines);
     }
 
+    /// Empties these machines' disks, while the power is cut.
+    pub fn empty_disks(&mut self, world: &mut World, machines: &[usize]) {
+        self.hosts_on(machines).into_iter().for_each(|host| world.destroy(host));
+        machines.iter().for_each(|&machine| self.disks[machine] = Disk::default());
+    }
+
     /// Has fewer than half of the machines miss some commits, and returns the others.
     pub fn leave_some_behind(&self, world: &mut World) -> Vec<usize> {
         let listed = self.listed();
@@ -112,7 +118,7 @@ impl Site {
     }
 
     /// Starts all but the `late` machines.
-    fn boot_without(&self, world: &mut World, late: &[usize]) {
+    pub fn boot_without(&self, world: &mut World, late: &[usize]) {
         let late = self.hosts_on(late);
         world.hosts().filter(|host| !late.contains(host)).for_each(|host| world.boot(host));
         world.commits_within(13 * SECOND);

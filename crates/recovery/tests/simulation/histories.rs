@@ -22,6 +22,8 @@ struct Spell {
     way: Way,
     /// The machines that took part in one of its commits.
     witnesses: Vec<usize>,
+    /// Whether disks were lost just before it.
+    follows_loss: bool,
 }
 
 impl Way {
@@ -58,19 +60,22 @@ impl Way {
             == (&other.lines, other.has_launcher(), other.site_etcd)
     }
 
+    /// Whether it has a record of the last commit, whatever its machines' disks hold.
+    fn has_record(&self, spells: &[Spell]) -> bool {
+        let last = spells.iter().rposition(|spell| !spell.witnesses.is_empty()).unwrap();
+        let mut since = spells[last..].iter().map(|spell| &spell.way).chain([self]);
+        self.site_etcd.is_some() && self.site_etcd == spells[last].way.site_etcd
+            || since.all(|way| way.starter == Starter::Launcher)
+    }
+
     /// Whether `docs/recovery.md` promises that no commit is taken back, if these machines start before the rest.
     fn keeps_commits(&self, early: &[usize], spells: &[Spell]) -> bool {
         let last = spells.iter().rposition(|spell| !spell.witnesses.is_empty()).unwrap();
         let has_any =
             |spell: &Spell, machines: &[usize]| spell.witnesses.iter().any(|it| machines.contains(it));
-        let has_record = self.site_etcd.is_some() && self.site_etcd == spells[last].way.site_etcd
-            || spells[last..]
-                .iter()
-                .map(|spell| &spell.way)
-                .chain([self])
-                .all(|way| way.starter == Starter::Launcher);
-        if has_record || !has_any(&spells[last], &self.lines) {
-            return has_record;
+        let has_loss_after = |at: usize| spells[at + 1..].iter().any(|spell| spell.follows_loss);
+        if self.has_record(spells) || !has_any(&spells[last], &self.lines) || has_loss_after(last) {
+            return self.has_record(spells);
         }
         let awaits_all = !self.has_launcher() && self.site_etcd.is_none();
         let Some(known) = spells.iter().rposition(|spell| has_any(spell, early)) else { return awaits_all };
@@ -79,7 +84,7 @@ impl Way {
         let has_told = |at: usize| {
             ways[..at].iter().all(|way| !ways[at].covers(way) || ways[at].is_same_hosts_file(way))
         };
-        awaits_all || known == last || (0..ways.len()).all(has_told)
+        awaits_all || known == last || !has_loss_after(known) && (0..ways.len()).all(has_told)
     }
 }
 
@@ -98,63 +103,78 @@ fn commit_on_few(world: &mut World, site: &Site) -> Vec<usize> {
 
 #[test]
 fn a_commit_holds_through_any_changes_of_hosts_launcher_and_etcd() {
+    for_each_seed(|world| live_a_history(world, 0.0));
+}
+
+#[test]
+fn and_through_the_loss_of_any_disks_while_a_record_stands_in_for_them() {
     for_each_seed(|world| {
-        let lines = Vec::from_iter(0..world.machines.len());
-        let mut site = Site::new_on(world, lines.clone());
-        let way =
-            Way { lines, starter: world.setup.starter, site_etcd: world.setup.has_site_etcd.then_some(0) };
-        commit_with_every_host(world);
-        let mut spells = vec![Spell { witnesses: site.listed(), way }];
-        // The last spell in which every listed machine took part in a commit.
-        let mut whole = 0;
-        for _ in 0..5 {
-            let ahead = commit_on_few(world, &site);
-            let (way, early) = loop {
-                let way = Way::draw(world, &spells);
-                let chance = [0.0, 0.0, 0.6, 1.0][world.random.below(4) as usize];
-                let is_early = Vec::from_iter(
-                    (0..MACHINES).map(|it| !ahead.contains(&it) || world.random.chance(chance)),
-                );
-                let early = Vec::from_iter(way.lines.iter().copied().filter(|&machine| is_early[machine]));
-                if world.setup.has_store || way.keeps_commits(&early, &spells) {
-                    break (way, early);
-                }
-            };
-            site.list(world, way.lines.clone());
-            world.log(format_args!("{way:?}, of which {early:?} start"));
-            site.give_etcd(world, way.site_etcd);
-            world.setup.starter = way.starter;
-            if way.starter == Starter::ForgetfulLauncher {
-                world.launcher_record = Default::default();
-            }
-            let before = world.promises.announced;
-            site.hosts_on(&early).into_iter().for_each(|host| world.boot(host));
-            let lacks_nobody = spells[whole..].iter().enumerate().all(|(at, Spell { way: former, .. })| {
-                former.lines == way.lines || at == 0 && former.lines.iter().all(|it| way.lines.contains(it))
-            });
-            let mut witnesses = Vec::new();
-            if world.random.chance(0.2) {
-                // The power fails while they take over.
-                let span = STEP * world.random.below(30) as u32;
-                world.run_for(span);
-                world.cut_power();
-            } else {
-                // A minority waits this long for more hosts.
-                world.commits_within(35 * SECOND);
-                if lacks_nobody && world.random.chance(0.6) {
-                    commit_with_every_host(world);
-                    whole = spells.len();
-                } else {
-                    world.commits_within(3 * SECOND);
-                }
-            }
-            if world.promises.announced > before {
-                witnesses
-                    .extend(world.last_plan().members.iter().map(|member| way.lines[member.host.index()]));
-            } else {
-                world.cut_power();
-            }
-            spells.push(Spell { way, witnesses });
+        if world.setup.starter == Starter::Launcher {
+            live_a_history(world, 0.5)
         }
     });
+}
+
+/// `loss` is the chance that some machines come back with empty disks, wherever that must do no harm.
+fn live_a_history(world: &mut World, loss: f64) {
+    let lines = Vec::from_iter(0..world.machines.len());
+    let mut site = Site::new_on(world, lines.clone());
+    let way = Way { lines, starter: world.setup.starter, site_etcd: world.setup.has_site_etcd.then_some(0) };
+    commit_with_every_host(world);
+    let mut spells = vec![Spell { witnesses: site.listed(), way, follows_loss: false }];
+    // The last spell in which every listed machine took part in a commit.
+    let mut whole = 0;
+    for _ in 0..5 {
+        let ahead = commit_on_few(world, &site);
+        let (way, early) = loop {
+            let way = Way::draw(world, &spells);
+            let chance = [0.0, 0.0, 0.6, 1.0][world.random.below(4) as usize];
+            let is_early =
+                Vec::from_iter((0..MACHINES).map(|it| !ahead.contains(&it) || world.random.chance(chance)));
+            let early = Vec::from_iter(way.lines.iter().copied().filter(|&machine| is_early[machine]));
+            if world.setup.has_store || way.keeps_commits(&early, &spells) {
+                break (way, early);
+            }
+        };
+        site.list(world, way.lines.clone());
+        world.log(format_args!("{way:?}, of which {early:?} start"));
+        site.give_etcd(world, way.site_etcd);
+        world.setup.starter = way.starter;
+        if way.starter == Starter::ForgetfulLauncher {
+            world.launcher_record = Default::default();
+        }
+        let follows_loss = loss > 0.0 && way.has_record(&spells) && world.random.chance(loss);
+        if follows_loss {
+            let lost = Vec::from_iter((0..MACHINES).filter(|_| world.random.chance(0.5)));
+            site.empty_disks(world, &lost);
+        }
+        let before = world.promises.announced;
+        site.hosts_on(&early).into_iter().for_each(|host| world.boot(host));
+        let lacks_nobody = spells[whole..].iter().enumerate().all(|(at, Spell { way: former, .. })| {
+            former.lines == way.lines
+                || at == 0 && loss == 0.0 && former.lines.iter().all(|it| way.lines.contains(it))
+        });
+        let mut witnesses = Vec::new();
+        if world.random.chance(0.2) {
+            // The power fails while they take over.
+            let span = STEP * world.random.below(30) as u32;
+            world.run_for(span);
+            world.cut_power();
+        } else {
+            // A minority waits this long for more hosts.
+            world.commits_within(35 * SECOND);
+            if lacks_nobody && world.random.chance(0.6) {
+                commit_with_every_host(world);
+                whole = spells.len();
+            } else {
+                world.commits_within(3 * SECOND);
+            }
+        }
+        if world.promises.announced > before {
+            witnesses.extend(world.last_plan().members.iter().map(|member| way.lines[member.host.index()]));
+        } else {
+            world.cut_power();
+        }
+        spells.push(Spell { way, witnesses, follows_loss });
+    }
 }

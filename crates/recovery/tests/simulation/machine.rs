@@ -31,6 +31,8 @@ pub struct Machine {
     pub listing_delay: Duration,
     /// Whether its disk gets no further once it comes to a record, though it answers probes.
     pub hangs_on_records: bool,
+    /// Whether a host that is started by hand finds the launcher's record there.
+    pub has_launchers_folder: bool,
     pub sickness: Option<Sickness>,
 }
 

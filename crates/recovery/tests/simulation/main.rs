@@ -9,6 +9,7 @@ mod endings;
 mod etcd;
 mod faults;
 mod floors;
+mod forks;
 mod histories;
 mod late_lines;
 mod long_runs;

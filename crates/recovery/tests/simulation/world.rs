@@ -200,6 +200,8 @@ impl World {
             Starter::Launcher => Some(self.launcher_record),
             Starter::ForgetfulLauncher => Some(Time::ZERO),
         };
+        let found = self.machines[me.index()].has_launchers_folder.then_some(self.launcher_record);
+        let announced = launcher_floor.or(found).unwrap_or_default();
         let mut config = Config {
             me,
             locations: self.promises.locations.clone(),
@@ -218,14 +220,14 @@ impl World {
             checkpoint_every: self.setup.checkpoint_every,
             until: self.setup.until,
             launcher_floor,
-            floor: launcher_floor.unwrap_or_default(),
+            floor: announced,
             former_hosts: Arc::default(),
             agreed: Default::default(),
         };
         let current = self.hosts_file();
         let Machine { process, disk, .. } = &mut self.machines[me.index()];
         for (&host, folder) in disk.other_folders.iter().chain([(&me, &disk.memory)]) {
-            folder.tell(&mut config, &current, Some(host), launcher_floor.unwrap_or_default());
+            folder.tell(&mut config, &current, Some(host), announced);
         }
         if !disk.memory.contains(current.id) {
             disk.memory.add(current.clone());

@@ -244,14 +244,34 @@ impl Site {
 
     /// Keeps a host stopped for most of the time, until the run goes on without its workers.
     pub fn starve(&mut self, host: usize) {
-        let pid = self.pid(host);
+        let (pid, began) = (self.pid(host), Instant::now());
         self.wait_until("it is relieved", |site| {
+            // Where the others are starved too, it is rightly no exception. There it must keep falling silent.
+            if began.elapsed() > Duration::from_secs(5) && site.are_others_short_of_cores(host) {
+                signal(&pid, Signal::STOP);
+                let stopped = Instant::now();
+                site.wait_until("the others go on", |site| {
+                    (!site.works(host) || stopped.elapsed() > Duration::from_secs(10)).then_some(())
+                });
+            }
             for (how, millis) in [(Signal::STOP, 150), (Signal::CONT, 50)] {
                 signal(&pid, how);
                 thread::sleep(Duration::from_millis(millis));
             }
             (site.relieved().contains(&host) && !site.works(host)).then_some(())
         });
+    }
+
+    /// Whether another host's workers have waited for cores for half as long as they have run, or longer.
+    fn are_others_short_of_cores(&self, host: usize) -> bool {
+        let roster = self.roster();
+        let others = roster["workers"].as_array().unwrap().iter().filter(|worker| worker["host"] != host);
+        others.filter_map(|it| fs::read_to_string(format!("/proc/{}/schedstat", it["pid"])).ok()).any(
+            |line| {
+                let times = Vec::from_iter(line.split_whitespace().map(|time| time.parse::<u64>().unwrap()));
+                times[1] * 2 > times[0]
+            },
+        )
     }
 
     /// Cuts the power of the `old` machines, wipes their disks, and starts this many `new` ones.

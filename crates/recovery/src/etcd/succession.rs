@@ -1,0 +1,86 @@
+//! Which of a run's etcds came after which.
+//!
+//! Numbers alone don't tell. A run that goes on from a record need not meet the former machines, so it may count
+//! generations afresh. And an earlier etcd may have as high a floor, if it made no commit or one that the record lacks.
+//! So each etcd also names those that it takes over from.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::Time;
+
+use crate::{EtcdCluster, FormerHosts};
+
+/// How many hosts files are passed on from one etcd to the next.
+const MOST: usize = 32;
+
+/// An etcd's place among those that the run has had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Founding {
+    pub(crate) generation: u32,
+    pub(super) floor: Time,
+    pub(super) epoch: u64,
+}
+
+impl Founding {
+    fn is_after(self, other: Self) -> bool {
+        self.generation > other.generation && self.floor >= other.floor
+    }
+
+    pub(super) fn raise_to(&mut self, other: Self) {
+        (self.generation, self.floor) = (self.generation.max(other.generation), self.floor.max(other.floor));
+        self.epoch = self.epoch.max(other.epoch);
+    }
+}
+
+/// Hosts files, each with the last etcd that was known of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessors(Vec<(u64, Founding)>);
+
+impl Predecessors {
+    pub(super) fn add(&mut self, id: u64, etcd: Founding) {
+        match self.0.iter_mut().find(|(known, _)| *known == id) {
+            Some((_, last)) => last.raise_to(etcd),
+            None => self.0.push((id, etcd)),
+        }
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|&(id, etcd)| self.add(id, etcd));
+    }
+
+    /// One that is forgotten is merely waited for again, if a machine turns up that remembers it.
+    pub(super) fn forget_oldest(&mut self) {
+        self.0.sort_unstable_by_key(|&(id, etcd)| (Reverse(etcd), id));
+        self.0.truncate(MOST);
+    }
+
+    fn contains(&self, former: &FormerHosts) -> bool {
+        let named = self.0.iter().find(|(id, _)| *id == former.id).map(|(_, etcd)| *etcd).unwrap_or_default();
+        named.generation >= former.last.generation && named.epoch >= former.last.epoch
+    }
+}
+
+/// The last etcd that is known to have been agreed on, and those from which it or an earlier one took over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    last: Founding,
+    pub(super) predecessors: Predecessors,
+}
+
+impl Succession {
+    pub(super) fn of(etcd: &EtcdCluster) -> Self {
+        let agreed = Self { last: etcd.founding(), predecessors: etcd.predecessors.clone() };
+        if etcd.is_founded() { agreed } else { Self::default() }
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.last = self.last.max(other.last);
+        self.predecessors.forget_oldest();
+        self.predecessors.merge(&other.predecessors);
+    }
+
+    pub(super) fn has_taken_over_from(&self, former: &FormerHosts) -> bool {
+        self.last.is_after(former.last) && self.predecessors.contains(former)
+    }
+}

@@ -1,0 +1,99 @@
+//! A run that goes on from a record tells the former machines nothing, so its etcds' generations and floors may not be in
+//! the order of time. Such runs are then started without that record.
+
+use crate::floors::Site;
+use crate::machine::Sickness;
+use crate::old_disks::commit_with_every_host;
+use crate::world::{Setup, Starter, World};
+use crate::{SECOND, under_way};
+
+/// Launches the run on seven new machines, of which three fall behind. Then it is started by hand on those three and the
+/// first three, and must wait for more.
+fn move_away_and_come_back(world: &mut World, site: &mut Site, site_etcd: Option<u64>) {
+    site.list(world, (3..10).collect());
+    site.give_etcd(world, None);
+    commit_with_every_host(world);
+    let ahead = site.leave_some_behind(world);
+
+    site.list(world, (0..10).filter(|machine| !ahead.contains(machine)).collect());
+    site.give_etcd(world, site_etcd);
+    world.setup.starter = Starter::Hand;
+    world.boot_all();
+    assert!(!world.commits_within(60 * SECOND) && world.has_said("only 3 of the former 7 machines"));
+    site.list(world, (0..10).collect());
+    commit_with_every_host(world);
+}
+
+#[test]
+fn a_commit_that_the_launcher_never_heard_of_does_not_make_the_sites_etcd_the_latest() {
+    let mut world = under_way(Setup { starter: Starter::Launcher, has_site_etcd: true, ..Setup::of(3) });
+    assert!(world.run_until(10 * SECOND, |world| {
+        let commit = world.site_etcd.as_ref().and_then(|state| state.commit.as_ref());
+        commit.is_some_and(|commit| commit.time() > world.launcher_record)
+    }));
+    move_away_and_come_back(&mut world, &mut Site::of(3), Some(0));
+}
+
+#[test]
+fn an_etcd_that_made_no_commit_does_not_take_over_from_one_that_came_after_it() {
+    let mut world = under_way(Setup { starter: Starter::Launcher, ..Setup::of(3) });
+    let mut site = Site::of(3);
+    site.list(&mut world, (0..3).collect());
+    world.setup.checkpoint_every = Some(60 * SECOND);
+    world.boot_all();
+    assert!(!world.commits_within(SECOND / 2));
+    let etcd = world.machines[0].disk.memory.etcd(world.hosts_file().id).unwrap();
+    assert!(etcd.generation == 2 && etcd.version > 0, "{etcd:?}");
+    world.setup.checkpoint_every = Some(SECOND);
+    move_away_and_come_back(&mut world, &mut site, None);
+}
+
+#[test]
+fn a_launchers_record_is_the_floor_though_only_a_host_whose_disk_hangs_has_read_it() {
+    let mut world = under_way(Setup { starter: Starter::Launcher, ..Setup::of(7) });
+    let mut site = Site::of(7);
+    let ahead = site.leave_some_behind(&mut world);
+    site.list(&mut world, (0..7).collect());
+    site.give_etcd(&mut world, Some(0));
+    world.setup.starter = Starter::Hand;
+    let reader = &mut world.machines[ahead[0]];
+    (reader.has_launchers_folder, reader.sickness) = (true, Some(Sickness::DiskHangs));
+    site.boot_without(&mut world, &ahead[1..]);
+    assert!(world.commits_within(120 * SECOND));
+}
+
+#[test]
+fn machines_from_which_a_lone_host_has_taken_over_are_not_waited_for_again() {
+    let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(2) });
+    let mut site = Site::of(2);
+    site.list(&mut world, vec![0]);
+    commit_with_every_host(&mut world);
+    site.list(&mut world, vec![0, 2, 3, 4]);
+    site.give_etcd(&mut world, Some(0));
+    site.boot_without(&mut world, &[4]);
+    assert!(world.commits_within(60 * SECOND));
+}
+
+#[test]
+fn nor_from_a_site_etcd_that_the_run_went_back_to_without_its_machines() {
+    let mut world = under_way(Setup { starter: Starter::Launcher, has_site_etcd: true, ..Setup::of(9) });
+    let mut site = Site::of(9);
+    site.list(&mut world, vec![0, 10, 11]);
+    site.give_etcd(&mut world, None);
+    world.setup.checkpoint_every = Some(60 * SECOND);
+    world.boot_all();
+    assert!(!world.commits_within(SECOND / 2));
+
+    site.list(&mut world, (0..9).collect());
+    site.give_etcd(&mut world, Some(0));
+    world.setup.checkpoint_every = Some(SECOND);
+    site.boot_without(&mut world, &[0]);
+    site.hosts_on(&[1]).into_iter().for_each(|host| world.crash(host));
+    assert!(world.commits_within(60 * SECOND) && world.commits_within(60 * SECOND));
+
+    site.list(&mut world, vec![0, 1, 10, 11]);
+    site.give_etcd(&mut world, None);
+    world.setup.starter = Starter::Hand;
+    world.boot_all();
+    assert!(!world.commits_within(60 * SECOND) && world.has_said("only 2 of the former 9 machines"));
+}
