@@ -25,7 +25,7 @@ wait and then the commits, and a launcher's test demands what they did.
 
 Every byte that the five and the launcher can read is the same in both, for as long as M stays silent, and it may do so for any time. In 1 they must print `commit` at T and exit
 with 0, since a dead machine may cost only time. In 2 that line takes a commit back. No program does both. With old disks in place of empty ones, 1 is a run that
-lost its power when those disks were new; the launcher's record may be as old, and look as good. So a run must choose. Hosts that are started by hand with their own etcd have no other record, and wait.
+lost its power when those disks were new; the launcher's record may be as old, and look as good; if it is gone, 1 has lost the launcher's disk too. So a run must choose. Hosts that are started by hand with their own etcd have no other record, and wait.
 A launcher and `--etcd` go on, since their record makes 2 rare, and waiting would let one dead machine in a hundred stop every commit of a new run.
 
 Tests: `floors::a_new_run_stops_at_until_though_a_machine_is_dead` shows 1. `floors::a_commit_outlives_the_launchers_record_and_three_disks`, `floors::a_first_launch_keeps_…`
@@ -33,3 +33,5 @@ and `floors::a_first_start_with_the_sites_etcd_keeps_…` show 2, and are expect
 
 **A fix that failed.** We had a launcher with no record, and an empty `--etcd`, wait for every listed host. Those three tests then keep their commits, but 1 fails,
 and so do ten others in which a run must commit while a machine stays away. It would not help with an old record either. So it was taken out.
+
+**Checked independently.** The proof holds for the three tests. It shows that a run must choose between two promises, and not that it has to choose as it does.

@@ -20,7 +20,7 @@ and those missed a run that went back to an earlier hosts file or `--etcd`: the 
 also waited for ever, though every host was there, if three had never started under `--etcd`.
 
 **Second fix.** One rule replaces those. The site's etcd, and a lone host that takes over, get a generation like the run's own, which the former machines sync before anything is announced.
-A former hosts file is waited for until an etcd with a higher generation and no lower floor has been agreed on, or the site's holds a commit above its floor. While a listed host is missing,
+A former hosts file is waited for until an etcd with a higher generation and no lower floor has been agreed on (but see the third fix). While a listed host is missing,
 the former machines that answer must themselves have been enough to commit. Under the same lines, all hosts are always enough.
 
 **Its tests.** In the recovery simulation, `floors::so_does_one_that_goes_back_to_the_hosts_file_that_it_had_before`, `floors::and_one_that_goes_back_to_a_site_etcd_that_it_had_before`,
@@ -29,5 +29,15 @@ and `histories`, which draws five changes in a row. It now runs the hosts' own c
 
 **Its cost.** A run that drops or changes `--etcd`, or goes back to one, prints no `commit` line while three of the former machines are missing, and says so. Machines that never started there
 count as missing, unless the lines are the same and all hosts answer. With `--etcd`, hosts sync `etcd.json` once more in an epoch. That file and a host's status have other fields.
+
+**Checked independently.** The second fix held in random histories that lose disks (`histories::and_through_…`). It broke, with no disk lost, where a launcher's record had stood in for the former
+machines and the run was later started without it. An earlier etcd then seemed to be the later: the site's, if it held a commit that the launcher never heard of; and any that made no commit. It also broke
+when only a host whose disk hung had read the launcher's record, which then stood in for the former machines without being anybody's floor.
+
+**Third fix.** Each etcd names those that it takes over from, and retires no other. The site's notes each epoch's number, so that a return to it shows. Its commit retires a former etcd only if this very epoch made it.
+A host tells its leader the floor that it has read without waiting for a listing. The tests are in `forks`, in the recovery simulation. Nobody else has tried to break this fix.
+
+**Its cost.** A machine that remembers an etcd from which none here has taken over makes the run wait for that one's machines, unless a record stands in for them. With `--etcd`, hosts sync `etcd.json` once more in an epoch.
+That file, statuses and heartbeats carry the names, of about 32 hosts files at most beside those that the folders remember.
 
 **What is left** is a run in which only slow machines know that it has been started in another way. [No program can mend that](l2-three-old-disks.md).

@@ -13,3 +13,6 @@ test that lacks root fails.
 
 **Checked independently.** Each demands what it did wherever its old assumption holds. They passed with a follower paused for 2 s,
 etcd's first member paused for 8 s, a host stopped for 0.9 s, and four tutorials on the same ports.
+
+**Two more, on a crowded machine.** `Site::starve` waited in vain for a relief, since a starved host is rightly no exception where all are. If the others' workers are short of cores, it now also keeps the host
+silent. And the two tests of `disks::check_copies` counted exact copies though a host had fallen silent, and the others had made up for it. They now demand at least three in that case, and exactly three otherwise.

@@ -23,10 +23,29 @@ fn copies(site: &Site, time: u64) -> Vec<usize> {
     copies
 }
 
+/// Whether an epoch has lacked a host that was not relieved, from this line on. A busy machine may silence any. The
+/// others then rightly make up for its copies, and take a checkpoint to admit it.
+fn has_missed_a_host(site: &Site, since: usize) -> bool {
+    let (mut relieved, mut has_missed) = (Vec::new(), false);
+    for (at, (_, line)) in site.lines().into_iter().enumerate() {
+        let hosts = line["hosts"].as_array().cloned().unwrap_or_default();
+        if line["reason"] == "slow" {
+            relieved.extend(hosts);
+        } else if line["type"] == "started" && at >= since {
+            let absent = Vec::from_iter((0..5).filter(|&host| hosts.iter().all(|it| it["host"] != host)));
+            has_missed |= absent.len() > 1 || absent.iter().any(|&host| !relieved.contains(&host.into()));
+        }
+    }
+    has_missed
+}
+
 /// A relieved host stores no file. If it is relieved after the first this many `reliefs`, it may still have a
 /// copy, for which the others make up.
-fn has_three_copies(site: &Site, time: u64, reliefs: usize) -> bool {
+fn has_three_copies(site: &Site, time: u64, (reliefs, since): (usize, usize)) -> bool {
     let (copies, relieved) = (copies(site, time), site.relieved());
+    if has_missed_a_host(site, since) {
+        return copies.len() >= 3 && copies.iter().all(|&count| count >= 3);
+    }
     let crews = if relieved.is_empty() { 5 } else { 4 };
     let allowed = 3..=3 + usize::from(relieved.len() > reliefs);
     copies.len() >= crews && copies.iter().all(|count| allowed.contains(count))
@@ -35,11 +54,16 @@ fn has_three_copies(site: &Site, time: u64, reliefs: usize) -> bool {
 /// Holds a site of five hosts to the rules for copies.
 fn check_copies(mut site: Site) {
     let reliefs = site.relieved().len();
+    let since = site.lines().iter().rposition(|(_, line)| line["type"] == "started").unwrap();
     (0..6).for_each(|_| site.await_commit());
     site.cut_power();
-    assert!(has_three_copies(&site, site.committed(), reliefs), "{:?}", copies(&site, site.committed()));
     assert!(
-        checkpoint_files_in(&site.disk(0)).len() <= 3 * 4,
+        has_three_copies(&site, site.committed(), (reliefs, since)),
+        "{:?}",
+        copies(&site, site.committed())
+    );
+    assert!(
+        checkpoint_files_in(&site.disk(0)).len() <= 3 * 4 || has_missed_a_host(&site, since),
         "two checkpoints, and two on their way in or out"
     );
 
@@ -52,11 +76,11 @@ fn check_copies(mut site: Site) {
     (0..5).for_each(|host| site.start(host));
     let origin = site.await_line("resumed", |_| true)["time_ps"].as_u64().unwrap();
     site.wait_until("the lost copies are made again", |site| {
-        has_three_copies(site, origin, reliefs).then_some(())
+        has_three_copies(site, origin, (reliefs, since)).then_some(())
     });
     site.finish();
     // Only a fresh relief takes a further checkpoint, or makes more copies than were lost.
-    if site.relieved().len() == reliefs {
+    if site.relieved().len() == reliefs && !has_missed_a_host(&site, since) {
         assert_eq!(files(&site), survivors + 3);
     }
 }
