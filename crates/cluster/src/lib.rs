@@ -25,6 +25,8 @@ mod parent_death;
 mod peers;
 mod publication;
 mod publication_writer;
+mod receipts;
+mod removal;
 mod replication;
 mod results;
 mod rows;
@@ -44,12 +46,17 @@ pub use host::{Host, StopHandle};
 pub use memory::last_recorded;
 pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use parent_death::die_with_parent;
-pub use publication::{Publication, draft_of, drafted_name, write_atomically, write_once};
+pub use publication::{
+    Publication, REPORT, draft_of, drafted_name, write_atomically, write_once, write_output,
+};
 pub use publication_writer::{PublicationWriter, TableChunks};
+pub use receipts::{RECEIPTS, require_outputs, withdraw_output};
+pub use removal::{note_removal, refuse_removed_run};
 pub use settings::{Place, Settings};
 pub use shared_store::existing_store;
 pub use slow_start::say_if_slow;
-pub use tenancy::Tenancy;
+pub use tenancy::{LOCK, Tenancy};
+use warpsim_store::{held, own};
 
 /// Why a host stopped before its run did.
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
@@ -79,6 +86,21 @@ impl Error {
                 Self::BadInput(format!("{what}: {error}"))
             }
             _ => Self::Other(format!("{what}: {error}")),
+        }
+    }
+
+    /// The loss of a folder that was held open. It is bad input if it was moved.
+    pub fn of_lost_folder(error: std::io::Error) -> Self {
+        if own::is_refusal(&error) { Self::BadInput(error.to_string()) } else { Self::other(error) }
+    }
+
+    /// The same, for another process, which does not know the path of a folder that this one holds open.
+    pub fn named(self) -> Self {
+        match self {
+            Self::BadInput(text) => Self::BadInput(held::named(&text)),
+            Self::Busy(text) => Self::Busy(held::named(&text)),
+            Self::Other(text) => Self::Other(held::named(&text)),
+            Self::Stopped => Self::Stopped,
         }
     }
 

@@ -8,27 +8,28 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
-use warpsim_store::own;
+use warpsim_store::{Lock, held, own};
 
-use crate::Error;
+use crate::{Error, note_removal};
 
-pub(crate) const LOCK: &str = ".lock";
+/// The file that is locked, in a run's folder and in a host's.
+pub const LOCK: &str = ".lock";
 
 /// A host's hold on its folder.
 pub struct Tenancy {
     out: PathBuf,
     lock: PathBuf,
     /// The lock's file is kept open, so no other gets its number.
-    inode: Option<u64>,
+    inode: Option<(u64, File)>,
     /// How many launchers listen to the host. One that has no launcher counts its user as one.
     attendants: AtomicUsize,
     /// The lock on the run's folder, if that has been made anew.
-    new_lock: Mutex<Option<File>>,
+    new_lock: Mutex<Option<Lock>>,
 }
 
 impl Tenancy {
     pub(crate) fn new(out: PathBuf, lock: PathBuf) -> Self {
-        let inode = fs::metadata(&lock).ok().map(|file| file.ino());
+        let inode = own::open(&lock).and_then(|file| Ok((file.metadata()?.ino(), file))).ok();
         Self { out, lock, inode, attendants: 1.into(), new_lock: Mutex::default() }
     }
 
@@ -42,26 +43,31 @@ impl Tenancy {
         self.attendants.fetch_sub(1, Relaxed);
     }
 
-    /// Locks the run's folder again if it was removed, so that no other run takes the next commit there for its own while
-    /// this one goes on. A lock that can't be had is this run's, or that of one which will stop this host.
-    pub(crate) fn lock_again(&self) {
-        if !self.lock.exists()
-            && let Ok(file) = own::make(&self.out).and_then(|()| own::lock_file(&self.out.join(LOCK)))
-            && file.try_lock_shared().is_ok()
-        {
-            *self.new_lock.lock().unwrap_or_else(PoisonError::into_inner) = Some(file);
+    /// Readies the run's folder for a commit. If that was removed, it is marked and locked again, so that no other run takes
+    /// the commit for its own. A lock that can't be had is this run's, or that of one which will stop this host.
+    pub(crate) fn retake(&self) -> io::Result<()> {
+        if self.lock.exists() {
+            return Ok(());
         }
+        note_removal(&self.out)?;
+        if let Ok(Some(lock)) = Lock::try_take(&self.out.join(LOCK), false) {
+            *self.new_lock.lock().unwrap_or_else(PoisonError::into_inner) = Some(lock);
+        }
+        Ok(())
     }
 
     /// Fails if the host must stop. A folder that is only gone is a lost disk to a run that somebody attends. But no
     /// launcher could ever reach a host that is left alone without one, to attach to it or to stop it.
     pub fn confirm(&self) -> Result<(), Error> {
-        // Whoever owns a folder above can put one of their own in its place, with links in it.
+        held::confirm(&self.out).map_err(Error::of_lost_folder)?;
+        // Root, or this user, may have let another put a folder of their own in its place.
         if let Some(refusal) = own::open_folder(&self.out).err().filter(own::is_refusal) {
             return Err(Error::BadInput(refusal.to_string()));
         }
         let why = match fs::metadata(&self.lock) {
-            Ok(found) if self.inode.is_some_and(|inode| inode != found.ino()) => "another run has taken it",
+            Ok(found) if self.inode.as_ref().is_some_and(|(inode, _)| *inode != found.ino()) => {
+                "another run has taken it"
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.attendants.load(Relaxed) == 0 => {
                 "the launcher is gone"
             }

@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::Status;
+use warpsim_cluster::{Status, refuse_removed_run};
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, HostId};
 use warpsim_rows::Sorter;
-use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage};
+use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage, WitnessProcess};
 
 use crate::claim::Claim;
+use crate::directory::{self, BY_PRODUCTS, VERDICT};
 use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While};
 use crate::kept_checkpoints::CheckpointWriter;
@@ -27,6 +28,8 @@ use crate::{arguments, partial};
 /// How many events a sequential run lets happen between two looks at the progress bar.
 pub(crate) const EVENTS_PER_UPDATE: u64 = 1 << 18;
 
+const WITNESSING: &str = "repeating the model's calls in another process";
+
 pub(crate) fn run(
     arguments: &arguments::Run,
     (scenario, models): (&Scenario, &[ModelKind]),
@@ -38,11 +41,14 @@ pub(crate) fn run(
     watch_handlers(scenario.simulation.clone(), arguments.common.handler_limit)?;
     let me = [Process { host: 0, pid: std::process::id() }];
     display.started(HostId(0), &me, &me);
-    let out = arguments.common.out();
+    let out = claim.out.clone();
+    // It publishes even where the run is over.
+    directory::require_replaceable(&out, &[VERDICT, BY_PRODUCTS].concat())?;
     // It starts afresh, but like any run it announces nothing below the folder's last commit.
     let last =
         Stores::of_run(&out, &scenario.job, None)?.last_commit().while_("looking for the last commit")?;
     let floor = last.map_or(Time::ZERO, |last| last.time);
+    refuse_removed_run(&out, arguments.common.until, floor)?;
     let until = arguments.common.until.map_or(Time::MAX, |until| until.max(floor));
     let storing = format!("storing the rows of tables in {}", out.display());
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
@@ -59,6 +65,8 @@ pub(crate) fn run(
         });
     let mut checkpoints = checkpoints.transpose()?;
     let twin = arguments.check_handlers.then(|| scenario::rebuild(&scenario.job, models)).transpose()?;
+    let witness = || WitnessProcess::start(&scenario.job, arguments.common.handler_limit).while_(WITNESSING);
+    let check = twin.as_deref().map(|twin| witness().map(|witness| (twin, witness))).transpose()?;
     let (mut replay, start) = match branch {
         Some(branch) => {
             for piece in branch.pieces() {
@@ -75,7 +83,7 @@ pub(crate) fn run(
                 branch.commit.time(),
             )
         }
-        None => (scenario.simulation.replay(twin.as_deref()), Time::ZERO),
+        None => (scenario.simulation.replay(check), Time::ZERO),
     };
     let inherited_events = replay.totals().events();
     cuts.retain(|&cut| start < cut && cut < until);
@@ -86,6 +94,7 @@ pub(crate) fn run(
         if let Some(checkpoints) = &mut checkpoints {
             checkpoints.add_rows(&new_rows).while_(&storing)?;
             if matches!(pause, Ok(Pause::Reached)) {
+                claim.confirm()?;
                 checkpoints.keep(replay.cut(stop), replay.totals()).while_("storing a checkpoint")?;
             }
         }
@@ -121,6 +130,7 @@ pub(crate) fn run(
             }
             Err(check::Failure::Handler(diagnostic)) => return Err(Failure::Handler(diagnostic)),
             Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
+            Err(check::Failure::Witness(error)) => return Err(error).while_(WITNESSING),
         }
     }
 }
@@ -134,7 +144,8 @@ pub(crate) fn check_prefix(
 ) -> Result<(), Failure> {
     watch_handlers(scenario.simulation.clone(), handler_limit)?;
     let twin = scenario::rebuild(&scenario.job, models)?;
-    let mut replay = scenario.simulation.replay(Some(&*twin));
+    let witness = WitnessProcess::start(&scenario.job, handler_limit).while_(WITNESSING)?;
+    let mut replay = scenario.simulation.replay(Some((&*twin, witness)));
     loop {
         match replay.run(until, EVENTS_PER_UPDATE) {
             Ok(Pause::BudgetSpent(_)) => drop(replay.take_rows()),
@@ -142,6 +153,7 @@ pub(crate) fn check_prefix(
             Ok(Pause::Reached | Pause::Ended) | Err(check::Failure::Impossible(_)) => break,
             Err(check::Failure::Handler(diagnostic)) => return Err(Failure::Handler(diagnostic)),
             Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
+            Err(check::Failure::Witness(error)) => return Err(error).while_(WITNESSING),
         }
     }
     display.note(&format!("The handlers have passed their check, up to {until}."));

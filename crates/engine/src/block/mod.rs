@@ -114,7 +114,12 @@ pub(crate) struct Block<M: Model> {
 }
 
 /// The event that an LP found impossible, and why.
-type Suspension<E> = (Envelope<E>, Impossible);
+struct Suspension<E> {
+    envelope: Envelope<E>,
+    reason: Impossible,
+    /// A panic is described at once, as in a sequential run. It may have poisoned a lock in this process alone.
+    diagnostic: Option<Box<Diagnostic>>,
+}
 
 /// What a block has done on speculation in one round of GVT.
 #[derive(Default)]
@@ -148,7 +153,7 @@ impl Quota {
             kept: (options.memory.0 / 4).min(KEPT_BYTES) as usize / blocks,
             spare: options.memory.0 as usize / 8 / blocks,
             work: options.tuning.speculation.div_ceil(blocks),
-            limits_saving: options.optimism == Optimism::Auto,
+            limits_saving: matches!(options.optimism, Optimism::Auto | Optimism::None),
         }
     }
 }
@@ -206,6 +211,7 @@ impl<M: Model> Block<M> {
     /// Adds the block's part to the round's report, after a turn that took so much `work`.
     #[inline]
     pub fn report(&mut self, work: usize, output: &mut RoundOutput<M>) {
+        self.calendar.trim(work.max(self.last_cost as usize));
         self.last_cost = work as u64;
         self.saving_debt = self.saving_debt.saturating_sub(work);
         self.work += work as u64;
@@ -336,6 +342,7 @@ impl<M: Model> Turn<'_, M> {
     pub fn end(&mut self) {
         self.post_outgoing();
         self.block.calendar.swap_room(&mut self.worker.calendar_room);
+        self.block.calendar.horizon = self.plan.horizon.time();
         self.block.floor = self.block.calendar.earliest();
     }
 }

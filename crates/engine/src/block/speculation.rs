@@ -11,7 +11,7 @@ use super::{Block, Spent, Turn, Workspace};
 /// In a storm, a block does only one part in so many of its quota of work, and that in a whole round of GVT.
 const STORM_RATION: usize = 32;
 
-/// A block weighs its history after so much work, in events. Saving a large state counts as many.
+/// A block weighs its history after so much work, in events. Saving a large state counts as many, and so does sending much.
 const WEIGHING: usize = 8;
 
 /// Saving a state may take this much work, in events, which is 64 KiB and more than a router has unless its queues are
@@ -38,6 +38,11 @@ impl<M: Model> Turn<'_, M> {
     fn speculate_until(&mut self, end: usize) {
         let mut next_weighing = 0;
         while self.worker.work < end && self.block.saving_debt == 0 {
+            if self.block.calendar.is_crowded(self.block.quota.memory) {
+                self.worker.activity.memory_stalls +=
+                    u64::from(self.block.calendar.earliest() < self.plan.limit);
+                return;
+            }
             if self.worker.work >= next_weighing {
                 if self.block.is_short_of_memory() {
                     self.worker.activity.memory_stalls +=
@@ -62,7 +67,7 @@ impl<M: Model> Turn<'_, M> {
         // Keep-alives never run out, so a block with nothing real to do would fill its memory with them
         // in every round, only for the next real event to undo them all.
         if envelope.event.is_maintenance() && envelope.key > last_real {
-            if block.spent.past_the_end >= block.quota.work.div_ceil(8) {
+            if self.plan.is_certain || block.spent.past_the_end >= block.quota.work.div_ceil(8) {
                 block.calendar.push(&envelope);
                 return None;
             }
@@ -83,7 +88,7 @@ impl<M: Model> Turn<'_, M> {
         if work > FREE_SAVING && block.quota.limits_saving {
             block.saving_debt += REPAYMENT * (work - FREE_SAVING);
         }
-        self.worker.activity.speculated += 1;
+        self.worker.activity.speculated += u64::from(!self.plan.is_certain);
 
         if let Err(reason) = self.execute(&envelope, Certainty::Speculative) {
             return self.suspend(envelope, Some(before), reason);
@@ -95,7 +100,11 @@ impl<M: Model> Turn<'_, M> {
         if is_revival {
             self.worker.effects.clear();
         }
+        self.worker.work += self.worker.effects.sends.len() / WEIGHING;
         self.record(envelope, Status::Ran, before);
+        if self.plan.is_certain {
+            self.note_real_sends();
+        }
         self.dispatch();
         if is_revival {
             self.roll_back(envelope.to, envelope.key, Cause::Caution);
