@@ -12,7 +12,7 @@ use warpsim_model::Time;
 use crate::config::COPIES;
 use crate::followers::Followers;
 use crate::message::Status;
-use crate::{Config, EtcdCluster, FormerHosts, HostId, Predecessors, Succession};
+use crate::{Config, EtcdCluster, FormerHosts, HostId, Predecessors};
 
 fn all(followers: &Followers) -> impl Iterator<Item = &FormerHosts> + Clone {
     followers.values().flat_map(|follower| follower.status.etcd.former_hosts.iter())
@@ -26,12 +26,13 @@ pub(super) fn generation_after(last: Option<&EtcdCluster>, followers: &Followers
 
 /// The former hosts files from which no etcd is known to have taken over.
 pub(super) fn open<'f>(last: Option<&EtcdCluster>, followers: &'f Followers) -> Vec<&'f FormerHosts> {
-    let own = last.map(Succession::of);
+    let own = last.map(EtcdCluster::agreed);
     let mut agreed = Vec::from_iter(own.iter().chain(followers.values().map(|it| &it.status.etcd.agreed)));
     agreed.dedup();
     // Any few hosts may commit in the site's etcd, though this one has never heard of it.
     let may_have_committed = |former: &&FormerHosts| former.last.generation > 0 || former.had_site_etcd;
-    let is_open = |former: &&FormerHosts| !agreed.iter().any(|etcd| etcd.has_taken_over_from(former));
+    let is_open =
+        |former: &&FormerHosts| !agreed.iter().any(|etcd| etcd.has_taken_over_from(former.id, former.last));
     all(followers).filter(may_have_committed).filter(is_open).collect()
 }
 

@@ -67,7 +67,7 @@ impl HostsFiles {
     /// Notes that the run has this etcd under this hosts file.
     pub fn remember(&mut self, id: u64, etcd: &EtcdCluster) {
         (self.etcd, self.etcd_hosts_file) = (Some(etcd.clone()), id);
-        self.agreed.merge(&Succession::of(etcd));
+        self.agreed.merge(&etcd.agreed());
         for (_, last) in self.hosts_files.iter_mut().filter(|(file, _)| file.id == id) {
             last.raise_to(etcd.founding());
         }

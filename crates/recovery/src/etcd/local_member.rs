@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{EtcdStatus, Succession};
+use super::EtcdStatus;
 use crate::message::Orders;
 use crate::outbox::Outbox;
 use crate::{Action, Config, EtcdCluster, EtcdMember, EtcdMode, Proposal, timeouts};
@@ -33,7 +33,7 @@ impl LocalMember {
 
     pub fn note_remembered(&mut self, etcd: EtcdCluster) {
         self.known.get_or_insert_with(|| etcd.clone());
-        self.status.agreed.merge(&Succession::of(&etcd));
+        self.status.agreed.merge(&etcd.agreed());
         self.status.remembered = Some(etcd);
     }
 

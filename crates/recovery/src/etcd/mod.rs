@@ -95,6 +95,11 @@ impl EtcdCluster {
         Founding { generation: self.generation, floor: self.floor, epoch: self.epoch }
     }
 
+    fn agreed(&self) -> Succession {
+        let agreed = Succession { last: self.founding(), predecessors: self.predecessors.clone() };
+        if self.is_founded() { agreed } else { Succession::default() }
+    }
+
     pub(crate) fn is_newer_than(&self, other: Option<&Self>) -> bool {
         Some((self.generation, self.version)) > other.map(|other| (other.generation, other.version))
     }

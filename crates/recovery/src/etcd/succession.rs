@@ -9,8 +9,6 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
-use crate::{EtcdCluster, FormerHosts};
-
 /// How many hosts files are passed on from one etcd to the next.
 const MOST: usize = 32;
 
@@ -55,32 +53,27 @@ impl Predecessors {
         self.0.truncate(MOST);
     }
 
-    fn contains(&self, former: &FormerHosts) -> bool {
-        let named = self.0.iter().find(|(id, _)| *id == former.id).map(|(_, etcd)| *etcd).unwrap_or_default();
-        named.generation >= former.last.generation && named.epoch >= former.last.epoch
+    fn contains(&self, id: u64, former: Founding) -> bool {
+        let named = self.0.iter().find(|(known, _)| *known == id).map(|(_, etcd)| *etcd).unwrap_or_default();
+        named.generation >= former.generation && named.epoch >= former.epoch
     }
 }
 
 /// The last etcd that is known to have been agreed on, and those from which it or an earlier one took over.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Succession {
-    last: Founding,
+    pub(super) last: Founding,
     pub(super) predecessors: Predecessors,
 }
 
 impl Succession {
-    pub(super) fn of(etcd: &EtcdCluster) -> Self {
-        let agreed = Self { last: etcd.founding(), predecessors: etcd.predecessors.clone() };
-        if etcd.is_founded() { agreed } else { Self::default() }
-    }
-
     pub(super) fn merge(&mut self, other: &Self) {
         self.last = self.last.max(other.last);
         self.predecessors.forget_oldest();
         self.predecessors.merge(&other.predecessors);
     }
 
-    pub(super) fn has_taken_over_from(&self, former: &FormerHosts) -> bool {
-        self.last.is_after(former.last) && self.predecessors.contains(former)
+    pub(super) fn has_taken_over_from(&self, id: u64, former: Founding) -> bool {
+        self.last.is_after(former) && self.predecessors.contains(id, former)
     }
 }
