@@ -216,13 +216,17 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [T: checks that had been loosened](bugs/t-loosened-checks.md)
 - [T: tests that were skipped counted as passed](bugs/t-skipped-tests.md)
 - [T: a spare that had been silent was in no list of `run.json`](bugs/t-spare-in-no-list.md)
+- [T: tests that starve a host failed on a busy machine](bugs/t-starved-host-on-a-busy-machine.md)
 - [`check` forecast too little memory for small runs](bugs/check-forecasts-too-little-for-small-runs.md)
+- [`--check-handlers` showed no progress for minutes](bugs/check-shows-no-progress.md)
 - [D: traces from PyTorch were refused with advice that could not help](bugs/d-advice-for-pytorch-traces.md)
 - [A damaged record of an earlier commit was never replaced](bugs/damaged-old-records-stay.md)
 - [Damaged pieces of rows were not copied again](bugs/damaged-pieces-are-found-late.md)
 - [Errors at `close` were ignored, and `explain` hid failed writes](bugs/errors-at-close.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
+- [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
+- [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
