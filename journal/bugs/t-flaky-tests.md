@@ -13,3 +13,6 @@ test that lacks root fails.
 
 **Checked independently.** Each demands what it did wherever its old assumption holds. They passed with a follower paused for 2 s,
 etcd's first member paused for 8 s, a host stopped for 0.9 s, and four tutorials on the same ports.
+
+**Two more.** The tests of `disks::check_copies` counted exact copies though a host had fallen silent, and the others had rightly made up for it. A pause of 4 s failed both.
+They now demand at least three copies if an epoch has lacked a host that was not relieved, and what they did otherwise.
