@@ -33,7 +33,7 @@ impl LocalMember {
 
     pub fn note_remembered(&mut self, etcd: EtcdCluster) {
         self.known.get_or_insert_with(|| etcd.clone());
-        self.status.agreed = self.status.agreed.max(etcd.agreed());
+        self.status.agreed.merge(&etcd.agreed());
         self.status.remembered = Some(etcd);
     }
 
