@@ -22,3 +22,5 @@ detours too. Now that class never has a channel to itself, so a run that reaches
 (`a_shortest_path_with_more_valleys_than_there_can_be_channels_is_named`). The default is thus at most 255 channels, as the key is, and not 256.
 
 **Checked independently.** 141 networks with dead links, each rerun with the channels of its inventory, with one fewer and with more. The first gave the same figures, and the second a warning. Nothing broke.
+
+**Checked independently.** The count of paths of 255 valleys changed no inventory and no warning in 200 runs of every topology and routing, with and without dead links. Nothing broke.
