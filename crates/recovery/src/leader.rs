@@ -387,9 +387,10 @@ impl Leader {
         }
         let is_at_stop = stop.is_some() && epoch.recorded_time() == stop;
         let [in_one_epoch, in_all] = timeouts::LAST_COMMIT;
-        if is_at_stop && cx.now - epoch.recorded_at >= in_one_epoch
-            || cx.me.reached_stop_at.is_some_and(|at| cx.now - at >= in_all)
-        {
+        let waited = cx.now - cx.me.reached_stop_at.unwrap_or(cx.now);
+        let is_overdue = is_at_stop && cx.now - epoch.recorded_at >= in_one_epoch || waited >= in_all;
+        let is_etcd_slow = self.etcd.slow_at.is_some_and(|at| cx.now - at < in_one_epoch);
+        if is_overdue && (!is_etcd_slow || waited >= timeouts::SLOW_ETCD) {
             let outage =
                 self.etcd.outage.as_ref().map(|outage| format!("etcd does not answer: {}", outage.why));
             let why = outage.unwrap_or("too few hosts are left".into());

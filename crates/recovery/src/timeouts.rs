@@ -82,6 +82,8 @@ pub const CHECKPOINT_REQUEST: Duration = millis(10_000);
 pub const REPAIR: Duration = millis(2_000);
 /// How long the commit at `--until` may wait for hosts or for etcd: in one epoch, and in all.
 pub const LAST_COMMIT: [Duration; 2] = [millis(60_000), millis(300_000)];
+/// How long it may wait for the run's own etcd, if that is silent although its members run.
+pub const SLOW_ETCD: Duration = millis(900_000);
 /// How long a host is first left out for being slow, and how long an offence is remembered.
 pub const EVICTION: Duration = millis(30_000);
 /// How long a leader remembers that a host has lost touch with it. That is rare once timeouts have stretched.
@@ -102,7 +104,7 @@ pub const ETCD_LEASE: Duration = millis(1_000);
 pub const ETCD_MEMBER_AWAY: Duration = millis(4_000);
 /// The least and the most that a host waits before it offers an etcd member, once two have stopped on it.
 pub const ETCD_MEMBER_BACKOFF: [Duration; 2] = [millis(1_000), millis(30_000)];
-/// The run's own etcd is replaced if it is silent for this long although its members run.
+/// The run's own etcd is replaced if it is silent for this long although its members run. It doubles until one answers.
 pub const ETCD_STUCK: Duration = millis(40_000);
 /// How long a host that is done stays up for another that has yet to hear of it, or to fetch the files.
 pub const LINGER: Duration = millis(10_000);

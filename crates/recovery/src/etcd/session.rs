@@ -21,6 +21,10 @@ pub(crate) struct Session {
     adopted_at: Duration,
     /// When it was last seen not to be founded yet.
     proposed_until: Duration,
+    /// How many have been replaced for their silence since one last answered. Each doubles the time that the next gets.
+    given_up: u32,
+    /// When one was last found silent although its members ran. It may only be slow.
+    pub slow_at: Option<Duration>,
     /// Why that etcd can't have a quorum yet, in words for the user.
     obstacle: Option<String>,
     /// What that etcd held when it last answered.
@@ -82,14 +86,17 @@ impl Session {
         if self.cluster.as_ref().is_some_and(|etcd| !etcd.is_founded()) {
             self.proposed_until = cx.now;
         }
-        let silent_since =
-            self.outage.as_ref().map(|outage| outage.since.max(self.adopted_at).max(self.proposed_until));
-        let is_stuck = silent_since.is_some_and(|since| cx.now - since >= timeouts::ETCD_STUCK)
-            && self.cluster.as_ref().map(|etcd| etcd.id) == before;
+        let outage = self.outage.as_ref().filter(|_| self.cluster.as_ref().map(|etcd| etcd.id) == before);
+        let silent_since = outage.map(|outage| outage.since.max(self.adopted_at).max(self.proposed_until));
+        let silence = cx.now - silent_since.unwrap_or(cx.now);
+        let is_stuck = silence >= timeouts::ETCD_STUCK * (1 << self.given_up);
+        let is_slow = silence >= timeouts::ETCD_NOTICE && self.has_quorum(followers);
+        self.slow_at = if is_slow { Some(cx.now) } else { self.slow_at };
         let obstacle = founding::advance(&mut self.cluster, is_stuck, followers, cx).err();
         if self.cluster.as_ref().map(|etcd| etcd.id) != before {
             let (cluster, outage) = (self.cluster.take(), self.outage.take());
-            *self = Self { cluster, outage, adopted_at: cx.now, ..Self::default() };
+            let (given_up, slow_at) = (self.given_up + u32::from(is_stuck && is_slow), self.slow_at);
+            *self = Self { cluster, outage, given_up, slow_at, adopted_at: cx.now, ..Self::default() };
         }
         self.obstacle = obstacle.filter(|_| !self.has_quorum(followers));
         match self.obstacle.clone() {
@@ -156,7 +163,7 @@ impl Session {
         let Some((_, asked_at)) = self.proposing.take_if(|(sent, _)| *sent == request) else { return };
         match answer {
             Ok(state) => {
-                (self.state, self.asked_at) = (Some(state), asked_at);
+                (self.state, self.asked_at, self.given_up) = (Some(state), asked_at, 0);
                 if self.outage.take().is_some_and(|outage| outage.reported.is_some()) {
                     cx.out.notice("etcd answers again".into());
                 }

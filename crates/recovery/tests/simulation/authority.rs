@@ -1,6 +1,7 @@
 //! etcd decides what is announced; and how the run's own etcd is kept and founded anew.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
@@ -52,6 +53,28 @@ fn the_time_to_stop_at_is_not_committed_without_etcd() {
     world.boot_all();
     world.run_for(70 * SECOND);
     assert!(!world.promises.has_stopped && world.has_said("can't commit it, because etcd does not answer"));
+}
+
+#[test]
+fn an_etcd_that_is_slow_to_start_only_delays_commits() {
+    for (until, seconds) in [(None, 45), (None, 400), (Some(Time(50)), 45), (Some(Time(50)), 200)] {
+        let mut world = World::new(1, Setup { until, end: Time(1 << 40), ..Setup::of(3) });
+        world.etcd_start = seconds * SECOND;
+        world.boot_all();
+        assert!(world.commits_within(4 * seconds * SECOND), "{seconds} s, until {until:?}");
+        assert_eq!(world.failures, [""; 0]);
+    }
+}
+
+#[test]
+fn an_etcd_that_never_starts_is_not_awaited_for_ever_at_the_time_to_stop_at() {
+    let mut world = World::new(1, Setup { until: Some(Time(50)), ..Setup::of(3) });
+    world.etcd_start = Duration::from_secs(1 << 20);
+    world.boot_all();
+    assert!(
+        world
+            .run_until(920 * SECOND, |world| world.has_said("can't commit it, because etcd does not answer"))
+    );
 }
 
 #[test]

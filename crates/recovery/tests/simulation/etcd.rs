@@ -12,6 +12,7 @@ use crate::world::{STEP, World};
 pub struct MemberData {
     cluster: u64,
     pub member: EtcdMember,
+    ready_at: Duration,
     log: Log,
 }
 
@@ -37,7 +38,8 @@ impl World {
             // A learner knows nothing until it has been sent the log.
             let voters = if cluster.learner == Some(member) { Vec::new() } else { cluster.voters };
             self.promises.note_member_start(member);
-            MemberData { cluster: cluster.id, member, log: Log { voters, ..Log::default() } }
+            let ready_at = self.now + self.etcd_start;
+            MemberData { cluster: cluster.id, member, ready_at, log: Log { voters, ..Log::default() } }
         });
     }
 
@@ -117,7 +119,11 @@ impl World {
         let group = Vec::from_iter(self.hosts().filter_map(|host| {
             let machine = &self.machines[host.index()];
             let is_up = machine.process.as_ref()?.runs_etcd && self.reaches_member(asked.host, host);
-            machine.disk.etcd_member.clone().filter(|data| is_up && data.cluster == cluster.id)
+            machine
+                .disk
+                .etcd_member
+                .clone()
+                .filter(|data| is_up && data.cluster == cluster.id && data.ready_at <= self.now)
         }));
         let running = Vec::from_iter(group.iter().map(|data| data.member));
         let could_lead = |leader: &&MemberData| {

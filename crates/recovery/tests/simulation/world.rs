@@ -95,6 +95,8 @@ pub struct World {
     /// The last commit that a launcher has recorded.
     pub launcher_record: Time,
     pub is_etcd_down: bool,
+    /// How long a member of the run's own etcd takes to start.
+    pub etcd_start: Duration,
     /// Nothing gets through between these pairs of hosts.
     pub cuts: BTreeSet<(HostId, HostId)>,
     /// Nothing gets from the first host to the second, so only messages get the other way.
@@ -140,6 +142,7 @@ impl World {
             lines: (0..setup.racks.len()).collect(),
             launcher_record: Time::ZERO,
             is_etcd_down: false,
+            etcd_start: Duration::ZERO,
             cuts: BTreeSet::new(),
             one_way_cuts: BTreeSet::new(),
             loss: 0.0,
