@@ -4,9 +4,12 @@
 
 **Cause.** A commit is recorded in the store first, and then on the disk. Since [W7](w7-until-stops-at-another-runs-commit.md), a commit past `--until` that only the store knows of is refused.
 
-**Fix.** A disk already notes each epoch that its host joins. If the store's latest record is past `--until` and of such an epoch, the leader writes it to its disk before it lists that.
+**Fix.** A disk already notes each epoch that its host joins. If the store's latest record is past `--until` and of such an epoch, the host writes it to its disk before it first lists that.
 The run then stops at that commit, like any that is past `--until`.
 
 **Test.** `hung_files::a_commit_that_only_the_store_had_recorded_at_a_crash_is_still_the_runs_own`, in the cluster suite.
 
-**Cost.** None. The command is still refused if no host's disk got the record, and the next leader had no part in that epoch.
+**Cost.** With `--until` and `--store`, each host lists the store's records once. The note of an epoch from which a checkpoint was only copied now says so.
+
+**Checked independently.** Two things broke, and are fixed. Only the leader looked, so the command was still refused if it had had no part in that epoch: `so_it_is_under_a_leader_that_had_no_part_in_its_epoch`.
+And a folder that had copied another run's checkpoint, and was then given that run's name, took its later commit for its own: `stores::so_is_one_that_has_only_copied_an_earlier_checkpoint_of_that_run`.

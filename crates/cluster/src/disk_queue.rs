@@ -19,6 +19,7 @@ pub(crate) async fn serve(
     mut actions: mpsc::UnboundedReceiver<(Action, bool)>,
 ) {
     let (context, mut plan, mut all_runs) = (&context, None, context.all_runs.as_ref());
+    let mut is_complete = false;
     let notice = |error: Error| context.notice(error);
     while let Some((action, is_shared)) = actions.recv().await {
         if !context.keeps_folder().await {
@@ -38,6 +39,8 @@ pub(crate) async fn serve(
         let store = context.shared.as_ref().filter(|_| is_shared);
         let answer = match (action, &context.shared) {
             (Action::ListDisk(epoch), _) => {
+                // A store that fails is reported by whatever needs it.
+                is_complete = is_complete || complete_record(context).await.is_ok();
                 let listed = context.disk.inventory(notice).await;
                 listed.map_err(|error| context.fail(error)).ok().map(|disk| Input::DiskListed(epoch, disk))
             }
@@ -47,9 +50,6 @@ pub(crate) async fn serve(
                     shared_store::adopt(context, all_runs, shared).await.unwrap_or_else(notice);
                 }
                 let listed = persist(context, || shared.inventory(notice)).await;
-                if let Some(latest) = listed.as_ref().ok().and_then(|store| store.commits.first()) {
-                    complete_record(context, latest).await.unwrap_or_else(notice);
-                }
                 listed.map_err(|error| context.fail(error)).ok().map(|store| Input::StoreListed(epoch, store))
             }
             (Action::Start(started, _), shared) => {
@@ -104,17 +104,19 @@ async fn record(
     if let Some(shared) = shared {
         context.check_write(persist(context, || write(shared)).await)?;
     }
-    context.check_write(write(&context.disk).await)
+    context.check_write(write(&context.disk).await).inspect(|()| context.hangs.note_record())
 }
 
-/// Gives the disk the store's `latest` record, if a crash came between the two writes. A commit past `--until` that no
-/// disk knows of would be taken for another run's. The leader lists its disk after the store, and so finds it.
-async fn complete_record(context: &Context, latest: &Commit) -> Result<(), Error> {
-    if context.config.until.is_some_and(|until| until < latest.time())
-        && context.disk.has_claimed(latest.checkpoint.epoch).await?
-        && let Err(Error::Missing(_)) = context.disk.commit(latest.checkpoint).await
+/// Gives the disk the store's latest record, if a crash came between the two writes. A commit past `--until` that no
+/// disk knows of would be taken for another run's. Every host looks, since the leader may have had no part in it.
+async fn complete_record(context: &Context) -> Result<(), Error> {
+    if let Some((shared, until)) = context.shared.as_ref().zip(context.config.until)
+        && let Some(&latest) = shared.checkpoints().await?.last()
+        && until < latest.time
+        && context.disk.has_claimed(latest.epoch).await?
+        && let Err(Error::Missing(_)) = context.disk.commit(latest).await
     {
-        context.disk.record(latest).await?;
+        context.disk.record(&shared.commit(latest).await?).await?;
     }
     Ok(())
 }

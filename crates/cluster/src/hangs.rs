@@ -11,8 +11,8 @@ use warpsim_store::{DataFile, Error, FileId, Store};
 
 use crate::context::{Context, Hangs};
 
-/// How often the deadline is doubled at most.
-const MOST_DOUBLINGS: u32 = 3;
+/// This many doublings of the deadline are never taken back.
+const KEPT_DOUBLINGS: u32 = 3;
 
 /// Says which call was given up. Its thread can't be stopped, so it may yet take effect.
 #[derive(Debug, thiserror::Error)]
@@ -26,6 +26,16 @@ impl Hung {
     /// The failure to end this host's epoch with.
     pub fn blame(self, context: &Context) -> Failure {
         Failure::Hung(context.me, self.waited, self.why)
+    }
+}
+
+impl Hangs {
+    /// Takes a doubling back, or each of a long run's hangs would cost twice as much as the last. If the disk is still as
+    /// slow, the next call has time enough to earn it again.
+    pub fn note_record(&self) {
+        _ = self
+            .doublings
+            .fetch_update(Relaxed, Relaxed, |count| (count > KEPT_DOUBLINGS).then(|| count - 1));
     }
 }
 
@@ -62,7 +72,7 @@ async fn await_deadline(hangs: &Hangs, bytes: u64, on_slow: impl Fn()) -> Durati
         }
         // On a slow store the first host to give up ends all others' calls, and they must learn from it too.
         if waited * 2 >= allowed {
-            hangs.doublings.fetch_max(MOST_DOUBLINGS.min(doublings + 1), Relaxed);
+            hangs.doublings.fetch_max(doublings + 1, Relaxed);
         }
     }
     allowed
@@ -101,6 +111,25 @@ mod tests {
             let hangs = Hangs::default();
             assert!(!is_overdue(&hangs, first));
             assert_eq!(is_overdue(&hangs, 40), is_next_overdue);
+        }
+    }
+
+    #[test]
+    fn the_deadline_grows_until_the_slowest_call_fits_and_stays_so() {
+        let hangs = Hangs::default();
+        assert!((0..10).any(|_| !is_overdue(&hangs, 5000)));
+        for _ in 0..10 {
+            hangs.note_record();
+            assert!(!is_overdue(&hangs, 5000));
+        }
+    }
+
+    #[test]
+    fn hangs_with_records_between_do_not_put_the_deadline_off_for_ever() {
+        let hangs = Hangs::default();
+        for _ in 0..20 {
+            assert!(is_overdue(&hangs, 241));
+            hangs.note_record();
         }
     }
 }

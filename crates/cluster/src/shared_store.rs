@@ -174,7 +174,7 @@ async fn copy(
     commit: &Commit,
     files: &[CheckpointFileId],
 ) -> Result<(), Error> {
-    context.disk.claim(commit.checkpoint.epoch).await?;
+    context.disk.claim_copy(commit.checkpoint.epoch).await?;
     let copy = async |id| {
         let file = persist(context, || hangs::get(context, from, id)).await?;
         let (task, put) = (format!("write {}", to.name_of(id)), persist(context, || to.put(&file)));

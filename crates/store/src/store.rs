@@ -241,9 +241,17 @@ impl Store {
         self.mark(name::of_mark(name::EPOCHS, epoch)).await
     }
 
-    /// Whether this disk has [claimed](Self::claim) the epoch.
+    /// Likewise for another run's epoch, of which this run only has a copy of one checkpoint.
+    pub async fn claim_copy(&self, epoch: EpochId) -> Result<(), Error> {
+        self.write(&name::of_mark(name::EPOCHS, epoch), Bytes::from_static(b"copied")).await
+    }
+
+    /// Whether this disk has [claimed](Self::claim) the epoch itself, and not a copy.
     pub async fn has_claimed(&self, epoch: EpochId) -> Result<bool, Error> {
-        self.has(&name::of_mark(name::EPOCHS, epoch)).await
+        match self.read(&name::of_mark(name::EPOCHS, epoch), |mark| Ok(mark.is_empty())).await {
+            Err(Error::Missing(_)) => Ok(false),
+            is_own => is_own,
+        }
     }
 
     async fn mark(&self, path: Path) -> Result<(), Error> {

@@ -125,3 +125,30 @@ fn a_commit_that_only_the_store_had_recorded_at_a_crash_is_still_the_runs_own() 
         assert_eq!(json_in(&site.disk(0).join("partial.json")).unwrap()["until_ps"], 30_000_000);
     }
 }
+
+#[test]
+fn so_it_is_under_a_leader_that_had_no_part_in_its_epoch() {
+    let (mut site, mut command) = (recording_site(2), Command::new(WARPSIM));
+    let flags = format!("--run-name ours --store {}", site.path("store").display());
+    site.checkpoint_every = "1h";
+    site.flags = format!("{flags} --workers 2");
+    site.run(&["--until", "10us"]);
+    assert_eq!(site.await_exit(0), Some(0));
+
+    let records = records_in(&site.disk(0))[0].parent().unwrap().to_owned();
+    hang(&site, ONCE);
+    command.args(["run", SCENARIO, "--until", "30us"]);
+    site.spawn(sick(&site, command, "write", records.to_str().unwrap()), site.disk(0));
+    site.wait_until("it writes the disk's record", |site| (!site.path(ONCE).exists()).then_some(()));
+    site.cut_power();
+    site.assert_no_process_is_left();
+
+    // That folder is now the second machine's, and a new machine leads.
+    fs::rename(site.disk(0).join("hosts/0"), site.disk(0).join("hosts/1")).unwrap();
+    fs::rename(site.disk(0), site.disk(1)).unwrap();
+    site.flags = format!("{flags} --until 20us");
+    site.start(0);
+    site.wait_until("it leads", |site| site.stderr().contains("1 of 2").then_some(()));
+    site.start(1);
+    assert_eq!(site.await_exit(0), Some(0));
+}

@@ -93,6 +93,21 @@ fn a_new_folder_is_refused_if_its_name_in_the_store_is_past_its_until() {
 }
 
 #[test]
+fn so_is_one_that_has_only_copied_an_earlier_checkpoint_of_that_run() {
+    let mut site = with_store(1);
+    site.run(&["--workers", "1", "--run-name", "first", "--keep-checkpoints"]);
+    site.await_commit();
+    let until = site.committed();
+    site.await_commit();
+    site.cut_power();
+    site.assert_no_process_is_left();
+    for (name, status) in [("second", 0), ("first", 2)] {
+        let command = format!("run --workers 1 --until {until}ps --run-name {name}");
+        assert_eq!(run_program(&mut site, WARPSIM.as_ref(), 1, &command), Some(status));
+    }
+}
+
+#[test]
 fn a_sequential_run_goes_no_lower_than_its_folders_last_commit() {
     let mut site = Site::new(Wiring::loopback(1));
     run(&mut site, 0, "run --workers 2 --until 30us");
