@@ -167,6 +167,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [H1: hosts that kept pausing stopped a healthy majority for ever](bugs/h1-waits-put-off-for-ever.md)
 - [H2: each recovery made heartbeats and etcd's value larger](bugs/h2-commits-grow-with-epochs.md)
 - [H3: hosts that listed their disks slowly were left out for ever](bugs/h3-slow-listings.md)
+- [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [H4: one piece lost from a store stopped all commits](bugs/h4-lost-rows-in-a-store-stop-commits.md)
 - [H5: a damaged file that could not be removed failed every epoch](bugs/h5-damaged-file-that-stays.md)
 - [H6: a passing fault was final at the launcher](bugs/h6-passing-fault-retires-a-host.md)
