@@ -119,6 +119,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [L11: commits were announced that the store lacked](bugs/l11-store-that-one-host-lacks.md)
 - [L12: hosts left before large tables were copied](bugs/l12-hosts-leave-before-the-result-is-copied.md)
 - [L13: a user's own files were overwritten and removed](bugs/l13-users-files-destroyed.md)
+- [Another run's `result.json` was taken for a run's own](bugs/a-copied-verdict-was-taken-for-the-runs.md)
 - [L14: with long links, a busy run took no checkpoint](bugs/l14-long-links-stop-checkpoints.md)
 - [L15: under `ulimit -v`, a run could not load its own checkpoint](bugs/l15-resume-fails-under-ulimit-v.md)
 - [L16: a signal saved less than was promised](bugs/l16-signal-saves-too-little.md)
@@ -231,4 +232,6 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
+- [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
+- [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)

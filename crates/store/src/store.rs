@@ -20,7 +20,7 @@ use warpsim_model::Time;
 
 use crate::error::{explain, is_refusal};
 use crate::folder::{entries_of, make_folder_with};
-use crate::{Damaged, DataFile, Entry, Error, FileId, checksum, name};
+use crate::{Damaged, DataFile, Entry, Error, FileId, checksum, held, name};
 
 /// The pauses between the tries to read from a folder. S3's client tries again by itself.
 const PAUSES: [Duration; 4] = [
@@ -31,6 +31,8 @@ const PAUSES: [Duration; 4] = [
 ];
 /// Only so many are made on a disk that has bad files already. It may have thousands.
 const PAUSES_ON_A_BAD_DISK: usize = 2;
+/// A record with no more ranges of rows than this fits in one block of a disk, so abridging it would gain nothing.
+const SHORT_RECORD: usize = 256;
 
 /// A place for checkpoints. Clones are the same place.
 #[derive(Clone)]
@@ -54,6 +56,8 @@ struct Records {
     synced: Option<CheckpointId>,
     /// The damaged ones that are to go once that is another, and as late.
     discarded: BTreeSet<CheckpointId>,
+    /// The long ones that this process has written or read, which are abridged when their checkpoints are pruned.
+    long: BTreeSet<CheckpointId>,
 }
 
 impl Store {
@@ -85,7 +89,7 @@ impl Store {
     pub fn existing(folder: &std::path::Path) -> Result<Self, Error> {
         let place = folder.display().to_string();
         // A prefix of its own would be resolved to the folder's name.
-        if crate::held::is_held(folder) {
+        if held::is_held(folder) {
             let prefix =
                 Path::from_absolute_path(folder).map_err(|error| explain(place.clone(), error.into()))?;
             let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
@@ -95,6 +99,13 @@ impl Store {
             Ok(files) => Ok(Self::new(files.with_fsync(true), Some(folder.into()), place)),
             Err(error) => Err(explain(place, error.into())),
         }
+    }
+
+    /// The same store, which no other user can swap from now on. A folder must be the user's own.
+    pub fn held(self) -> Result<Self, Error> {
+        let Some(name) = &self.folder else { return Ok(self) };
+        let path = held::hold(name).map_err(|error| explain(self.place.to_string(), error.into()))?;
+        if path == *name { Ok(self) } else { Ok(Self { place: self.place, ..Self::existing(&path)? }) }
     }
 
     /// A store inside this one.
@@ -127,6 +138,11 @@ impl Store {
     /// Whether a folder has been made a store.
     pub fn is_in(folder: &std::path::Path) -> bool {
         name::FOLDERS.iter().any(|part| folder.join(part).is_dir())
+    }
+
+    /// Whether a folder is seen to lack any of those that a store is made with.
+    pub fn lacks_a_part(folder: &std::path::Path) -> bool {
+        name::FOLDERS.iter().any(|part| matches!(folder.join(part).try_exists(), Ok(false)))
     }
 
     /// Removes the half-written files that a crash left in a folder. Nobody may be writing to it.
@@ -202,8 +218,13 @@ impl Store {
             records.discarded.remove(&commit.checkpoint);
             records.synced = records.synced.max(Some(commit.checkpoint));
         }
+        self.note_if_long(commit);
         self.remove_discarded_records().await;
         Ok(())
+    }
+
+    fn note_if_long(&self, commit: &Commit) {
+        lock(&self.records).long.extend((commit.rows.len() > SHORT_RECORD).then_some(commit.checkpoint));
     }
 
     /// Gives up a damaged record of which there is no sound copy. Its name may be all that is left of the last commit,
@@ -215,7 +236,7 @@ impl Store {
 
     async fn remove_discarded_records(&self) {
         let superseded = {
-            let Records { synced, discarded } = &mut *lock(&self.records);
+            let Records { synced, discarded, .. } = &mut *lock(&self.records);
             let is_superseded =
                 |old: &CheckpointId| synced.is_some_and(|new| new != *old && new.time >= old.time);
             Vec::from_iter(discarded.extract_if(.., is_superseded))
@@ -307,7 +328,7 @@ impl Store {
                 .filter(|commit: &Commit| commit.checkpoint == checkpoint)
                 .ok_or(Damaged)
         };
-        self.read(&name::of_commit(checkpoint), open).await
+        self.read(&name::of_commit(checkpoint), open).await.inspect(|commit| self.note_if_long(commit))
     }
 
     /// Leaves a file that can't be used out of this process's listings, so that no epoch counts on it again.
@@ -371,7 +392,8 @@ impl Store {
     }
 
     /// Removes the checkpoint files that are no longer wanted, unless they are [kept](Self::keep). Pieces stay, and so
-    /// do commit records, for `warpsim verify`.
+    /// do commit records, for `warpsim verify`. But a long record is abridged: it lists the rows of every epoch so far,
+    /// and one of those for each commit would fill the disk.
     pub async fn prune(&self, retention: &Retention) -> Result<(), Error> {
         self.prune_where(|checkpoint| !retention.keeps(checkpoint)).await
     }
@@ -387,8 +409,18 @@ impl Store {
     async fn prune_where(&self, is_unwanted: impl Fn(CheckpointId) -> bool) -> Result<(), Error> {
         let (mut files, kept) =
             (self.checkpoint_files().await?, self.list(name::KEPT, name::to_epoch).await?);
-        files.retain(|file| is_unwanted(file.checkpoint) && !kept.contains(&file.checkpoint.epoch));
+        let goes = |checkpoint: &CheckpointId| is_unwanted(*checkpoint) && !kept.contains(&checkpoint.epoch);
+        files.retain(|file| goes(&file.checkpoint));
         self.remove(files.into_iter().map(FileId::Checkpoint)).await;
+        let long = Vec::from_iter(lock(&self.records).long.iter().copied().filter(goes));
+        for checkpoint in long {
+            // One that stays as it is does no harm.
+            if let Ok(Commit { totals, .. }) = self.commit(checkpoint).await {
+                let abridged = checksum::wrap(&Commit::abridged(checkpoint, totals));
+                _ = self.write(&name::of_commit(checkpoint), abridged).await;
+            }
+            lock(&self.records).long.remove(&checkpoint);
+        }
         Ok(())
     }
 
@@ -399,6 +431,12 @@ impl Store {
     }
 
     async fn write(&self, path: &Path, file: Bytes) -> Result<(), Error> {
+        // A shared store that has been wiped, or mounted again, is found by its name.
+        if let Some(folder) = self.folder.clone().filter(|folder| held::is_held(folder)) {
+            let followed = tokio::task::spawn_blocking(move || held::follow(&folder)).await;
+            let followed = followed.unwrap_or_else(|error| Err(io::Error::other(error)));
+            followed.map_err(|error| explain(self.place.to_string(), error.into()))?;
+        }
         self.objects.put(path, file.into()).await.map(drop).map_err(|error| self.failure(path, error))
     }
 
