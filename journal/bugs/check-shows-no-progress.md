@@ -9,3 +9,5 @@
 **Test.** `isolation::a_check_shows_its_progress_long_before_a_plain_run_would`, in the kernel suite.
 
 **Cost.** None.
+
+**Checked independently.** The check still writes the sequential run's result and tables, and still has its calls repeated in batches. It shows no progress while it runs all events again at the end.

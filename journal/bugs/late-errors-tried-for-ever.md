@@ -15,3 +15,5 @@ another are counted like a single host's, and end the launch by themselves. One 
 Without the fix both were still going after 23 minutes. With it they ended with status 1 after 20 and 16.
 
 **Cost.** One more reason for a launcher to exit with status 1. An error that takes an hour to come is met six times.
+
+**Checked independently.** It held. A launch with `--checkpoint-every 1h` outlived 20 kills of its leader. By reading, one fault of ten minutes makes three relapses at most, and so ends no launch.

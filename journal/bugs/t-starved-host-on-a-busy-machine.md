@@ -11,3 +11,5 @@ Their faults, waits and checks are the same.
 **Test.** `a_leader_that_is_stopped_most_of_the_time_is_relieved_of_work_and_still_gets_the_result`, `a_relieved_leader_leaves_the_account_of_until_to_its_heir` and `a_commit_is_on_three_disks_though_a_host_is_relieved`.
 
 **Cost.** None. A busy machine can still get another host relieved first, for late copies or silence, and the test then waits until that term is over.
+
+**Checked independently.** The starved host's readings are real, and its relief is still demanded. These tests would no longer notice if sound hosts were wrongly measured as starved.
