@@ -12,3 +12,8 @@ which no host writes, so whoever took it for a whole record would find its rows 
 
 **Cost.** One more small synced write for each commit, once records are that long. The format is the same. Kept checkpoints keep their whole records.
 A host that has none of a checkpoint's files, such as a spare with a store, may leave a record or two whole each time that it restarts.
+
+**Checked independently.** By reading: a record is abridged only where its checkpoint's files go too, and by a rename, so no commit is at risk. But abridged copies spread in two ways.
+The scrubber took one for a damaged record although another host had it whole, which could cost a kept checkpoint. It now takes none while its disk has files of the checkpoint
+(`a_record_is_not_replaced_with_an_abridged_one_while_any_host_has_it_whole`). And members that caught up wrote one over the whole record that they resumed from
+(`every_member_gets_the_whole_record_of_the_checkpoint_that_it_resumes_from`).

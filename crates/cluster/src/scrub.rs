@@ -122,7 +122,7 @@ impl Scrubber<'_> {
         }
     }
 
-    /// Asks the other members for a sound copy. It fails if none has sent one, and some could not be asked.
+    /// Asks the other members for a sound copy. It fails if none has sent one, and some could not be asked, or had too little.
     async fn find_copy(&mut self, entry: Entry) -> Result<Option<SoundCopy>, Failure> {
         let (context, mut plans) = (self.context, self.context.scrub.plan.subscribe());
         let plan = plans.wait_for(Option::is_some).await.ok().and_then(|plan| plan.clone());
@@ -136,6 +136,10 @@ impl Scrubber<'_> {
                 Entry::Record(checkpoint) => ask_for_record(context, host, checkpoint).await,
             };
             match copy {
+                // Otherwise abridged copies would replace the whole ones of a kept checkpoint, one by one.
+                Ok(Some(SoundCopy::Record(it))) if it.is_abridged() && self.may_hold(it.checkpoint).await => {
+                    outcome = Err(Failure::Transient(format!("{host} has only an abridged record")));
+                }
                 Ok(Some(copy)) => {
                     self.donor = Some(host);
                     return Ok(Some(copy));
@@ -145,6 +149,14 @@ impl Scrubber<'_> {
             }
         }
         outcome
+    }
+
+    /// Whether this disk may have files of the checkpoint, which are of no use without its whole record.
+    async fn may_hold(&self, checkpoint: CheckpointId) -> bool {
+        match hangs::limit(self.context, "list its files", 0, self.context.disk.checkpoint_files()).await {
+            Ok(Ok(files)) => files.iter().any(|file| file.checkpoint == checkpoint),
+            _ => true,
+        }
     }
 }
 

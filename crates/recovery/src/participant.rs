@@ -25,7 +25,7 @@ const MOST_LISTINGS: usize = 3;
 #[derive(Default)]
 pub(crate) struct Participant {
     activity: Activity,
-    /// Its answer in the last view change, the records that this names, and what has come of the next plan.
+    /// Its answer in the last view change, the whole records that this names, and what has come of the next plan.
     report: Encoded,
     listed_records: Vec<CheckpointId>,
     next_plan: Assembly<Arc<Plan>>,
@@ -196,7 +196,7 @@ impl Participant {
         out.act(Action::Start(plan.clone(), self.suspicion(config) * timeouts::LINK_FACTOR));
         // A disk that was lost or away catches up on the records that the others have.
         let mut known = Vec::from_iter(plan.origin.iter().map(|origin| &origin.commit).chain(&plan.latest));
-        known.dedup();
+        known.dedup_by_key(|commit| commit.checkpoint);
         known.retain(|commit| !self.listed_records.contains(&commit.checkpoint));
         known.into_iter().for_each(|commit| out.act(Action::Record(commit.clone())));
         self.activity = Activity::Working(plan.epoch, Work::default());
@@ -345,7 +345,8 @@ impl Participant {
                 self.floor = Some(inventory.recorded);
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
                 if *activity == Activity::Listing(of) {
-                    self.listed_records = inventory.commits.iter().map(|commit| commit.checkpoint).collect();
+                    let whole = inventory.commits.iter().filter(|commit| !commit.is_abridged());
+                    self.listed_records = whole.map(|commit| commit.checkpoint).collect();
                     let report = Report { inventory, workers, stolen: config.stolen, history };
                     (self.report, self.next_plan) =
                         (Encoded::new(out.unique(), &report), Assembly::default());

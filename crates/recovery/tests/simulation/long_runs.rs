@@ -1,10 +1,10 @@
 //! Runs with tables that go through hundreds of epochs. Each epoch adds to the rows that a commit lists.
 
-use warpsim_catalog::{EpochId, PieceRange};
+use warpsim_catalog::{Commit, EpochId, PieceRange};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 
-use crate::world::{Setup, World};
+use crate::world::{STEP, Setup, World};
 use crate::{SECOND, under_way};
 
 #[test]
@@ -104,4 +104,54 @@ fn a_recovery_gets_through_with_as_many_rows_as_a_thousand_epochs_of_a_hundred_h
         assert_eq!((plan.members.len(), plan.inherited_rows().len(), plan.lost()), (hosts, rows.len(), None));
         assert_eq!(world.promises.plans.len(), epochs + 1);
     }
+}
+
+/// Nobody may begin until every member has nearly all of the plan, so none must be waited for that never will.
+#[test]
+fn so_it_does_whatever_strikes_a_host_while_reports_and_plans_are_on_their_way() {
+    let log = |rank| PieceRange { epoch: EpochId(u64::MAX), rank, first: 0, end: 1 };
+    let rows = Vec::from_iter((0..3_000).map(log));
+    let faults: [fn(&mut World, HostId); 6] = [
+        World::crash,
+        |world, host| {
+            world.crash(host);
+            world.boot(host);
+        },
+        |world, host| world.pause(host, SECOND),
+        |world, host| world.cut_off(&[host]),
+        // Not the leader: over TCP, one that hears nothing is not heard for long either.
+        |world, _| world.one_way_cuts.extend(world.hosts().map(|other| (other, HostId(2)))),
+        |world, host| world.one_way_cuts.extend(world.hosts().map(|other| (host, other))),
+    ];
+    for (index, fault) in faults.into_iter().enumerate() {
+        for instant in 0..20 {
+            // The run's own etcd would need every host after the power cut.
+            let mut world = under_way(Setup { end: Time::MAX, has_site_etcd: true, ..Setup::of(5) });
+            world.cut_power();
+            for machine in &mut world.machines {
+                machine.disk.commits.values_mut().flatten().for_each(|commit| commit.rows.clone_from(&rows));
+                machine.disk.pieces.extend(rows.iter().flat_map(|log| log.ids()));
+            }
+            world.boot_all();
+            world.run_for(STEP * 3 * instant);
+            fault(&mut world, HostId(instant % 3));
+            world.one_way_cuts.retain(|(from, to)| from != to);
+            assert!(world.commits_within(30 * SECOND), "fault {index} at {instant}");
+        }
+    }
+}
+
+/// One host was away when the others pruned the checkpoint, and its copy is all that is left.
+#[test]
+fn every_member_gets_the_whole_record_of_the_checkpoint_that_it_resumes_from() {
+    let mut world = under_way(Setup::of(3));
+    world.cut_power();
+    let last = world.machines[0].disk.commits.values().flatten().next_back().unwrap().clone();
+    world.machines[1].disk.commits.clear();
+    let abridged = Commit::abridged(last.checkpoint, last.totals);
+    world.machines[2].disk.commits.insert(last.checkpoint, Some(abridged));
+    world.boot_all();
+    assert!(world.commits_within(10 * SECOND));
+    let records = world.machines.iter().map(|machine| machine.disk.commits[&last.checkpoint].as_ref());
+    assert_eq!(Vec::from_iter(records), [Some(&last); 3]);
 }

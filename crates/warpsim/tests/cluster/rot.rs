@@ -4,7 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::files::{checkpoint_files_in, flip_a_bit, pieces_in, records_in};
+use warpsim_catalog::Commit;
+use warpsim_store::{Entry, Store};
+
+use crate::files::{checkpoint_files_in, flip_a_bit, pieces_in, records_in, whole};
 use crate::launcher::launched;
 use crate::site::{Site, WARPSIM};
 use crate::wiring::Wiring;
@@ -37,6 +40,40 @@ fn files_that_rot_under_a_running_host_are_replaced() {
     });
     site.finish();
     assert!(site.stderr().contains("is damaged") && !site.has_recomputed());
+}
+
+#[test]
+fn a_record_is_not_replaced_with_an_abridged_one_while_any_host_has_it_whole() {
+    let mut site = Site::new(Wiring::loopback(3));
+    site.flags = "--keep-checkpoints".into();
+    site.start_all();
+    (0..3).for_each(|_| site.await_commit());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let [damaged, abridged, _] = site.wait_until("all hosts have an old record", |site| {
+        let records = [0, 1, 2].map(|host| records_in(&site.disk(host).join("hosts")));
+        let copies =
+            |name: String| records.each_ref().map(|its| its.iter().find(|it| it.ends_with(&name)).cloned());
+        let mut names = whole(records[0].clone());
+        names.sort();
+        names.pop();
+        names.into_iter().find_map(|name| match copies(name) {
+            [Some(first), Some(second), Some(third)] => Some([first, second, third]),
+            _ => None,
+        })
+    });
+    // The host that is asked first has pruned the checkpoint, since it was away when that was kept.
+    let store = Store::existing(abridged.ancestors().nth(2).unwrap()).unwrap();
+    for checkpoint in runtime.block_on(store.checkpoints()).unwrap() {
+        if abridged.to_string_lossy().ends_with(&store.name_of(Entry::Record(checkpoint))) {
+            let totals = runtime.block_on(store.commit(checkpoint)).unwrap().totals;
+            runtime.block_on(store.record(&Commit::abridged(checkpoint, totals))).unwrap();
+        }
+    }
+    let sound = fs::read(&damaged).unwrap();
+    assert_ne!(fs::read(&abridged).unwrap(), sound);
+    site.await_notice("replaced with another host's copy", |_| flip_a_bit(&damaged));
+    assert_eq!(fs::read(&damaged).unwrap(), sound);
+    site.finish();
 }
 
 #[test]
