@@ -13,4 +13,4 @@ Started again, it computed that checkpoint from zero, though the parent still ha
 
 **Checked independently.** With remote hosts it branches once, and it does without a parent that is gone. No later work is overwritten, since that has epochs of its own.
 But restarted on more hosts, with an earlier `--until` or a parent that had pruned the checkpoint, it said that it started from zero, and then resumed where it was.
-That is mended (`a_what_if_that_has_its_first_checkpoint_does_not_say_that_it_starts_from_an_earlier_one`).
+That is mended (`a_what_if_that_has_its_first_checkpoint_does_not_say_that_it_starts_from_an_earlier_one`). A second check found the same where the parent's copy was damaged, so that is now read first.

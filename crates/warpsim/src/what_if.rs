@@ -71,8 +71,12 @@ impl<'a> Parent<'a> {
         // Otherwise it would be said to branch earlier than it resumes.
         let can_give_it = || {
             let whole = self.stores.whole_checkpoints().unwrap_or_default();
+            let is_sound = |(commit, files): &(Commit, Vec<CheckpointFileId>)| {
+                let mut ids = files.iter().copied().map(FileId::Checkpoint).chain(pieces_of(commit));
+                ids.all(|id| self.stores.get(id).is_ok())
+            };
             settings.options.until.is_none_or(|until| last.time <= until)
-                && whole.iter().any(|(commit, _)| commit.checkpoint == last)
+                && whole.iter().find(|(commit, _)| commit.checkpoint == last).is_some_and(is_sound)
         };
         Ok(own.count_records(last).while_("looking for checkpoints")? < copies && can_give_it())
     }

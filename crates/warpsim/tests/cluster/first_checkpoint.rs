@@ -1,6 +1,7 @@
 //! The checkpoint that a what-if starts from has as many copies as any other before work begins.
 
 use std::fs;
+use std::path::PathBuf;
 
 use crate::files::{checkpoint_files_in, flip_a_bit, records_in};
 use crate::site::Site;
@@ -33,7 +34,9 @@ fn a_what_if_that_was_killed_while_it_copied_its_first_checkpoint_copies_it_agai
 
 #[test]
 fn a_what_if_that_has_its_first_checkpoint_does_not_say_that_it_starts_from_an_earlier_one() {
-    for has_parent_pruned_it in [false, true] {
+    let harms: [(fn(&PathBuf), _); 3] =
+        [(|_| {}, "10us"), (|file| fs::remove_file(file).unwrap(), "30us"), (flip_a_bit, "30us")];
+    for (harm_parents_file, until) in harms {
         let mut site = Site::new(Wiring::loopback(1));
         site.checkpoint_every = "1h";
         site.run(&["--workers", "2", "--until", "20us"]);
@@ -47,9 +50,8 @@ fn a_what_if_that_has_its_first_checkpoint_does_not_say_that_it_starts_from_an_e
         // It has only what it was given, on one host of the three that it goes on with.
         let inherited = records_in(&parent).pop().unwrap();
         let own = records_in(&site.disk(0)).into_iter().filter(|it| it.file_name() != inherited.file_name());
-        let pruned = checkpoint_files_in(&parent).into_iter().filter(|_| has_parent_pruned_it);
-        own.chain(pruned).for_each(|file| fs::remove_file(file).unwrap());
-        let until = if has_parent_pruned_it { "30us" } else { "10us" };
+        own.for_each(|file| fs::remove_file(file).unwrap());
+        checkpoint_files_in(&parent).iter().for_each(harm_parents_file);
         site.run(&[&what_if[..], &["--hosts", "3", "--until", until]].concat());
         assert_eq!(site.await_exit(0), Some(0));
         for (_, line) in site.lines().iter().filter(|(_, line)| line["type"] == "branched") {
