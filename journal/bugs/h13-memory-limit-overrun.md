@@ -31,7 +31,10 @@ To move the ring back was not enough by itself (37 MB).
 **Checked independently.** The second fix gave no wrong result in 12,000 seeds with its thresholds set to a few events. But events that each
 sent 9,000 to 40,000 others overran a limit of 0.5 MiB by up to 15.
 
-**Third fix** (not yet checked independently). An event whose sends alone exceed its block's quota, and are more than 64, is undone at once and
+**Third fix.** An event whose sends alone exceed its block's quota, and are more than 64, is undone at once and
 waits until it is safe. A long list of sends is not copied whole, and is freed. The delays of mail count from the horizon, and a very full
 calendar takes the shortest good bucket but one, since the ring was too short otherwise. Such an event runs twice. Its own list of sends is
 held while it runs, as in a sequential run. Test: `so_does_one_whose_events_each_send_more_than_the_limit`.
+
+**Checked independently.** No wrong result and no stall in 40,000 new seeds, with floods added to the model, both thresholds set to a few sends,
+and half of the seeds mostly without optimism. As it stands, the seeded simulation draws no such floods.

@@ -25,5 +25,8 @@ panic now prints its LP's state.
 
 **Checked independently.** A handler's panic holds, also on two hosts. One in `start` or `finish`, under a lock that another block of the same
 worker then took, still ended with status 1. Now a worker does both in ascending order, and after a failure leaves the rest out and steals no
-more. That has had no second check. Test: `so_does_one_under_a_lock_that_other_lps_take_as_they_start_or_finish`. `--check-handlers` names
+more. Test: `so_does_one_under_a_lock_that_other_lps_take_as_they_start_or_finish`. `--check-handlers` names
 such a model, with status 1, since the poison is something that its LPs share.
+
+**Checked independently.** That holds on several hosts, with 12 workers on 2 cores, and in the seeded simulation with failures added to `start`
+and `finish`. If handlers take the lock too, undoing what ran past the end may meet the poison. The run then restarts, and gives the same diagnostic.

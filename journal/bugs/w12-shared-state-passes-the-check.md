@@ -24,8 +24,10 @@ The check takes about three times as long, and holds the model a third time, the
 **Checked independently.** No sound model was accused: the examples, the tutorials' models, and traces by a relative path. No process was left.
 But a flag that another LP raised and lowered again passed the check, and gave one worker another result.
 
-**Third fix** (not yet checked independently). Each batch is also repeated twice in the checked process, all LPs' calls together and the last
+**Third fix.** Each batch is also repeated twice in the checked process, all LPs' calls together and the last
 first. That is two more runs of each handler. Test: `so_is_one_that_is_lowered_again`.
+
+**Checked independently.** It accuses none of the example scenarios in their first microsecond, nor the caches of Zipf's weights and of a large graph's tables.
 
 **Open.** The third fix failed where the other LP keeps lowering the flag all around the reading. Only to repeat each event after each other one
 would show that, and flags that several LPs share need every order of them. To name any write outside an LP would accuse a sound cache.
