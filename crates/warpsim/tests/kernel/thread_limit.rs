@@ -63,7 +63,9 @@ fn a_host_that_can_start_too_few_threads_is_not_restarted_for_ever() {
     let folder = TempDir::new().unwrap();
     let run = launch_with_shortage("host", &folder).finish();
     assert_eq!(run.status, Some(1));
-    let (_, error) = run.stderr.rsplit_once("warpsim can't start a thread").unwrap();
+    let (restarts, error) = run.stderr.rsplit_once("warpsim can't start a thread").unwrap();
+    // The pauses double up to 30 s, so a minute has about ten tries, and a quarter of an hour over thirty.
+    assert!(restarts.matches("warpsim can't start a thread").count() < 20, "{}", run.stderr);
     assert!(error.contains("host 0 can't start a thread"), "{}", run.stderr);
 }
 
