@@ -78,9 +78,10 @@ fn seeds() -> [Vec<u8>; 2] {
     client.write_tls(&mut hello).unwrap();
     let frame = |bytes: &[u8]| [&(bytes.len() as u64).to_le_bytes(), bytes].concat();
     let greeting =
-        postcard::to_stdvec(&(vec![("job", "a")], HostId(0), HostId(1), Channel::Control)).unwrap();
+        postcard::to_stdvec(&(vec![("job", "a")], HostId(0), HostId(1), Channel::Control, 7411u16)).unwrap();
     let (incarnation, number, age, message) = (1u64, 1u64, Duration::ZERO, GOODBYE);
-    let hail = postcard::to_stdvec(&(incarnation, number, age, message)).unwrap();
+    let stamp = (Duration::ZERO, (0u64, Duration::ZERO), Duration::ZERO);
+    let hail = postcard::to_stdvec(&(incarnation, number, age, stamp, message)).unwrap();
     postcard::from_bytes::<Message>(&hail).expect("the seed has kept up with the format");
     [hello, [vec![1], frame(&greeting), frame(&hail)].concat()]
 }
