@@ -119,7 +119,6 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [L11: commits were announced that the store lacked](bugs/l11-store-that-one-host-lacks.md)
 - [L12: hosts left before large tables were copied](bugs/l12-hosts-leave-before-the-result-is-copied.md)
 - [L13: a user's own files were overwritten and removed](bugs/l13-users-files-destroyed.md)
-- [Another run's `result.json` was taken for a run's own](bugs/a-copied-verdict-was-taken-for-the-runs.md)
 - [L14: with long links, a busy run took no checkpoint](bugs/l14-long-links-stop-checkpoints.md)
 - [L15: under `ulimit -v`, a run could not load its own checkpoint](bugs/l15-resume-fails-under-ulimit-v.md)
 - [L16: a signal saved less than was promised](bugs/l16-signal-saves-too-little.md)
@@ -168,7 +167,6 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [H1: hosts that kept pausing stopped a healthy majority for ever](bugs/h1-waits-put-off-for-ever.md)
 - [H2: each recovery made heartbeats and etcd's value larger](bugs/h2-commits-grow-with-epochs.md)
 - [H3: hosts that listed their disks slowly were left out for ever](bugs/h3-slow-listings.md)
-- [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [H4: one piece lost from a store stopped all commits](bugs/h4-lost-rows-in-a-store-stop-commits.md)
 - [H5: a damaged file that could not be removed failed every epoch](bugs/h5-damaged-file-that-stays.md)
 - [H6: a passing fault was final at the launcher](bugs/h6-passing-fault-retires-a-host.md)
@@ -219,6 +217,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [T: tests that were skipped counted as passed](bugs/t-skipped-tests.md)
 - [T: a spare that had been silent was in no list of `run.json`](bugs/t-spare-in-no-list.md)
 - [T: tests that starve a host failed on a busy machine](bugs/t-starved-host-on-a-busy-machine.md)
+- [Another run's `result.json` was taken for a run's own](bugs/a-copied-verdict-was-taken-for-the-runs.md)
 - [`check` forecast too little memory for small runs](bugs/check-forecasts-too-little-for-small-runs.md)
 - [`--check-handlers` showed no progress for minutes](bugs/check-shows-no-progress.md)
 - [D: traces from PyTorch were refused with advice that could not help](bugs/d-advice-for-pytorch-traces.md)
@@ -227,12 +226,14 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Errors at `close` were ignored, and `explain` hid failed writes](bugs/errors-at-close.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
+- [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)
+- [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
+- [A run's memory is not flat](bugs/memory-grows-with-the-time-series.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
+- [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
-- [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
-- [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)

@@ -132,7 +132,7 @@ mod tests {
         tokio::time::timeout(Duration::from_secs(120), meeting).await.unwrap();
     }
 
-    /// A known limit: see README.md.
+    /// This is still open.
     #[tokio::test]
     #[should_panic(expected = "InUse")]
     async fn a_host_listens_though_the_port_on_its_line_is_held() {
