@@ -18,5 +18,5 @@ have gained the sender's port. Peers that miss it also try 16 of those, in case 
 A peer that is down costs twice the dials. Nothing can listen on a machine all of whose ports are held, and a spare port is of no use if a firewall closes it.
 
 **Checked independently.** Hundreds of held spare ports on every machine kept hosts apart for minutes. A host that has moved now tries all of a missing peer's in order, 128 a second, or 25 if they
-are silent: `hosts_find_each_other_though_hundreds_of_their_spare_ports_were_held`. A port that the hosts file names is still waited for, which is a limit in the README: the user has chosen it,
+are silent: `hosts_find_each_other_though_hundreds_of_their_spare_ports_were_held`. A port that the hosts file names is still waited for, which is a known issue. No fix has been tried; one might listen on a spare port until the named one is free. The user has chosen it,
 as a rule for a firewall, and a host that left it would be cut off for good where one that waits is not.
