@@ -22,3 +22,4 @@ counts as an error, so the test above no longer demands an end after three tries
 have one. And each checkpoint needed a new thread, without which it is now packed all the same. A lone run that can't start any other thread still exits with status 1, and can be resumed.
 A third check found nothing: one host and three outlasted 40 s with no processes for workers, and a signal ended the wait at once.
 That test now allows under 20 tries, since it had been left with no limit but the 15 minutes of any test.
+A check of that limit counted 13 tries, and a busy machine makes no more than 18, since each pause is a quarter of the time so far. The exits for a lasting shortage were documented before these fixes.

@@ -64,7 +64,7 @@ fn a_host_that_can_start_too_few_threads_is_not_restarted_for_ever() {
     let run = launch_with_shortage("host", &folder).finish();
     assert_eq!(run.status, Some(1));
     let (restarts, error) = run.stderr.rsplit_once("warpsim can't start a thread").unwrap();
-    // The pauses double up to 30 s, so a minute has about ten tries, and a quarter of an hour over thirty.
+    // The pauses grow to 30 s, so a minute has about 13 tries, and a quarter of an hour about forty.
     assert!(restarts.matches("warpsim can't start a thread").count() < 20, "{}", run.stderr);
     assert!(error.contains("host 0 can't start a thread"), "{}", run.stderr);
 }
