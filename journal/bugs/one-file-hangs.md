@@ -19,3 +19,4 @@ On a store that took 40 s for each file, only one host in each epoch learnt to w
 `a_slow_call_that_is_cut_short_leaves_the_next_more_time_and_a_quick_one_does_not`. Two tries at publishing at once spoilt nothing. The simulation now has this failure: `commits_go_on_after_files_have_hung_on_any_hosts`.
 The deadline doubled only three times, so below 125 kB a second a large file was never stored. Now it has no limit, and each record takes one of the later doublings back:
 `the_deadline_grows_until_the_slowest_call_fits_and_stays_so` and `hangs_with_records_between_do_not_put_the_deadline_off_for_ever`.
+A further check ran real stores that took 250 s for each file with one host, and 70 s with three. They committed after 12 and 5 minutes.

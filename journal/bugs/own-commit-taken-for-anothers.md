@@ -13,3 +13,4 @@ The run then stops at that commit, like any that is past `--until`.
 
 **Checked independently.** Two things broke, and are fixed. Only the leader looked, so the command was still refused if it had had no part in that epoch: `so_it_is_under_a_leader_that_had_no_part_in_its_epoch`.
 And a folder that had copied another run's checkpoint, and was then given that run's name, took its later commit for its own: `stores::so_is_one_that_has_only_copied_an_earlier_checkpoint_of_that_run`.
+A second check, of stores that were wiped or hung and of folders made anew under the same name, found nothing.
