@@ -35,9 +35,17 @@ machines and the run was later started without it. An earlier etcd then seemed t
 when only a host whose disk hung had read the launcher's record, which then stood in for the former machines without being anybody's floor.
 
 **Third fix.** Each etcd names those that it takes over from, and retires no other. The site's notes each epoch's number, so that a return to it shows. Its commit retires a former etcd only if this very epoch made it.
-A host tells its leader the floor that it has read without waiting for a listing. The tests are in `forks`, in the recovery simulation. Nobody else has tried to break this fix.
+A host tells its leader the floor that it has read without waiting for a listing. The tests are in `forks`, in the recovery simulation.
 
 **Its cost.** A machine that remembers an etcd from which none here has taken over makes the run wait for that one's machines, unless a record stands in for them. With `--etcd`, hosts sync `etcd.json` once more in an epoch.
 That file, statuses and heartbeats carry the names, of about 32 hosts files at most beside those that the folders remember.
 
-**What is left** is a run in which only slow machines know that it has been started in another way. [No program can mend that](l2-three-old-disks.md).
+**Checked independently.** The third fix took no commit back in some 2,000 new histories with old disks, nor in some 400 of 45 to 60 changes each. Commits stopped in three ways, each with a notice:
+
+- From the 44th hosts file on, if a machine had been on several lines. Reading its folders forgot names that they needed. Now only writing forgets any.
+  Test: `forks::commits_go_on_through_ninety_hosts_files_in_which_machines_change_lines`. Cost: a status may carry the names of each of its machine's folders.
+- When a machine comes back that remembers a hosts file which the rest have forgotten. **That is open**: `forks::a_machine_that_comes_back_after_sixty_hosts_files_does_not_stop_commits`
+  is expected to fail. To forget nothing would make heartbeats grow without bound, and to go by generations is what the third fix undid. Neither was tried.
+- When old disks have made half of the former machines forget a hosts file. They look like other machines, so that wait is the first fix's cost.
+
+**What is left** besides is a run in which only slow machines know that it has been started in another way. [No program can mend that](l2-three-old-disks.md).

@@ -11,3 +11,6 @@ and for a minute after, the commit at `--until` waits for up to 15 minutes. With
 **Test.** In the recovery simulation: `an_etcd_that_is_slow_to_start_only_delays_commits` and `an_etcd_that_never_starts_is_not_awaited_for_ever_at_the_time_to_stop_at`.
 
 **Cost.** If the members can never reach each other, `--until` gives up after 15 minutes and not after one. It also does if each takes over 5 minutes to start. A new leader begins at 40 s again.
+
+**Checked independently.** In the simulation an etcd that never answers is still replaced, the first after 40 s. But after a long fault the wait can be as long again: where every etcd
+was stuck for 130 s and for 3,000 s, commits came at 287 s and 5,087 s. A pre-emption's 60 s are counted elsewhere, and don't depend on these waits.

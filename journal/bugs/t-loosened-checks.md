@@ -17,3 +17,7 @@ A busy machine can hold up any one recovery for any time, so the limit is in sim
 **Checked independently.** The what-if's check is the old one again, and the states' covers what none did. The wallet's has 20 bits where the hash had 64, which is enough. The first check of promptness took the quickest of
 up to six real runs, which is to rerun a fault test until it passes, and was replaced by the one above. That was checked in its turn, and fell short of the old limit in two ways, both mended:
 it did not ask that a host which returns is in the epoch that commits, and no host stayed away. Where one does, hosts that were started by hand first run for 2 s, since their leases hold commits up for their first 7 s.
+
+**Checked independently**, once more. `promptness.rs` caught a planted delay in admitting a host, and one in the view change. It leaves out a leader that is heard and hears nobody, which stalls
+the simulation for good. Over TCP that does not last: a silent link is replaced, and a new one needs a handshake. Five real hosts went on without such a leader within 8 s,
+whether its firewall dropped all that came in or only packets over 150 to 1,400 bytes, and also when the rule was there from the start.

@@ -67,6 +67,8 @@ impl HostsFiles {
     /// Notes that the run has this etcd under this hosts file.
     pub fn remember(&mut self, id: u64, etcd: &EtcdCluster) {
         (self.etcd, self.etcd_hosts_file) = (Some(etcd.clone()), id);
+        // Only here, where the new etcd names all that the machine's folders remember. Reading them must forget nothing.
+        self.agreed.predecessors.forget_oldest();
         self.agreed.merge(&etcd.agreed());
         for (_, last) in self.hosts_files.iter_mut().filter(|(file, _)| file.id == id) {
             last.raise_to(etcd.founding());

@@ -69,7 +69,6 @@ pub struct Succession {
 impl Succession {
     pub(super) fn merge(&mut self, other: &Self) {
         self.last = self.last.max(other.last);
-        self.predecessors.forget_oldest();
         self.predecessors.merge(&other.predecessors);
     }
 

@@ -1,6 +1,8 @@
 //! A run that goes on from a record tells the former machines nothing, so its etcds' generations and floors may not be in
 //! the order of time. Such runs are then started without that record.
 
+use warpsim_model::Time;
+
 use crate::floors::Site;
 use crate::machine::Sickness;
 use crate::old_disks::commit_with_every_host;
@@ -96,4 +98,30 @@ fn nor_from_a_site_etcd_that_the_run_went_back_to_without_its_machines() {
     world.setup.starter = Starter::Hand;
     world.boot_all();
     assert!(!world.commits_within(60 * SECOND) && world.has_said("only 2 of the former 9 machines"));
+}
+
+/// Lists the first five machines with two others, in this many ways. No disk is lost, and all that are listed run.
+fn change_two_of_seven_machines(world: &mut World, site: &mut Site, times: usize) {
+    let pairs = (6..16).flat_map(|one| (6..one).flat_map(move |other| [[one, other], [other, one]]));
+    for pair in pairs.take(times) {
+        site.list(world, (0..5).chain(pair).collect());
+        commit_with_every_host(world);
+    }
+}
+
+#[test]
+fn commits_go_on_through_ninety_hosts_files_in_which_machines_change_lines() {
+    let mut world = under_way(Setup { starter: Starter::Hand, end: Time::MAX, ..Setup::of(5) });
+    change_two_of_seven_machines(&mut world, &mut Site::of(5), 90);
+}
+
+#[test]
+#[should_panic(expected = "only 1 of the former 6 machines")]
+fn a_machine_that_comes_back_after_sixty_hosts_files_does_not_stop_commits() {
+    let mut world = under_way(Setup { starter: Starter::Hand, end: Time::MAX, ..Setup::of(6) });
+    let mut site = Site::of(6);
+    change_two_of_seven_machines(&mut world, &mut site, 60);
+    site.list(&mut world, (0..16).collect());
+    world.boot_all();
+    assert!(world.commits_within(120 * SECOND), "{:?}", world.promises.notices);
 }
