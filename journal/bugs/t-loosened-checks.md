@@ -20,4 +20,4 @@ it did not ask that a host which returns is in the epoch that commits, and no ho
 
 **Checked independently**, once more. `promptness.rs` caught a planted delay in admitting a host, and one in the view change. It leaves out a leader that is heard and hears nobody, which stalls
 the simulation for good. Over TCP that does not last: a silent link is replaced, and a new one needs a handshake. Five real hosts went on without such a leader within 8 s,
-whether its firewall dropped all that came in or only packets over 150 to 1,400 bytes, and also when the rule was there from the start.
+whether its firewall dropped all that came in or only packets over 150 to 1,400 bytes. With the rule there from the start they worked without it too, and said that their first etcd needs it (L2).
