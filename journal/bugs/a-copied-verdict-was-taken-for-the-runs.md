@@ -14,5 +14,5 @@ so another run's count for nothing if they are copied along.
 `report`, `explain` and `verify` read it as before, and the first two believe it. Each look at a receipt hashes `job.json`.
 
 **Checked independently.** A colleague's `report`, `explain`, `verify` and `--from`, a damaged `job.json` in a stopped run, sweeps that were resumed, shared or of 120 runs under 64 open files,
-`saturate` and a wiped store held. Still open: a `job.json` that is only laid out afresh voids the receipts too, and the refusal blames the outputs
-(`a_run_is_still_over_once_its_job_has_been_laid_out_afresh`, expected to fail). Writing the file again would undo its user's edit, and a receipt of the parsed job was not tried.
+`saturate` and a wiped store held. A `job.json` that was only laid out afresh voided the receipts too. They now leave out the white space between its tokens
+(`a_run_is_still_over_once_its_job_has_been_laid_out_afresh`); any other edit, such as sorting its keys, still voids them.

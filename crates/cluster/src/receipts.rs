@@ -21,11 +21,26 @@ fn receipt(out: &Path, name: &Path, mut contents: impl Read + Seek) -> io::Resul
     let (mut hasher, length) = (blake3::Hasher::new(), contents.seek(SeekFrom::End(0))?);
     // Another job's receipts count for nothing, should they be copied here or left behind.
     if let Some(job) = unless_absent(own::open(&out.join(JOB)))? {
-        hasher.update_reader(job)?;
+        hash_without_layout(job, &mut hasher)?;
     }
     contents.seek(SeekFrom::Start(length.saturating_sub(MOST_HASHED)))?;
     hasher.update(&length.to_le_bytes()).update(name.as_os_str().as_encoded_bytes());
     Ok(out.join(RECEIPTS).join(&hasher.update_reader(contents)?.finalize().to_hex()[..32]))
+}
+
+/// Leaves out the white space between JSON's tokens, which an editor may change. A job may be too large to parse each time.
+fn hash_without_layout(mut json: impl Read, hasher: &mut blake3::Hasher) -> io::Result<()> {
+    let (mut chunk, mut is_in_string, mut is_escaped) = (Vec::new(), false, false);
+    while json.by_ref().take(1 << 16).read_to_end(&mut chunk)? > 0 {
+        chunk.retain(|&byte| {
+            is_in_string ^= byte == b'"' && !is_escaped;
+            is_escaped = byte == b'\\' && !is_escaped;
+            is_in_string || !byte.is_ascii_whitespace()
+        });
+        hasher.update(&chunk);
+        chunk.clear();
+    }
+    Ok(())
 }
 
 /// Syncs the receipts of outputs that are about to get these names.
@@ -87,4 +102,20 @@ pub fn withdraw_output(out: &Path, name: &str) -> io::Result<()> {
     }
     _ = fs::remove_dir(out.join(name));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_white_space_in_a_jobs_strings_counts() {
+        let hash = |json: &str| {
+            let mut hasher = blake3::Hasher::new();
+            hash_without_layout(json.as_bytes(), &mut hasher).unwrap();
+            hasher.finalize()
+        };
+        assert_eq!(hash(r#"{ "a\\": [1, 2] }"#), hash(r#"{"a\\":[1,2]}"#));
+        assert_ne!(hash(r#"["\"1 23"]"#), hash(r#"["\"12 3"]"#));
+    }
 }

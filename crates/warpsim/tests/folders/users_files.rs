@@ -233,15 +233,11 @@ fn a_users_files_among_the_notes_of_a_sweep_or_a_search_are_kept() {
     }
 }
 
-/// A known issue: see README.md.
 #[test]
-#[should_panic(expected = "is not as warpsim wrote it")]
 fn a_run_is_still_over_once_its_job_has_been_laid_out_afresh() {
     let desk = Desk::new();
     desk.run("--workers 1 --out out");
     desk.write("out/job.json", &desk.read("out/job.json").replace('\n', "\r\n"));
     let again = desk.call("run design.toml --json --workers 1 --out out");
-    // A panic would keep its folder.
-    drop(desk);
     assert!(again.ends_with(0, "").stdout.contains("already_finished"));
 }
