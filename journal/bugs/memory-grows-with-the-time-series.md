@@ -6,4 +6,4 @@
 
 **Still open.** No fix has been tried. Finished intervals could go to disk with the other tables' rows, and be added up when those are merged.
 
-**Test.** `memory_estimate::a_longer_run_takes_no_more_memory`, in the kernel suite, is expected to fail.
+**Test.** `memory_estimate::a_longer_run_takes_no_more_memory`, in the kernel suite, is expected to fail. A first version, with the default interval and four workers, did not always fail.

@@ -34,13 +34,14 @@ fn check_says_what_only_the_run_can_tell() {
     assert_eq!(caveats("--set traffic=[]"), "[]");
 }
 
-/// This is still open. Most of the growth is the time series, which is held until its table is written.
+/// This is still open. The time series is held until its table is written. Short intervals make it outweigh all else.
 #[test]
 #[should_panic(expected = "memory grew")]
 fn a_longer_run_takes_no_more_memory() {
-    let [short, long] = [400, 6400].map(|messages| {
-        let flags = format!("--workers 4 --set traffic.0.load=0.3 --set traffic.0.messages={messages}");
-        let run = Program::warpsim(SCENARIO.as_ref()).run(&format!("{flags} --checkpoint-every 1h"));
+    let [short, long] = [50, 400].map(|messages| {
+        let flags = format!("--set output.sample_every=1ns --set traffic.0.messages={messages}");
+        let run =
+            Program::warpsim(SCENARIO.as_ref()).run(&format!("{flags} --workers 1 --checkpoint-every 1h"));
         run.count("total_worker_rss_bytes")
     });
     assert!(long <= short + short / 10, "memory grew from {short} to {long}");
