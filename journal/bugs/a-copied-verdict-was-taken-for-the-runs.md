@@ -16,3 +16,4 @@ so another run's count for nothing if they are copied along.
 **Checked independently.** A colleague's `report`, `explain`, `verify` and `--from`, a damaged `job.json` in a stopped run, sweeps that were resumed, shared or of 120 runs under 64 open files,
 `saturate` and a wiped store held. A `job.json` that was only laid out afresh voided the receipts too. They now leave out the white space between its tokens
 (`a_run_is_still_over_once_its_job_has_been_laid_out_afresh`); any other edit, such as sorting its keys, still voids them.
+That was checked in its turn. Compact, tabbed and padded jobs, and a sweep's with other line ends, were known. Another run's verdict with its receipts, and an edited one, were still refused.

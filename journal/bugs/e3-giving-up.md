@@ -29,3 +29,6 @@ Telling of every drop would be exact, but adds events to every run with a fault.
 (`so_is_one_in_a_design_that_might_have_deadlocked`). Too few depended on whether the scenario has faults, so a fault at 10 s changed the first microseconds, which what-ifs rule out
 (`what_is_given_up_does_not_depend_on_a_fault_that_is_yet_to_come`). The exception is gone, since no length of silence tells a deadlock from answers that starve. The cost: a sender whose answers alone are stuck
 in a deadlock delivers one window in each round of retries, 51 ms by default, and hellos go on meanwhile. The test that had it give up now has it deliver its message and then stop.
+
+**Checked independently**, without the exception. 32 runs on a ring with one channel, of which 22 deadlocked, with loss, hellos and a dead link, all ended and gave the sequential result in parallel.
+The cost grows with the message: 1 MB whose answers are stuck, under a window of 12 kB, makes a run last 4.3 s where it lasted 0.26 s, with 17 times the events.

@@ -48,4 +48,7 @@ That file, statuses and heartbeats carry the names, of about 32 hosts files at m
   is expected to fail. To forget nothing would make heartbeats grow without bound, and to go by generations is what the third fix undid. Neither was tried.
 - When old disks have made half of the former machines forget a hosts file. They look like other machines, so that wait is the first fix's cost.
 
+Forgetting only when writing was checked in its turn, in the simulation. No commit was taken back in 68 histories of 55 to 84 hosts files. In three of 300, a folder's `etcd.json` levelled off at 350 names or fewer.
+Both of the README's ways round the open case brought commits back.
+
 **What is left** besides is a run in which only slow machines know that it has been started in another way. [No program can mend that](l2-three-old-disks.md).

@@ -14,3 +14,4 @@ timer for lost acknowledgements, and neither is needed where nothing is lost.
 
 **Checked independently.** 150 Ethernet runs with timers of up to 10 s, and deadlocks. Two things broke: the timer was blamed for acknowledgements that a full control queue had dropped, and for those stuck in a deadlock.
 The warning now names `router.control_queue` for the first (`the_timer_is_not_blamed_for_acknowledgements_that_a_switch_has_dropped`), and stuck packets count as lost (`nor_for_those_that_are_stuck_in_a_deadlock`).
+That change was checked in its turn: 32 runs with small and ample control queues have the same warnings in parallel as sequentially.

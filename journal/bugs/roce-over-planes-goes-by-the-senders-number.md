@@ -12,3 +12,6 @@ depended on the sender's first plane, which is by its number. The oracle had let
 
 **Cost.** Runs of `roce` that spray over planes change, and their senders are woken more often. Under `uet`, which takes packets in any order, such ties stay,
 and moved a lone flow's time by up to 3% in 400 seeds.
+
+**Checked independently.** 32 floods, exchanges and streams over 2 to 8 planes, with pauses, loss and a dead link, all ended, and gave the sequential result in parallel. Nothing broke.
+The oracle's last resort, for ranges that don't overlap, is a run on links whose rates are out of step. It lets pass a difference that needs rates in step. It does not hide this bug: on such links a flow took 30.1 or 28.6 µs before the fix, and takes 8.9 µs now.

@@ -27,4 +27,4 @@ through `/proc` (`store/src/held.rs`). Refusing such folders would have shut out
 **Checked independently.** A swapped `--store` took checkpoints into the user's home, and a swapped sweep a `failure.txt`. Both are now held too: `folders/swapped_folders.rs`.
 A store may be wiped or mounted again, so before each write its path is made to lead to whichever folder of the user's own has its name. Every way of running was tried
 as an ordinary user in a colleague's folder, and showed no path through `/proc` but in a host's log.
-A later check found that a launched host which was slow to start named its folder by the path through `/proc`. It now gives the name: `a_folder_that_is_held_is_waited_for_by_its_name`.
+A later check found that a launched host which was slow to start named its folder by the path through `/proc`. It now gives the name: `a_folder_that_is_held_is_waited_for_by_its_name`. So did a real one, which waited for its port.

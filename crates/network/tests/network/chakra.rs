@@ -134,3 +134,13 @@ fn a_trace_with_no_groups_that_lacks_its_last_file_is_refused() {
     let sum = [Node::collective(ALLREDUCE, 8, "")];
     assert_refused(trace(&[&sum, &sum, &sum]), "x.3.et");
 }
+
+/// A known issue: see README.md.
+#[test]
+#[should_panic(expected = "it is refused")]
+fn a_trace_whose_groups_leave_out_its_missing_last_rank_is_refused() {
+    let sum = Node::collective(ALLREDUCE, 8, "");
+    let paired = [sum.clone(), Node::collective(ALLREDUCE, 8, "pair")];
+    let study = trace(&[&paired, &paired, &[sum]]).named_file("x.json", r#"{"pair": [0, 1]}"#);
+    assert_refused(study.traffic("kind = 'trace', file = 'x.0.et', endpoints.count = 4"), "x.3.et");
+}
