@@ -237,3 +237,4 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)
+- [`cpu_s` counted some workers twice](bugs/workers-time-counted-twice.md)

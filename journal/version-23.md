@@ -13,3 +13,5 @@ These fixes change some results, and so raised the version from 22.
 | E3, too few virtual channels | Such a design no longer gives a backlog up unless packets are dropped. Its floods are delivered, and a deadlocked run may deliver more and last longer. |
 | [RoCE over planes](bugs/roce-over-planes-goes-by-the-senders-number.md) | A `roce` sender that sprays over planes starts its packets a picosecond apart, so far fewer arrive out of order. No kept result has planes. |
 | False warnings | A lone job that keeps a link full loses `window_limited`. A deadlocked run may lose `spurious_retransmissions`, whose text changes where control queues drop acknowledgements. No figure moves. |
+
+The four kept results were run again with `--sequential` on `75bc0f0`, for about 20 minutes each. `hyperx-hot-spots` gained its warning, and no other byte of the four moved.

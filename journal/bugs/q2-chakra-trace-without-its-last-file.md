@@ -17,6 +17,6 @@ gives none, and endpoints are left over, there is a warning that names the file 
 **No fix is possible** where the scenario gives no number. The scenario and every byte of the files are then those of a whole trace of three ranks on a larger
 network, which is legal and must run. `a_trace_with_no_groups_that_lacks_its_last_file_is_refused` is expected to fail.
 
-**Checked independently.** An empty list of groups and an empty last file held. **One case is open**: any group turns the check off, though groups need not name every rank. With a group of ranks 0 and 1, a collective
-of all, and `endpoints.count = 4`, three files run as three ranks with no word. `a_trace_whose_groups_leave_out_its_missing_last_rank_is_refused` is expected to fail.
-No fix has been tried. The check could apply to any trace, or to any that has a collective with no group.
+**Checked independently.** An empty list of groups and an empty last file held. **One case broke**: any group turned the check off, though groups need not name every rank. With a group of ranks 0 and 1, a collective
+of all, and `endpoints.count = 4`, three files ran as three ranks with no word. The check, and its cost, now apply to every trace
+(`a_trace_whose_groups_leave_out_its_missing_last_rank_is_refused`). That last change has not been checked independently.

@@ -53,6 +53,16 @@ impl WorkerProcess {
         self.wait(WaitOptions::NOHANG)
     }
 
+    /// Whether a signal has ended it. It is not reaped, or its processor time would count among the past children's too.
+    pub fn was_killed(&self) -> bool {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let Some(status) = self.status else {
+            let end = process::waitid(WaitId::Pid(self.pid), options);
+            return end.is_ok_and(|end| end.is_some_and(|end| !end.exited()));
+        };
+        status.signal().is_some()
+    }
+
     pub fn kill(&self) {
         if self.status.is_none() {
             _ = process::kill_process(self.pid, Signal::KILL);
@@ -295,6 +305,20 @@ pub(crate) fn die_with(parent: u32) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_worker_that_has_ended_is_not_reaped_by_a_look_at_it() {
+        for (script, was_killed) in [("exit", false), ("kill -9 $$", true)] {
+            #[expect(clippy::zombie_processes, reason = "the worker waits for it")]
+            let child = Command::new("sh").args(["-c", script]).spawn().unwrap();
+            let worker = WorkerProcess { pid: Pid::from_child(&child), status: None };
+            let await_end =
+                || process::waitid(WaitId::Pid(worker.pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT);
+            await_end().unwrap();
+            assert_eq!(worker.was_killed(), was_killed);
+            await_end().expect("it has been reaped");
+        }
+    }
 
     /// Whether a template that sleeps is blamed, if it is looked at several times.
     fn is_blamed(is_built: bool) -> bool {

@@ -220,10 +220,8 @@ impl WorkerPool {
     pub fn check_workers(&mut self, limits: WatchdogLimits) -> Option<ProcessFailure> {
         // Nothing listens to a seat that has sent its result. But its worker goes on to free memory, so it may die with a
         // lock that another needs before it can send its own.
-        let is_killed =
-            |child: &mut WorkerProcess| child.try_wait().is_some_and(|end| end.signal().is_some());
         if self.aggregator.is_partly_done()
-            && let Some(worker) = self.workers.iter_mut().position(is_killed)
+            && let Some(worker) = self.workers.iter().position(WorkerProcess::was_killed)
         {
             return Some(self.cause_of_death(worker));
         }

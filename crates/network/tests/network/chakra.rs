@@ -135,9 +135,7 @@ fn a_trace_with_no_groups_that_lacks_its_last_file_is_refused() {
     assert_refused(trace(&[&sum, &sum, &sum]), "x.3.et");
 }
 
-/// A known issue: see README.md.
 #[test]
-#[should_panic(expected = "it is refused")]
 fn a_trace_whose_groups_leave_out_its_missing_last_rank_is_refused() {
     let sum = Node::collective(ALLREDUCE, 8, "");
     let paired = [sum.clone(), Node::collective(ALLREDUCE, 8, "pair")];

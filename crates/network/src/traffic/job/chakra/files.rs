@@ -69,10 +69,11 @@ impl Files {
         Ok(files)
     }
 
-    /// A trace with no groups does not say how many ranks it has, so only the scenario can tell that its last file is missing.
+    /// A trace does not say how many ranks it has, and its groups need not name them all. So only the scenario can tell that
+    /// its last file is missing.
     pub fn check_count(&self, entry: &mut Blueprint) -> Result<(), Invalid> {
         let (ranks, endpoints) = (self.ranks, entry.members.count);
-        if ranks == endpoints || !self.groups.is_empty() {
+        if ranks == endpoints {
             return Ok(());
         }
         let problem = format!("{endpoints} endpoints take part, but there is no {}", self.path(ranks));
