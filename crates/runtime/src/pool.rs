@@ -1,7 +1,6 @@
 //! One host's workers, for one epoch.
 
 use std::ops::Range;
-use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
