@@ -6,6 +6,9 @@
 
 **Fix.** The host looks at how a worker has ended without reaping it.
 
-**Test.** `fork::tests::a_worker_that_has_ended_is_not_reaped_by_a_look_at_it`, in the runtime's unit tests. The fix has not been checked independently.
+**Test.** `fork::tests::a_worker_that_has_ended_is_not_reaped_by_a_look_at_it`, in the runtime's unit tests.
 
 **Cost.** None.
+
+**Checked independently.** The old build counted too much in 5 of 1,285 runs, and the new one in none. Workers that were killed or stopped in a run's last moments hung none of 193 runs.
+**Still open**, with no test yet: with `--hosts` both builds count too little, by 4 to 9% in runs of 13 to 58 s of processor time and by more in shorter ones. Most of that matches etcd's own time.
