@@ -18,6 +18,9 @@ use crate::{own, unless_absent};
 /// A range's length, for all from its start on.
 const TO_THE_END: off_t = 0;
 
+/// No reader can be in the way of so many files. It is then the system that refuses every lock, as AppArmor may.
+const LAST_NUMBER: u32 = 8;
+
 /// A lock, which lasts until it is dropped.
 pub struct Lock {
     _file: File,
@@ -66,7 +69,7 @@ impl Lock {
                 {
                     break file;
                 }
-                Err(Errno::EAGAIN | Errno::EACCES) => number += 1,
+                Err(Errno::EAGAIN | Errno::EACCES) if number < LAST_NUMBER => number += 1,
                 Err(_) => return Ok(Some(Self { _file: file, is_enforced: false })),
             }
         };

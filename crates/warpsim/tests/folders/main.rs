@@ -7,6 +7,7 @@ mod held_ports;
 mod other_runs;
 mod other_users;
 mod readers;
+mod refused_locks;
 mod removal;
 mod sequential;
 mod stale_files;
