@@ -44,6 +44,12 @@ def test_each_scenario_has_a_folder_of_its_own(design):
     assert "until_ps" not in one.result and one.result["digest"] != other.result["digest"]
 
 
+def test_a_partial_result_is_never_taken_for_a_finished_runs(design):
+    early, run = warpsim.run(design, until="5us", workers=1), warpsim.run(design, workers=1)
+    (run.folder / "partial.json").write_text(json.dumps(early.result))
+    assert "until_ps" not in run.result
+
+
 @pytest.mark.parametrize("early", [{"until": "2us"}, {"flags": ["--until", "2us"]}, {"flags": ["--until=2us"]}])
 def test_until_gives_its_own_time_although_the_scenario_has_been_further(design, early):
     late = warpsim.run(design, until="5us", workers=1)

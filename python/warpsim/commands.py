@@ -25,8 +25,8 @@ class Run:
     @property
     def result(self) -> dict[str, Any]:
         """result.json, or partial.json if the run has stopped at `until`."""
-        partial = self.folder / "partial.json"
-        return _read(partial if partial.exists() else self.folder / "result.json")
+        result, partial = self.folder / "result.json", self.folder / "partial.json"
+        return _read(partial if partial.exists() and not result.exists() else result)
 
     @property
     def account(self) -> dict[str, Any]:

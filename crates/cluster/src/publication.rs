@@ -16,6 +16,8 @@ use crate::receipts;
 pub const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
 const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
 pub(crate) const TABLES: &str = "tables";
+/// What a run has measured up to `--until`. The verdict takes its place.
+pub const PARTIAL: &str = "partial.json";
 /// The page that `warpsim report` draws.
 pub const REPORT: &str = "report.html";
 /// Tells a report from a page of the user's own.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use warpsim_store::{own, sync_and_close};
 
 use crate::publication::{TABLES, TableName};
-use crate::{Publication, draft_of, write_output};
+use crate::{PARTIAL, Publication, draft_of, withdraw_output, write_output};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -116,6 +116,8 @@ impl PublicationWriter {
         if Publication::is_in(&self.out) {
             return Ok(());
         }
+        // Nothing would remove it after a crash, once the verdict is here.
+        withdraw_output(&self.out, PARTIAL)?;
         Publication::withdraw_report(&self.out);
         let mut files = self.publication.files.iter();
         files.try_for_each(|(name, contents)| write_output(&self.out, name.as_str(), contents))
@@ -176,6 +178,14 @@ mod tests {
         fs::remove_file(&table).unwrap();
         copy(from.path(), to.path(), usize::MAX).unwrap();
         assert!(table.exists());
+    }
+
+    #[test]
+    fn a_verdict_that_is_copied_takes_the_place_of_a_partial_result() {
+        let (from, to) = (published(), TempDir::new().unwrap());
+        write_output(to.path(), PARTIAL, b"{}").unwrap();
+        copy(from.path(), to.path(), usize::MAX).unwrap();
+        assert!(Publication::is_in(to.path()) && !to.path().join(PARTIAL).exists());
     }
 
     #[test]

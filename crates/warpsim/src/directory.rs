@@ -20,7 +20,7 @@ use crate::failure::{Failure, While};
 
 pub(crate) const JOB: &str = warpsim_cluster::JOB;
 pub(crate) const TABLES: &str = "tables";
-pub(crate) const PARTIAL: &str = "partial.json";
+pub(crate) const PARTIAL: &str = warpsim_cluster::PARTIAL;
 pub(crate) const HOSTS: &str = "hosts";
 pub(crate) const LAUNCHER: &str = "launcher";
 /// Lists the runs in a sweep's folder.
