@@ -95,6 +95,14 @@ def test_an_explanation_has_its_causes_and_slowest_messages_as_frames(design):
     assert "down" in set(explanation["causes"].reason)
 
 
+def test_an_explanation_answers_its_own_call_whatever_the_folder_holds(design, monkeypatch):
+    run, program, both = warpsim.run(design, workers=1), warpsim.program.locate(), Path("both").resolve()
+    both.write_text(f"#!/bin/sh\n'{program}' \"$@\" && '{program}' explain --slowest=2 '{run.folder}' >/dev/null\n")
+    both.chmod(0o755)
+    monkeypatch.setenv("WARPSIM", str(both))
+    assert len(warpsim.explain(run, slowest=5)["slowest"]) == 5
+
+
 def test_errors_name_the_key(design):
     for key, value in [("traffic.0.load", 7), ("router.bufer", "1KiB"), ("routing.kind", "psychic")]:
         for command in warpsim.check, warpsim.run:

@@ -164,8 +164,8 @@ def saturate(
 def explain(run: StrPath, *, slowest: int | None = None, since: str | None = None) -> dict[str, Any]:
     """Replays a finished run, and returns explanation.json. Its `causes` and `slowest`, or after an impossible state its
     `events`, are frames."""
-    execute("explain", [*_options(slowest=slowest, since=since), "--", str(Path(run))])
-    explanation = _read(Path(run, "explanation.json"))
+    # The file may hold the answer to another question, if the folder can't be written or another call has been at work.
+    explanation = execute("explain", ["--json", *_options(slowest=slowest, since=since), "--", str(Path(run))])
     return {
         key: pandas.json_normalize(value) if isinstance(value, list) else value
         for key, value in explanation.items()

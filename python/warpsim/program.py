@@ -6,7 +6,7 @@ import subprocess
 import sys
 import tempfile
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from importlib import metadata
 from typing import Any
 
@@ -25,7 +25,7 @@ def locate() -> str:
 
 
 def execute(command: str, arguments: Sequence[str], progress: bool | None = False) -> dict[str, Any]:
-    """Returns the last JSON line. With no word on `progress`, a notebook or a terminal gets a bar."""
+    """Returns the last JSON object. With no word on `progress`, a notebook or a terminal gets a bar."""
     if progress is None:
         progress = "ipykernel" in sys.modules or sys.stderr.isatty()
     line: dict[str, Any] = {}
@@ -42,9 +42,9 @@ def execute(command: str, arguments: Sequence[str], progress: bool | None = Fals
     ):
         try:
             runs = 1
-            for line in (json.loads(text) for text in process.stdout or () if text.startswith("{")):
+            for line in _objects(iter(process.stdout or ())):
                 runs = line.get("runs", runs)
-                if line["type"] == "progress":
+                if line.get("type") == "progress":
                     bar.n = line.get("share_done") or line.get("ended", 0) / runs
                 bar.refresh()
         except BaseException:
@@ -61,3 +61,10 @@ def execute(command: str, arguments: Sequence[str], progress: bool | None = Fals
     if said:
         warnings.warn(said, stacklevel=3)
     return line
+
+
+def _objects(lines: Iterator[str]) -> Iterator[dict[str, Any]]:
+    """Each is one line, or else is indented and is all that is left."""
+    for text in lines:
+        if text.startswith("{"):
+            yield json.loads(text + "".join(lines) if text == "{\n" else text)
