@@ -183,8 +183,9 @@ pub(crate) fn start_log(out: &Path) -> Result<fs::File, Failure> {
             let why = format!("{LOG} is not as warpsim wrote it, and is in the way");
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
         }
-        let mut log = own::create(&out.join(LOG))?;
-        log.write_all(LOG_HEADING.as_bytes()).map(|()| log)
+        // A heading that a failure had cut short would make it the user's for good.
+        write_atomically(out, LOG, LOG_HEADING.as_bytes())?;
+        own::append(&out.join(LOG))
     };
     blame_users_file(out, start(), "opening the log in")
 }
