@@ -49,7 +49,10 @@ pub(crate) fn issue(
     outputs: impl IntoIterator<Item = (PathBuf, impl Read + Seek)>,
 ) -> io::Result<()> {
     let folder = out.join(RECEIPTS);
-    fs::create_dir(&folder).or_else(|error| if folder.is_dir() { Ok(()) } else { Err(error) })?;
+    match fs::create_dir(&folder) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && fs::metadata(&folder)?.is_dir() => {}
+        made => made?,
+    }
     for (name, contents) in outputs {
         own::overwrite(&receipt(out, &name, contents)?)?.sync_all()?;
     }
@@ -68,7 +71,9 @@ fn is_users(out: &Path, name: &Path) -> io::Result<bool> {
 
 /// The name itself, or for a folder those of the tables in it.
 fn files_under(out: &Path, name: &str) -> io::Result<Vec<PathBuf>> {
-    if !out.join(name).is_dir() {
+    // If it is absent it is not looked for again, since another host's folder of tables may get the name meanwhile.
+    let Some(found) = unless_absent(fs::symlink_metadata(out.join(name)))? else { return Ok(Vec::new()) };
+    if !found.is_dir() {
         return Ok(vec![name.into()]);
     }
     let files = entries_of(&out.join(name))?.into_iter().map(|entry| Path::new(name).join(entry.file_name()));
@@ -76,8 +81,8 @@ fn files_under(out: &Path, name: &str) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Whether warpsim wrote the file that has this name.
-pub fn is_written(out: &Path, name: &str) -> bool {
-    own::open(&out.join(name)).and_then(|file| receipt(out, name.as_ref(), file)).is_ok_and(|it| it.exists())
+pub fn is_written(out: &Path, name: &str) -> io::Result<bool> {
+    Ok(out.join(name).try_exists()? && !is_users(out, name.as_ref())?)
 }
 
 /// Fails with [`io::ErrorKind::AlreadyExists`] if a user's file has one of these names.

@@ -8,7 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use warpsim_model::Time;
-use warpsim_store::{Store, entries_of, held, own};
+use warpsim_store::{Store, entries_of, held, is_absent, own};
 
 use crate::{Error, write_atomically};
 
@@ -37,7 +37,7 @@ pub fn note_unmarked_removal(out: &Path, job: &str) -> io::Result<()> {
         entries_of(&out.join("hosts")).unwrap_or_default().into_iter().map(|host| (host.path(), LOCK));
     let is_remade = |(folder, opened): (PathBuf, &str)| {
         let store = folder.join(job);
-        matches!(folder.join(opened).try_exists(), Ok(false))
+        is_absent(&folder.join(opened))
             && Store::lacks_a_part(&store)
             && Store::last_recorded(&store).is_ok_and(|last| last > Time::ZERO)
     };

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
-use warpsim_store::{Lock, held, own};
+use warpsim_store::{Lock, held, is_absent, own};
 
 use crate::{Error, LOCK, note_removal};
 
@@ -43,7 +43,7 @@ impl Tenancy {
     /// Readies the run's folder for a commit. If that was removed, it is marked and locked again, so that no other run takes
     /// the commit for its own. A lock that can't be had is this run's, or that of one which will stop this host.
     pub(crate) fn retake(&self) -> io::Result<()> {
-        if self.lock.exists() {
+        if !is_absent(&self.lock) {
             return Ok(());
         }
         note_removal(&self.out)?;

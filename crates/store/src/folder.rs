@@ -56,6 +56,11 @@ pub fn unless_absent<T>(found: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// Whether a file is seen not to be there. A look that fails does not show that.
+pub fn is_absent(path: &Path) -> bool {
+    matches!(path.try_exists(), Ok(false))
+}
+
 /// All that is in a folder. One that is not there has nothing.
 pub fn entries_of(folder: &Path) -> io::Result<Vec<fs::DirEntry>> {
     unless_absent(fs::read_dir(folder))?.into_iter().flatten().collect()

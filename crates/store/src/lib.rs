@@ -27,7 +27,7 @@ mod store;
 pub use checksum::Damaged;
 pub use error::Error;
 pub use file::{DataFile, Entry, FileId};
-pub use folder::{close, entries_of, make_folder, sync_and_close, unless_absent};
+pub use folder::{close, entries_of, is_absent, make_folder, sync_and_close, unless_absent};
 pub use lock::Lock;
 pub use shared::SharedStore;
 pub use store::Store;

@@ -142,7 +142,7 @@ impl Store {
 
     /// Whether a folder is seen to lack any of those that a store is made with.
     pub fn lacks_a_part(folder: &std::path::Path) -> bool {
-        name::FOLDERS.iter().any(|part| matches!(folder.join(part).try_exists(), Ok(false)))
+        name::FOLDERS.iter().any(|part| crate::is_absent(&folder.join(part)))
     }
 
     /// Removes the half-written files that a crash left in a folder. Nobody may be writing to it.

@@ -17,6 +17,7 @@ use warpsim_runtime::{
     CompiledFiles, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, Simulation, on_out_of_memory,
     on_out_of_threads,
 };
+use warpsim_store::is_absent;
 use warpsim_transport::Secret;
 
 use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
@@ -103,7 +104,7 @@ fn serve(
     }
     let starting = warn_if_disk_is_slow(&out);
     // A local host's launcher has claimed this very folder.
-    let was_removed = is_local && !out.join(JOB).exists();
+    let was_removed = is_local && is_absent(&out.join(JOB));
     let claim = Claim::hold(&out, &settings.job)?;
     if was_removed {
         claim.note_removal()?;

@@ -12,7 +12,7 @@ use warpsim_cluster::{Folder, last_recorded, note_removal, saved_name};
 use warpsim_model::Time;
 use warpsim_recovery::timeouts;
 use warpsim_runtime::Job;
-use warpsim_store::{Error, Store};
+use warpsim_store::{Error, Store, is_absent};
 
 use crate::failure::{Failure, While};
 use crate::{directory, display, records};
@@ -74,7 +74,7 @@ impl Recorder {
         let out = out.to_owned();
         let record = move |commit: &Commit| {
             // Only a launcher that starts makes the secret, so the folder has been removed since.
-            if !directory::secret(&out).exists() {
+            if is_absent(&directory::secret(&out)) {
                 note_removal(&out).map_err(|error| error.to_string())?;
             }
             runtime.block_on(store.record(commit)).map_err(|error| error.to_string())

@@ -177,7 +177,9 @@ impl Search<'_> {
             .points
             .extend(self.tried.into_iter().filter(|(probe, _)| !probe.saturated).map(|(_, point)| point));
         self.plan.publish()?;
-        Table::publish(&self.plan)?;
+        if Table::publish(&self.plan)?.count("failed") > 0 {
+            return Err(Failure::Other(miette!("some runs' files can't be read; run again to retry")));
+        }
         directory::publish(&self.plan.out, FILE, directory::pretty(&answer))?;
 
         answer["type"] = "saturation".into();

@@ -4,8 +4,8 @@ use std::io;
 use std::path::Path;
 
 use serde_json::Value;
-use warpsim_cluster::{Publication, is_written, withdraw_output};
-use warpsim_store::{Lock, held, own};
+use warpsim_cluster::{is_written, withdraw_output};
+use warpsim_store::{Lock, held, own, unless_absent};
 
 use crate::directory::{self, read_json};
 use crate::failure::Failure;
@@ -26,19 +26,30 @@ pub(super) enum Status {
 }
 
 impl Status {
+    /// A run whose files can't be read has failed. It must not pass for one that another process has yet to finish.
     pub fn of(folder: &Path) -> Self {
-        let is_over = Publication::is_in(folder);
-        if is_over && let Ok(result) = read_json(&folder.join("result.json")) {
+        Self::read(folder).unwrap_or_else(Self::unreadable)
+    }
+
+    pub fn unreadable(error: io::Error) -> Self {
+        Self::Failed(held::named(&format!("its files can't be read: {error}")))
+    }
+
+    fn read(folder: &Path) -> io::Result<Self> {
+        Ok(if is_written(folder, "result.json")? {
+            let result = read_json(&folder.join("result.json"))?;
             let assessment = Assessment::of(&result);
             Self::Published(result, assessment)
-        } else if is_over && let Ok(bug) = read_json::<Value>(&folder.join("diagnostic.json")) {
+        } else if is_written(folder, "diagnostic.json")? {
+            let bug: Value = read_json(&folder.join("diagnostic.json"))?;
             let text = |key: &str| bug[key].as_str().unwrap_or_default().to_owned();
             Self::Bug(format!("{}: {}", text("lp"), text("reason")))
-        } else if is_written(folder, FAILURE) {
-            own::read_to_string(&folder.join(FAILURE)).map_or(Self::Unfinished, Self::Failed)
+        } else if is_written(folder, FAILURE)? {
+            // Another process may have just begun the run again.
+            unless_absent(own::read_to_string(&folder.join(FAILURE)))?.map_or(Self::Unfinished, Self::Failed)
         } else {
             Self::Unfinished
-        }
+        })
     }
 
     /// Only a run that completed is `done`. Any other that has a result goes by its outcome.

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use serde_json::{Map, Value, json};
+use warpsim_store::unless_absent;
 
 use super::plan::Plan;
 use super::point::Point;
@@ -21,9 +22,17 @@ pub(super) struct Table {
 impl Table {
     /// Reads every run's folder.
     pub fn read(plan: &Plan) -> Self {
-        let statuses = Vec::from_iter(plan.points.iter().map(|point| Status::of(&plan.path(point))));
-        let rows =
-            plan.points.iter().zip(&statuses).map(|(point, status)| row(plan, point, status)).collect();
+        let read = |point| {
+            let folder = plan.path(point);
+            let (status, metrics) = (Status::of(&folder), directory::read_json(&folder.join("run.json")));
+            let (status, metrics) = match unless_absent(metrics) {
+                // One that is not a file of JSON is the user's.
+                Err(error) if error.raw_os_error().is_some() => (Status::unreadable(error), None),
+                metrics => (status, metrics.ok().flatten()),
+            };
+            (row(plan, point, &status, metrics.unwrap_or_default()), status)
+        };
+        let (rows, statuses) = plan.points.iter().map(read).unzip();
         Self { rows, statuses }
     }
 
@@ -47,7 +56,7 @@ impl Table {
     }
 }
 
-fn row(plan: &Plan, point: &Point, status: &Status) -> Row {
+fn row(plan: &Plan, point: &Point, status: &Status, metrics: Value) -> Row {
     let is_name = |axis| plan.has_designs && axis == 0;
     let typed = |(axis, text): (usize, &String)| match serde_json::from_str(text) {
         Ok(value @ (Value::Number(_) | Value::String(_))) if !is_name(axis) => value,
@@ -57,7 +66,6 @@ fn row(plan: &Plan, point: &Point, status: &Status) -> Row {
     row.insert("status".into(), json!(status.word()));
     row.insert("reason".into(), json!(status.reason()));
     row.insert("folder".into(), json!(point.folder.to_string_lossy()));
-    let metrics: Value = directory::read_json(&plan.path(point).join("run.json")).unwrap_or_default();
     row.extend(["wall_s", "cpu_s", "workers"].map(|key| (key.into(), metrics[key].clone())));
     let published =
         if let Status::Published(result, assessment) = status { Some((result, assessment)) } else { None };

@@ -1,4 +1,4 @@
-// Makes one call fail, of those that FAILING_CALL names (write, sync, close or rename) on files under FAILING_PATH.
+// Makes one call fail, of those that FAILING_CALL names (write, sync, close, rename, read or stat) on files under FAILING_PATH.
 // The file FAILING_COUNT grows by a byte with each such call, and the one that makes it FAILING_TURN bytes long fails.
 // A write stores half of its bytes, and the next one to that file fails. A sync or a close loses half of the file.
 
@@ -24,11 +24,14 @@ static int is_turn(const char *call) {
     return is_due;
 }
 
-static int fails(const char *call, int file) {
+static int is_chosen(int file) {
     char link[32], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, getenv("FAILING_PATH"))) return 0;
-    return (fcntl(file, F_GETFL) & O_ACCMODE) != O_RDONLY && is_turn(call);
+    return readlink(link, path, sizeof path - 1) >= 0 && strstr(path, getenv("FAILING_PATH"));
+}
+
+static int fails(const char *call, int file) {
+    return is_chosen(file) && (fcntl(file, F_GETFL) & O_ACCMODE) != O_RDONLY && is_turn(call);
 }
 
 static int lose_half(int file) {
@@ -63,6 +66,21 @@ int close(int file) {
 
 int rename(const char *from, const char *to) {
     if (!is_turn("rename")) return NEXT(rename)(from, to);
+    errno = EIO;
+    return -1;
+}
+
+ssize_t read(int file, void *bytes, size_t count) {
+    if (!is_chosen(file) || !is_turn("read")) return syscall(SYS_read, file, bytes, count);
+    errno = EIO;
+    return -1;
+}
+
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+    // The header says that there is always a path, but a call with none finds out whether the kernel has `statx`.
+    const char *volatile given = path;
+    if (!given || !strstr(given, getenv("FAILING_PATH")) || !is_turn("stat"))
+        return syscall(SYS_statx, folder, path, flags, mask, found);
     errno = EIO;
     return -1;
 }

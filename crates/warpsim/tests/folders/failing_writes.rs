@@ -9,14 +9,14 @@ use crate::desk::{Desk, Finished, WARPSIM};
 const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders/failing_writes.c");
 const RECORDS: &str = "--set output.records=['messages']";
 
-fn desk() -> Desk {
+pub fn desk() -> Desk {
     let desk = Desk::new();
     desk.shell(&format!("cc -shared -fPIC '{SOURCE}' -o failing-writes.so -ldl"));
     desk
 }
 
 /// Fails a `call` on the files whose paths contain `part`. Returns nothing if there were too few for this `turn` to come.
-fn call_with_fault(
+pub fn call_with_fault(
     desk: &Desk,
     arguments: &str,
     (call, part): (&str, &str),
@@ -93,4 +93,11 @@ fn nor_the_examples() {
 fn output_that_is_lost_when_its_file_is_closed_is_a_failure() {
     let finished = call_with_fault(&desk(), "schema", ("close", ".stdout"), 1);
     finished.expect("it closes its output").ends_with(1, "standard output");
+}
+
+#[test]
+fn a_sweep_does_not_take_a_log_that_was_cut_short_for_the_users() {
+    let (desk, sweep) = (desk(), "sweep design.toml --seeds 1 --workers 1 --out out");
+    call_with_fault(&desk, sweep, ("write", "log.txt"), 1).expect("it writes a log").ends_with(1, "");
+    desk.call(sweep).ends_with(0, "");
 }

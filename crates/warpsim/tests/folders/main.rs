@@ -2,6 +2,7 @@
 
 mod bad_paths;
 mod desk;
+mod failing_reads;
 mod failing_writes;
 mod held_ports;
 mod other_runs;
