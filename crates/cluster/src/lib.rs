@@ -48,7 +48,7 @@ pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use parent_death::die_with_parent;
 pub use publication::{
     FINAL_FILES, PARTIAL, Publication, REPORT, draft_of, drafted_name, write_atomically, write_once,
-    write_output,
+    write_output, write_output_after,
 };
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use receipts::{JOB, RECEIPTS, is_written, require_outputs, withdraw_output};

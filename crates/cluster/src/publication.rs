@@ -120,9 +120,23 @@ pub fn write_once(
 
 /// Writes an output that appears whole or not at all, unless a user's file has its name.
 pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
-    receipts::issue(out, [(name.into(), Cursor::new(contents))])?;
-    receipts::require_outputs(out, &[name])?;
-    write_atomically(out, name, contents)
+    write_output_after(&[], out, name, contents)
+}
+
+/// The same, unless any of the `earlier` files or folders is gone. They are looked for once there is a draft, which a wiped
+/// disk would lose too. So no output appears without its job, and no verdict without its tables.
+pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    let place = |draft: &Path, file: &Path| {
+        for name in earlier {
+            if !out.join(name).try_exists()? {
+                return Err(io::Error::new(io::ErrorKind::NotFound, format!("{name} has been removed")));
+            }
+        }
+        receipts::issue(out, [(name.into(), Cursor::new(contents))])?;
+        receipts::require_outputs(out, &[name])?;
+        fs::rename(draft, file)
+    };
+    write_and_place(out, name, |file| file.write_all(contents), place)
 }
 
 fn write_and_place(
@@ -155,15 +169,18 @@ impl Publication {
 
     /// Reads what is published. It fails if nothing is, since the files may then be incomplete.
     pub fn read(out: &Path) -> io::Result<Self> {
+        let nothing = || io::Error::other(format!("nothing is published in {}", out.display()));
         if !Self::look_in(out)? {
-            return Err(io::Error::other(format!("nothing is published in {}", out.display())));
+            return Err(nothing());
         }
         let tables = entries_of(&out.join(TABLES))?.into_iter().map(|entry| entry.path());
         let files = EARLIER_FILES.iter().chain(&FINAL_FILES).map(|name| out.join(name));
-        Ok(Self {
+        let read = Self {
             tables: read_files(tables, |path| Ok(Some(fs::metadata(path)?.len())))?,
             files: read_files(files, |path| Ok(unless_absent(own::read(&path))?.map(Into::into)))?,
-        })
+        };
+        // The verdict is read last, so it is missing if the disk was wiped meanwhile.
+        if FINAL_FILES.iter().any(|name| read.file(name).is_some()) { Ok(read) } else { Err(nothing()) }
     }
 
     /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written, or a

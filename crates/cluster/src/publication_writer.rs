@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use warpsim_store::{own, sync_and_close};
 
 use crate::publication::{TABLES, TableName};
-use crate::{PARTIAL, Publication, draft_of, withdraw_output, write_output};
+use crate::{JOB, PARTIAL, Publication, draft_of, withdraw_output, write_output_after};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -119,8 +119,13 @@ impl PublicationWriter {
         // Nothing would remove it after a crash, once the verdict is here.
         withdraw_output(&self.out, PARTIAL)?;
         Publication::withdraw_report(&self.out);
-        let mut files = self.publication.files.iter();
-        files.try_for_each(|(name, contents)| write_output(&self.out, name.as_str(), contents))
+        let mut earlier =
+            Vec::from_iter([JOB].into_iter().chain(self.publication.tables.first().map(|_| TABLES)));
+        for (name, contents) in &self.publication.files {
+            write_output_after(&earlier, &self.out, name.as_str(), contents)?;
+            earlier.push(name.as_str());
+        }
+        Ok(())
     }
 }
 
@@ -135,6 +140,7 @@ mod tests {
     use tempfile::TempDir;
 
     use super::*;
+    use crate::write_output;
 
     const SIZES: [(&str, u64); 3] = [("a.parquet", 2 * CHUNK_BYTES + 1), ("b.parquet", 0), ("c.parquet", 9)];
 
@@ -146,6 +152,12 @@ mod tests {
             fs::write(out.path().join(TABLES).join(name), contents).unwrap();
         }
         fs::write(out.path().join("result.json"), "{}").unwrap();
+        out
+    }
+
+    fn claimed() -> TempDir {
+        let out = TempDir::new().unwrap();
+        fs::write(out.path().join(JOB), "{}").unwrap();
         out
     }
 
@@ -162,7 +174,7 @@ mod tests {
 
     #[test]
     fn tables_arrive_whole_even_where_an_empty_folder_has_their_name() {
-        let (from, to) = (published(), TempDir::new().unwrap());
+        let (from, to) = (published(), claimed());
         fs::create_dir(to.path().join(TABLES)).unwrap();
         copy(from.path(), to.path(), usize::MAX).unwrap();
         let table = |out: &TempDir, name| fs::read(out.path().join(TABLES).join(name)).unwrap();
@@ -172,7 +184,7 @@ mod tests {
 
     #[test]
     fn a_folder_that_lacks_one_table_gets_it() {
-        let (from, to) = (published(), TempDir::new().unwrap());
+        let (from, to) = (published(), claimed());
         copy(from.path(), to.path(), usize::MAX).unwrap();
         let table = to.path().join(TABLES).join(SIZES[0].0);
         fs::remove_file(&table).unwrap();
@@ -182,10 +194,23 @@ mod tests {
 
     #[test]
     fn a_verdict_that_is_copied_takes_the_place_of_a_partial_result() {
-        let (from, to) = (published(), TempDir::new().unwrap());
+        let (from, to) = (published(), claimed());
         write_output(to.path(), PARTIAL, b"{}").unwrap();
         copy(from.path(), to.path(), usize::MAX).unwrap();
         assert!(Publication::is_in(to.path()) && !to.path().join(PARTIAL).exists());
+    }
+
+    #[test]
+    fn no_verdict_is_copied_to_a_folder_that_has_just_lost_its_job_or_its_tables() {
+        for lost in [JOB, TABLES] {
+            let (from, to) = (published(), claimed());
+            copy(from.path(), to.path(), usize::MAX).unwrap();
+            fs::remove_file(to.path().join("result.json")).unwrap();
+            let writer =
+                PublicationWriter::begin(Publication::read(from.path()).unwrap(), to.path()).unwrap();
+            fs::rename(to.path().join(lost), from.path().join("lost")).unwrap();
+            assert!(writer.finish().is_err() && !to.path().join("result.json").exists(), "{lost}");
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use warpsim_cluster::{
     Error, LOCK, Publication, RECEIPTS, REPORT, drafted_name, require_outputs, withdraw_output,
-    write_atomically, write_once, write_output,
+    write_atomically, write_once, write_output_after,
 };
 use warpsim_store::{Lock, held, own};
 
@@ -220,8 +220,22 @@ pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Resul
 
 /// Likewise for an output, which never replaces a file of the user's.
 pub(crate) fn publish(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
+    publish_after(&[], out, name, contents)
+}
+
+/// Likewise for one that must not outlive these `earlier` ones, should the folder be wiped meanwhile.
+pub(crate) fn publish_after(
+    earlier: &[&str],
+    out: &Path,
+    name: &str,
+    contents: impl AsRef<[u8]>,
+) -> Result<(), Failure> {
     let _slow = warn_if_file_is_slow(out.join(name).display().to_string());
-    blame_users_file(out, write_output(out, name, contents.as_ref()), &format!("writing {name} in"))
+    blame_users_file(
+        out,
+        write_output_after(earlier, out, name, contents.as_ref()),
+        &format!("writing {name} in"),
+    )
 }
 
 /// Says that a file is being waited for, unless the guard is dropped within seconds. A process that works alone can't go

@@ -16,7 +16,7 @@ use warpsim_model::kernel::Rows;
 use warpsim_runtime::{Conclusion, Simulation, Verdict};
 use warpsim_store::{DataFile, FileId};
 
-use crate::directory::{self, PARTIAL};
+use crate::directory::{self, JOB, PARTIAL};
 use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::publish;
@@ -124,7 +124,7 @@ pub(crate) fn publish(
 ) -> Result<(), Failure> {
     match conclusion {
         Ok(conclusion) => {
-            directory::publish(out, PARTIAL, json(&conclusion, until))?;
+            directory::publish_after(&[JOB], out, PARTIAL, json(&conclusion, until))?;
             display.partial_result(&conclusion.summary.text, &out.join(PARTIAL));
         }
         Err(why) => {

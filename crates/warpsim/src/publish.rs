@@ -14,7 +14,7 @@ use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Simulation, Usage};
 
 use crate::claim::Claim;
-use crate::directory::{PARTIAL, TABLES, pretty, publish};
+use crate::directory::{JOB, PARTIAL, TABLES, pretty, publish_after};
 use crate::failure::{Failure, While};
 use crate::tables;
 use crate::worker_time::WorkerTime;
@@ -147,11 +147,12 @@ pub(crate) fn result(
     // Large tables take long to write.
     claim.confirm().inspect_err(|_| _ = draft.as_ref().map(fs::remove_dir_all))?;
     withdraw(out, &["diagnostic.json", PARTIAL])?;
-    draft.map_or(Ok(()), |draft| Publication::reveal_tables(&draft, out)).while_(&doing)?;
-    publish(out, "summary.txt", &conclusion.summary.text)?;
+    draft.as_ref().map_or(Ok(()), |draft| Publication::reveal_tables(draft, out)).while_(&doing)?;
+    publish_after(&[JOB], out, "summary.txt", &conclusion.summary.text)?;
     self::metrics(claim, metrics, launch)?;
     Publication::withdraw_report(out);
-    publish(out, "result.json", result_json(conclusion))
+    let earlier = Vec::from_iter([JOB, "summary.txt", "run.json"].into_iter().chain(draft.map(|_| TABLES)));
+    publish_after(&earlier, out, "result.json", result_json(conclusion))
 }
 
 /// Publishes `diagnostic.json`. Running out of virtual time is no bug in the design, so it fails with advice and
@@ -170,7 +171,7 @@ pub(crate) fn diagnostic(
     withdraw(out, &["result.json", PARTIAL, "summary.txt", TABLES])?;
     self::metrics(claim, metrics, launch)?;
     Publication::withdraw_report(out);
-    publish(out, "diagnostic.json", pretty(diagnostic))
+    publish_after(&[JOB, "run.json"], out, "diagnostic.json", pretty(diagnostic))
 }
 
 /// Removes a partial result, and the files of the opposite verdict so that a folder never holds both. Only a model
@@ -184,7 +185,8 @@ pub(crate) fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
 /// Publishes `run.json`, with the wall time so far.
 pub(crate) fn metrics(claim: &Claim, metrics: RunMetrics, launch: Instant) -> Result<(), Failure> {
     claim.confirm()?;
-    publish(&claim.out, "run.json", pretty(&RunMetrics { wall_s: launch.elapsed().as_secs_f64(), ..metrics }))
+    let metrics = RunMetrics { wall_s: launch.elapsed().as_secs_f64(), ..metrics };
+    publish_after(&[JOB], &claim.out, "run.json", pretty(&metrics))
 }
 
 /// The text of `result.json`.

@@ -1,6 +1,7 @@
 // Makes one call fail, of those that FAILING_CALL names (write, sync, close, rename, read or stat) on files under FAILING_PATH.
 // The file FAILING_COUNT grows by a byte with each such call, and the one that makes it FAILING_TURN bytes long fails.
 // A write stores half of its bytes, and the next one to that file fails. A sync or a close loses half of the file.
+// The call `wipe` is a sync of a file or a folder, just before which the folder `out` is emptied.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -56,6 +57,7 @@ ssize_t write(int file, const void *bytes, size_t count) {
 }
 
 int fsync(int file) {
+    if (is_chosen(file) && is_turn("wipe") && system("unset LD_PRELOAD; find out -mindepth 1 -delete")) abort();
     return fails("sync", file) ? lose_half(file) : 0;
 }
 

@@ -101,3 +101,21 @@ fn a_sweep_does_not_take_a_log_that_was_cut_short_for_the_users() {
     call_with_fault(&desk, sweep, ("write", "log.txt"), 1).expect("it writes a log").ends_with(1, "");
     desk.call(sweep).ends_with(0, "");
 }
+
+#[test]
+fn a_folder_that_is_wiped_as_it_gets_its_files_is_neither_left_without_some_nor_refused() {
+    let desk = desk();
+    for flags in ["", "--until 20us"] {
+        let run = format!("run design.toml --sequential --out out {RECORDS} {flags}");
+        desk.shell("rm -rf out");
+        desk.call(&run).ends_with(0, "");
+        let sound = outputs(&desk);
+        for turn in 1.. {
+            desk.shell("rm -r out");
+            let Some(finished) = call_with_fault(&desk, &run, ("wipe", "/out"), turn) else { break };
+            let is_over = desk.path("out/result.json").exists();
+            assert!(!is_over || outputs(&desk) == sound, "{turn}: {}", finished.stderr);
+            desk.call(&run).ends_with(0, "");
+        }
+    }
+}

@@ -1,0 +1,15 @@
+# A disk that was wiped as the run published left a result without its tables
+
+**How it showed.** The folder was emptied or removed just before each call on its files in turn. After `summary.txt`, the run claimed the folder again, wrote
+`result.json` and exited with 0. The tables and the summary were gone for good, since the run then counted as over. At most other steps an output appeared
+with no `job.json`, and the folder was refused from then on, also at a launcher whose hosts were on other machines.
+
+**Cause.** The claim was confirmed before an output was begun, and nothing tied the verdict to the files before it.
+
+**Fix.** Once an output has its draft, `write_output_after` looks for `job.json` and the earlier outputs. A wipe before that look fails it, and a later one takes the draft.
+The run or the host then fails, and computes the files again when it is started again. A publication that has lost its verdict as it is read is not sent.
+
+**Test.** `folders/failing_writes.rs`: `a_folder_that_is_wiped_as_it_gets_its_files_is_neither_left_without_some_nor_refused`, and
+`publication_writer::tests::no_verdict_is_copied_to_a_folder_that_has_just_lost_its_job_or_its_tables`. The check of what is sent has no test.
+
+**Cost.** None. A removal is not one step, so one that takes the tables after the look and the draft only after its rename is not noticed.
