@@ -32,10 +32,21 @@ fn a_torus_agrees() {
     agrees(&Study::whole(include_str!("../../../../scenarios/booksim/torus8x8.toml")), (0.3, 17.9), 0.68);
 }
 
+fn fat_tree() -> Study {
+    let study = Study::whole(include_str!("../../../../scenarios/booksim/fattree64.toml"));
+    study.file(include_str!("../../../../scenarios/booksim/fattree64.csv"))
+}
+
 #[test]
 fn a_fat_tree_agrees() {
-    let study = Study::whole(include_str!("../../../../scenarios/booksim/fattree64.toml"));
-    agrees(&study.file(include_str!("../../../../scenarios/booksim/fattree64.csv")), (0.3, 16.1), 0.65);
+    agrees(&fat_tree(), (0.3, 16.1), 0.65);
+}
+
+/// With more channels it would agree too, but be another network.
+#[test]
+fn the_fat_tree_has_one_buffer_at_each_port_as_booksims_does() {
+    let outcome = fat_tree().traffic("kind = 'uniform', size = '125B', messages = 1, load = 0.1").run();
+    assert_eq!(outcome.count("inventory/buffer_bytes_per_router"), 8 * 4000);
 }
 
 #[test]
