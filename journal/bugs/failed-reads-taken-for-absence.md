@@ -3,6 +3,7 @@
 **How it showed.** Each call on a folder's files was made to fail in turn, with `EIO`.
 - A sweep called a finished run `unfinished`, left its figures out of the table and of the means, and exited with 0.
 - `saturate` took an overloaded run for one that was carried, and kept that in `probe.json`. It exited with 0 and a wrong limit.
+- `report` left out a chart or the summary, or drew a finished run as one that is not, and exited with 0. It now fails, as it does for any file that it can't read.
 - One failed `stat` of a host's lock marked the folder as removed, for good. An earlier `--until` was then refused, with the advice to remove the folder.
 - One failed `stat` of `tables` or of the receipts told the user to move the run's own file, with status 2.
 
@@ -14,4 +15,4 @@ A probe uses the result that it has. A folder is marked only if a file is seen t
 
 **Test.** `folders/failing_reads.rs`. The launcher's two looks, and the race with another host, were found by reading and have no test.
 
-**Cost.** Exit status 1 where it was 0.
+**Cost.** Exit status 1, or 2 for `report`, where it was 0.

@@ -34,3 +34,4 @@ status 2: `folders/removal.rs`. That costs a run whose disk really was wiped und
 
 **Checked independently.** A run left no mark if the removal fell between its look and a record, and it was then killed. The next command now knows such a record by the
 half-made store around it, and marks the folder: `nor_does_a_record_that_came_just_after_the_removal_and_was_the_runs_last`.
+A copy that has lost both its empty folders and its hosts' locks looks the same, so it too refuses an `--until` before its last commit. It resumes as usual.

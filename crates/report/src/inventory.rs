@@ -1,9 +1,9 @@
 //! What can be said of any model's tables, without knowing what they mean.
 
-use std::fs;
 use std::path::Path;
 
 use serde::Serialize;
+use warpsim_store::entries_of;
 
 use crate::Unreadable;
 use crate::table::Table;
@@ -28,8 +28,9 @@ struct Timeline {
 
 /// The tables in a folder, by name.
 pub fn list(folder: &Path, with_timelines: bool) -> Result<Vec<Entry>, Unreadable> {
-    let files = fs::read_dir(folder).into_iter().flatten().flatten();
+    let files = entries_of(folder).map_err(|error| Unreadable::new(folder, error))?;
     let mut names: Vec<_> = files
+        .iter()
         .filter_map(|file| Some(file.file_name().to_str()?.strip_suffix(".parquet")?.to_owned()))
         .collect();
     names.sort();

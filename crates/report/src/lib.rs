@@ -48,7 +48,7 @@ impl Study {
             if let Some(sweep) = Sweep::read(folder)? {
                 titles.push(format!("Sweep of {}", sweep.scenario));
                 for source in sweep.sources(folder, if folders.len() > 1 { &name } else { "" }) {
-                    if source.is_over() { &mut sources } else { &mut pending }.push(source);
+                    if source.is_over()? { &mut sources } else { &mut pending }.push(source);
                 }
             } else {
                 titles.push(name.clone());

@@ -9,7 +9,7 @@ use warpsim_model::Time;
 use warpsim_store::own;
 
 use crate::inventory::{self, Entry};
-use crate::unreadable::read_json;
+use crate::unreadable::{exists, read_json, read_text};
 use crate::{Unreadable, network, settings};
 
 const RESULT: &str = "result.json";
@@ -52,8 +52,8 @@ impl Source {
         }
     }
 
-    pub fn is_over(&self) -> bool {
-        [RESULT, DIAGNOSTIC].iter().any(|verdict| self.folder.join(verdict).exists())
+    pub fn is_over(&self) -> Result<bool, Unreadable> {
+        Ok(exists(&self.folder.join(RESULT))? || exists(&self.folder.join(DIAGNOSTIC))?)
     }
 }
 
@@ -96,7 +96,7 @@ impl Run {
             .ok_or_else(|| Unreadable::new(folder, "it holds no run (job.json) and no sweep (sweep.json)"))?;
         let scenario = job.scenario.parse().map_err(|error| Unreadable::new(&job_file, error))?;
         let scenario = toml::Value::Table(scenario);
-        let is_over = source.is_over();
+        let is_over = source.is_over()?;
         let snapshot = if is_over { None } else { take_snapshot(folder) };
         // Where no commit can be drawn, `--until` may have left its figures, though without tables.
         let drawn = snapshot.as_ref().and_then(|snapshot| snapshot.files.as_ref().ok());
@@ -107,7 +107,7 @@ impl Run {
         let charts = |result| network::Charts::read(&tables, &scenario, result, run_count);
         Ok(Self {
             settings: settings::flatten(&job.model, &scenario, &job.files),
-            summary: own::read_to_string(&files.join("summary.txt")).ok(),
+            summary: read_text(&files.join("summary.txt"))?,
             diagnostic: read_json(&folder.join(DIAGNOSTIC))?,
             explanation: read_json(&folder.join("explanation.json"))?,
             account: read_json(&folder.join("run.json"))?,

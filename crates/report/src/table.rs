@@ -12,7 +12,7 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use warpsim_store::own;
 
-use crate::Unreadable;
+use crate::unreadable::{Unreadable, exists};
 
 /// A table that a run left. One that is absent has no rows, and an absent column is all nulls, so
 /// that the run of an older version still gets what charts it can.
@@ -24,7 +24,7 @@ pub struct Table {
 impl Table {
     pub fn open(folder: &Path, name: &str) -> Result<Self, Unreadable> {
         let path = folder.join(format!("{name}.parquet"));
-        let file = path.exists().then(|| decode(|| open_file(&path))).transpose();
+        let file = exists(&path)?.then(|| decode(|| open_file(&path))).transpose();
         Ok(Self { file: file.map_err(|error| Unreadable::new(&path, error))?, path })
     }
 

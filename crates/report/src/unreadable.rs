@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
-use warpsim_store::own;
+use warpsim_store::{own, unless_absent};
 
 /// A file or a folder that a report can't be made from.
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +18,19 @@ pub struct Unreadable {
 impl Unreadable {
     pub(crate) fn new(path: &Path, problem: impl Display) -> Self {
         Self { path: path.to_owned(), problem: problem.to_string() }
+    }
+}
+
+/// Whether a file is there. A page that left out what could not be looked at would seem whole.
+pub(crate) fn exists(path: &Path) -> Result<bool, Unreadable> {
+    path.try_exists().map_err(|error| Unreadable::new(path, error))
+}
+
+/// Reads a text, if it is there. A link, or a file that is no text, is left out.
+pub(crate) fn read_text(path: &Path) -> Result<Option<String>, Unreadable> {
+    match unless_absent(own::read_to_string(path)) {
+        Err(error) if error.raw_os_error().is_some() => Err(Unreadable::new(path, error)),
+        text => Ok(text.ok().flatten()),
     }
 }
 

@@ -53,6 +53,19 @@ fn a_search_takes_no_overload_for_a_load_that_is_carried_and_leaves_no_run_out()
 }
 
 #[test]
+fn a_report_that_is_drawn_lacks_nothing() {
+    let desk = desk();
+    desk.run("--sequential --out out");
+    desk.call("report out").ends_with(0, "");
+    let page = desk.read("out/report.html");
+    for fault in [("stat", "out/"), ("read", "summary.txt")] {
+        with_each_fault(&desk, ("", "report out"), fault, |finished| {
+            assert!(finished.status != Some(0) || desk.read("out/report.html") == page, "{fault:?}");
+        });
+    }
+}
+
+#[test]
 fn a_folder_is_not_marked_as_removed_for_a_look_that_fails() {
     let (desk, run) = (desk(), "run design.toml --workers 1 --out out --until 20us");
     with_each_fault(&desk, ("rm -rf out", run), ("stat", "hosts/0/.lock"), |finished| {
