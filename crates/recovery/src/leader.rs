@@ -15,12 +15,14 @@ use crate::followers::{Follower, Followers};
 use crate::lapses::Lapses;
 use crate::message::{Activity, Claim, Heartbeat, Orders, Stage, Status};
 use crate::parts::Assembly;
+use crate::reach::Answers;
 use crate::view_change::ViewChange;
 use crate::waiting::WaitNotice;
 use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
 
 pub(crate) struct Leader {
     pub followers: Followers,
+    pub answers: Answers,
     pub evictions: Evictions,
     is_experienced: bool,
     lapses: Lapses,
@@ -44,6 +46,7 @@ impl Leader {
         evictions.forgive(cx.config.me);
         Self {
             followers: Followers::new(),
+            answers: Answers::default(),
             evictions,
             is_experienced: cx.me.plan.is_some(),
             lapses: Lapses::default(),
@@ -68,6 +71,7 @@ impl Leader {
     pub fn orders(&self, config: &Config) -> Orders {
         let common = Orders {
             claim: self.claim(config),
+            reach: self.answers.reach,
             etcd: self.etcd.cluster.clone(),
             probe_etcd: self.etcd.wants_probes(),
             evictions: self.evictions.clone(),
@@ -89,7 +93,9 @@ impl Leader {
 
     pub fn heartbeat(&self, orders: Orders, to: HostId) -> Heartbeat {
         let report = self.followers.get(&to).map(|follower| follower.report.receipt()).unwrap_or_default();
-        let mut heartbeat = Heartbeat { orders, report, plan: None, roster: None, retention: None };
+        let hears_receiver = self.answers.contains(to);
+        let mut heartbeat =
+            Heartbeat { orders, hears_receiver, report, plan: None, roster: None, retention: None };
         if let (Phase::Epoch(epoch), Some(follower)) = (&self.phase, self.followers.get(&to)) {
             heartbeat.retention = epoch.retention;
             match &follower.status.activity {
@@ -112,6 +118,7 @@ impl Leader {
         status: Status,
         config: &Config,
     ) -> bool {
+        self.answers.note(now, host);
         let known = self.followers.remove(&host).filter(|follower| follower.incarnation == incarnation);
         self.lapses.note(now, (host, incarnation), status.interruptions, known.is_none(), config);
         let (mut is_due, arrived) = (known.is_none(), known.as_ref().map_or(now, |known| known.arrived));
@@ -198,6 +205,7 @@ impl Leader {
             Phase::Epoch(epoch) => epoch.wait(&self.followers, cx),
         };
         self.wait_notice.update(wait, cx);
+        self.answers.review(cx);
         let why = if self.etcd.fails_only_here(&self.followers) {
             "it can't reach etcd"
         } else if let Some(wronged) = self.lapses.due_to_leader(cx.now, cx.config) {

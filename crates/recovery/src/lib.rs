@@ -29,6 +29,7 @@ mod outbox;
 mod participant;
 mod parts;
 mod plan;
+mod reach;
 mod shutdown;
 mod slow_hosts;
 mod slowdown;

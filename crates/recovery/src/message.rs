@@ -16,6 +16,7 @@ use crate::lapses::Interruptions;
 use crate::lease::Stamp;
 use crate::parts::{Part, Receipt};
 use crate::plan::History;
+use crate::reach::Reach;
 use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids};
 
 /// A message between hosts, numbered so that one that was overtaken can be dropped.
@@ -41,11 +42,14 @@ pub(crate) enum Body {
     Fetching,
     /// The sender needs nothing more from the receiver.
     Goodbye,
+    /// The sender hears the receiver's heartbeats, though it does not follow it.
+    Heard,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub orders: Orders,
+    pub hears_receiver: bool,
     /// How much of the receiver's [`Report`] has come.
     pub report: Receipt,
     /// The plan and the roster are large, so they go only to members that lack them.
@@ -59,6 +63,7 @@ pub(crate) struct Heartbeat {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Orders {
     pub claim: Claim,
+    pub reach: Reach,
     pub etcd: Option<EtcdCluster>,
     /// Whether etcd does not answer the leader, so that its followers are to try.
     pub probe_etcd: bool,

@@ -9,9 +9,10 @@ use warpsim_catalog::EpochId;
 use crate::context::Context;
 use crate::etcd::EtcdStatus;
 use crate::leader::Leader;
-use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Stage};
+use crate::message::{Activity, Body, Heartbeat, Orders, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
+use crate::reach::{Candidate, Reach};
 use crate::shutdown::Shutdown;
 use crate::{Action, Config, Ending, EtcdCluster, HostId, Input, Message, Plan, timeouts};
 
@@ -20,8 +21,7 @@ pub struct Node {
     config: Config,
     participant: Participant,
     role: Role,
-    /// The other hosts that claim to lead, each with its claim and the time of its last heartbeat.
-    leaders: BTreeMap<HostId, (Claim, Duration)>,
+    leaders: BTreeMap<HostId, Candidate>,
     /// The time for which this host has been running. It leaves out the host's own pauses, so that they are not taken
     /// for timeouts of its peers.
     now: Duration,
@@ -62,7 +62,7 @@ impl Node {
         participant.etcd.status.former_hosts = config.former_hosts.clone();
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
         let leaders =
-            (config.me != HostId(0)).then_some((HostId(0), (Claim::default(), now))).into_iter().collect();
+            (config.me != HostId(0)).then_some((HostId(0), Candidate::default())).into_iter().collect();
         let (role, last_messages, sources_tried) = (Role::Waiting(now), BTreeMap::new(), BTreeSet::new());
         Self {
             config,
@@ -138,7 +138,7 @@ impl Node {
             (Input::Gone(host), Role::Finished(shutdown)) => _ = shutdown.awaited.remove(&host),
             // Host 0 may only be a moment later in starting.
             (Input::Gone(host), _) => {
-                _ = self.leaders.extract_if(host..=host, |_, its| !its.1.is_zero()).count()
+                _ = self.leaders.extract_if(host..=host, |_, its| !its.heard.is_zero()).count()
             }
             (Input::Published(bytes), _) => self.finish(Ending::Published(bytes)),
             (Input::FetchFailed, Role::Fetching(..)) => self.role = Role::Waiting(self.now),
@@ -216,13 +216,14 @@ impl Node {
                     self.out.send(from, Body::Heartbeat(Box::new(leader.heartbeat(orders.clone(), from))));
                 }
             }
-            (Body::Status(_) | Body::Fetching | Body::Goodbye, _) => {}
+            (Body::Heard, Role::Leading(leading)) => leading.0.answers.note(self.now, from),
+            (Body::Status(_) | Body::Heard | Body::Fetching | Body::Goodbye, _) => {}
         }
     }
 
     fn receive_heartbeat(&mut self, from: HostId, heartbeat: &Heartbeat) {
         let orders = &heartbeat.orders;
-        self.leaders.insert(from, (orders.claim, self.now.max(Duration::from_nanos(1))));
+        self.leaders.entry(from).or_default().note(self.now, heartbeat);
         self.choose_leader();
         if let Role::Leading(leading) = &mut self.role {
             leading.0.followers.remove(&from);
@@ -231,20 +232,33 @@ impl Node {
             self.participant.has_lease = self.out.lease.is_granted_by_leader(from, &self.config);
             self.participant.obey(self.now, heartbeat, &self.config, &mut self.out);
             self.participant.etcd.probe(self.now, orders, &mut self.out);
+        } else {
+            self.out.send(from, Body::Heard);
         }
         if orders.evictions.contains(from) && orders.stage == Stage::ViewChange {
             self.leaders.remove(&from);
         }
     }
 
-    /// Follows the leader with the greatest claim, and of several with the same, the first.
+    /// Follows the leader with the greatest claim, and of several with the same, the first. One that
+    /// [reaches](crate::reach) too few hosts may be passed over.
     fn choose_leader(&mut self) {
         let (now, me, suspicion) = (self.now, self.config.me, self.participant.suspicion(&self.config));
-        self.leaders.retain(|_, (_, heard)| now.saturating_sub(*heard) < suspicion);
-        let best = self.leaders.iter().map(|(&host, &(claim, _))| (claim, Reverse(host))).max();
+        self.leaders.retain(|_, its| now.saturating_sub(its.heard) < suspicion);
+        let own_reach =
+            if let Role::Leading(leading) = &self.role { leading.0.answers.reach } else { Reach::Unsettled };
+        let has_any_enough =
+            own_reach == Reach::Enough || self.leaders.values().any(|its| its.reach == Reach::Enough);
+        let is_eligible = |reach, is_deaf| reach != Reach::TooFew || !(has_any_enough || is_deaf);
+        let eligible =
+            self.leaders.iter().filter(|(_, its)| is_eligible(its.reach, its.is_deaf_for(suspicion)));
+        let best = eligible.map(|(&host, its)| (its.claim, Reverse(host))).max();
         self.role = match (&self.role, best) {
             (Role::Fetching(..) | Role::Finished(_) | Role::Exited, _) => return,
-            (Role::Leading(leading), _) if Some((leading.0.claim(&self.config), Reverse(me))) > best => {
+            (Role::Leading(leading), _)
+                if is_eligible(own_reach, false)
+                    && Some((leading.0.claim(&self.config), Reverse(me))) > best =>
+            {
                 return;
             }
             (Role::Following(leader, _), Some((_, Reverse(best)))) if *leader == best => return,

@@ -119,8 +119,7 @@ fn so_it_does_whatever_strikes_a_host_while_reports_and_plans_are_on_their_way()
         },
         |world, host| world.pause(host, SECOND),
         |world, host| world.cut_off(&[host]),
-        // Not the leader: over TCP, one that hears nothing is not heard for long either.
-        |world, _| world.one_way_cuts.extend(world.hosts().map(|other| (other, HostId(2)))),
+        |world, host| world.one_way_cuts.extend(world.hosts().map(|other| (other, host))),
         |world, host| world.one_way_cuts.extend(world.hosts().map(|other| (host, other))),
     ];
     for (index, fault) in faults.into_iter().enumerate() {

@@ -16,6 +16,7 @@ mod long_runs;
 mod machine;
 mod moves;
 mod old_disks;
+mod one_way;
 mod promises;
 mod promptness;
 mod random;

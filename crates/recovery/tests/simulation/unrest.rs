@@ -250,7 +250,7 @@ fn draw_habit(world: &mut World, host: HostId, longest: [u64; 2]) -> Habit {
 
 impl World {
     /// Whether these hosts are on most machines, and have room for a commit's copies.
-    fn is_enough_to_commit(&self, hosts: &[HostId]) -> bool {
+    pub fn is_enough_to_commit(&self, hosts: &[HostId]) -> bool {
         let count = |hosts: &[HostId], part: fn(&Location) -> HostId| {
             BTreeSet::from_iter(hosts.iter().map(|host| part(&self.promises.locations[host.index()]))).len()
         };
