@@ -8,9 +8,10 @@ and were repeated whole until they were answered. `locate_rows` compared every r
 **Fix.** Heartbeats and etcd have a `CommitDelta`, with only this epoch's count of pieces for each host. Members add the rest from their plan.
 Inventories and plans travel in parts of 8 KiB, each asked for by its receiver (`parts.rs`). `locate_rows` has an index.
 The notice that ends a run at `--until`, and each commit on its way to a launcher, are a `CommitDelta` too. So the launcher's records list no rows, and no checkpoint is loaded by them.
+A record that is sent to mend another goes in parts as well (`record_transfer.rs`).
 
 **Test.** `neither_messages_nor_the_value_in_etcd_grow_with_the_number_of_epochs`, with 300 epochs. The largest message was 261 kB, and is under 10 kB.
-`nor_does_the_notice_that_ends_a_run_at_until`, and `what_a_launcher_records_lists_no_rows_and_no_what_if_starts_from_it`.
+`nor_does_the_notice_that_ends_a_run_at_until`, `no_message_that_mends_a_record_grows_with_the_number_of_epochs`, and `what_a_launcher_records_lists_no_rows_and_no_what_if_starts_from_it`.
 
 **Cost.** The messages and etcd's value have changed. A view change takes a round trip for each part, and in all still moves, once, some bytes
 for each range and host. A host's record on disk must name its rows, so it lists every range, in about 13 bytes each. Each range stands for a file of rows or more.

@@ -28,7 +28,7 @@ pub(crate) enum Request {
     Kept,
     /// Tell me, once you know, whether I may leave without them: see [`keepers`](crate::keepers).
     Verdict,
-    /// Send me this commit's record, since mine is damaged.
+    /// Send me this commit's record [in parts](crate::record_transfer), since mine is damaged.
     GetRecord(CheckpointId),
 }
 

@@ -10,7 +10,7 @@ use warpsim_transport::Link;
 
 use crate::bulk::Request;
 use crate::context::{Context, Event, offload};
-use crate::{hangs, replication, transfer};
+use crate::{hangs, record_transfer, replication, transfer};
 
 pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -> io::Result<()> {
     let garbled = |error: &dyn ToString| {
@@ -20,6 +20,14 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
         Request::Publication => {
             let sent = transfer::send(link, &context, || context.keepers.note_progress(from));
             return sent.await.inspect_err(|_| context.keepers.note_failure(from));
+        }
+        Request::GetRecord(checkpoint) => {
+            let record =
+                match hangs::limit(&context, "read a record", 0, context.disk.commit(checkpoint)).await {
+                    Ok(read) => read.map_err(|error| Failure::Transient(error.to_string())),
+                    Err(hung) => Err(hung.blame(&context)),
+                };
+            return record_transfer::send(&mut link, record).await;
         }
         Request::Verdict => return give_verdict(&context, from, link).await,
         request => (request, link.receive().await?),
@@ -37,12 +45,6 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
                 let excerpt = offload(move || lps.map_or(Ok(file.clone()), |lps| file.excerpt(&lps)));
                 excerpt.await.map(|file| Some(file.bytes().clone())).map_err(|error| garbled(&error))
             }
-            Request::GetRecord(checkpoint) => {
-                let read = hangs::limit(&context, "read a record", 0, context.disk.commit(checkpoint)).await;
-                let commit = read.map_err(|hung| hung.blame(&context))?;
-                let commit = commit.map_err(|error| Failure::Transient(error.to_string()))?;
-                Ok(Some(postcard::to_stdvec(&commit).expect("it is plain data").into()))
-            }
             Request::Check(id) => match &context.shared {
                 Some(shared) => replication::get(&context, shared, id).await.map(|_| None),
                 None => Ok(None),
@@ -56,7 +58,9 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
                 context.keepers.note_synced([from]);
                 Ok(None)
             }
-            Request::Publication | Request::Verdict => unreachable!("it has no payload"),
+            Request::Publication | Request::Verdict | Request::GetRecord(_) => {
+                unreachable!("it has no payload")
+            }
         }
     };
     let answer = answer.await;

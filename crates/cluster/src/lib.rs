@@ -26,6 +26,7 @@ mod peers;
 mod publication;
 mod publication_writer;
 mod receipts;
+mod record_transfer;
 mod removal;
 mod replication;
 mod results;

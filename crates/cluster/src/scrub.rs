@@ -13,7 +13,7 @@ use warpsim_store::{DataFile, Entry, Error, FileId};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, offload};
-use crate::{hangs, replication};
+use crate::{hangs, record_transfer, replication};
 
 /// How much is read at most, once the head start is over.
 const BYTES_A_SECOND: f64 = (8 << 20) as f64;
@@ -170,9 +170,7 @@ async fn ask_for_record(
     host: HostId,
     id: CheckpointId,
 ) -> Result<Option<SoundCopy>, Failure> {
-    let bytes = bulk::ask(context, host, Request::GetRecord(id), &[]).await?;
-    Ok(postcard::from_bytes(&bytes)
-        .ok()
-        .filter(|commit: &Commit| commit.checkpoint == id)
-        .map(SoundCopy::Record))
+    let mut link = bulk::open(context, host, Request::GetRecord(id)).await?;
+    let commit = record_transfer::receive(&mut link).await.map_err(|_| Failure::Unreachable(host))??;
+    Ok((commit.checkpoint == id).then_some(SoundCopy::Record(commit)))
 }
