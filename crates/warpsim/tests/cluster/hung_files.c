@@ -1,5 +1,6 @@
 // Makes HANGING_CALL (read, write, sync or rename) hang for ever, for the paths that contain HANGING_PATH.
 // It does so while the file HANGING_ALWAYS is there, and once for the file HANGING_ONCE, which it removes.
+// With HANGING_ENDS, the call goes on once HANGING_ALWAYS is gone.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -13,7 +14,8 @@
 static void hang_on_path(const char *call, const char *path) {
     if (strcmp(call, getenv("HANGING_CALL")) || !strstr(path, getenv("HANGING_PATH"))) return;
     if (access(getenv("HANGING_ALWAYS"), F_OK) && unlink(getenv("HANGING_ONCE"))) return;
-    for (;;) pause();
+    while (!getenv("HANGING_ENDS")) pause();
+    while (!access(getenv("HANGING_ALWAYS"), F_OK)) usleep(10000);
 }
 
 static void hang(const char *call, int file) {

@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::Command;
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use crate::files::{json_in, records_in};
 use crate::site::{SCENARIO, Site, WARPSIM};
 use crate::wiring::{Wiring, shell};
@@ -100,6 +102,27 @@ fn a_sequential_run_says_which_file_it_waits_for() {
     site.wait_until("it says so", |site| site.stderr().contains("/checkpoints/").then_some(()));
     child.kill().unwrap();
     child.wait().unwrap();
+}
+
+/// Nobody could take over from it, and to give up would only lose its work.
+#[test]
+fn and_goes_on_once_the_file_answers_unless_it_is_interrupted() {
+    for (call, is_interrupted) in [("write", false), ("sync", false), ("sync", true)] {
+        let (mut site, mut command) = (recording_site(1), Command::new(WARPSIM));
+        command.args(["run", SCENARIO, "--sequential", "--until", "20us", "--out"]).arg(site.disk(0));
+        hang(&site, ALWAYS);
+        let mut command = sick(&site, command, call, "/checkpoints/");
+        command.env("HANGING_ENDS", "").env("HOME", site.path("").components().as_path());
+        let mut child = command.stderr(fs::File::create(site.path("stderr")).unwrap()).spawn().unwrap();
+        site.wait_until("it says so", |site| site.stderr().contains("/checkpoints/").then_some(()));
+        match is_interrupted {
+            true => kill_process(Pid::from_child(&child), Signal::INT).unwrap(),
+            false => fs::remove_file(site.path(ALWAYS)).unwrap(),
+        }
+        let status = site.wait_until("it ends", |_| child.try_wait().unwrap());
+        let partial = json_in(&site.disk(0).join("partial.json"));
+        assert_eq!([status.success(), partial.is_some()], [!is_interrupted; 2], "{}", site.stderr());
+    }
 }
 
 #[test]
