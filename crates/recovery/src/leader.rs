@@ -48,7 +48,7 @@ impl Leader {
             followers: Followers::new(),
             answers: Answers::default(),
             evictions,
-            is_experienced: cx.me.plan.is_some(),
+            is_experienced: cx.me.plan.is_some() || cx.me.is_most_stretched(),
             lapses: Lapses::default(),
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             etcd: Session::default(),

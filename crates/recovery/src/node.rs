@@ -9,7 +9,7 @@ use warpsim_catalog::EpochId;
 use crate::context::Context;
 use crate::etcd::EtcdStatus;
 use crate::leader::Leader;
-use crate::message::{Activity, Body, Heartbeat, Orders, Stage};
+use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
 use crate::reach::{Candidate, Reach};
@@ -250,8 +250,11 @@ impl Node {
         let has_any_enough =
             own_reach == Reach::Enough || self.leaders.values().any(|its| its.reach == Reach::Enough);
         let is_eligible = |reach, is_deaf| reach != Reach::TooFew || !(has_any_enough || is_deaf);
-        let eligible =
-            self.leaders.iter().filter(|(_, its)| is_eligible(its.reach, its.is_deaf_for(suspicion)));
+        // Hosts that keep restarting may take turns to lead, so one that has seen many view changes in vain steps in.
+        let steps_in = self.participant.is_most_stretched() && !self.participant.evictions.contains(me);
+        let eligible = self.leaders.iter().filter(|(_, its)| {
+            is_eligible(its.reach, its.is_deaf_for(suspicion)) && !(steps_in && its.claim == Claim::default())
+        });
         let best = eligible.map(|(&host, its)| (its.claim, Reverse(host))).max();
         self.role = match (&self.role, best) {
             (Role::Fetching(..) | Role::Finished(_) | Role::Exited, _) => return,

@@ -214,11 +214,17 @@ impl ViewChange {
         let is_fit = |host: &HostId| !evictions.contains(*host);
         let needs_all = !config.can_commit(reports.keys().copied().filter(is_fit));
         // Hosts that keep restarting might end every epoch before its commit. So once many have ended, any that has
-        // only just come waits to be admitted.
-        let is_steady = |host: &HostId| is_fit(host) && now - followers[host].arrived >= me.suspicion(config);
-        let is_choosy =
-            me.is_most_stretched() && config.can_commit(reports.keys().copied().filter(is_steady));
-        let takes_part = |host: &HostId| if is_choosy { is_steady(host) } else { needs_all || is_fit(host) };
+        // only just come waits to be admitted. A long plan takes long to send, so the longer this leader has tried in
+        // vain, the longer that is.
+        let is_steady = |host: &HostId, span| is_fit(host) && now - followers[host].arrived >= span;
+        let in_vain = now - me.recorded_at.max(followers[&config.me].arrived);
+        let steady_for =
+            [me.suspicion(config).max(in_vain / 2), me.suspicion(config)].into_iter().find(|&span| {
+                me.is_most_stretched()
+                    && config.can_commit(reports.keys().copied().filter(|host| is_steady(host, span)))
+            });
+        let takes_part =
+            |host: &HostId| steady_for.map_or(needs_all || is_fit(host), |span| is_steady(host, span));
         let members = reports.iter().filter(|(host, _)| takes_part(host)).map(|(&host, report)| Member {
             host,
             incarnation: followers[&host].incarnation,

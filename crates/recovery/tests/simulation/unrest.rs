@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use warpsim_catalog::{EpochId, PieceRange};
 use warpsim_model::Time;
 use warpsim_recovery::{HostId, Location};
 
@@ -171,6 +172,38 @@ fn a_disk_that_takes_seconds_over_every_sync_is_put_up_with_if_commits_need_it()
     let mut world = under_way(Setup { has_site_etcd: true, ..endless(3) });
     world.machines[2].disk_delay = 6 * SECOND;
     assert!(world.keeps_committing(&[], 400 * SECOND));
+}
+
+/// The reports and the plan then take some 16 s together, which is longer than any timeout stretches to.
+#[test]
+fn hosts_that_come_and_go_do_not_stop_a_recovery_after_thousands_of_epochs() {
+    let log = |index: u32| PieceRange {
+        epoch: EpochId(u64::MAX - u64::from(index / 5)),
+        rank: index % 5,
+        first: 0,
+        end: 1,
+    };
+    let rows = Vec::from_iter((0..20_000).map(log));
+    for (restless, restarts) in
+        [(&[4][..], false), (&[4], true), (&[0], true), (&[0, 1], true), (&[3, 4], true)]
+    {
+        let mut world = under_way(Setup { has_site_etcd: true, ..endless(5) });
+        world.cut_power();
+        for machine in &mut world.machines {
+            machine.disk.commits.values_mut().flatten().for_each(|commit| commit.rows.clone_from(&rows));
+            machine.disk.pieces.extend(rows.iter().flat_map(|log| log.ids()));
+        }
+        world.boot_all();
+        let spans = [12 * SECOND, 7 * SECOND];
+        let habit = |(place, &host)| Habit {
+            host: HostId(host),
+            spans,
+            phase: (spans[0] + spans[1]) / 2 * place,
+            restarts,
+        };
+        let habits = Vec::from_iter((0..).zip(restless).map(habit));
+        assert!(world.keeps_committing(&habits, 1500 * SECOND), "{habits:?}");
+    }
 }
 
 /// Lost packets make a connection stall, until they have been sent again.
