@@ -13,14 +13,15 @@ use warpsim_engine::{Diagnostic, Owners, Totals};
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, Input, Pids, Plan, Stored, timeouts};
 use warpsim_runtime::{
-    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult, explain_limit,
+    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult,
+    check_process_limit, explain_limit,
 };
 use warpsim_store::{DataFile, FileId};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
 use crate::context::{Context, Event, offload};
 use crate::rows::{self, Entry};
-use crate::{Status, hangs, replication, results, scrub};
+use crate::{Error, Status, hangs, replication, results, scrub};
 
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
@@ -106,6 +107,8 @@ impl Work {
         }
         let (sender, events) = mpsc::unbounded_channel();
         let send_frame = move |peer: usize, frame: &[u8]| senders[&peer].send(frame);
+        // Each seat has a thread that listens to its workers.
+        let places = pool_config.workers + pool_config.plan.workers();
         let workers =
             offload(move || WorkerPool::start(pool_config, send_frame, move |item| drop(sender.send(item))))
                 .await;
@@ -113,9 +116,16 @@ impl Work {
             self.context
                 .notice(format!("waiting for {} to be able to start workers: {error}", self.context.me));
             tokio::time::sleep(timeouts::PROCESS_SHORTAGE).await;
+            // By now the last epoch's workers are gone.
+            if let Err(why) = offload(move || check_process_limit(places)).await {
+                self.context.raise(Event::Fatal(Error::BadInput(why)));
+            }
         }
         let workers = workers.map_err(|error| match error.kind() {
             std::io::ErrorKind::Deadlock => Failure::Fatal(error.to_string()),
+            std::io::ErrorKind::WouldBlock => {
+                Failure::ShortOfProcesses(format!("it can't start workers: {error}"))
+            }
             _ => Failure::Crashed(format!("it can't start workers: {error}")),
         })?;
         tracing::info!(round_trip = ?self.context.network.as_ref().and_then(|network| network.round_trip()), "the workers have started");

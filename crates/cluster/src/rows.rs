@@ -82,7 +82,11 @@ pub(crate) async fn write_log<M>(
 /// Sorts and compresses rows, if there are any.
 pub(crate) async fn pack(context: &Context, rows: Rows) -> Option<ByteBuf> {
     let tables = (rows.cell_count() > 0).then(|| context.simulation.tables())?;
-    Some(offload(move || warpsim_rows::pack(&tables, &rows)).await.into())
+    let pack = move || {
+        warpsim_runtime::start_rayon();
+        warpsim_rows::pack(&tables, &rows)
+    };
+    Some(offload(pack).await.into())
 }
 
 /// Collects all of a run's rows: the pieces on these hosts, and the packed rows that the hosts held at the end.
@@ -99,6 +103,7 @@ pub(crate) async fn gather(
     let last_bytes = last_rows.iter().map(|piece| piece.len() as u64).sum();
     let start = move || {
         warpsim_store::make_folder(&out)?;
+        warpsim_runtime::start_rayon();
         let mut sorter = Sorter::new(tables, &out)?;
         last_rows.iter().try_for_each(|piece| sorter.add_piece(piece)).map(|()| sorter)
     };

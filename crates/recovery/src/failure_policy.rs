@@ -42,6 +42,8 @@ pub enum Failure {
     Fatal(String),
     /// A call on one of this host's files has not returned in so long, though its disk answers.
     Hung(HostId, Duration, String),
+    /// This host can't start its workers while other programs use its processes up. That never ends the run.
+    ShortOfProcesses(String),
 }
 
 /// The failures since the last checkpoint. Heartbeats carry it, since a leader that is to blame is replaced.
@@ -107,7 +109,7 @@ impl FailurePolicy {
             Failure::Disconnected(peer) => {
                 Ok((format!("its link to {peer} was closed"), unless_by_chance(&[host, peer])))
             }
-            Failure::Crashed(why) => Ok((why, vec![host])),
+            Failure::Crashed(why) | Failure::ShortOfProcesses(why) => Ok((why, vec![host])),
             Failure::Hung(culprit, _, why) => Ok((why, vec![culprit])),
             Failure::Unreachable(peer) => Ok((format!("it can't reach {peer}"), vec![host, peer])),
             Failure::Unshared(peer) => {

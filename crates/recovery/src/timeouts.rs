@@ -90,7 +90,7 @@ pub const EVICTION: Duration = millis(30_000);
 pub const LAPSE: Duration = millis(120_000);
 /// How long a host is first left out for making epochs fail.
 pub const QUARANTINE: Duration = millis(5_000);
-/// How long a host that is short of processes waits before its epoch fails. A few such failures end the run.
+/// How long a host that is short of processes waits before its epoch fails.
 pub const PROCESS_SHORTAGE: Duration = millis(12_000);
 /// How long one request to etcd may take. It grows while requests fail.
 pub const ETCD_REQUEST: Duration = millis(700);

@@ -5,9 +5,9 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::{fs, io, panic};
 
+use crate::process_limit::exit_out_of_threads;
 use crate::procfs::field;
 use crate::shared::heap::SharedOrSystem;
 
@@ -15,15 +15,8 @@ use crate::shared::heap::SharedOrSystem;
 pub const MEMORY_ADVICE: &str = "That is no verdict on the design, and nothing was published. Give the run more memory \
     or more machines, and run it again on the same folder: it goes on from its last checkpoint, if it has one";
 
-/// What a user is told to do when no more threads or processes can be started.
-pub const PROCESS_ADVICE: &str =
-    "There are too many processes: raise `ulimit -u` or the container's limit on them, or use fewer workers";
-
 /// The exit status of a worker or a launched host that has run out of memory. It is `ENOMEM`.
 pub const OUT_OF_MEMORY_STATUS: u8 = 12;
-
-/// That of a launched host that can start no more threads, and of a process that can fork no more workers. It is `EAGAIN`.
-pub const OUT_OF_THREADS_STATUS: u8 = 11;
 
 /// This much memory is set aside, so that the handler can allocate.
 const RESERVE_BYTES: usize = 4 << 20;
@@ -34,13 +27,6 @@ const ROOM_FOR_STACKS: usize = 64 << 20;
 type Handler = Box<dyn FnOnce() -> u8 + Send>;
 
 static HANDLER: Mutex<Option<(Handler, Vec<u8>)>> = Mutex::new(None);
-
-static STATUS_WITHOUT_THREADS: AtomicU8 = AtomicU8::new(1);
-
-/// Has the process exit with this status, and not 1, if the limit on processes keeps a thread from starting.
-pub fn on_out_of_threads(status: u8) {
-    STATUS_WITHOUT_THREADS.store(status, Relaxed);
-}
 
 /// Has `handler` called if an allocation fails. The process then exits with the status that it returns.
 pub fn on_out_of_memory(handler: impl FnOnce() -> u8 + Send + 'static) {
@@ -63,10 +49,7 @@ pub fn catch_failed_threads() {
         previous(info);
         match Shortage::behind(info.payload_as_str().unwrap_or_default()) {
             Some(Shortage::Memory) => exit_out_of_memory(),
-            Some(Shortage::Processes) => {
-                _ = writeln!(io::stderr(), "warpsim can't start a thread. {PROCESS_ADVICE}.");
-                signal_hook::low_level::exit(STATUS_WITHOUT_THREADS.load(Relaxed).into())
-            }
+            Some(Shortage::Processes) => exit_out_of_threads(),
             None => {}
         }
     }));
@@ -74,20 +57,23 @@ pub fn catch_failed_threads() {
 
 /// Why a thread could not be started.
 #[derive(Debug, PartialEq)]
-enum Shortage {
+pub(crate) enum Shortage {
     Memory,
     Processes,
 }
 
 impl Shortage {
     /// The C library gives one error for both, so this tries whether there is room for a stack.
+    pub fn behind_refusal() -> Self {
+        if memmap2::MmapMut::map_anon(ROOM_FOR_STACKS).is_ok() { Self::Processes } else { Self::Memory }
+    }
+
     fn behind(panic: &str) -> Option<Self> {
         let mentions = |words: &[&str]| words.iter().any(|word| panic.contains(word));
-        let has_room = || memmap2::MmapMut::map_anon(ROOM_FOR_STACKS).is_ok();
         if !mentions(&["thread", "stack"]) {
             None
         } else if mentions(&["Resource temporarily unavailable"]) {
-            Some(if has_room() { Self::Processes } else { Self::Memory })
+            Some(Self::behind_refusal())
         } else {
             mentions(&["Cannot allocate memory"]).then_some(Self::Memory)
         }
@@ -133,7 +119,7 @@ fn or_exit(pointer: *mut u8) -> *mut u8 {
 /// If the handler runs out of memory too, this is called again and finds none. `extern` keeps a panic from
 /// unwinding out of the allocator.
 #[cold]
-extern "C" fn exit_out_of_memory() -> ! {
+pub(crate) extern "C" fn exit_out_of_memory() -> ! {
     let armed = HANDLER.try_lock().ok().and_then(|mut slot| slot.take());
     let status = match armed {
         Some((handler, reserve)) => {

@@ -204,6 +204,7 @@ impl<M: Model> Simulation for M {
     }
 
     fn partial_ledger(&self, shards: &[Shard], until: Time) -> io::Result<(Vec<u8>, Rows)> {
+        crate::start_rayon();
         let mut whole = merge(
             shards.par_iter().map(|shard| shard.partial_ledger(self, until).map_err(io::Error::other)),
         )?;
@@ -223,6 +224,7 @@ impl<M: Model> Simulation for M {
 }
 
 fn merge_encoded<S: Statistics>(ledgers: &[&[u8]]) -> io::Result<Ledger<S>> {
+    crate::start_rayon();
     merge(ledgers.par_iter().map(|bytes| postcard::from_bytes(bytes).map_err(io::Error::other)))
 }
 

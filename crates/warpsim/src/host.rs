@@ -19,13 +19,16 @@ use crate::claim::Claim;
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
-use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_interrupt};
+use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, await_threads, explain_interrupt};
 use crate::records::Stores;
 use crate::scenario::{ModelKind, Scenario};
 use crate::{arguments, publish};
 
 /// How often signals are looked for.
 pub(crate) const TICK: Duration = Duration::from_millis(20);
+
+/// The fewest threads and processes that a host or a launcher starts.
+pub(crate) const HOST_THREADS: usize = 8;
 
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let (launch, me, common) = (Instant::now(), HostId(arguments.index), &arguments.common);
@@ -36,6 +39,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         return Err(Failure::BadInput(miette!("there is no {me}: {file} lists hosts 0 to {last}")));
     }
     scenario.require_memory(count_machines(&hosts))?;
+    await_threads(HOST_THREADS, &StopSignals::default())?;
     let out = common.out();
     let starting = warn_if_disk_is_slow(&out);
     let claim = Claim::hold(&out, &scenario.job)?;

@@ -101,6 +101,16 @@ impl StopSignals {
     }
 }
 
+/// Waits until this many threads can be started, unless a signal comes first.
+pub(crate) fn await_threads(count: usize, signals: &StopSignals) -> Result<(), Failure> {
+    let is_signalled = || signals.strongest().is_some();
+    match warpsim_runtime::await_threads(count, is_signalled) {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(Failure::Other(miette::miette!("it was stopped while it waited to start threads"))),
+        Err(why) => Err(Failure::BadInput(miette::miette!("{why}"))),
+    }
+}
+
 /// For a process that can't take a checkpoint: Ctrl-C prints `explanation`, and ends it as usual.
 pub(crate) fn explain_interrupt(explanation: &'static str) -> Result<(), Failure> {
     on_interrupt(move || {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceRange};
@@ -15,6 +16,7 @@ use warpsim_store::{DataFile, Entry, Error, FileId, Store};
 
 use crate::directory::{self, warn_if_file_is_slow};
 use crate::failure::{Failure, While};
+use crate::preemption::{StopSignals, await_threads};
 
 const OPENING: &str = "opening the checkpoints";
 
@@ -253,5 +255,8 @@ fn stores(out: &Path, job: &Job) -> Result<Vec<PathBuf>, Failure> {
 }
 
 pub(crate) fn runtime() -> Result<Runtime, Failure> {
-    Builder::new_current_thread().enable_all().build().while_("starting")
+    await_threads(1, &StopSignals::default())?;
+    let runtime = Builder::new_current_thread().enable_all().thread_keep_alive(Duration::MAX).build();
+    // Files are read and written on other threads. A runtime that has one makes do with it if it can start no more.
+    runtime.inspect(|runtime| drop(runtime.spawn_blocking(|| {}))).while_("starting")
 }

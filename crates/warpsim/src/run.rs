@@ -11,11 +11,14 @@ use crate::claim::{self, Claim};
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
-use crate::preemption::{StopSignals, explain_interrupt};
+use crate::preemption::{StopSignals, await_threads, explain_interrupt};
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
 use crate::{directory, host, sequential};
+
+/// The fewest threads that a sequential run starts.
+const SEQUENTIAL_THREADS: usize = 3;
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
     // A sequential run is not resumed, so it catches no signal.
@@ -58,6 +61,7 @@ fn run_in_folder(
     let scenario = Scenario::load(&common.source, models)?;
     let (fleet, cores) = find_hosts(arguments)?;
     scenario.require_memory(fleet.as_ref().map_or(1, Fleet::machines))?;
+    await_threads(if arguments.is_sequential() { SEQUENTIAL_THREADS } else { host::HOST_THREADS }, &signals)?;
 
     // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
     let (out, exclusive) = (common.out(), fleet.as_ref().is_none_or(Fleet::is_local));

@@ -53,6 +53,9 @@ pub(crate) fn run(
     refuse_removed_run(&out, arguments.common.until, floor)?;
     let until = arguments.common.until.map_or(Time::MAX, |until| until.max(floor));
     let storing = format!("storing the rows of tables in {}", out.display());
+    if !scenario.simulation.tables().is_empty() {
+        warpsim_runtime::start_rayon();
+    }
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
     let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));
     // A commit is announced only once it is saved.

@@ -38,6 +38,7 @@ pub(crate) fn write_draft(out: &Path, conclusion: &Conclusion, rows: Sorter) -> 
 
 /// Writes each table into a folder. `rows` has those that were taken out of the run before its conclusion.
 pub(crate) fn write_into(folder: &Path, conclusion: &Conclusion, mut rows: Sorter) -> Result<()> {
+    warpsim_runtime::start_rayon();
     rows.add_rows(&conclusion.last_rows)?;
     let tables = rows.finish()?.into_par_iter().enumerate();
     tables.try_for_each(|(id, rows)| write_table(folder, TableId(id), rows, conclusion))

@@ -154,6 +154,7 @@ impl<'a> Parent<'a> {
                 .and_then(|owners| Ok((owners, all_shards(&file)?)))
                 .map_err(|error| error.to_string())?;
             let convert = |shard: Shard| Ok((shard.lps.clone(), converter.convert(shard, commit.time())?));
+            warpsim_runtime::start_rayon();
             // The error that is told is always the first LP's.
             let shards = Vec::from_par_iter(shards.into_par_iter().map(convert));
             let shards = shards.into_iter().collect::<Result<Vec<_>, String>>()?;

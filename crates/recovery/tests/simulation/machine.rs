@@ -47,6 +47,7 @@ pub enum Sickness {
     DiskHangs,
     WorkersCrash,
     WorkersAreKilled,
+    ShortOfProcesses,
 }
 
 pub struct Process {

@@ -13,10 +13,7 @@ use warpsim_cluster::{
     Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle, Tenancy, build_hash, say_if_slow,
 };
 use warpsim_recovery::{Announcement, Ending, HostId};
-use warpsim_runtime::{
-    CompiledFiles, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, Simulation, on_out_of_memory,
-    on_out_of_threads,
-};
+use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, Simulation, note_launched, on_out_of_memory};
 use warpsim_transport::Secret;
 
 use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
@@ -37,7 +34,7 @@ const SENDERS: u32 = 3;
 
 pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> {
     on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
-    on_out_of_threads(OUT_OF_THREADS_STATUS);
+    note_launched();
     let launchers = Arc::new(Subscribers::default());
     let grace_period = GracePeriod::watch(launchers.clone())?;
     launchers.add(io::stdout());

@@ -45,7 +45,7 @@ use warpsim_cluster::{
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
-use warpsim_runtime::Simulation;
+use warpsim_runtime::{PROCESS_ADVICE, Simulation};
 use warpsim_store::held;
 use warpsim_transport::Secret;
 
@@ -237,9 +237,18 @@ impl<'a> Launcher<'a> {
                 let command = self.fleet.command(supervisor.host, supervisor.has_shell);
                 let program = command.get_program().to_owned();
                 if let Err(error) = supervisor.start(command, config.clone()) {
+                    let is_shortage = error.kind() == std::io::ErrorKind::WouldBlock;
                     let error = Error::of_path(format_args!("can't run {program:?}"), &error);
-                    self.display.warn(&format!("{}: {error}", supervisor.host));
-                    supervisor.fail_to_start(error);
+                    if is_shortage {
+                        self.display.warn(&format!(
+                            "waiting to start {}: {error}. {PROCESS_ADVICE}",
+                            supervisor.host
+                        ));
+                        supervisor.wait_for_processes();
+                    } else {
+                        self.display.warn(&format!("{}: {error}", supervisor.host));
+                        supervisor.fail_to_start(error);
+                    }
                 }
             }
         }
@@ -255,7 +264,7 @@ impl<'a> Launcher<'a> {
         if errors.len() * 2 > self.supervisors.len() {
             return Err(errors[0].clone());
         }
-        if self.hopeful_hosts().any(Supervisor::is_stable) {
+        if self.hopeful_hosts().any(|host| host.is_stable() || host.is_short_of_processes) {
             self.outage.reset();
         }
         let gave_up = self.supervisors.iter().find_map(|host| host.gave_up.as_deref());

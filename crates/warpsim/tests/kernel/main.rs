@@ -13,6 +13,7 @@ mod messages;
 mod moving_load;
 mod overtaking;
 mod partial_results;
+mod process_limit;
 mod processes;
 mod program;
 mod stealing;

@@ -59,17 +59,6 @@ fn end_shortage_and_finish(run: Running, folder: &TempDir) {
 }
 
 #[test]
-fn a_host_that_can_start_too_few_threads_is_not_restarted_for_ever() {
-    let folder = TempDir::new().unwrap();
-    let run = launch_with_shortage("host", &folder).finish();
-    assert_eq!(run.status, Some(1));
-    let (restarts, error) = run.stderr.rsplit_once("warpsim can't start a thread").unwrap();
-    // The pauses grow to 30 s, so a minute has about 13 tries, and a quarter of an hour about forty.
-    assert!(restarts.matches("warpsim can't start a thread").count() < 20, "{}", run.stderr);
-    assert!(error.contains("host 0 can't start a thread"), "{}", run.stderr);
-}
-
-#[test]
 fn a_passing_shortage_of_threads_does_not_end_a_launch() {
     let folder = TempDir::new().unwrap();
     let mut run = launch_with_shortage("host", &folder);

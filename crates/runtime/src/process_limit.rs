@@ -1,0 +1,166 @@
+//! The limit on processes, which counts threads too.
+//!
+//! While other programs use the places up, a run waits for them, for as long as it takes. But a limit that the run
+//! would exceed all by itself is bad input.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Once, RwLock, mpsc};
+use std::time::Duration;
+use std::{fs, iter, thread};
+
+use rustix::process::{Resource, getrlimit, getuid};
+
+use crate::memory::{self, Shortage};
+use crate::procfs;
+
+/// What a user is told to do when no more threads or processes can be started.
+pub const PROCESS_ADVICE: &str =
+    "There are too many processes: raise `ulimit -u` or the container's limit on them, or use fewer workers";
+
+/// The exit status of a launched host that can start no more threads, and of a process that can fork no more workers.
+/// It is `EAGAIN`.
+pub const OUT_OF_THREADS_STATUS: u8 = 11;
+
+/// That of a launched host under a limit that can never be enough. It is `EMFILE`.
+pub const LOW_LIMIT_STATUS: u8 = 24;
+
+const RETRY: Duration = Duration::from_millis(200);
+
+static IS_LAUNCHED: AtomicBool = AtomicBool::new(false);
+
+/// Takes note that this process is a host which a launcher starts again, and tells by its exit status why it has ended.
+pub fn note_launched() {
+    IS_LAUNCHED.store(true, Relaxed);
+}
+
+/// Ends a process that can't do without a thread that it could not start.
+pub(crate) fn exit_out_of_threads() -> ! {
+    _ = writeln!(io::stderr(), "warpsim can't start a thread. {PROCESS_ADVICE}.");
+    signal_hook::low_level::exit(match (IS_LAUNCHED.load(Relaxed), check_process_limit(1)) {
+        (true, Ok(())) => OUT_OF_THREADS_STATUS.into(),
+        (true, Err(_)) => LOW_LIMIT_STATUS.into(),
+        (false, Ok(())) => 1,
+        (false, Err(_)) => 2,
+    })
+}
+
+/// Fails, with what to tell the user, if the limit has no room for this many more whatever other programs end.
+pub fn check_process_limit(wanted: usize) -> Result<(), String> {
+    let of_user = getrlimit(Resource::Nproc).current.filter(|_| !getuid().is_root());
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limits = of_user.into_iter().chain(limit_of_groups(&groups, Path::new("/sys/fs/cgroup")));
+    match limits.min().map(|limit| (limit, own_places() + wanted as u64)) {
+        Some((limit, needed)) if needed > limit => Err(format!(
+            "the run needs {needed} processes and threads or more, and may have {limit}. {PROCESS_ADVICE}"
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// The least limit of a process's cgroups and their ancestors.
+fn limit_of_groups(groups: &str, root: &Path) -> Option<u64> {
+    let of_line = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let read = |group| fs::read_to_string(root.join(controllers).join(group).join("pids.max")).ok();
+        Path::new(group).ancestors().filter_map(|group| read(group)?.trim().parse().ok()).min()
+    };
+    groups.lines().filter_map(of_line).min()
+}
+
+/// The places that no wait will free: all that the run has on this machine, and one for each process that waits for it.
+fn own_places() -> u64 {
+    let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = pids.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok());
+    let is_mine =
+        |pid: &i32| procfs::field(format!("/proc/{pid}/status"), "Uid:") == Some(getuid().as_raw().into());
+    let stats = BTreeMap::from_iter(pids.filter(is_mine).filter_map(|pid| Some((pid, procfs::stat(pid)?))));
+    let parent_of = |pid: &i32| Some(stats.get(pid)?.ppid).filter(|parent| stats.contains_key(parent));
+    let lineage = |pid| iter::successors(Some(pid), parent_of).take(stats.len());
+    let program_of = |pid: i32| fs::read_link(format!("/proc/{pid}/exe")).ok();
+    let me = std::process::id() as i32;
+    let launcher = parent_of(&me).filter(|&it| IS_LAUNCHED.load(Relaxed) && program_of(it) == program_of(me));
+    let root = launcher.unwrap_or(me);
+    let of_run = stats.values().filter(|stat| lineage(stat.pid).any(|pid| pid == root));
+    of_run.map(|stat| stat.num_threads as u64).sum::<u64>() + lineage(root).skip(1).count() as u64
+}
+
+/// Waits until this many more threads can be started, or until `should_stop`, and returns whether they can.
+/// It fails as [`check_process_limit`] does.
+pub fn await_threads(count: usize, should_stop: impl Fn() -> bool) -> Result<bool, String> {
+    let notice = Once::new();
+    while !has_room_for(count) {
+        check_process_limit(count)?;
+        if should_stop() {
+            return Ok(false);
+        }
+        notice.call_once(|| {
+            _ = writeln!(io::stderr(), "waiting to be able to start threads. {PROCESS_ADVICE}")
+        });
+        thread::sleep(RETRY);
+    }
+    Ok(true)
+}
+
+/// A lack of memory is left for whoever starts the threads to find.
+fn has_room_for(count: usize) -> bool {
+    let gate = RwLock::new(());
+    thread::scope(|scope| {
+        let closed = gate.write();
+        let start = || thread::Builder::new().stack_size(64 << 10).spawn_scoped(scope, || drop(gate.read()));
+        let threads = Vec::from_iter((0..count).map_while(|_| start().ok()));
+        drop(closed);
+        let has_room = threads.len() == count || Shortage::behind_refusal() == Shortage::Memory;
+        threads.into_iter().for_each(|thread| drop(thread.join()));
+        has_room
+    })
+}
+
+/// Call it before rayon is used. Left to itself, that wants a thread for each core, and fails for good if it lacks one.
+pub fn start_rayon() {
+    static STARTED: Once = Once::new();
+    STARTED.call_once(|| {
+        let chosen = std::env::var("RAYON_NUM_THREADS").ok().and_then(|count| count.parse().ok());
+        let wanted =
+            chosen.filter(|&count| count > 0).or(thread::available_parallelism().ok().map(usize::from));
+        let start = || {
+            let (sender, orders) = mpsc::channel::<rayon::ThreadBuilder>();
+            thread::Builder::new().spawn(move || orders.recv().map(|it| it.run())).ok().map(|_| sender)
+        };
+        let mut threads = Vec::from_iter((0..wanted.unwrap_or(1)).map_while(|_| start()));
+        // The rest of the run needs places too.
+        if Some(threads.len()) < wanted {
+            threads.truncate(threads.len().div_ceil(2));
+        }
+        while threads.is_empty() {
+            if Shortage::behind_refusal() == Shortage::Memory {
+                memory::exit_out_of_memory();
+            }
+            await_threads(1, || false).unwrap_or_else(|_| exit_out_of_threads());
+            threads.extend(start());
+        }
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.len());
+        // It fails if there is a pool already.
+        _ = pool
+            .spawn_handler(|it| threads[it.index()].send(it).map_err(|_| io::ErrorKind::Other.into()))
+            .build_global();
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_containers_limit_on_processes_binds_the_groups_within_it() {
+        let root = tempfile::tempdir().unwrap();
+        for (group, limit) in [("job", "40\n"), ("job/step", "max\n")] {
+            fs::create_dir(root.path().join(group)).unwrap();
+            fs::write(root.path().join(group).join("pids.max"), limit).unwrap();
+        }
+        assert_eq!(limit_of_groups("0::/job/step\n", root.path()), Some(40));
+        assert_eq!(limit_of_groups("0::/\n", root.path()), None);
+    }
+}

@@ -1,0 +1,135 @@
+//! The real limit on processes. It counts all of a user's, so each run here has a user of its own.
+
+use std::fs::{self, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, geteuid, kill_process};
+use tempfile::TempDir;
+
+use crate::program::{Finished, Program, Running};
+
+const LIMIT: usize = 80;
+const PHOLD: &str = "lps=1000 end=10us";
+
+/// If not, it says so where the harness does not hide it.
+fn has_root() -> bool {
+    if !geteuid().is_root() {
+        assert!(std::env::var_os("CI").is_none(), "it needs root, and CI may skip no test");
+        _ = writeln!(std::io::stderr(), "SKIPPED, for it needs root: {}", thread::current().name().unwrap());
+    }
+    geteuid().is_root()
+}
+
+struct User {
+    id: u32,
+    /// It has copies of the program and the scenario, since the user may be unable to get at the originals.
+    home: TempDir,
+    /// Other programs of this user, which end when they are dropped.
+    others: Vec<Child>,
+}
+
+impl User {
+    fn new() -> Self {
+        let home = TempDir::new().unwrap();
+        fs::set_permissions(home.path(), Permissions::from_mode(0o777)).unwrap();
+        // A copy that this process wrote would be busy for as long as any child that it forked meanwhile had it open.
+        let mut copy = Command::new("install");
+        copy.args([env!("CARGO_BIN_EXE_warpsim"), "../../scenarios/phold-remote.toml"]).arg(home.path());
+        assert!(copy.status().unwrap().success());
+        Self {
+            id: 2_000_000 + (warpsim_transport::random() % 1_000_000_000) as u32,
+            home,
+            others: Vec::new(),
+        }
+    }
+
+    fn use_places_up(&mut self, count: usize) {
+        let start = |_| Command::new("cat").uid(self.id).stdin(Stdio::piped()).spawn().unwrap();
+        self.others.extend((0..count).map(start));
+    }
+
+    fn free_places(&mut self) {
+        self.others.drain(..).for_each(|mut other| _ = other.wait().unwrap());
+    }
+
+    fn start(&self, limit: usize, flags: &str) -> Running {
+        let [program, scenario] = ["warpsim", "phold-remote.toml"].map(|name| self.home.path().join(name));
+        let values = String::from_iter(PHOLD.split(' ').map(|value| format!("--set phold.{value} ")));
+        let (inner, out) = Program::at(&program, &scenario).command(&(values + flags));
+        std::os::unix::fs::chown(out.path(), Some(self.id), None).unwrap();
+        let mut command = Command::new("prlimit");
+        command.arg(format!("--nproc={limit}")).arg(inner.get_program()).args(inner.get_args());
+        command.uid(self.id).current_dir(self.home.path()).env("HOME", self.home.path());
+        command.env("RUST_BACKTRACE", "0").env("RAYON_NUM_THREADS", "100");
+        command.stdout(Stdio::piped()).stderr(Stdio::piped());
+        Running::new((command, out))
+    }
+}
+
+fn assert_is_right(run: &Finished) {
+    assert_eq!(run.result(), Program::phold(PHOLD).run("--sequential").result());
+}
+
+/// Each number of free places runs out at another step: the first threads, the host's, or the workers.
+#[test]
+fn a_shortage_of_over_a_minute_is_waited_out() {
+    let outlast = |flags, free| {
+        crate::deadline::arm();
+        let mut user = User::new();
+        user.use_places_up(LIMIT - free);
+        let run = user.start(LIMIT, flags);
+        sleep(Duration::from_secs(75));
+        user.free_places();
+        let run = run.finish();
+        assert_is_right(&run);
+        assert!(run.stderr.contains("waiting"), "{flags} with {free}: {}", run.stderr);
+    };
+    let (lone, launched) = ("--workers 12", "--hosts 1 --workers 12");
+    let cases = [("--sequential", 1), (lone, 1), (lone, 18), (launched, 1), (launched, 10), (launched, 28)];
+    thread::scope(|scope| {
+        for (flags, free) in cases.into_iter().filter(|_| has_root()) {
+            scope.spawn(move || outlast(flags, free));
+        }
+    });
+}
+
+#[test]
+fn a_limit_that_can_never_be_enough_is_bad_input() {
+    let (lone, launched) = ("--workers 30", "--hosts 1 --workers 30");
+    let cases = [("--sequential", 1), (lone, 3), (lone, 25), (launched, 3), (launched, 10), (launched, 32)];
+    thread::scope(|scope| {
+        for (flags, limit) in cases.into_iter().filter(|_| has_root()) {
+            scope.spawn(move || {
+                let run = User::new().start(limit, flags).finish();
+                assert_eq!(run.status, Some(2), "{flags} under {limit}: {}", run.stderr);
+                assert!(run.stderr.contains("ulimit"), "{}", run.stderr);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_result_is_added_up_with_the_threads_that_can_be_had() {
+    if has_root() {
+        assert_is_right(&User::new().start(LIMIT, "--workers 2").finish());
+    }
+}
+
+#[test]
+fn a_signal_ends_the_wait_for_threads() {
+    if has_root() {
+        let mut user = User::new();
+        user.use_places_up(LIMIT - 1);
+        let mut run = user.start(LIMIT, "--workers 2");
+        run.child.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        kill_process(Pid::from_child(&run.child), Signal::TERM).unwrap();
+        run.wait_for("preempted");
+        assert_eq!(run.finish().status, Some(1));
+        user.free_places();
+    }
+}
