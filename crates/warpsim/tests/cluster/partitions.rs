@@ -38,6 +38,19 @@ fn a_leader_that_is_deaf_and_a_follower_that_is_mute_are_left_out() {
 }
 
 #[test]
+fn commits_go_on_without_a_leader_that_is_cut_off_from_half_of_the_hosts() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::under_way(Wiring::namespaces(6));
+    let (leader, half) = (site.leader(), [3, 4, 5].map(|place| (site.leader() + place) % 6));
+    site.wiring.partition(&[leader], &half);
+    (0..5).for_each(|_| site.await_commit());
+    site.wiring.heal();
+    site.finish();
+}
+
+#[test]
 fn a_leader_that_has_gone_on_alone_claims_nothing_and_is_taken_back() {
     if !has_root() {
         return;

@@ -159,14 +159,17 @@ fn another_runs_verdict_is_never_taken_for_a_stopped_runs() {
 
 #[test]
 fn nor_for_that_of_one_which_goes_on() {
-    for way in ["", "--hosts 1", "--hosts hosts.txt --launch env"] {
+    let [local, remote] = ["--hosts 1", "--hosts hosts.txt --launch env"];
+    for (way, restarts) in [("", false), (local, false), (remote, false), (local, true), (remote, true)] {
         let desk = Desk::new();
         desk.write("hosts.txt", "127.0.0.1\n");
         desk.write("leash", "10us");
         let run = desk.start(&format!("run design.toml --json --workers 1 --out out --leash leash {way}"));
-        run.await_line("started");
+        let host = run.await_line("started")["hosts"][0]["pid"].clone();
         desk.run("--workers 1 --out other --set seed=7");
-        desk.shell("cp other/result.json out; rm leash");
+        // A host that starts again looks whether the run is over.
+        let kill = if restarts { format!("kill -9 {host};") } else { String::new() };
+        desk.shell(&format!("cp other/result.json out; {kill} rm leash"));
         wait_until("it names the file", || desk.read("0.stderr").contains("result.json").then_some(()));
         assert_eq!(desk.read("out/result.json"), desk.read("other/result.json"));
         // A launcher starts its hosts again until the file has been moved.
