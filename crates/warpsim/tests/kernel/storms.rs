@@ -29,8 +29,10 @@ fn so_does_one_under_a_small_limit() {
     let phold = Program::phold("lps=20000 start_events=1 remote=1.0 lookahead=1ns mean=999ns end=100us");
     let [calm, storm] = ["none", "unbounded"].map(|optimism| {
         let flags = format!("--workers 2 --optimism {optimism} --memory 512KiB --checkpoint-every 1h");
-        phold.run(&flags).count("total_worker_rss_bytes")
+        phold.run(&flags)
     });
+    assert_eq!(storm.count("blocks_recut"), 0);
+    let [calm, storm] = [calm, storm].map(|run| run.count("total_worker_rss_bytes"));
     assert!(storm <= calm + 2 * 2 * (512 << 10), "{storm} bytes, and {calm} with no optimism");
 }
 
