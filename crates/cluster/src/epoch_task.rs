@@ -107,8 +107,7 @@ impl Work {
         }
         let (sender, events) = mpsc::unbounded_channel();
         let send_frame = move |peer: usize, frame: &[u8]| senders[&peer].send(frame);
-        // Each seat has a thread that listens to its workers.
-        let places = pool_config.workers + pool_config.plan.workers();
+        let places = pool_config.processes_and_threads();
         let workers =
             offload(move || WorkerPool::start(pool_config, send_frame, move |item| drop(sender.send(item))))
                 .await;

@@ -45,6 +45,13 @@ pub struct PoolConfig {
     pub checkpoint: Option<Checkpoint>,
 }
 
+impl PoolConfig {
+    /// How many the pool needs at once, at least: its workers, and either its threads or the template and its watchdog.
+    pub fn processes_and_threads(&self) -> usize {
+        self.workers + (self.plan.workers() + 2 * usize::from(self.plan.has_peers())).max(2)
+    }
+}
+
 /// The worker processes, which are killed when this is dropped.
 pub struct WorkerPool {
     workers: Vec<WorkerProcess>,

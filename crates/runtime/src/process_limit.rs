@@ -47,6 +47,13 @@ pub(crate) fn exit_out_of_threads() -> ! {
     })
 }
 
+/// Likewise, if that is what a library's error means.
+pub fn exit_if_out_of_threads(error: &io::Error) {
+    if error.kind() == io::ErrorKind::WouldBlock && Shortage::behind_refusal() == Shortage::Processes {
+        exit_out_of_threads();
+    }
+}
+
 /// Fails, with what to tell the user, if the limit has no room for this many more whatever other programs end.
 pub fn check_process_limit(wanted: usize) -> Result<(), String> {
     let of_user = getrlimit(Resource::Nproc).current.filter(|_| !getuid().is_root());

@@ -28,7 +28,7 @@ use crate::{arguments, publish};
 pub(crate) const TICK: Duration = Duration::from_millis(20);
 
 /// The fewest threads and processes that a host or a launcher starts.
-pub(crate) const HOST_THREADS: usize = 8;
+pub(crate) const HOST_THREADS: usize = 10;
 
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let (launch, me, common) = (Instant::now(), HostId(arguments.index), &arguments.common);

@@ -90,7 +90,7 @@ fn a_shortage_of_over_a_minute_is_waited_out() {
         assert!(run.stderr.contains("waiting"), "{flags} with {free}: {}", run.stderr);
     };
     let (lone, launched) = ("--workers 12", "--hosts 1 --workers 12");
-    let cases = [("--sequential", 1), (lone, 1), (lone, 18), (launched, 1), (launched, 10), (launched, 28)];
+    let cases = [("--sequential", 1), (lone, 1), (lone, 18), (launched, 1), (launched, 12), (launched, 28)];
     thread::scope(|scope| {
         for (flags, free) in cases.into_iter().filter(|_| has_root()) {
             scope.spawn(move || outlast(flags, free));
@@ -101,7 +101,7 @@ fn a_shortage_of_over_a_minute_is_waited_out() {
 #[test]
 fn a_limit_that_can_never_be_enough_is_bad_input() {
     let (lone, launched) = ("--workers 30", "--hosts 1 --workers 30");
-    let cases = [("--sequential", 1), (lone, 3), (lone, 25), (launched, 3), (launched, 10), (launched, 32)];
+    let cases = [("--sequential", 1), (lone, 3), (lone, 25), (launched, 3), (launched, 12), (launched, 32)];
     thread::scope(|scope| {
         for (flags, limit) in cases.into_iter().filter(|_| has_root()) {
             scope.spawn(move || {
