@@ -204,6 +204,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Q6: `saturate`'s `high` was not the lowest, and a full disk ended a sweep](bugs/q6-bounds-and-full-disks.md)
 - [Q6: `explain --since` could not see a store, and the report hid that it was of a part](bugs/q6-explain-since.md)
 - [Q7: a leader that lost packets kept the lead](bugs/q7-lossy-leader.md)
+- [A leader that was heard, but heard too few, stopped all commits](bugs/deaf-leader.md)
 - [Q8: `--hosts 4000000000` used up memory](bugs/q8-billions-of-hosts.md)
 - [Q8: an endless file, and a graph with gaps, used up memory](bugs/q8-endless-files-and-sparse-graphs.md)
 - [Q8: `ulimit -u` was reported as a lack of memory](bugs/q8-limit-on-processes.md)
@@ -228,6 +229,8 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
 - [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)
+- [After thousands of epochs, a host that came and went could stop every recovery](bugs/long-recoveries-begin-again.md)
+- [Plan 12 of `faults short` sometimes takes 126 s, which is no bug](bugs/plan-12-waits-two-minutes.md)
 - [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
 - [A run's memory is not flat](bugs/memory-grows-with-the-time-series.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)

@@ -37,17 +37,14 @@ mod worker_stats;
 pub use compiled::{CompiledFiles, Location as CompiledLocation};
 pub use control::WORKER_COMMAND;
 pub use job::Job;
-pub use memory::{
-    Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, catch_failed_threads, on_out_of_memory,
-    release_free_memory,
-};
+pub use memory::{Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, on_out_of_memory, release_free_memory};
 pub use pause_point::PausePoint;
 pub use pool::{FrameInbox, PoolConfig, Storing, WorkerPool};
 pub use pool_event::{PoolEvent, Progress, RowBatch, WorkerResult};
 pub use process_failure::{ProcessFailure, explain_limit};
 pub use process_limit::{
-    LOW_LIMIT_STATUS, OUT_OF_THREADS_STATUS, PROCESS_ADVICE, await_threads, check_process_limit,
-    exit_if_out_of_threads, note_launched, start_rayon,
+    LOW_LIMIT_STATUS, OUT_OF_THREADS_STATUS, PROCESS_ADVICE, await_threads, catch_failed_threads,
+    check_process_limit, exit_if_out_of_threads, note_launched, start_rayon,
 };
 pub use procfs::stolen_percent;
 pub use sequential_watchdog::watch_this_thread;

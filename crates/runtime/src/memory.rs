@@ -5,9 +5,8 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
-use std::{fs, io, panic};
+use std::{fs, io};
 
-use crate::process_limit::exit_out_of_threads;
 use crate::procfs::field;
 use crate::shared::heap::SharedOrSystem;
 
@@ -20,9 +19,6 @@ pub const OUT_OF_MEMORY_STATUS: u8 = 12;
 
 /// This much memory is set aside, so that the handler can allocate.
 const RESERVE_BYTES: usize = 4 << 20;
-
-/// With this much left to map, it was not memory that kept a thread from starting.
-const ROOM_FOR_STACKS: usize = 64 << 20;
 
 type Handler = Box<dyn FnOnce() -> u8 + Send>;
 
@@ -39,45 +35,6 @@ pub fn on_out_of_memory(handler: impl FnOnce() -> u8 + Send + 'static) {
 /// Tells the user that this process has run out of memory, without allocating.
 fn report_out_of_memory() {
     _ = writeln!(io::stderr(), "warpsim ran out of memory. {MEMORY_ADVICE}.");
-}
-
-/// Ends the process with advice if a library panics because it can't start a thread. Where there is no room for the
-/// thread's stack, that is treated like a failed allocation.
-pub fn catch_failed_threads() {
-    let previous = panic::take_hook();
-    panic::set_hook(Box::new(move |info| {
-        previous(info);
-        match Shortage::behind(info.payload_as_str().unwrap_or_default()) {
-            Some(Shortage::Memory) => exit_out_of_memory(),
-            Some(Shortage::Processes) => exit_out_of_threads(),
-            None => {}
-        }
-    }));
-}
-
-/// Why a thread could not be started.
-#[derive(Debug, PartialEq)]
-pub(crate) enum Shortage {
-    Memory,
-    Processes,
-}
-
-impl Shortage {
-    /// The C library gives one error for both, so this tries whether there is room for a stack.
-    pub fn behind_refusal() -> Self {
-        if memmap2::MmapMut::map_anon(ROOM_FOR_STACKS).is_ok() { Self::Processes } else { Self::Memory }
-    }
-
-    fn behind(panic: &str) -> Option<Self> {
-        let mentions = |words: &[&str]| words.iter().any(|word| panic.contains(word));
-        if !mentions(&["thread", "stack"]) {
-            None
-        } else if mentions(&["Resource temporarily unavailable"]) {
-            Some(Self::behind_refusal())
-        } else {
-            mentions(&["Cannot allocate memory"]).then_some(Self::Memory)
-        }
-    }
 }
 
 /// The system's allocator, or in a worker the heap that its host's workers share. Where Rust would abort the
@@ -184,14 +141,6 @@ fn headroom_in_groups(groups: &str, root: &Path) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_thread_that_cannot_start_while_there_is_memory_is_put_down_to_the_limit_on_processes() {
-        let behind = |error| Shortage::behind(&format!("failed to spawn thread: {error}"));
-        assert_eq!(behind("Resource temporarily unavailable"), Some(Shortage::Processes));
-        assert_eq!(behind("Cannot allocate memory"), Some(Shortage::Memory));
-        assert_eq!(behind("butterfingers"), None);
-    }
 
     #[test]
     fn a_batch_jobs_limit_binds_the_groups_within_it() {

@@ -9,11 +9,11 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Once, RwLock, mpsc};
 use std::time::Duration;
-use std::{fs, iter, thread};
+use std::{fs, iter, panic, thread};
 
 use rustix::process::{Resource, getrlimit, getuid};
 
-use crate::memory::{self, Shortage};
+use crate::memory::exit_out_of_memory;
 use crate::procfs;
 
 /// What a user is told to do when no more threads or processes can be started.
@@ -27,6 +27,12 @@ pub const OUT_OF_THREADS_STATUS: u8 = 11;
 /// That of a launched host under a limit that can never be enough. It is `EMFILE`.
 pub const LOW_LIMIT_STATUS: u8 = 24;
 
+/// With this much left to map, it was not memory that kept a thread from starting.
+const ROOM_FOR_STACKS: usize = 64 << 20;
+
+/// A host that fails to start a thread has also yet to start the template, its watchdog and a worker.
+const STILL_TO_START: usize = 4;
+
 const RETRY: Duration = Duration::from_millis(200);
 
 static IS_LAUNCHED: AtomicBool = AtomicBool::new(false);
@@ -36,10 +42,49 @@ pub fn note_launched() {
     IS_LAUNCHED.store(true, Relaxed);
 }
 
+/// Ends the process with advice if a library panics because it can't start a thread. Where there is no room for the
+/// thread's stack, that is treated like a failed allocation.
+pub fn catch_failed_threads() {
+    let previous = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        previous(info);
+        match Shortage::behind(info.payload_as_str().unwrap_or_default()) {
+            Some(Shortage::Memory) => exit_out_of_memory(),
+            Some(Shortage::Processes) => exit_out_of_threads(),
+            None => {}
+        }
+    }));
+}
+
+/// Why a thread could not be started.
+#[derive(Debug, PartialEq)]
+enum Shortage {
+    Memory,
+    Processes,
+}
+
+impl Shortage {
+    /// The C library gives one error for both, so this tries whether there is room for a stack.
+    fn behind_refusal() -> Self {
+        if memmap2::MmapMut::map_anon(ROOM_FOR_STACKS).is_ok() { Self::Processes } else { Self::Memory }
+    }
+
+    fn behind(panic: &str) -> Option<Self> {
+        let mentions = |words: &[&str]| words.iter().any(|word| panic.contains(word));
+        if !mentions(&["thread", "stack"]) {
+            None
+        } else if mentions(&["Resource temporarily unavailable"]) {
+            Some(Self::behind_refusal())
+        } else {
+            mentions(&["Cannot allocate memory"]).then_some(Self::Memory)
+        }
+    }
+}
+
 /// Ends a process that can't do without a thread that it could not start.
-pub(crate) fn exit_out_of_threads() -> ! {
+fn exit_out_of_threads() -> ! {
     _ = writeln!(io::stderr(), "warpsim can't start a thread. {PROCESS_ADVICE}.");
-    signal_hook::low_level::exit(match (IS_LAUNCHED.load(Relaxed), check_process_limit(1)) {
+    signal_hook::low_level::exit(match (IS_LAUNCHED.load(Relaxed), check_process_limit(STILL_TO_START)) {
         (true, Ok(())) => OUT_OF_THREADS_STATUS.into(),
         (true, Err(_)) => LOW_LIMIT_STATUS.into(),
         (false, Ok(())) => 1,
@@ -143,7 +188,7 @@ pub fn start_rayon() {
         }
         while threads.is_empty() {
             if Shortage::behind_refusal() == Shortage::Memory {
-                memory::exit_out_of_memory();
+                exit_out_of_memory();
             }
             await_threads(1, || false).unwrap_or_else(|_| exit_out_of_threads());
             threads.extend(start());
@@ -159,6 +204,14 @@ pub fn start_rayon() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_thread_that_cannot_start_while_there_is_memory_is_put_down_to_the_limit_on_processes() {
+        let behind = |error| Shortage::behind(&format!("failed to spawn thread: {error}"));
+        assert_eq!(behind("Resource temporarily unavailable"), Some(Shortage::Processes));
+        assert_eq!(behind("Cannot allocate memory"), Some(Shortage::Memory));
+        assert_eq!(behind("butterfingers"), None);
+    }
 
     #[test]
     fn a_containers_limit_on_processes_binds_the_groups_within_it() {

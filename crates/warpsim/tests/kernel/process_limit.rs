@@ -101,7 +101,15 @@ fn a_shortage_of_over_a_minute_is_waited_out() {
 #[test]
 fn a_limit_that_can_never_be_enough_is_bad_input() {
     let (lone, launched) = ("--workers 30", "--hosts 1 --workers 30");
-    let cases = [("--sequential", 1), (lone, 3), (lone, 25), (launched, 3), (launched, 12), (launched, 32)];
+    let cases = [
+        ("--sequential", 1),
+        (lone, 3),
+        (lone, 25),
+        (launched, 3),
+        (launched, 12),
+        (launched, 13),
+        (launched, 32),
+    ];
     thread::scope(|scope| {
         for (flags, limit) in cases.into_iter().filter(|_| has_root()) {
             scope.spawn(move || {
