@@ -39,8 +39,8 @@ mod waiting;
 pub use announcement::{Announcement, Ending, Move, Pids};
 pub use config::{Config, Location, Spread};
 pub use etcd::{
-    EtcdCluster, EtcdMember, EtcdMode, FormerHosts, Founders, Founding, HostsFile, HostsFiles, Ports,
-    Predecessors, Proposal, RunState, Succession,
+    EtcdCluster, EtcdMember, EtcdMode, FormerHosts, Founders, Founding, Heritage, HostsFile, HostsFiles,
+    Ports, Predecessors, Proposal, RunState, Succession,
 };
 pub use failure_policy::Failure;
 pub use io::{Action, Input};

@@ -16,7 +16,7 @@ use crate::lapses::Interruptions;
 use crate::lease::Stamp;
 use crate::parts::{Part, Receipt};
 use crate::plan::History;
-use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids};
+use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids, Predecessors};
 
 /// A message between hosts, numbered so that one that was overtaken can be dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,6 +125,8 @@ pub(crate) struct Report {
     pub stolen: u32,
     /// What it knows from its last epoch, if it has had one since it started.
     pub history: Option<History>,
+    /// All the hosts files that it knows to have been taken over from.
+    pub predecessors: Predecessors,
 }
 
 /// How far a member has come in its epoch.

@@ -13,7 +13,7 @@ use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
 use crate::shutdown::Shutdown;
-use crate::{Action, Config, Ending, EtcdCluster, HostId, Input, Message, Plan, timeouts};
+use crate::{Action, Config, Ending, EtcdCluster, Heritage, HostId, Input, Message, Plan, timeouts};
 
 /// One host's part in the protocol.
 pub struct Node {
@@ -59,7 +59,7 @@ impl Node {
         participant.etcd.status.floor = config.floor;
         participant.etcd.status.agreed = config.agreed.clone();
         remembered.into_iter().for_each(|etcd| participant.etcd.note_remembered(etcd));
-        participant.etcd.status.former_hosts = config.former_hosts.clone();
+        participant.etcd.inherit(&Heritage::default(), &config);
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
         let leaders =
             (config.me != HostId(0)).then_some((HostId(0), (Claim::default(), now))).into_iter().collect();
@@ -158,7 +158,8 @@ impl Node {
         }
         match &mut self.role {
             Role::Following(leader, told) => {
-                let status = self.participant.status(self.now, &self.config);
+                let mut status = self.participant.status(self.now, &self.config);
+                self.participant.etcd.abridge(&mut status.etcd);
                 let news = Some(Box::new((status.activity.clone(), status.etcd.clone())));
                 if std::mem::replace(told, news) != *told || is_beat {
                     self.out.send(*leader, Body::Status(Box::new(status)));

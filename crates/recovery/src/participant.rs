@@ -194,6 +194,7 @@ impl Participant {
 
     fn start(&mut self, plan: &Arc<Plan>, config: &Config, out: &mut Outbox) {
         out.act(Action::Start(plan.clone(), self.suspicion(config) * timeouts::LINK_FACTOR));
+        self.etcd.inherit(&plan.heritage, config);
         // A disk that was lost or away catches up on the records that the others have.
         let mut known = Vec::from_iter(plan.origin.iter().map(|origin| &origin.commit).chain(&plan.latest));
         known.dedup_by_key(|commit| commit.checkpoint);
@@ -222,6 +223,9 @@ impl Participant {
         {
             self.recent_view_changes = 0;
             out.act(Action::Prune(retention));
+        }
+        if orders.to_announce.is_some() {
+            self.etcd.keep_heritage(out);
         }
         work.is_bound = out.lease.is_held_outside(plan, config);
         if let Some(roster) = heartbeat.roster.clone().filter(|_| !work.has_roster) {
@@ -347,7 +351,8 @@ impl Participant {
                 if *activity == Activity::Listing(of) {
                     let whole = inventory.commits.iter().filter(|commit| !commit.is_abridged());
                     self.listed_records = whole.map(|commit| commit.checkpoint).collect();
-                    let report = Report { inventory, workers, stolen: config.stolen, history };
+                    let predecessors = self.etcd.status.agreed.predecessors.clone();
+                    let report = Report { inventory, workers, stolen: config.stolen, history, predecessors };
                     (self.report, self.next_plan) =
                         (Encoded::new(out.unique(), &report), Assembly::default());
                     let nothing = Receipt::default();

@@ -13,7 +13,7 @@ use warpsim_engine::partition::Partition;
 use warpsim_model::{Segment, Time};
 
 use crate::config::COPIES;
-use crate::{Config, EtcdMode, HostId, Location, Spread};
+use crate::{Config, EtcdMode, Heritage, HostId, Location, Spread};
 
 /// Hosts whose [stolen time](Config::stolen) differs by less than this many percent are equally good.
 const STOLEN_GRAIN: u32 = 4;
@@ -47,6 +47,8 @@ pub struct Plan {
     pub evicted: Vec<HostId>,
     /// How the work is shared among the members.
     pub sharing: Arc<Sharing>,
+    /// What its hosts know of former hosts files.
+    pub heritage: Heritage,
 }
 
 /// One host's part in a [`Plan`].

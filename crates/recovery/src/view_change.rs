@@ -13,7 +13,7 @@ use crate::eviction::{Evictions, Penalty};
 use crate::followers::Followers;
 use crate::message::{Activity, Report};
 use crate::plan::History;
-use crate::{Action, Config, EtcdMode, HostId, Member, Origin, Plan, timeouts};
+use crate::{Action, Config, EtcdMode, Heritage, HostId, Member, Origin, Plan, timeouts};
 
 pub(crate) struct ViewChange {
     pub epoch: EpochId,
@@ -229,6 +229,7 @@ impl ViewChange {
         });
         let last = history(reports);
         let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));
+        let named = reports.values().map(|report| &report.predecessors);
         let mut plan = Plan {
             epoch: self.epoch,
             leader: config.me,
@@ -244,6 +245,7 @@ impl ViewChange {
             conservative_until: None,
             evicted: evictions.evicted(),
             sharing: Default::default(),
+            heritage: Heritage::gather(etcd.cluster.as_ref(), followers, named),
         };
         for (_, holders) in plan.origin.iter_mut().flat_map(|origin| &mut origin.files) {
             holders.sort_by_key(|holder| !is_fit(holder));

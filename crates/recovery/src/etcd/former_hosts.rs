@@ -12,7 +12,7 @@ use warpsim_model::Time;
 use crate::config::COPIES;
 use crate::followers::Followers;
 use crate::message::Status;
-use crate::{Config, EtcdCluster, FormerHosts, HostId, Predecessors};
+use crate::{Config, EtcdCluster, FormerHosts, Heritage, HostId, Predecessors};
 
 fn all(followers: &Followers) -> impl Iterator<Item = &FormerHosts> + Clone {
     followers.values().flat_map(|follower| follower.status.etcd.former_hosts.iter())
@@ -40,9 +40,22 @@ pub(super) fn open<'f>(last: Option<&EtcdCluster>, followers: &'f Followers) -> 
 pub(super) fn predecessors(followers: &Followers) -> Predecessors {
     let mut named = Predecessors::default();
     followers.values().for_each(|follower| named.merge(&follower.status.etcd.agreed.predecessors));
-    named.forget_oldest();
+    named.keep_latest();
     all(followers).for_each(|former| named.add(former.id, former.last));
     named
+}
+
+impl Heritage {
+    /// `named` are the predecessors that each host has reported.
+    pub(crate) fn gather<'r>(
+        last: Option<&EtcdCluster>,
+        followers: &Followers,
+        named: impl Iterator<Item = &'r Predecessors>,
+    ) -> Self {
+        let mut predecessors = Predecessors::default();
+        named.for_each(|named| predecessors.merge(named));
+        Self { predecessors, open: open(last, followers).iter().map(|former| former.id).collect() }
+    }
 }
 
 /// Checks that the followers that pass the test know of the last commit under every former hosts file. `in_site_etcd`

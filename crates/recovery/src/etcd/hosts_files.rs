@@ -8,7 +8,7 @@ use warpsim_model::Time;
 
 use crate::{Config, EtcdCluster, FormerHosts, Founding, HostId, Succession};
 
-/// How many hosts files a folder remembers, beside the one that had the last etcd.
+/// How many hosts files are recent in a folder, beside the one that had the last etcd.
 const MOST: usize = 16;
 
 /// A hosts file under which a host was started.
@@ -38,25 +38,28 @@ pub struct HostsFiles {
     etcd_hosts_file: u64,
     /// The last that the hosts had agreed on, under any hosts file.
     agreed: Succession,
-    /// Each with its last etcd, agreed on or not.
+    /// The recent ones, each with its last etcd, agreed on or not.
     hosts_files: Vec<(HostsFile, Founding)>,
+    /// All the others. A machine that has been away for long may need witnesses of one.
+    earlier: Vec<(HostsFile, Founding)>,
 }
 
 impl HostsFiles {
-    /// Whether the host has been started under this hosts file.
+    /// Whether the host has recently been started under this hosts file.
     pub fn contains(&self, id: u64) -> bool {
         self.hosts_files.iter().any(|(file, _)| file.id == id)
     }
 
-    /// Notes the host's first start under a hosts file.
+    /// Notes the host's start under a hosts file that is not a recent one.
     pub fn add(&mut self, current: HostsFile) {
         let files = &mut self.hosts_files;
         let latest = files.iter().map(|(_, last)| last.generation).max();
         if files.len() > MOST {
             let oldest = files.iter().position(|(_, last)| Some(last.generation) < latest);
-            files.remove(oldest.unwrap_or(0));
+            self.earlier.push(files.remove(oldest.unwrap_or(0)));
         }
-        files.push((current, Founding::default()));
+        let known = self.earlier.extract_if(.., |(file, _)| file.id == current.id).next();
+        files.push(known.unwrap_or((current, Founding::default())));
     }
 
     /// The etcd that the folder names, if that is of this hosts file.
@@ -67,8 +70,6 @@ impl HostsFiles {
     /// Notes that the run has this etcd under this hosts file.
     pub fn remember(&mut self, id: u64, etcd: &EtcdCluster) {
         (self.etcd, self.etcd_hosts_file) = (Some(etcd.clone()), id);
-        // Only here, where the new etcd names all that the machine's folders remember. Reading them must forget nothing.
-        self.agreed.predecessors.forget_oldest();
         self.agreed.merge(&etcd.agreed());
         for (_, last) in self.hosts_files.iter_mut().filter(|(file, _)| file.id == id) {
             last.raise_to(etcd.founding());
@@ -80,7 +81,7 @@ impl HostsFiles {
     pub fn tell(&self, config: &mut Config, current: &HostsFile, host: Option<HostId>, announced: Time) {
         let mut all = config.former_hosts.to_vec();
         config.agreed.merge(&self.agreed);
-        for (file, last) in &self.hosts_files {
+        for (file, last) in self.hosts_files.iter().chain(&self.earlier) {
             config.floor = config.floor.max(last.floor);
             if all.iter().all(|former| former.id != file.id) && file.id != current.id {
                 all.push(FormerHosts {
@@ -94,10 +95,12 @@ impl HostsFiles {
                     is_covered: file.had_launcher && announced > Time::ZERO
                         || file.store.is_some() && file.store == current.store
                         || file.site_etcd.is_some() && file.site_etcd == current.site_etcd,
+                    is_recent: false,
                 });
             }
             for former in all.iter_mut().filter(|former| former.id == file.id) {
                 former.last.raise_to(*last);
+                former.is_recent |= self.contains(file.id);
                 former.seen.extend(host.and_then(|host| file.machines.get(host.index())));
             }
         }

@@ -1,17 +1,22 @@
 //! Each host's part in keeping etcd: it remembers which one the run has, and runs a member if told to.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::EtcdStatus;
 use crate::message::Orders;
 use crate::outbox::Outbox;
-use crate::{Action, Config, EtcdCluster, EtcdMember, EtcdMode, Proposal, timeouts};
+use crate::{Action, Config, EtcdCluster, EtcdMember, EtcdMode, Heritage, Proposal, timeouts};
 
 #[derive(Default)]
 pub(crate) struct LocalMember {
     pub status: EtcdStatus,
     /// The latest etcd that this host has heard of, which may not be synced yet.
     known: Option<EtcdCluster>,
+    /// Whether a plan has named predecessors that this host's disk may lack.
+    has_inherited: bool,
+    /// The hosts files that plans have asked about.
+    asked_for: BTreeSet<u64>,
     /// How many members have stopped here in quick succession, and the time before which no other is offered.
     stops: u32,
     next_offer: Duration,
@@ -31,10 +36,36 @@ impl LocalMember {
         }
     }
 
-    pub fn note_remembered(&mut self, etcd: EtcdCluster) {
-        self.known.get_or_insert_with(|| etcd.clone());
+    pub fn note_remembered(&mut self, mut etcd: EtcdCluster) {
         self.status.agreed.merge(&etcd.agreed());
+        etcd.predecessors.keep_latest();
+        self.known.get_or_insert_with(|| etcd.clone());
         self.status.remembered = Some(etcd);
+    }
+
+    /// Learns what the other hosts know of former hosts files, and tells of those that the leader asks for.
+    pub fn inherit(&mut self, heritage: &Heritage, config: &Config) {
+        self.has_inherited |= !self.status.agreed.predecessors.contains_all(&heritage.predecessors);
+        self.status.agreed.predecessors.merge(&heritage.predecessors);
+        self.asked_for.extend(&heritage.open);
+        let told = config.former_hosts.iter().filter(|it| it.is_recent || self.asked_for.contains(&it.id));
+        self.status.former_hosts = told.cloned().collect();
+    }
+
+    /// Readies its status to be sent.
+    pub fn abridge(&self, status: &mut EtcdStatus) {
+        status.agreed.predecessors.keep_latest_and(&self.asked_for);
+    }
+
+    /// Syncs what it has inherited, once the epoch has committed. Any sooner, its disk would say that a hosts file needs
+    /// no waiting for, and yet might know nothing of the commits that were made under it.
+    pub fn keep_heritage(&mut self, out: &mut Outbox) {
+        if let Some(etcd) = &self.known
+            && std::mem::take(&mut self.has_inherited)
+        {
+            let predecessors = self.status.agreed.predecessors.clone();
+            out.act(Action::RememberEtcd(EtcdCluster { predecessors, ..etcd.clone() }));
+        }
     }
 
     /// A host on which etcd can't run tries less and less often, so that other hosts get their turn.

@@ -140,6 +140,17 @@ pub struct FormerHosts {
     pub had_site_etcd: bool,
     /// Whether this host also knows a record of all that was announced under it: the launcher's, the store's or etcd's.
     pub is_covered: bool,
+    /// Whether it is among the last few of some folder. A host tells its leader of any other only when it is asked.
+    pub is_recent: bool,
+}
+
+/// What a plan passes on of the run's former hosts files, since statuses and heartbeats have room only for the last few.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Heritage {
+    /// All that any of its hosts knows to have been taken over from.
+    predecessors: Predecessors,
+    /// The hosts files that may have to be waited for. Each host is to say what it knows of them, however old they are.
+    open: BTreeSet<u64>,
 }
 
 /// What a host tells its leader about etcd.
@@ -147,9 +158,9 @@ pub struct FormerHosts {
 pub(crate) struct EtcdStatus {
     /// The etcd that its disk names.
     pub remembered: Option<EtcdCluster>,
-    /// The last one that it knows to have been agreed on, under any hosts file.
+    /// The last one that it knows to have been agreed on, under any hosts file. Only the latest predecessors are sent.
     pub agreed: Succession,
-    /// Its [`Config::former_hosts`](crate::Config::former_hosts).
+    /// Those of its [`Config::former_hosts`](crate::Config::former_hosts) that are recent, or that a plan has asked for.
     pub former_hosts: Arc<[FormerHosts]>,
     /// Its [`Config::floor`](crate::Config::floor). A launcher's record that it has read stands in for former machines,
     /// even if its disk then hangs.

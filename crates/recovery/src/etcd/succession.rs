@@ -2,14 +2,15 @@
 //!
 //! Numbers alone don't tell. A run that goes on from a record need not meet the former machines, so it may count
 //! generations afresh. And an earlier etcd may have as high a floor, if it made no commit or one that the record lacks.
-//! So each etcd also names those that it takes over from.
+//! So each etcd also names those that it takes over from. No name is ever forgotten, since any machine may come back.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
-/// How many hosts files are passed on from one etcd to the next.
+/// How many hosts files are named in heartbeats and statuses. Disks keep all, and pass them on in view changes.
 const MOST: usize = 32;
 
 /// An etcd's place among those that the run has had.
@@ -47,10 +48,19 @@ impl Predecessors {
         other.0.iter().for_each(|&(id, etcd)| self.add(id, etcd));
     }
 
-    /// One that is forgotten is merely waited for again, if a machine turns up that remembers it.
-    pub(super) fn forget_oldest(&mut self) {
+    /// Leaves as many as a message that is sent often may carry.
+    pub(super) fn keep_latest(&mut self) {
+        self.keep_latest_and(&BTreeSet::new());
+    }
+
+    pub(super) fn keep_latest_and(&mut self, wanted: &BTreeSet<u64>) {
         self.0.sort_unstable_by_key(|&(id, etcd)| (Reverse(etcd), id));
-        self.0.truncate(MOST);
+        let older = self.0.split_off(self.0.len().min(MOST));
+        self.0.extend(older.into_iter().filter(|(id, _)| wanted.contains(id)));
+    }
+
+    pub(super) fn contains_all(&self, other: &Self) -> bool {
+        other.0.iter().all(|&(id, etcd)| self.contains(id, etcd))
     }
 
     fn contains(&self, id: u64, former: Founding) -> bool {
@@ -63,7 +73,7 @@ impl Predecessors {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Succession {
     pub(super) last: Founding,
-    pub(super) predecessors: Predecessors,
+    pub(crate) predecessors: Predecessors,
 }
 
 impl Succession {

@@ -27,6 +27,11 @@ impl Site {
         Self { disks: vec![Disk::default(); 16], lines: (0..hosts).collect(), etcds: BTreeMap::new() }
     }
 
+    /// Buys this many more machines.
+    pub fn grow(&mut self, machines: usize) {
+        self.disks.resize(self.disks.len() + machines, Disk::default());
+    }
+
     /// Starts the run afresh, on these machines.
     pub fn new_on(world: &mut World, lines: Vec<usize>) -> Self {
         let mut site = Self::of(0);

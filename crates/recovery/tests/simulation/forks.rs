@@ -2,6 +2,7 @@
 //! the order of time. Such runs are then started without that record.
 
 use warpsim_model::Time;
+use warpsim_recovery::EtcdCluster;
 
 use crate::floors::Site;
 use crate::machine::Sickness;
@@ -116,11 +117,43 @@ fn commits_go_on_through_ninety_hosts_files_in_which_machines_change_lines() {
 }
 
 #[test]
-#[should_panic(expected = "only 1 of the former 6 machines")]
 fn a_machine_that_comes_back_after_sixty_hosts_files_does_not_stop_commits() {
     let mut world = under_way(Setup { starter: Starter::Hand, end: Time::MAX, ..Setup::of(6) });
     let mut site = Site::of(6);
     change_two_of_seven_machines(&mut world, &mut site, 60);
+    site.list(&mut world, (0..16).collect());
+    world.boot_all();
+    assert!(world.commits_within(120 * SECOND), "{:?}", world.promises.notices);
+}
+
+/// Machine 0 leaves, and then one machine after another is replaced, until none is left that has met it.
+#[test]
+fn nor_does_one_that_comes_back_among_machines_that_are_all_new() {
+    for site_etcd in [None, Some(0)] {
+        let mut world = under_way(Setup { starter: Starter::Hand, end: Time::MAX, ..Setup::of(5) });
+        let mut site = Site::of(5);
+        site.grow(40);
+        for first in 1..50 {
+            site.list(&mut world, (first..first + 5).collect());
+            commit_with_every_host(&mut world);
+        }
+        site.list(&mut world, [0].into_iter().chain(49..54).collect());
+        site.give_etcd(&mut world, site_etcd);
+        world.boot_all();
+        assert!(world.commits_within(120 * SECOND), "{:?}", world.promises.notices);
+    }
+}
+
+/// No later etcd names the one that it alone has heard of, so the others must say that they were under its hosts file.
+#[test]
+fn nor_does_one_that_alone_had_heard_of_a_last_etcd() {
+    let mut world = under_way(Setup { starter: Starter::Hand, end: Time::MAX, ..Setup::of(6) });
+    let (mut site, id) = (Site::of(6), world.hosts_file().id);
+    world.cut_power();
+    let memory = &mut world.machines[5].disk.memory;
+    let last = memory.etcd(id).unwrap();
+    memory.remember(id, &EtcdCluster { generation: last.generation + 1, version: 0, ..last });
+    change_two_of_seven_machines(&mut world, &mut site, 20);
     site.list(&mut world, (0..16).collect());
     world.boot_all();
     assert!(world.commits_within(120 * SECOND), "{:?}", world.promises.notices);
