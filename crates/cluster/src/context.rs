@@ -115,6 +115,8 @@ pub(crate) struct Context {
     pub keepers: Keepers,
     /// What this host's workers did in the epochs that are over.
     pub earlier_stats: Mutex<WorkerStats>,
+    /// The process of this host's etcd member, or zero.
+    pub etcd_pid: AtomicU32,
     pub events: mpsc::Sender<Event>,
 }
 

@@ -20,7 +20,7 @@ use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
     saved_name,
 };
-use crate::{disk_probe, disk_queue, distribution, refuse_removed_run, scrub};
+use crate::{disk_probe, disk_queue, distribution, processor_time, refuse_removed_run, scrub};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
@@ -106,11 +106,13 @@ impl Host {
         let disk = context.spawn(disk_queue::serve(context.clone(), folder.path().into(), disk_actions));
         let probe = context.spawn(disk_probe::watch(context.clone(), folder.path().into()));
         let scrubber = context.spawn(scrub::run(context.clone()));
+        let meter = context.spawn(processor_time::report(context.clone()));
         let ending = supervisor.supervise(&inbox).inspect_err(|error| tracing::error!("{error}"));
 
         let Supervisor { epoch, disk_queue, peers, .. } = supervisor;
         probe.abort();
         scrubber.abort();
+        meter.abort();
         drop((epoch, disk_queue));
         peers.into_iter().for_each(Peers::close);
         _ = runtime.block_on(tokio::time::timeout(timeouts::TRANSFER, disk));
@@ -160,6 +162,7 @@ impl Host {
             unreachable_holders: Default::default(),
             keepers: Default::default(),
             earlier_stats: Default::default(),
+            etcd_pid: Default::default(),
             events,
         });
         let published =

@@ -23,6 +23,7 @@ mod memory;
 mod outcome;
 mod parent_death;
 mod peers;
+mod processor_time;
 mod publication;
 mod publication_writer;
 mod receipts;

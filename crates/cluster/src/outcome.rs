@@ -33,7 +33,8 @@ pub struct RunStatistics {
     pub spares: BTreeSet<HostId>,
     /// Those that have none because they are slow or sick.
     pub relieved: BTreeSet<HostId>,
-    /// The results of their workers, merged. The processor time in it includes that of the hosts' own processes.
+    /// The results of their workers, merged. The processor time in it is that of all hosts and their children, except
+    /// for the publishing host's own process.
     pub worker_result: WorkerResult,
     /// When the first host started, of all that these have heard of.
     pub launch: Option<Instant>,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
 use warpsim_catalog::{EpochId, PieceRange};
@@ -13,7 +13,7 @@ use warpsim_runtime::{Usage, WorkerResult, WorkerStats};
 use crate::bulk::{self, Request};
 use crate::context::{Context, Event, offload};
 use crate::outcome::{HostResult, Outcome, RunStatistics};
-use crate::{replication, rows};
+use crate::{processor_time, replication, rows};
 
 pub(crate) async fn send_to_leader(
     context: &Context,
@@ -31,7 +31,9 @@ pub(crate) async fn send_to_leader(
             offload(merge).await.map_err(|error| Failure::Crashed(format!("adding up ledgers: {error}")))?;
         worker_result.ledgers.push(merged.into());
     }
-    worker_result.usage.cpu += Usage::own().cpu + Usage::of_past_children();
+    // The leader adds its own process's time last, since it has yet to write the tables.
+    let own = if plan.leader == context.me { Duration::ZERO } else { Usage::own_cpu() };
+    worker_result.usage.cpu += own + processor_time::of_children(context);
     let earlier_stats = context.earlier_stats.lock().map(|stats| *stats).unwrap_or_default();
     let traffic = context.network.as_ref().map_or((0, 0), |network| network.sent());
     let result =
@@ -111,6 +113,7 @@ impl Collector {
             earlier.merge(result.earlier_stats);
             traffic.push((host, result.traffic.0, result.traffic.1));
         }
+        worker_result.usage.cpu += node.used_without_work(&plan);
         earlier.activity.processed = earlier.activity.processed.max(self.kept_events);
         worker_result.stats.append(earlier);
         let mut relieved = BTreeSet::from_iter(plan.evicted.iter().copied());

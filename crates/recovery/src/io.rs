@@ -39,6 +39,8 @@ pub enum Input {
     Load(EpochId, Arc<Load>),
     /// Whether this machine has lately kept its workers from running, and if so, what that has cost the run.
     Starved(EpochId, Option<Duration>),
+    /// The processor time that this host and its children have used, without that of the workers that are running.
+    Used(Duration),
     /// The workers have taken a checkpoint, and this host begins to store its file, which has this many bytes of state.
     Storing(CheckpointId, u64),
     /// That replica has synced the file. With no replicas, this host names itself.

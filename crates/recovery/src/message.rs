@@ -103,6 +103,8 @@ pub(crate) struct Status {
     pub listing_time: Duration,
     /// For how long it has heard of no epoch, from any leader.
     pub without_epoch: Duration,
+    /// The last [`Input::Used`](crate::Input::Used).
+    pub used: Duration,
     pub interruptions: Interruptions,
     pub measurements: Measurements,
 }

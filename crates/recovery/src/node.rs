@@ -29,6 +29,8 @@ pub struct Node {
     next_heartbeat: Duration,
     /// The number of the last message from each incarnation of each host.
     last_messages: BTreeMap<(HostId, u64), u64>,
+    /// The processor time that each of those has used, if it has followed this host.
+    used: BTreeMap<(HostId, u64), Duration>,
     /// The incarnations that this host has tried to fetch the files from. Each is tried once, or two hosts
     /// without the files would keep each other up for ever.
     sources_tried: BTreeSet<u64>,
@@ -73,6 +75,7 @@ impl Node {
             clock: now,
             next_heartbeat: now,
             last_messages,
+            used: BTreeMap::new(),
             sources_tried,
             last_standings: Vec::new(),
             out,
@@ -103,6 +106,15 @@ impl Node {
     /// Those that are not have come after the epoch began, and would stand in for any that fails.
     pub fn bystanders(&self, plan: &Plan) -> Vec<(HostId, bool)> {
         self.standings().into_iter().filter(|&(host, _)| plan.member(host).is_none()).collect()
+    }
+
+    /// The processor time that hosts have told this one of, except for those that work in the plan.
+    pub fn used_without_work(&self, plan: &Plan) -> Duration {
+        let works = |&(host, incarnation): &(HostId, u64)| {
+            plan.member(host).is_some_and(|it| it.workers > 0 && it.incarnation == incarnation)
+        };
+        let idle = self.used.iter().filter(|(host, _)| !works(host));
+        idle.fold(Duration::ZERO, |sum, (_, &used)| sum.saturating_add(used))
     }
 
     /// The hosts that follow this one, or did when the run ended, each with whether it is left out.
@@ -213,6 +225,7 @@ impl Node {
             (Body::Heartbeat(heartbeat), _) => self.receive_heartbeat(from, &heartbeat),
             (Body::Status(status), Role::Leading(leading)) => {
                 let (leader, orders) = &mut **leading;
+                self.used.insert((from, incarnation), status.used);
                 if leader.note_status(self.now, from, incarnation, *status, &self.config) {
                     self.out.send(from, Body::Heartbeat(Box::new(leader.heartbeat(orders.clone(), from))));
                 }

@@ -39,6 +39,7 @@ pub(crate) struct Participant {
     pub failure_counts: FailureCounts,
     pub interruptions: Interruptions,
     pub disk_silence: Duration,
+    used: Duration,
     /// The listings that its disk has yet to make, each with when it was asked for, and how long the last one took.
     listings: Vec<(EpochId, Duration)>,
     listing_time: Duration,
@@ -112,6 +113,7 @@ impl Participant {
             is_listing: !self.listings.is_empty(),
             listing_time: self.listing_time,
             without_epoch: now - self.epoch_seen_at,
+            used: self.used,
             measurements,
         }
     }
@@ -338,6 +340,7 @@ impl Participant {
             (Input::EtcdMemberStopped(member), _) => self.etcd.note_stopped(now, member),
             (Input::Proposed(_, answer), _) => self.etcd.status.has_answered = answer.is_ok(),
             (Input::Announced(is_printed), _) => self.note_announced(is_printed),
+            (Input::Used(used), _) => self.used = used,
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
                 if let Some(last) = self.listings.iter().position(|&(epoch, _)| epoch == of) {

@@ -26,7 +26,8 @@ impl Usage {
         Self { cpu: Self::own_cpu(), peak_rss: bytes, total_rss: bytes }
     }
 
-    pub(crate) fn own_cpu() -> Duration {
+    /// The processor time of this process so far.
+    pub fn own_cpu() -> Duration {
         clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
     }
 
@@ -38,6 +39,12 @@ impl Usage {
     /// The processor time of this process's children that are gone, such as the workers of earlier epochs.
     pub fn of_past_children() -> Duration {
         procfs::from_ticks(procfs::stat("self").map_or(0, |stat| (stat.cutime + stat.cstime) as u64))
+    }
+
+    /// The processor time of this process's child so far. Once that is reaped, it counts among the past ones instead.
+    pub fn of_child(pid: u32) -> Duration {
+        let child = procfs::stat(pid).filter(|stat| stat.ppid as u32 == std::process::id());
+        procfs::from_ticks(child.map_or(0, |stat| stat.utime + stat.stime))
     }
 
     /// Adds that of other processes.

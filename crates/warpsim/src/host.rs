@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use miette::miette;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
-    Completion, Error, Folder, Host, Place, Publication, Settings, Source, Status, StatusEvent, StopHandle,
+    Completion, Error, Folder, Host, Place, Publication, RunStatistics, Settings, Source, Status,
+    StatusEvent, StopHandle,
 };
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::Simulation;
@@ -121,7 +122,7 @@ pub(crate) fn supervise(
         settings.clone(),
         place,
         scenario.simulation.clone(),
-        launch,
+        (launch, Duration::ZERO),
         (claim, folder),
         |_| {},
         on_status,
@@ -163,14 +164,15 @@ pub(crate) fn serve(
     settings: Settings,
     place: Place,
     simulation: Arc<dyn Simulation>,
-    launch: Instant,
+    (launch, launcher_cpu): (Instant, Duration),
     (claim, folder): (&Claim, &Folder),
     on_start: impl FnOnce(StopHandle) + Send,
     mut on_status: impl FnMut(Option<StatusEvent>, &StopHandle),
 ) -> Result<Ending, Error> {
     let (to_publish, to_confirm, model) = (claim.clone(), claim.clone(), simulation.clone());
     let (publishers_tenancy, tenancy) = (folder.tenancy(), folder.tenancy());
-    let publisher = Arc::new(move |outcome, statistics| {
+    let publisher = Arc::new(move |outcome, mut statistics: RunStatistics| {
+        statistics.worker_result.usage.cpu += launcher_cpu;
         publishers_tenancy.confirm().map_err(|lost| lost.to_string())?;
         publish::outcome(&to_publish, &*model, outcome, statistics, launch)
             .map_err(|failure| failure.to_string())

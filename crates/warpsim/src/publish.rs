@@ -67,7 +67,7 @@ pub(crate) struct Traffic {
 }
 
 impl RunMetrics {
-    /// The metrics of a run on one host that was never interrupted.
+    /// The metrics of a run on one host that was never interrupted. This process's own time is [added last](metrics).
     pub fn new(workers: usize, activity: Activity, usage: Usage) -> Self {
         Self {
             cpu_s: usage.cpu.as_secs_f64(),
@@ -181,10 +181,11 @@ pub(crate) fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
     names.iter().copied().try_for_each(withdraw)
 }
 
-/// Publishes `run.json`, with the wall time so far.
+/// Publishes `run.json`, with the wall time and this process's processor time so far.
 pub(crate) fn metrics(claim: &Claim, metrics: RunMetrics, launch: Instant) -> Result<(), Failure> {
     claim.confirm()?;
-    publish(&claim.out, "run.json", pretty(&RunMetrics { wall_s: launch.elapsed().as_secs_f64(), ..metrics }))
+    let (wall_s, cpu_s) = (launch.elapsed().as_secs_f64(), metrics.cpu_s + Usage::own_cpu().as_secs_f64());
+    publish(&claim.out, "run.json", pretty(&RunMetrics { wall_s, cpu_s, ..metrics }))
 }
 
 /// The text of `result.json`.

@@ -172,7 +172,8 @@ pub(crate) fn watch_handlers(simulation: Arc<dyn Simulation>, limit: Duration) -
 }
 
 fn metrics(processed: u64) -> RunMetrics {
-    RunMetrics::new(1, Activity { processed, ..Activity::default() }, Usage::own())
+    let usage = Usage { cpu: Usage::of_past_children(), ..Usage::own() };
+    RunMetrics::new(1, Activity { processed, ..Activity::default() }, usage)
 }
 
 fn halt(claim: &Claim, diagnostic: Diagnostic, metrics: RunMetrics, launch: Instant) -> Failure {

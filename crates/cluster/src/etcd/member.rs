@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -124,6 +125,7 @@ impl Launcher {
         let (mut running, mut last_complaint): (Option<(Child, EtcdMember, Arc<Context>)>, _) = (None, None);
         let mut report_stop = |member, why: Option<String>, context: &Context| {
             tracing::warn!(why, "this host's etcd member has stopped");
+            context.etcd_pid.store(0, SeqCst);
             _ = fs::remove_dir_all(&self.folder);
             if let Some(why) =
                 why.filter(|_| last_complaint.is_none_or(|at: Instant| at.elapsed() > COMPLAIN_EVERY))
@@ -146,12 +148,18 @@ impl Launcher {
                 }
                 continue;
             }
-            running.take().into_iter().for_each(|(mut etcd, ..)| drop(etcd.kill().and(etcd.wait())));
+            if let Some((mut etcd, _, context)) = running.take() {
+                _ = etcd.kill().and(etcd.wait());
+                context.etcd_pid.store(0, SeqCst);
+            }
             _ = fs::remove_dir_all(&self.folder);
             self.sockets.remove_spare();
             match order {
                 Ok((Some((cluster, member)), context)) => match self.start(&cluster, &member) {
-                    Ok(etcd) => running = Some((etcd, member, context)),
+                    Ok(etcd) => {
+                        context.etcd_pid.store(etcd.id(), SeqCst);
+                        running = Some((etcd, member, context));
+                    }
                     Err(error) => report_stop(member, Some(error.to_string()), &context),
                 },
                 Ok((None, _)) => {}

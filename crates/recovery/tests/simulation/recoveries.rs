@@ -43,6 +43,22 @@ fn a_spare_that_was_silent_for_a_moment_is_still_counted_as_one() {
     assert_eq!(world.process(plan.leader).unwrap().node.bystanders(&plan), [(HostId(6), false)]);
 }
 
+#[test]
+fn the_leader_counts_the_processor_time_of_spares_and_of_lost_hosts_once() {
+    let mut world = under_way(Setup { most_working: 4, ..Setup::of(7) });
+    for used in [SECOND / 2, SECOND] {
+        world.hosts().for_each(|host| world.tell(host, warpsim_recovery::Input::Used(used)));
+        world.run_for(SECOND);
+    }
+    world.crash(HostId(1));
+    world.boot(HostId(1));
+    world.run_for(10 * SECOND);
+    let plan = world.last_plan();
+    // Those that work send theirs with their results, but host 1 knows nothing of its first process.
+    let expected = SECOND * (3 + u32::from(world.working().contains(&1)));
+    assert_eq!(world.process(plan.leader).unwrap().node.used_without_work(&plan), expected);
+}
+
 /// A run that stops at `--until` writes `run.json` when its leader has finished already.
 #[test]
 fn so_it_is_when_the_run_stops_at_until() {

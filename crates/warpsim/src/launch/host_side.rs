@@ -94,7 +94,7 @@ fn serve(
     grace_period: &Arc<GracePeriod>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
-    let HostConfig { mut settings, hosts, secret, is_local, compiled, build, age, floor, .. } = config;
+    let HostConfig { mut settings, hosts, secret, is_local, compiled, build, age, cpu, floor, .. } = config;
     settings.job.compiled = CompiledFiles::at(compiled);
     let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
     // The launcher's folder would say that its build made what this one computes.
@@ -146,7 +146,7 @@ fn serve(
         settings.clone(),
         place,
         simulation.clone(),
-        launch,
+        (launch, cpu),
         (&claim, &folder),
         on_start,
         on_status,

@@ -45,7 +45,7 @@ use warpsim_cluster::{
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
-use warpsim_runtime::Simulation;
+use warpsim_runtime::{Simulation, Usage};
 use warpsim_store::held;
 use warpsim_transport::Secret;
 
@@ -150,6 +150,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
         compiled,
         build,
         age: Duration::ZERO,
+        cpu: Usage::own_cpu(),
         only_stop: false,
         floor: Time::ZERO,
     })

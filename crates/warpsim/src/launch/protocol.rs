@@ -43,6 +43,8 @@ pub(super) struct HostConfig {
     pub build: String,
     /// How long ago the run was launched.
     pub age: Duration,
+    /// The processor time that the launcher has used before starting any host, as in loading the scenario.
+    pub cpu: Duration,
     /// The last commit that this launcher, or an earlier run in its folder, may have announced.
     pub floor: Time,
     /// Whether the command is only to stop the host, if that is running.

@@ -25,6 +25,7 @@ mod one_machine;
 mod partitions;
 mod passing_faults;
 mod preemption;
+mod processor_time;
 mod promises;
 mod rot;
 mod rows;

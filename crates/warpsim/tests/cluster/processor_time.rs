@@ -1,0 +1,51 @@
+//! `cpu_s` in `run.json`, held against what the kernel has counted for all of a run's processes.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use rustix::process::{Signal, getpid, set_child_subreaper};
+
+use crate::files::json_in;
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
+use crate::wiring::Wiring;
+
+/// Keeps a shell busy for two seconds of processor time, however long that takes.
+const SPIN: &str = "while read -a stat </proc/self/stat; ((stat[13] + stat[14] < 200)); do :; done";
+/// More than processes use to exit, once `run.json` is written, and less than any one that spins.
+const LEFT_OUT: f64 = 1.8;
+
+#[test]
+fn cpu_s_counts_the_launcher_and_each_etcd_member_once() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let (path, etcd, total) = (std::env::var("PATH").unwrap(), site.path("etcd"), site.path("total"));
+    // Only the first three members spin, so that none is at it as the run ends.
+    let spin = format!("for n in 1 2 3; do mkdir {etcd:?}.$n && {{ {SPIN}; break; }}; done");
+    fs::write(&etcd, format!("#!/bin/bash\n{spin}\nPATH={path:?} exec etcd \"$@\"\n")).unwrap();
+    fs::set_permissions(&etcd, fs::Permissions::from_mode(0o755)).unwrap();
+    let mut command = Command::new("bash");
+    // The shell waits for every process that has its pipe, and adopts those whose host has been killed.
+    let script =
+        format!("exec 4>&1; _=$({SPIN}; exec \"$@\" 3>&1 >&4) || exit; cat /proc/$$/stat >{total:?}; exit");
+    #[allow(unsafe_code)]
+    // SAFETY: the closure makes only system calls.
+    unsafe {
+        command.pre_exec(|| Ok(set_child_subreaper(Some(getpid()))?))
+    };
+    command.args(["-c", &script, "-", WARPSIM, "run", SCENARIO, "--hosts", "3", "--workers", "3"]);
+    command.env("PATH", format!("{}:{path}", site.path("").display()));
+    site.spawn(command, site.disk(0));
+    site.await_commit();
+    signal(&site.etcd_members()[0].1, Signal::KILL);
+    site.await_commit();
+    site.finish();
+
+    let stat = fs::read_to_string(total).unwrap();
+    let ticks = stat.split(' ').skip(15).take(2).map(|ticks| ticks.parse::<f64>().unwrap());
+    let used = ticks.sum::<f64>() / 100.0;
+    let counted = json_in(&site.disk(0).join("run.json")).unwrap()["cpu_s"].as_f64().unwrap();
+    println!("{counted} s were counted of {used} s");
+    // The kernel rounds both of its figures down to a tick.
+    assert!(used - LEFT_OUT < counted && counted <= used + 0.02);
+}
