@@ -52,11 +52,14 @@ fn hosts_file(settings: &Settings, place: &Place, config: &Config) -> HostsFile 
         (Vec::from_iter(hosts.map(|host| (&host.name, &host.rack))), place.launcher_floor.is_some());
     let store = settings.store.as_ref().map(|url| hash(&(url, &settings.etcd_key)));
     let site_etcd = (!settings.etcd.is_empty()).then(|| hash(&(&settings.etcd, &settings.etcd_key)));
+    // A store has a record of every commit too, so the launcher's is not missed.
+    let launchers_folder = place.launchers_folder.filter(|_| store.is_none());
     HostsFile {
-        id: hash(&(&lines, had_launcher, store, site_etcd)),
+        id: hash(&(&lines, had_launcher, launchers_folder, store, site_etcd)),
         machines: config.locations.iter().map(|at| at.machine).collect(),
         lines: hash(&lines),
         had_launcher,
+        launchers_folder,
         site_etcd,
         store,
     }

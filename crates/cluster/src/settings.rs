@@ -62,6 +62,8 @@ pub struct Place {
     pub completion: Option<Completion>,
     /// The last commit that its launcher has announced, or zero. A host that is started by hand has none.
     pub launcher_floor: Option<Time>,
+    /// Names the folder in which its launcher keeps a record, if that keeps one.
+    pub launchers_folder: Option<u64>,
 }
 
 impl Settings {

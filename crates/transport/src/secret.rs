@@ -115,6 +115,11 @@ impl Secret {
         Self(blake3::keyed_hash(&self.key("derivation"), context).to_string())
     }
 
+    /// Tells it from other secrets, and may be shown.
+    pub fn public_name(&self) -> u64 {
+        u64::from_le_bytes(*self.key("name").first_chunk().expect("a key has 32 bytes"))
+    }
+
     pub(crate) fn key(&self, purpose: &str) -> [u8; 32] {
         blake3::derive_key(&format!("warpsim {purpose}"), self.0.as_bytes())
     }

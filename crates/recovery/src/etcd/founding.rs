@@ -3,7 +3,7 @@
 //! Raft trusts its disks, and a run must not, so a member that has stopped never starts again. A new etcd takes
 //! over from the hosts' own records. An old disk looks like a good one, so hosts that were started by hand must all be
 //! [`Founders`]: any one may be the last to know of a commit. A launcher has a record of its own, so its hosts need
-//! only be enough to know of the last commit if that record is lost, and two machines' disks as well.
+//! only be enough to know of the last commit if that record is old, and two machines' disks are lost as well.
 //!
 //! The leader proposes the new etcd. Each host agrees by syncing its name, which also ends that host's member of
 //! the old one. Once the founders have agreed, their latest record is the new etcd's floor, and its members start.
@@ -17,7 +17,7 @@ use crate::followers::{Followers, latest_floor};
 use crate::message::Status;
 use crate::{Config, EtcdCluster, EtcdMode, Founders, HostId, Plan, RunState};
 
-/// How many disks may come back old or empty without taking a commit back, if the launcher's record is lost too.
+/// How many disks may come back old or empty without taking a commit back, if the launcher's record is old too.
 const LOST_DISKS: usize = 2;
 
 impl Founders {
@@ -27,6 +27,8 @@ impl Founders {
         let lost = if config.most_hosts_on(1) == all { LOST_DISKS } else { config.most_hosts_on(LOST_DISKS) };
         let is_same_hosts_file = former_hosts::generation_after(last, followers).is_none();
         let (count, last_voters) = match last {
+            // The launcher is known to lack the record, so its hosts are no better off than those started by hand.
+            _ if former_hosts::open(last, followers).iter().any(|it| it.had_other_launcher) => (all, &[][..]),
             // Any two such groups share three machines, so one of them would remember an earlier etcd.
             None if latest_floor(followers) <= config.launcher_floor.unwrap_or_default() => {
                 ((all + lost) / 2 + 1, &[][..])

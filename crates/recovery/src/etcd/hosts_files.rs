@@ -1,5 +1,5 @@
 //! What a host's folder remembers of the ways in which the run has been started. A *hosts file* here is all that says
-//! where commits are recorded: the lines, and whether there is a launcher, which store and which site's etcd.
+//! where commits are recorded: the lines, which launcher's folder, which store and which site's etcd.
 
 use std::collections::BTreeSet;
 
@@ -22,6 +22,8 @@ pub struct HostsFile {
     pub lines: u64,
     /// Whether a launcher started the hosts.
     pub had_launcher: bool,
+    /// Names the folder in which that launcher keeps its record. One that is made afresh has another name.
+    pub launchers_folder: Option<u64>,
     /// A hash of the URLs of the site's etcd.
     pub site_etcd: Option<u64>,
     /// A hash of the shared store's URL, and of the run's name in it.
@@ -84,6 +86,8 @@ impl HostsFiles {
         for (file, last) in self.hosts_files.iter().chain(&self.earlier) {
             config.floor = config.floor.max(last.floor);
             if all.iter().all(|former| former.id != file.id) && file.id != current.id {
+                let folders = file.launchers_folder.zip(current.launchers_folder);
+                let had_other_launcher = folders.is_some_and(|(then, now)| then != now);
                 all.push(FormerHosts {
                     id: file.id,
                     last: *last,
@@ -92,7 +96,8 @@ impl HostsFiles {
                     has_same_lines: file.lines == current.lines,
                     had_store: file.store.is_some(),
                     had_site_etcd: file.site_etcd.is_some(),
-                    is_covered: file.had_launcher && announced > Time::ZERO
+                    had_other_launcher,
+                    is_covered: file.had_launcher && !had_other_launcher && announced > Time::ZERO
                         || file.store.is_some() && file.store == current.store
                         || file.site_etcd.is_some() && file.site_etcd == current.site_etcd,
                     is_recent: false,

@@ -362,6 +362,35 @@ fn a_first_start_with_the_sites_etcd_keeps_the_commits_of_a_plain_run_on_a_slow_
     });
 }
 
+/// A new launcher starts from the last record in the hosts' folders on its machine, if there are any.
+#[test]
+fn a_commit_outlives_the_launchers_folder_and_three_disks() {
+    for (are_disks_old, has_hosts_folder) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut world = under_way(Setup { starter: Starter::Launcher, ..Setup::of(7) });
+        let site = Site::of(7);
+        let old_disks = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.clone()));
+        let witnesses = site.leave_some_behind(&mut world);
+        world.cut_power();
+        world.run_for(STEP * 2);
+        for &machine in &witnesses[..3] {
+            world.machines[machine].disk =
+                if are_disks_old { old_disks[machine].clone() } else { Disk::default() };
+        }
+        let early = (0..7).filter(|&machine| has_hosts_folder && machine != witnesses[3]);
+        let records = early.map(|machine| world.machines[machine].disk.inventory().recorded);
+        (world.launcher_record, world.launchers_folder) = (records.max().unwrap_or_default(), 1);
+        site.boot_without(&mut world, &witnesses[3..]);
+        assert!(!world.commits_within(60 * SECOND) && world.has_said("remove its line"));
+        commit_with_every_host(&mut world);
+
+        // From then on the new record stands in for a dead machine.
+        world.cut_power();
+        site.boot_without(&mut world, &[6]);
+        assert!(world.commits_within(60 * SECOND));
+    }
+}
+
+/// Its folder comes back as it was before the first commit, which looks like a plain power cut.
 #[test]
 #[should_panic(expected = "was announced")]
 fn a_commit_outlives_the_launchers_record_and_three_disks() {

@@ -25,7 +25,7 @@ pub const STEP: Duration = Duration::from_millis(20);
 pub enum Starter {
     Hand,
     Launcher,
-    /// One whose own record is always lost, so that only the hosts' quorum keeps commits.
+    /// One whose folder always comes back with no record in it, so that only the hosts' quorum keeps commits.
     ForgetfulLauncher,
 }
 
@@ -94,6 +94,8 @@ pub struct World {
     pub lines: Vec<usize>,
     /// The last commit that a launcher has recorded.
     pub launcher_record: Time,
+    /// How many times the launcher's folder has been lost.
+    pub launchers_folder: u64,
     pub is_etcd_down: bool,
     /// How long a member of the run's own etcd takes to start.
     pub etcd_start: Duration,
@@ -148,6 +150,7 @@ impl World {
             loss: 0.0,
             late_lines: 0.0,
             layout: [Segment { lps: 10, weight: 1, lookahead: Time(1) }; 100].into(),
+            launchers_folder: 0,
             hot_spot: None,
             checkpoint_cost: Duration::ZERO,
             has_tables: false,
@@ -186,11 +189,13 @@ impl World {
         let site_etcd = self.setup.has_site_etcd.then_some(self.site_etcd_name);
         let store = self.setup.has_store.then_some(0);
         let machines = self.promises.locations.iter().map(|at| at.machine).collect();
+        let launchers_folder = (had_launcher && store.is_none()).then_some(self.launchers_folder);
         HostsFile {
-            id: hash((lines, had_launcher, site_etcd, store)),
+            id: hash((lines, had_launcher, launchers_folder, site_etcd, store)),
             machines,
             lines,
             had_launcher,
+            launchers_folder,
             site_etcd,
             store,
         }

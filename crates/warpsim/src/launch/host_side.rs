@@ -125,8 +125,13 @@ fn serve(
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
     let host_count = hosts.0.len() as u32;
-    let place =
-        Place { me, cluster: Some((hosts, secret.clone())), completion: None, launcher_floor: Some(floor) };
+    let place = Place {
+        me,
+        cluster: Some((hosts, secret.clone())),
+        completion: None,
+        launcher_floor: Some(floor),
+        launchers_folder: config.folder,
+    };
     let on_start = |stop_handle: StopHandle| {
         grace_period.stop_handle.get_or_init(|| stop_handle.clone());
         let (grace_period, launchers) = (grace_period.clone(), launchers.clone());

@@ -133,6 +133,8 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
         warpsim_cluster::require_etcd()?;
     }
+    // The secret is made with the folder, and lost with it.
+    let folder = (!is_local).then(|| secret.public_name());
     // Hosts of a launch with other flags get another secret, so the two never mix.
     let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).map_err(|_| {
         Failure::BadInput(miette::miette!(
@@ -153,6 +155,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
         cpu: Usage::own_cpu(),
         only_stop: false,
         floor: Time::ZERO,
+        folder,
     })
 }
 

@@ -47,6 +47,8 @@ pub(super) struct HostConfig {
     pub cpu: Duration,
     /// The last commit that this launcher, or an earlier run in its folder, may have announced.
     pub floor: Time,
+    /// Names the launcher's folder, unless the host is local. Hosts can tell by it that the record has been lost.
+    pub folder: Option<u64>,
     /// Whether the command is only to stop the host, if that is running.
     pub only_stop: bool,
 }

@@ -119,6 +119,22 @@ fn a_launchers_record_outlives_every_hosts_disk_and_binds_a_plain_run_too() {
 }
 
 #[test]
+fn a_launcher_that_has_lost_its_folder_waits_for_every_machine() {
+    let mut site = Site::new(Wiring::loopback(6));
+    launch_unless_off(&mut site);
+    site.await_commit();
+    kill_launch(&mut site);
+    go_on(&mut site, |site| {
+        fs::remove_dir_all(site.disk(0).join("launcher")).unwrap();
+        let switch = site.path(&site.wiring.address(5));
+        fs::write(&switch, "").unwrap();
+        launch_unless_off(site);
+        assert_commits_wait(site, "such as host 5 is gone for good, remove its line", 0);
+        fs::remove_file(&switch).unwrap();
+    });
+}
+
+#[test]
 fn a_run_that_began_on_the_launchers_machine_goes_on_from_its_last_commit_on_others() {
     if !has_root() {
         return;
