@@ -18,20 +18,29 @@ wait and then the commits, and a launcher's test demands what they did.
 
 **Checked independently.** It held with three old disks, and with three empty ones.
 
-**What no program can mend.** Take six listed machines, of which M does not answer, and a launcher with no record, or an empty `--etcd`. Give `--until T`.
+**Second fix.** A launcher that had lost its folder trusted a quorum, so three old disks took a commit back, though the other disks showed that there had been a record.
+Now each folder remembers which launcher's folder it was started from, by a hash of the secret in that. Under another, all listed hosts found the etcd, and the new record stands in for no former machine.
+Tests: `floors::a_commit_outlives_the_launchers_folder_and_three_disks` in the simulation, and `floors::a_launcher_that_has_lost_its_folder_waits_for_every_machine` in the cluster suite.
+Its cost: after the loss of `DIR/launcher`, with the run's own etcd and no `--store`, there is no `commit` line until every listed machine has come or lost its line. `etcd.json`, a status and a launcher's first line have one more field.
 
-1. The run is new, and M is dead. The other five disks are empty.
-2. The run has committed a time past T, and M is slow. Either it ran on M alone, or the launcher's record and all other disks that had it are lost. The five are empty too.
+**What no program can mend.** Take six listed machines, of which M does not answer, and a launcher or the site's etcd. Give `--until T`. Here are two pairs of runs.
 
-Every byte that the five and the launcher can read is the same in both, for as long as M stays silent, and it may do so for any time. In 1 they must print `commit` at T and exit
-with 0, since a dead machine may cost only time. In 2 that line takes a commit back. No program does both. With old disks in place of empty ones, 1 is a run that
-lost its power when those disks were new; the launcher's record may be as old, and look as good; if it is gone, 1 has lost the launcher's disk too. So a run must choose. Hosts that are started by hand with their own etcd have no other record, and wait.
-A launcher and `--etcd` go on, since their record makes 2 rare, and waiting would let one dead machine in a hundred stop every commit of a new run.
+| | M is dead, and nothing else is wrong | M is slow, and only it knows of a commit past T |
+| --- | --- | --- |
+| the record and five disks are empty | the run is new | it ran on M alone, or the record and the five disks are lost |
+| the record and five disks end before T | the power was cut | the power was cut later, and the record and those disks came back old |
 
-Tests: `floors::a_new_run_stops_at_until_though_a_machine_is_dead` shows 1. `floors::a_commit_outlives_the_launchers_record_and_three_disks`, `floors::a_first_launch_keeps_…`
-and `floors::a_first_start_with_the_sites_etcd_keeps_…` show 2, and are expected to fail.
+In each pair, every byte that the five and the launcher can read is the same, for as long as M stays silent, and it may do so for any time. So a program does the same in both.
+If it ever prints `commit` at T, it takes a commit back on the right. If it never does, then on the left one dead machine keeps a sound run from every `commit` line, and from exit status 0 at `--until`.
+No finite wait helps, and nothing that could have been written earlier: on the right, the five never ran, or have lost what they wrote.
 
-**A fix that failed.** We had a launcher with no record, and an empty `--etcd`, wait for every listed host. Those three tests then keep their commits, but 1 fails,
+So a run must choose between two promises. Hosts that are started by hand with their own etcd have no other record, and wait. A launcher and `--etcd` go on, since their record makes
+the right-hand runs rare, while on a thousand machines the left-hand ones are the rule. They wait only where some disk shows that the record is missing.
+
+Tests: `floors::a_new_run_stops_at_until_though_a_machine_is_dead` shows the left. `floors::a_commit_outlives_the_launchers_record_and_three_disks`, whose folder comes back old, `floors::a_first_launch_keeps_…`
+and `floors::a_first_start_with_the_sites_etcd_keeps_…` show the right, and are expected to fail.
+
+**A fix that failed.** We had a launcher with no record, and an empty `--etcd`, wait for every listed host. Those three tests then keep their commits, but the first fails,
 and so do ten others in which a run must commit while a machine stays away. It would not help with an old record either. So it was taken out.
 
 **Checked independently.** The proof holds for the three tests. It shows that a run must choose between two promises, and not that it has to choose as it does.

@@ -44,11 +44,18 @@ That file, statuses and heartbeats carry the names, of about 32 hosts files at m
 
 - From the 44th hosts file on, if a machine had been on several lines. Reading its folders forgot names that they needed. Now only writing forgets any.
   Test: `forks::commits_go_on_through_ninety_hosts_files_in_which_machines_change_lines`. Cost: a status may carry the names of each of its machine's folders.
-- When a machine comes back that remembers a hosts file which the rest have forgotten. **That is open**: `forks::a_machine_that_comes_back_after_sixty_hosts_files_does_not_stop_commits`
-  is expected to fail. To forget nothing would make heartbeats grow without bound, and to go by generations is what the third fix undid. Neither was tried.
+- When a machine comes back that remembers a hosts file which the rest have forgotten. The fourth fix mends that.
 - When old disks have made half of the former machines forget a hosts file. They look like other machines, so that wait is the first fix's cost.
 
 Forgetting only when writing was checked in its turn, in the simulation. No commit was taken back in 68 histories of 55 to 84 hosts files. In three of 300, a folder's `etcd.json` levelled off at 350 names or fewer.
-Both of the README's ways round the open case brought commits back.
+
+**Fourth fix.** Folders forget nothing: neither the names of the etcds that were taken over from, nor the hosts files that they were under. Statuses and heartbeats carry the last few, as before.
+All names go with each view change, whose reports and plan are sent in parts, so they reach new machines too. Those sync them once the epoch has committed, since no disk may know a name
+without a floor that covers it. The plan also lists the hosts files that seem open, and hosts then say what they know of those. No rule for when to wait has changed.
+
+**Its tests.** In `forks`: `a_machine_that_comes_back_after_sixty_hosts_files_does_not_stop_commits`, `nor_does_one_that_comes_back_among_machines_that_are_all_new`
+and `nor_does_one_that_alone_had_heard_of_a_last_etcd`. With room for one name and one hosts file in a status, `forks` and `histories` passed too.
+
+**Its cost.** `etcd.json` grows by a few hundred bytes with each hosts file, and a view change by some 20 for each host, though no message is longer than one part allows. A host that has learnt names syncs that file once more.
 
 **What is left** besides is a run in which only slow machines know that it has been started in another way. [No program can mend that](l2-three-old-disks.md).

@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Checked independently.** The old build counted too much in 5 of 1,285 runs, and the new one in none. Workers that were killed or stopped in a run's last moments hung none of 193 runs.
-**Still open**, with no test yet: with `--hosts` both builds count too little, by 4 to 9% in runs of 13 to 58 s of processor time and by more in shorter ones. Most of that matches etcd's own time.
+With `--hosts` both builds counted too little, which was [another bug](cpu-time-left-out.md).
