@@ -19,8 +19,9 @@ wait and then the commits, and a launcher's test demands what they did.
 **Checked independently.** It held with three old disks, and with three empty ones.
 
 **Second fix.** A launcher that had lost its folder trusted a quorum, so three old disks took a commit back, though the other disks showed that there had been a record.
-Now each folder remembers which launcher's folder it was started from, by a hash of the secret in that. Under another, all listed hosts found the etcd, and the new record stands in for no former machine.
-Tests: `floors::a_commit_outlives_the_launchers_folder_and_three_disks` in the simulation, and `floors::a_launcher_that_has_lost_its_folder_waits_for_every_machine` in the cluster suite.
+Now each folder remembers which launcher's folder it was started from, by a hash of the secret in that. Under another, all listed hosts found the etcd, and a record stands in only for the machines of its own launcher.
+Before, any did, so a run that was launched from one machine, then from another, and then from the first with fewer hosts could go back with no disk lost.
+Tests: `floors::a_commit_outlives_the_launchers_folder_and_three_disks` and `forks::one_launchers_record_does_not_stand_in_for_the_machines_of_another` in the simulation, and `floors::a_launcher_that_has_lost_its_folder_waits_for_every_machine` in the cluster suite.
 Its cost: after the loss of `DIR/launcher`, with the run's own etcd and no `--store`, there is no `commit` line until every listed machine has come or lost its line. `etcd.json`, a status and a launcher's first line have one more field.
 
 **What no program can mend.** Take six listed machines, of which M does not answer, and a launcher or the site's etcd. Give `--until T`. Here are two pairs of runs.

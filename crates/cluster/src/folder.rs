@@ -74,6 +74,11 @@ impl Folder {
         out.join("launcher")
     }
 
+    /// The file of that secret.
+    pub fn launchers_secret(out: &Path) -> PathBuf {
+        Self::of_launcher(out).join("secret")
+    }
+
     /// The hosts' folders that can be seen from here.
     pub fn all(out: &Path) -> io::Result<Vec<(HostId, PathBuf)>> {
         Ok(entries_of(&out.join("hosts"))?

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 use warpsim_recovery::{Config, EtcdCluster, HostsFile, HostsFiles};
 use warpsim_store::{Store, own, unless_absent};
+use warpsim_transport::Secret;
 
 use crate::{Error, Folder, Place, Settings, write_atomically};
 
@@ -53,13 +54,14 @@ fn hosts_file(settings: &Settings, place: &Place, config: &Config) -> HostsFile 
     let store = settings.store.as_ref().map(|url| hash(&(url, &settings.etcd_key)));
     let site_etcd = (!settings.etcd.is_empty()).then(|| hash(&(&settings.etcd, &settings.etcd_key)));
     // A store has a record of every commit too, so the launcher's is not missed.
-    let launchers_folder = place.launchers_folder.filter(|_| store.is_none());
+    let recorded_in = place.launchers_folder.filter(|_| store.is_none());
+    let on_this_disk = || Some(Secret::read(&Folder::launchers_secret(&settings.out)).ok()?.public_name());
     HostsFile {
-        id: hash(&(&lines, had_launcher, launchers_folder, store, site_etcd)),
+        id: hash(&(&lines, had_launcher, recorded_in, store, site_etcd)),
         machines: config.locations.iter().map(|at| at.machine).collect(),
         lines: hash(&lines),
         had_launcher,
-        launchers_folder,
+        launchers_folder: place.launchers_folder.or_else(on_this_disk),
         site_etcd,
         store,
     }

@@ -95,6 +95,11 @@ impl Secret {
             fs::remove_file(draft)?;
             linked.or_else(|error| if file.exists() { Ok(()) } else { Err(error) })?;
         }
+        Self::read(file)
+    }
+
+    /// The one in an owner-only file that is there already.
+    pub fn read(file: &Path) -> io::Result<Self> {
         let require_own = |found: fs::Metadata| match found.uid() == rustix::process::geteuid().as_raw() {
             _ if found.is_symlink() => Err(io::Error::other("it is a link")),
             true => Ok(found),

@@ -207,7 +207,7 @@ pub(crate) fn of_launcher(out: &Path) -> PathBuf {
 
 /// The file in which a launcher keeps the secret of hosts that are not its children.
 pub(crate) fn secret(out: &Path) -> PathBuf {
-    of_launcher(out).join("secret")
+    warpsim_cluster::Folder::launchers_secret(out)
 }
 
 /// Writes a file that appears whole or not at all.

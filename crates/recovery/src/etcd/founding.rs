@@ -28,7 +28,12 @@ impl Founders {
         let is_same_hosts_file = former_hosts::generation_after(last, followers).is_none();
         let (count, last_voters) = match last {
             // The launcher is known to lack the record, so its hosts are no better off than those started by hand.
-            _ if former_hosts::open(last, followers).iter().any(|it| it.had_other_launcher) => (all, &[][..]),
+            _ if former_hosts::open(last, followers)
+                .iter()
+                .any(|it| it.had_other_launcher && !it.is_covered) =>
+            {
+                (all, &[][..])
+            }
             // Any two such groups share three machines, so one of them would remember an earlier etcd.
             None if latest_floor(followers) <= config.launcher_floor.unwrap_or_default() => {
                 ((all + lost) / 2 + 1, &[][..])

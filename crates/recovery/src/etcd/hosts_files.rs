@@ -14,7 +14,7 @@ const MOST: usize = 16;
 /// A hosts file under which a host was started.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostsFile {
-    /// A hash of all the rest.
+    /// A hash of all that says where commits are recorded.
     pub id: u64,
     /// Each of its hosts' [machine](crate::Location::machine).
     pub machines: Vec<HostId>,
@@ -22,7 +22,7 @@ pub struct HostsFile {
     pub lines: u64,
     /// Whether a launcher started the hosts.
     pub had_launcher: bool,
-    /// Names the folder in which that launcher keeps its record. One that is made afresh has another name.
+    /// Names the launcher's folder whose record the host sees, with or without a launcher. One that is made afresh has another name.
     pub launchers_folder: Option<u64>,
     /// A hash of the URLs of the site's etcd.
     pub site_etcd: Option<u64>,
@@ -87,7 +87,7 @@ impl HostsFiles {
             config.floor = config.floor.max(last.floor);
             if all.iter().all(|former| former.id != file.id) && file.id != current.id {
                 let folders = file.launchers_folder.zip(current.launchers_folder);
-                let had_other_launcher = folders.is_some_and(|(then, now)| then != now);
+                let had_other_launcher = file.had_launcher && folders.is_some_and(|(then, now)| then != now);
                 all.push(FormerHosts {
                     id: file.id,
                     last: *last,

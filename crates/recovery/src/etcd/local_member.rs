@@ -60,7 +60,7 @@ impl LocalMember {
     /// Syncs what it has inherited, once the epoch has committed. Any sooner, its disk would say that a hosts file needs
     /// no waiting for, and yet might know nothing of the commits that were made under it.
     pub fn keep_heritage(&mut self, out: &mut Outbox) {
-        if let Some(etcd) = &self.known
+        if let Some(etcd) = self.known.as_ref().filter(|etcd| etcd.is_founded())
             && std::mem::take(&mut self.has_inherited)
         {
             let predecessors = self.status.agreed.predecessors.clone();

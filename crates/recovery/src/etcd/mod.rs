@@ -138,7 +138,7 @@ pub struct FormerHosts {
     pub had_store: bool,
     /// Whether its commits went to a site's etcd, so that they did not need most of the hosts.
     pub had_site_etcd: bool,
-    /// Whether its launcher kept its record in another folder than this host's does, which may be lost.
+    /// Whether its launcher kept its record in another folder than the one that this host sees.
     pub had_other_launcher: bool,
     /// Whether this host also knows a record of all that was announced under it: the launcher's, the store's or etcd's.
     pub is_covered: bool,

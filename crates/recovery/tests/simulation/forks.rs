@@ -66,6 +66,25 @@ fn a_launchers_record_is_the_floor_though_only_a_host_whose_disk_hangs_has_read_
 }
 
 #[test]
+fn one_launchers_record_does_not_stand_in_for_the_machines_of_another() {
+    for starter in [Starter::Launcher, Starter::Hand] {
+        let mut world = under_way(Setup { starter: Starter::Launcher, ..Setup::of(7) });
+        let mut site = Site::of(7);
+        site.list(&mut world, (0..8).collect());
+        let first_record = std::mem::take(&mut world.launcher_record);
+        world.launchers_folder = 1;
+        commit_with_every_host(&mut world);
+        let ahead = site.leave_some_behind(&mut world);
+
+        site.list(&mut world, (0..8).filter(|machine| !ahead.contains(machine)).collect());
+        (world.launcher_record, world.launchers_folder, world.setup.starter) = (first_record, 0, starter);
+        world.machines[0].has_launchers_folder = true;
+        world.boot_all();
+        assert!(!world.commits_within(60 * SECOND) && world.has_said("only 3 of the former 8 machines"));
+    }
+}
+
+#[test]
 fn machines_from_which_a_lone_host_has_taken_over_are_not_waited_for_again() {
     let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(2) });
     let mut site = Site::of(2);

@@ -94,7 +94,7 @@ pub struct World {
     pub lines: Vec<usize>,
     /// The last commit that a launcher has recorded.
     pub launcher_record: Time,
-    /// How many times the launcher's folder has been lost.
+    /// Which folder that record is in.
     pub launchers_folder: u64,
     pub is_etcd_down: bool,
     /// How long a member of the run's own etcd takes to start.
@@ -189,13 +189,13 @@ impl World {
         let site_etcd = self.setup.has_site_etcd.then_some(self.site_etcd_name);
         let store = self.setup.has_store.then_some(0);
         let machines = self.promises.locations.iter().map(|at| at.machine).collect();
-        let launchers_folder = (had_launcher && store.is_none()).then_some(self.launchers_folder);
+        let recorded_in = (had_launcher && store.is_none()).then_some(self.launchers_folder);
         HostsFile {
-            id: hash((lines, had_launcher, launchers_folder, site_etcd, store)),
+            id: hash((lines, had_launcher, recorded_in, site_etcd, store)),
             machines,
             lines,
             had_launcher,
-            launchers_folder,
+            launchers_folder: Some(self.launchers_folder),
             site_etcd,
             store,
         }
