@@ -238,3 +238,4 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)
 - [`cpu_s` counted some workers twice](bugs/workers-time-counted-twice.md)
+- [`cpu_s` was too low on several hosts](bugs/cpu-time-left-out.md)
