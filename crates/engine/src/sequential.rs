@@ -167,6 +167,7 @@ impl<'m, M: Model> Sequential<'m, M> {
 
     /// Takes out the rows of tables that have been recorded since the last call.
     pub fn take_rows(&mut self) -> Rows {
+        self.ledger.output.spill();
         self.ledger.output.take_rows()
     }
 

@@ -138,7 +138,8 @@ pub use scenario::{FromScenario, Inputs, Invalid, Malformed, SharedBytes, Warnin
 pub use schema::schema_of;
 pub use snapshot::in_bulk;
 pub use statistics::{
-    Distribution, Histogram, Intervals, Keyed, Max, Min, RealSum, Series, Set, Statistics, Sum, Total,
+    Convert, Distribution, Histogram, Intervals, Keyed, Max, Min, RealSum, Series, SeriesTable, SeriesTotal,
+    Set, Statistics, Sum, Total,
 };
 pub use table::{Cell, Column, Table, TableId};
 pub use units::{Bandwidth, Bytes, Time};

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, Rows, Statistics, TableId, TableSize, Time};
+use crate::statistics::DeferredRows;
+use crate::{Cell, Convert, Rows, SeriesTotal, Statistics, TableId, TableSize, Time};
 
 /// The statistics and rows of some part of a run.
 #[derive(Default, Serialize, Deserialize)]
@@ -20,6 +21,9 @@ pub struct Output<S> {
     /// See [`Self::publish_as_shares`].
     #[serde(skip)]
     shares: Vec<Shares>,
+    /// See [`Self::record_series`].
+    #[serde(skip)]
+    deferred: Vec<DeferredRows>,
 }
 
 impl<S: Statistics> Output<S> {
@@ -38,7 +42,15 @@ impl<S: Statistics> Output<S> {
             sizes: self.sizes,
             stopped_at: self.stopped_at,
             shares: self.shares,
+            deferred: self.deferred,
         }
+    }
+
+    /// For engines only: moves the older intervals of [series](crate::SeriesTable) to the rows, to be stored with them.
+    #[doc(hidden)]
+    #[inline]
+    pub fn spill(&mut self) {
+        self.statistics.spill(&mut self.rows);
     }
 }
 
@@ -65,6 +77,27 @@ impl<S> Output<S> {
     /// which is 1 at most. So rows can be recorded, and stored, before a total that they depend on is known.
     pub fn publish_as_shares(&mut self, table: TableId, column: usize, whole: f64) {
         self.shares.push(Shares { table, column, whole });
+    }
+
+    /// In [`conclude`](crate::Model::conclude): fills the table of a series. `convert` is given each interval that was
+    /// used, in order, and must record its rows in sorted order. In a long run that happens while the table is written.
+    pub fn record_series<T: Statistics>(
+        &mut self,
+        series: SeriesTotal<T>,
+        mut convert: impl Convert<T::Total>,
+    ) {
+        let Some(intervals) = series.in_memory() else {
+            return self.deferred.push(series.defer(&mut self.rows, convert));
+        };
+        for (start, total) in intervals.iter() {
+            convert(start, total, &mut |row| self.record(series.table(), row));
+        }
+    }
+
+    /// For engines only: takes out the rows of series that are yet to be made.
+    #[doc(hidden)]
+    pub fn take_deferred(&mut self) -> Vec<DeferredRows> {
+        std::mem::take(&mut self.deferred)
     }
 
     /// For engines only: the columns that are to be [published as shares](Self::publish_as_shares).

@@ -2,12 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, TableId};
+use crate::{Cell, SharedBytes, TableId};
 
 /// Some rows of each of a model's tables, in no order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rows {
     tables: Vec<Vec<Cell>>,
+    /// Packed intervals of [series](crate::SeriesTable), each with the position of its table.
+    chunks: Vec<(usize, SharedBytes)>,
 }
 
 impl Rows {
@@ -22,6 +24,21 @@ impl Rows {
     /// Adds a copy of other rows.
     pub fn extend(&mut self, other: &Self) {
         other.tables().for_each(|(table, cells)| self.push(table, cells));
+        self.chunks.extend_from_slice(&other.chunks);
+    }
+
+    pub(crate) fn push_chunk(&mut self, table: TableId, chunk: SharedBytes) {
+        self.chunks.push((table.0, chunk));
+    }
+
+    /// The packed intervals of series, each with the position of its table.
+    pub fn chunks(&self) -> &[(usize, SharedBytes)] {
+        &self.chunks
+    }
+
+    /// Takes those out.
+    pub fn take_chunks(&mut self) -> Vec<(usize, SharedBytes)> {
+        std::mem::take(&mut self.chunks)
     }
 
     /// A table's cells, row after row.
@@ -29,9 +46,9 @@ impl Rows {
         self.tables.get(table.0).map_or(&[], Vec::as_slice)
     }
 
-    /// How many cells there are in all tables.
+    /// How many cells there are in all tables. A byte of a packed interval holds about one.
     pub fn cell_count(&self) -> usize {
-        self.tables.iter().map(Vec::len).sum()
+        self.tables.iter().map(Vec::len).chain(self.chunks.iter().map(|(_, chunk)| chunk.len())).sum()
     }
 
     pub(crate) fn tables(&self) -> impl Iterator<Item = (TableId, &[Cell])> {

@@ -7,27 +7,33 @@
 //!
 //! A host [`pack`]s its workers' rows into pieces, which it stores as it does its checkpoints. Whoever
 //! publishes gives all the pieces to a [`Sorter`]. A sequential run gives its rows to one directly.
+//!
+//! The packed intervals of a [series](warpsim_model::SeriesTable) travel in the same pieces, as *chunks*.
 
 mod block;
 mod merge;
 mod order;
+mod series;
 mod sorter;
 
 use rayon::prelude::*;
 use serde_bytes::ByteBuf;
 use warpsim_model::kernel::Rows;
-use warpsim_model::{Table, TableId};
+use warpsim_model::{SharedBytes, Table, TableId};
 
 pub use sorter::{SortedTable, Sorter};
 
 /// Rows are packed into a piece once they have this many cells, which take 32 MiB.
 pub const CELLS_IN_A_PIECE: usize = 4 << 20;
 
+/// A sorted run for each table, and the chunks of series with the positions of their tables.
+type Piece<Run> = (Vec<Run>, Vec<(usize, SharedBytes)>);
+
 /// The same piece for a model that has so many tables. Those that it gains or loses, at the end, have no rows.
 pub fn with_tables(piece: &[u8], tables: usize) -> std::io::Result<Vec<u8>> {
-    let mut runs: Vec<ByteBuf> = postcard::from_bytes(piece).map_err(|_| block::damaged())?;
+    let (mut runs, chunks): Piece<ByteBuf> = postcard::from_bytes(piece).map_err(|_| block::damaged())?;
     runs.resize(tables, ByteBuf::new());
-    Ok(postcard::to_stdvec(&runs).expect("bytes can be serialised"))
+    Ok(postcard::to_stdvec(&(runs, chunks)).expect("bytes can be serialised"))
 }
 
 /// Sorts and compresses some rows of these tables into a piece.
@@ -37,5 +43,5 @@ pub fn pack(tables: &[Table], rows: &Rows) -> Vec<u8> {
         ByteBuf::from(block::encode_all(&sorted))
     };
     let runs: Vec<_> = tables.par_iter().enumerate().map(sorted_run).collect();
-    postcard::to_stdvec(&runs).expect("bytes can be serialised")
+    postcard::to_stdvec(&(runs, rows.chunks())).expect("bytes can be serialised")
 }

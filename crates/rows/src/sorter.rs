@@ -2,19 +2,22 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use serde_bytes::Bytes;
-use warpsim_model::kernel::Rows;
+use warpsim_model::kernel::{DeferredRows, Rows};
 use warpsim_model::{Cell, Table};
 
 use crate::block::damaged;
 use crate::merge::{Limits, Runs};
-use crate::{CELLS_IN_A_PIECE, pack};
+use crate::series::Chunks;
+use crate::{CELLS_IN_A_PIECE, Piece, pack};
 
 /// Takes any number of rows, in any order. Its files have no names, so a crash leaves nothing behind.
 pub struct Sorter {
     tables: Vec<Table>,
     runs: Vec<Runs>,
+    chunks: Chunks,
     /// Rows that are too few for a piece.
     unpacked: Rows,
     packed_bytes: u64,
@@ -25,6 +28,7 @@ pub struct SortedTable {
     /// The table's name and columns.
     pub table: Table,
     runs: Runs,
+    chunks: Arc<Chunks>,
 }
 
 impl Sorter {
@@ -32,22 +36,25 @@ impl Sorter {
     pub fn new(tables: Vec<Table>, folder: &Path) -> io::Result<Self> {
         let empty = |table: &Table| Ok(Runs::new(tempfile::tempfile_in(folder)?, table.columns.len()));
         let runs = tables.iter().map(empty).collect::<io::Result<_>>()?;
-        Ok(Self { tables, runs, unpacked: Rows::default(), packed_bytes: 0 })
+        let chunks = Chunks::new(tempfile::tempfile_in(folder)?);
+        Ok(Self { tables, runs, chunks, unpacked: Rows::default(), packed_bytes: 0 })
     }
 
     /// Adds rows.
     pub fn add_rows(&mut self, rows: &Rows) -> io::Result<()> {
         self.unpacked.extend(rows);
+        self.unpacked.take_chunks().iter().try_for_each(|(table, chunk)| self.chunks.add(*table, chunk))?;
         if self.unpacked.cell_count() >= CELLS_IN_A_PIECE { self.flush() } else { Ok(()) }
     }
 
     /// Adds the rows of a piece that [`pack`] has made.
     pub fn add_piece(&mut self, piece: &[u8]) -> io::Result<()> {
-        let parts: Vec<&Bytes> = postcard::from_bytes(piece).map_err(|_| damaged())?;
+        let (parts, chunks): Piece<&Bytes> = postcard::from_bytes(piece).map_err(|_| damaged())?;
         if parts.len() != self.runs.len() {
             return Err(damaged());
         }
         self.packed_bytes += piece.len() as u64;
+        chunks.iter().try_for_each(|(table, chunk)| self.chunks.add(*table, chunk))?;
         self.runs.iter_mut().zip(parts).try_for_each(|(runs, run)| runs.add(run))
     }
 
@@ -59,7 +66,8 @@ impl Sorter {
     /// The tables, in the order in which they were given.
     pub fn finish(mut self) -> io::Result<Vec<SortedTable>> {
         self.flush()?;
-        Ok(self.tables.into_iter().zip(self.runs).map(|(table, runs)| SortedTable { table, runs }).collect())
+        let (tables, chunks) = (self.tables.into_iter().zip(self.runs), Arc::new(self.chunks));
+        Ok(tables.map(|(table, runs)| SortedTable { table, runs, chunks: chunks.clone() }).collect())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -72,5 +80,15 @@ impl SortedTable {
     /// Passes on all the rows in order, in batches. Each batch but the last is a multiple of `unit` rows.
     pub fn read(self, unit: usize, emit: impl FnMut(&[&[Cell]]) -> io::Result<()>) -> io::Result<()> {
         self.runs.merge(Limits::DEFAULT, unit, emit)
+    }
+
+    /// The same for the table of a series whose intervals were stored. Returns how many rows they have made.
+    pub fn read_series(
+        self,
+        series: &DeferredRows,
+        unit: usize,
+        emit: impl FnMut(&[&[Cell]]) -> io::Result<()>,
+    ) -> io::Result<u64> {
+        self.chunks.read(series, (self.table.columns.len(), unit), emit)
     }
 }

@@ -11,7 +11,7 @@ use warpsim_engine::sequential::{Pause, Sequential};
 use warpsim_engine::what_if::{self, Converter};
 use warpsim_engine::worker::{Checkpoint, Damaged, Shard};
 use warpsim_engine::{Diagnostic, Ledger, Scaling, Totals, catch_hook_panics, count_lps};
-use warpsim_model::kernel::{Rows, Shares, TableSize};
+use warpsim_model::kernel::{DeferredRows, Rows, Shares, TableSize};
 use warpsim_model::{Divergence, Model, Segment, Statistics, Summary, Table, TableId, Time};
 
 use crate::shared::{AddressSpace, SharedHeap};
@@ -116,6 +116,8 @@ pub struct Conclusion {
     pub table_sizes: Vec<TableSize>,
     /// The columns whose cells are yet to be divided by a total.
     pub shares: Vec<Shares>,
+    /// The tables whose rows are yet to be made from a series on disk.
+    pub deferred: Vec<DeferredRows>,
 }
 
 impl Conclusion {
@@ -130,6 +132,7 @@ impl Conclusion {
             last_rows: output.take_rows(),
             table_sizes,
             shares: output.shares().to_vec(),
+            deferred: output.take_deferred(),
         })
     }
 }

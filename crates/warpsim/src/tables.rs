@@ -93,12 +93,15 @@ fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Concl
         }
         Ok(())
     };
-    rows.read(ROWS_IN_A_GROUP, |rows| Ok(write_groups(rows)?))?;
+    let emit = |rows: &[&[Cell]]| Ok(write_groups(rows)?);
+    let recorded = match conclusion.deferred.iter().find(|series| series.table == id) {
+        Some(series) => size.rows + rows.read_series(series, ROWS_IN_A_GROUP, emit)?,
+        None => rows.read(ROWS_IN_A_GROUP, emit).map(|()| size.rows)?,
+    };
     let written = writer.close()?.file_metadata().num_rows();
-    if written as u64 != size.rows {
+    if written as u64 != recorded {
         return Err(ParquetError::General(format!(
-            "`{name}` has {written} rows, but the run recorded {}",
-            size.rows
+            "`{name}` has {written} rows, but the run recorded {recorded}"
         )));
     }
     Ok(warpsim_store::sync_and_close(file)?)

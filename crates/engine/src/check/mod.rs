@@ -220,6 +220,7 @@ impl<'m, M: Model> Checker<'m, M> {
         let dry_run = &mut Call { model: self.twin, effects: call.effects, output: &mut self.discarded };
         let travelled = Envelope { event: travel(envelope.event)?, ..*envelope };
         let rerun = Behaviour::of_event(&mut restored, &travelled, dry_run)?;
+        self.discarded.spill();
         self.discarded.take_rows();
         call.effects.clear();
         // The run goes on from the state that was never saved, so what saving loses shows up later.

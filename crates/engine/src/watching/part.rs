@@ -175,6 +175,7 @@ impl<M: Model, W: Watcher<M>> Part<M, W> {
         self.end_turn(leaving, shared);
         self.is_busy = self.totals.events() - events_before >= BUSY * self.lps.len() as u64;
         self.calendar.swap_room(room);
+        output.spill();
         output.take_rows();
         Some(())
     }

@@ -445,6 +445,7 @@ impl<'p, M: Model> Worker<'p, M> {
     /// no rows, so whoever stores a cut must take all of them out before the worker goes on.
     pub fn take_rows(&mut self, least_cells: usize) -> Option<Rows> {
         let output = &mut self.workspace.ledger.output;
+        output.spill();
         (output.rows().cell_count() >= least_cells).then(|| output.take_rows())
     }
 

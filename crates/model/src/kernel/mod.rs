@@ -21,6 +21,7 @@ pub use crate::prefetch::prefetch_end;
 pub use crate::prefetch::prefetch_head;
 pub use crate::rows::{Rows, TableSize};
 pub use crate::statistics::Sealed;
+pub use crate::statistics::{DeferredRows, first_start};
 pub use crate::table::ColumnKind;
 
 /// Saving an LP's state for a rollback.

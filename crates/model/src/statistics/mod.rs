@@ -8,6 +8,7 @@ mod collections;
 mod histogram;
 mod numbers;
 mod series;
+mod series_table;
 mod ties;
 
 use std::fmt::Debug;
@@ -17,7 +18,10 @@ pub use histogram::{Distribution, Histogram};
 pub use numbers::{Max, Min, RealSum, Sum};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub use series::{Intervals, Series};
+pub use series::{Intervals, Series, first_start};
+pub use series_table::{Convert, DeferredRows, SeriesTable, SeriesTotal};
+
+use crate::Rows;
 
 /// What observations add up to: an accumulator, or a struct of them from [`statistics!`](crate::statistics!).
 ///
@@ -29,6 +33,7 @@ pub use series::{Intervals, Series};
 /// | [`Set`] | `insert`, `extend` | a `BTreeSet` |
 /// | [`Keyed`] | `at(key)`, and then any of these | a `BTreeMap` |
 /// | [`Series`] | `at(time)`, and then any of these | [`Intervals`] |
+/// | [`SeriesTable`] | `containing(time, length)`, and then any of these | [`SeriesTotal`] |
 /// | an array of any of these | indexing | an array |
 ///
 /// It can't be implemented by hand, so a plain number, whose sum may depend on order, is refused:
@@ -51,6 +56,11 @@ pub trait Statistics: Sealed + Default + Serialize + DeserializeOwned + Send {
 
     /// What it has added up to.
     fn total(self) -> Self::Total;
+
+    /// For engines only: moves what can go to disk into the `rows`.
+    #[doc(hidden)]
+    #[inline]
+    fn spill(&mut self, _rows: &mut Rows) {}
 }
 
 /// Only this module and its macro may implement [`Statistics`].
@@ -126,6 +136,11 @@ macro_rules! statistics {
 
             fn total(self) -> $total {
                 $total { $($field: $crate::Statistics::total(self.$field),)* }
+            }
+
+            #[inline]
+            fn spill(&mut self, _rows: &mut $crate::kernel::Rows) {
+                $($crate::Statistics::spill(&mut self.$field, _rows);)*
             }
         }
     };

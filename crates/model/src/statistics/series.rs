@@ -11,7 +11,7 @@ use super::{Keyed, Sealed, Statistics};
 use crate::{SharedBytes, Time};
 
 /// At least this many intervals are open before any is packed.
-const OPEN_INTERVALS: usize = 2048;
+const OPEN_INTERVALS: usize = 256;
 
 /// Like a [`Keyed`] whose keys are times, for a long run: older intervals are packed into a few bytes each.
 /// An interval can still be added to after that. Its parts are merged when the series is read.
@@ -21,6 +21,8 @@ pub struct Series<S: Statistics> {
     open: Keyed<Time, S>,
     /// Each chunk is a list of starts and their statistics, in the order of time.
     chunks: Vec<SharedBytes>,
+    /// Their size.
+    packed_bytes: usize,
     /// The latest start that has been packed.
     packed_until: Time,
     /// How many extra intervals are kept unpacked, because the model has often added to intervals that were already
@@ -71,9 +73,19 @@ impl<S: Statistics> Series<S> {
         let mut chunk = Vec::new();
         for entry in entries {
             self.packed_until = self.packed_until.max(entry.0);
-            postcard::to_io(&entry, &mut chunk).expect("statistics can be serialised");
+            pack(&entry, &mut chunk);
         }
+        self.packed_bytes += chunk.len();
         self.chunks.extend((!chunk.is_empty()).then(|| chunk.into_boxed_slice().into()));
+    }
+
+    pub(super) fn packed_bytes(&self) -> usize {
+        self.packed_bytes
+    }
+
+    pub(super) fn take_packed(&mut self) -> Chunks {
+        self.packed_bytes = 0;
+        Chunks::new(self.chunks.drain(..))
     }
 }
 
@@ -84,6 +96,7 @@ impl<S: Statistics> Statistics for Series<S> {
 
     fn merge(&mut self, other: Self) {
         self.chunks.extend(other.chunks);
+        self.packed_bytes += other.packed_bytes;
         self.packed_until = self.packed_until.max(other.packed_until);
         self.pack(other.open.into_entries());
     }
@@ -111,23 +124,59 @@ impl<S: Statistics> Intervals<S> {
 
     /// The start and the total of each interval that was used, in order.
     pub fn iter(&self) -> impl Iterator<Item = (Time, S::Total)> {
-        let mut unread: BinaryHeap<_> = self.chunks.iter().filter_map(|chunk| next_start(chunk)).collect();
-        std::iter::from_fn(move || {
-            let (Reverse(start), _) = *unread.peek()?;
-            let mut sum = S::default();
-            while unread.peek().is_some_and(|&(Reverse(next), _)| next == start) {
-                let (part, rest) = postcard::take_from_bytes(unread.pop()?.1).expect("it was packed here");
-                sum.merge(part);
-                unread.extend(next_start(rest));
-            }
-            Some((start, sum.total()))
-        })
+        self.parts().map(|(start, part)| (start, part.total()))
+    }
+
+    pub(super) fn parts(&self) -> impl Iterator<Item = (Time, S)> {
+        let mut unread = Chunks::new(self.chunks.iter().cloned());
+        std::iter::from_fn(move || unread.next_before(None))
+    }
+
+    pub(super) fn into_chunks(self) -> Vec<SharedBytes> {
+        self.chunks
     }
 }
 
-/// The start at the front of a chunk's unread part, and the bytes that follow it.
-fn next_start(unread: &[u8]) -> Option<(Reverse<Time>, &[u8])> {
-    postcard::take_from_bytes(unread).ok().map(|(start, rest)| (Reverse(start), rest))
+/// Some chunks, read as one. It holds the unread part of each, with the start at its front.
+#[derive(Default)]
+pub(super) struct Chunks(BinaryHeap<(Reverse<Time>, SharedBytes)>);
+
+impl Chunks {
+    fn new(chunks: impl Iterator<Item = SharedBytes>) -> Self {
+        let mut all = Self::default();
+        chunks.for_each(|chunk| all.add(chunk));
+        all
+    }
+
+    pub fn add(&mut self, chunk: SharedBytes) {
+        self.0.extend(first_start(&chunk).map(|start| (Reverse(start), chunk)));
+    }
+
+    /// The earliest interval, with its parts merged, unless it begins at or after the `bound`.
+    pub fn next_before<S: Statistics>(&mut self, bound: Option<Time>) -> Option<(Time, S)> {
+        let start = self.0.peek()?.0.0;
+        if bound.is_some_and(|bound| start >= bound) {
+            return None;
+        }
+        let mut sum = S::default();
+        while self.0.peek().is_some_and(|&(Reverse(next), _)| next == start) {
+            let (_, unread) = self.0.pop()?;
+            let ((_, part), rest): ((Time, S), _) =
+                postcard::take_from_bytes(&unread).expect("it was packed here");
+            sum.merge(part);
+            self.add(unread.slice_ref(rest));
+        }
+        Some((start, sum))
+    }
+}
+
+pub(super) fn pack<S: Statistics>(interval: &(Time, S), chunk: &mut Vec<u8>) {
+    postcard::to_io(interval, chunk).expect("statistics can be serialised");
+}
+
+/// For engines only: the start of the first interval in a chunk of a series.
+pub fn first_start(chunk: &[u8]) -> Option<Time> {
+    postcard::from_bytes(chunk).ok()
 }
 
 impl<S> Clone for Intervals<S> {

@@ -24,22 +24,3 @@ statistics! {
         pub longest_queue: Max<u32>,
     }
 }
-
-impl Sample {
-    pub fn add(&mut self, other: &Self) {
-        self.sent += other.sent;
-        self.retransmitted += other.retransmitted;
-        self.dropped += other.dropped;
-        self.delivered += other.delivered;
-        self.payload += other.payload;
-        self.arrived += other.arrived;
-        self.rate_begun += other.rate_begun;
-        self.rate_ended += other.rate_ended;
-        self.latency_sum += other.latency_sum;
-        self.latency_max = self.latency_max.max(other.latency_max);
-        self.marked += other.marked;
-        self.trimmed += other.trimmed;
-        self.pauses += other.pauses;
-        self.longest_queue = self.longest_queue.max(other.longest_queue);
-    }
-}

@@ -49,8 +49,7 @@ impl<'a> Findings<'a> {
         for entry in (0..).map(EntryId).take(network.traffic.len()) {
             totals.entries.entry(entry).or_default();
         }
-        let (mut packets, mut messages) = (Sample::default(), Messages::default());
-        totals.series.iter().for_each(|(_, sample)| packets.add(&sample));
+        let (packets, mut messages) = (totals.series.sum.clone(), Messages::default());
         totals.entries.values().for_each(|entry| messages.add(entry));
         let window = network.recording.window.so_far(stopped_at);
         let cycle = Vec::from_iter(totals.waits.cycle().into_iter().map(|buffer| buffer.name(network)));

@@ -19,7 +19,7 @@ use crate::traffic::Activity;
 
 pub(super) const LINKS: TableId = TableId(0);
 pub(super) const ENDPOINTS: TableId = TableId(1);
-const SERIES: TableId = TableId(2);
+pub(super) const SERIES: TableId = TableId(2);
 const LATENCY: TableId = TableId(3);
 const OUTAGES: TableId = TableId(4);
 const MEASURED: &[&str] = &["packet", "message"];
@@ -202,27 +202,37 @@ pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, outp
 pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
     let (series, every) = (output.statistics.series.clone(), network.recording.sample_every);
     let fills_gaps = series.last_start().0 / every.0 <= MOST_SAMPLES;
+    let (capacity, stopped_at) = (output.statistics.capacity, output.stopped_at());
+    let layout = SampleRows { every, capacity, stopped_at, is_ethernet: network.ethernet.is_some() };
     // The rate is that of the packets that arrive throughout an interval.
     let (mut next, mut rate, mut filled) = (Time::ZERO, 0, 0);
-    for (start, sample) in series.iter() {
+    output.record_series(series, move |start, sample: Sample, record: &mut dyn FnMut(&[Cell])| {
         while next < start && (fills_gaps || (rate > 0 && filled < MOST_SAMPLES_WITHIN_PACKETS)) {
             filled += 1;
-            record_sample(next, Sample::default(), rate, network, output);
+            record(&sample_row(next, Sample::default(), rate, layout));
             next += every;
         }
         let (throughout, begun) = (rate - sample.rate_ended, sample.rate_begun);
-        record_sample(start, sample, throughout, network, output);
+        record(&sample_row(start, sample, throughout, layout));
         rate = throughout + begun;
         next = start.saturating_add(every);
-    }
+    });
 }
 
-fn record_sample(start: Time, sample: Sample, rate: u128, network: &Network, output: &mut Output<Totals>) {
+/// What the rows of the time series depend on, besides their samples.
+#[derive(Clone, Copy)]
+struct SampleRows {
+    every: Time,
+    capacity: u128,
+    stopped_at: Option<Time>,
+    is_ethernet: bool,
+}
+
+fn sample_row(start: Time, sample: Sample, rate: u128, layout: SampleRows) -> Vec<Cell> {
     let Sample { sent, retransmitted, dropped, delivered, payload, latency_sum, latency_max, .. } = sample;
-    let passed = output.stopped_at().filter(|&stop| stop > start).map_or(Time::MAX, |stop| stop - start);
-    let length = network.recording.sample_every.min(passed);
-    let load =
-        arrival::load(sample.arrived + rate * u128::from(length.0), output.statistics.capacity, length);
+    let passed = layout.stopped_at.filter(|&stop| stop > start).map_or(Time::MAX, |stop| stop - start);
+    let length = layout.every.min(passed);
+    let load = arrival::load(sample.arrived + rate * u128::from(length.0), layout.capacity, length);
     let row = [
         start.0.into(),
         sent.into(),
@@ -236,7 +246,7 @@ fn record_sample(start: Time, sample: Sample, rate: u128, network: &Network, out
     ];
     let ethernet =
         [sample.marked, sample.trimmed, sample.pauses, sample.longest_queue.into()].map(Cell::from);
-    output.record(SERIES, &[&row[..], if network.ethernet.is_some() { &ethernet } else { &[] }].concat());
+    [&row[..], if layout.is_ethernet { &ethernet } else { &[] }].concat()
 }
 
 /// The bins of the histograms that `result.json` takes its percentiles from.

@@ -1,6 +1,6 @@
 //! The sums that observations add up to.
 
-use warpsim_model::{Distribution, Keyed, Max, Output, Series, Sum, Time, statistics};
+use warpsim_model::{Distribution, Keyed, Max, Output, SeriesTable, Sum, Time, statistics};
 
 use super::arrival::Arrival;
 use super::bottleneck::BottleneckTally;
@@ -8,6 +8,7 @@ use super::credits::AuditTally;
 use super::deadlock::WaitTally;
 use super::quarters::QuarterTally;
 use super::series::SampleTally;
+use super::tables::SERIES;
 use super::window_stalls::StallTally;
 use super::{Delivery, Observation, records};
 use crate::Network;
@@ -19,7 +20,7 @@ statistics! {
     /// All that a run counts.
     pub struct Tally => Totals {
         /// By the start of each interval in which anything happened.
-        pub(super) series: Series<SampleTally>,
+        pub(super) series: SeriesTable<SampleTally, { SERIES.0 }>,
         /// Of a packet, even if its message fails. A measuring window with no end lasts until then.
         pub(super) last_delivery: Max<Time>,
         /// When the last bit of any kind left any port.
