@@ -4,7 +4,7 @@
 //! block of LPs together. A turn then touches a few hundred pages and not thousands, and misses the TLB far less often.
 //!
 //! What one block frees in its zone is of no use to another. So zones stop growing once too much of them lies unused, as
-//! when the load has moved on, and what does not fit in them comes from the arena.
+//! when the load has moved on. What does not fit in its own zone then goes to one that has room, or else to the arena.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
@@ -44,6 +44,8 @@ pub(super) struct Arena {
     zones: OnceLock<&'static [Arena]>,
     /// How many bytes its zones have taken.
     zone_bytes: AtomicUsize,
+    /// The zone that takes what does not fit in the others, until it is full too.
+    overflow: AtomicUsize,
 }
 
 impl Arena {
@@ -71,6 +73,7 @@ impl Arena {
             used: 0.into(),
             zones: OnceLock::new(),
             zone_bytes: 0.into(),
+            overflow: 0.into(),
         }
     }
 
@@ -79,14 +82,27 @@ impl Arena {
         _ = self.zones.set(zones);
     }
 
-    /// Has `allocate` take `size` bytes from where they belong, or from the parent if the zone is full.
+    /// Has `allocate` take `size` bytes from where they belong, or from elsewhere in the parent if the zone is full.
     #[inline]
     pub fn allocate(&self, size: usize, allocate: impl Fn(&mut Dlmalloc<Source>) -> *mut u8) -> *mut u8 {
         let arena = self.for_size(size);
         match (arena.resize(0, size, &allocate), arena.parent) {
-            (pointer, Some(parent)) if pointer.is_null() => parent.resize(0, size, &allocate),
+            (pointer, Some(parent)) if pointer.is_null() => parent.allocate_overflow(size, &allocate),
             (pointer, _) => pointer,
         }
+    }
+
+    /// Blocks move between workers, and leave their old zones empty. Were that room not used again, the arena would keep
+    /// growing.
+    #[cold]
+    fn allocate_overflow(&self, size: usize, allocate: impl Fn(&mut Dlmalloc<Source>) -> *mut u8) -> *mut u8 {
+        let (zones, number) = (self.zones.wait(), self.overflow.load(Relaxed));
+        let pointer = zones[number].resize(0, size, &allocate);
+        if !pointer.is_null() {
+            return pointer;
+        }
+        self.overflow.store((number + 1) % zones.len(), Relaxed);
+        self.resize(0, size, &allocate)
     }
 
     /// Has `change` turn an allocation of `old` bytes into one of `new` bytes. It has failed if it returns null.
@@ -233,5 +249,26 @@ mod tests {
                 assert_eq!(granules.owner_of(byte), Some(0));
             }
         }
+    }
+
+    #[test]
+    fn the_room_that_a_block_leaves_in_its_zone_is_used_again() {
+        const LOAD: usize = 32 << 20;
+        let granules = Granules::map(1, AddressSpace::All).unwrap();
+        let arena: &Arena = Box::leak(Box::new(Arena::new(granules, 0)));
+        let zones = Box::leak(Box::new([0, 1].map(|number| arena.zone(granules, number))));
+        arena.adopt(zones);
+        // SAFETY: the size is not zero, and the alignment is a power of two.
+        let allocate = |zone: &Arena| zone.allocate(1024, |heap| unsafe { heap.calloc(1024, 8) });
+        for start in Vec::from_iter((0..LOAD / 1024).map(|_| allocate(&zones[0]))) {
+            zones[0].resize(1024, 0, |heap| {
+                // SAFETY: it came from this zone, and is freed once.
+                unsafe { heap.c_free(start) };
+                start
+            });
+        }
+        (0..LOAD / 1024).for_each(|_| assert!(!allocate(&zones[1]).is_null()));
+        let resident = granules.resident_bytes(0) as usize;
+        assert!(resident < LOAD * 3 / 2, "it takes {resident} bytes");
     }
 }
