@@ -38,7 +38,7 @@ pub use control::WORKER_COMMAND;
 pub use job::Job;
 pub use memory::{
     Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, PROCESS_ADVICE,
-    catch_failed_threads, on_out_of_memory, on_out_of_threads, release_free_memory,
+    catch_failed_threads, on_out_of_memory, on_out_of_threads, release_free_memory, use_one_heap,
 };
 pub use pause_point::PausePoint;
 pub use pool::{FrameInbox, PoolConfig, Storing, WorkerPool};

@@ -148,13 +148,22 @@ extern "C" fn exit_out_of_memory() -> ! {
     signal_hook::low_level::exit(status.into())
 }
 
-/// Gives the memory that this process has freed back to the system. The C library would keep it for the thread
-/// that allocated it, and checkpoints pass through so many threads that a host would come to hold several.
+/// Has all of this process's threads allocate from one heap. Call it before any is started. The C library would give
+/// each its own, whose end can't be trimmed, and a host would grow until a checkpoint had passed through every thread.
+pub fn use_one_heap() {
+    // SAFETY: it changes only a setting, under the allocator's own lock.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
+/// Gives the memory that this process has freed back to the system.
 pub fn release_free_memory() {
     // SAFETY: these touch only settings and memory that is free, under the allocator's own locks.
     #[cfg(target_env = "gnu")]
     unsafe {
-        // Trimming spares the end of each thread's heap, which may grow to 64 MiB unless these are fixed.
+        // Unless these are fixed, they rise to fit the largest block so far.
         libc::mallopt(libc::M_TRIM_THRESHOLD, 1 << 20);
         libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
         libc::malloc_trim(0);
