@@ -103,7 +103,7 @@ Mapping smaller blocks does best, but each large frame between hosts would then 
 ## The time series
 
 With the backlog gone, the 63 sources still took 218 MiB: their run lasts 6 s, which is 630,000 intervals of the time series. Older intervals are now packed
-into a few bytes each (`Series`). A worker peaks at 53 MiB and the sequential run at 174, mostly while the table is written. The series still grows with the run, as its table does.
+into a few bytes each (`Series`). A worker peaks at 53 MiB and the sequential run at 174, mostly while the table is written. The series still grew with the run, until [it was sent to disk](bugs/memory-grows-with-the-time-series.md).
 
 ## Traces
 

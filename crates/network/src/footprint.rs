@@ -25,8 +25,8 @@ const ROW_BYTES: f64 = 170.0;
 const MOST_ROW_BYTES: f64 = 400e6;
 /// This much is less than the program itself takes.
 const NEGLIGIBLE_BYTES: f64 = 8e6;
-/// A run's empty intervals get rows too, up to about this many.
-const EMPTY_SAMPLES: f64 = 1e5;
+/// About this many intervals are in memory at most. A longer time series goes to disk.
+const MOST_SAMPLES: f64 = 1e5;
 
 /// The memory of a run whose network keeps up with its traffic.
 pub struct Footprint<'a> {
@@ -126,8 +126,7 @@ impl<'a> Footprint<'a> {
     }
 
     fn samples_in(&self, picoseconds: f64) -> f64 {
-        let with_packets = 2.0 * self.sum(|volume| volume.packets);
-        (picoseconds / self.network.recording.sample_every.0 as f64).min(with_packets.max(EMPTY_SAMPLES))
+        (picoseconds / self.network.recording.sample_every.0 as f64).min(MOST_SAMPLES)
     }
 
     fn rows(&self) -> f64 {

@@ -71,3 +71,63 @@ impl Chunks {
         emit_all(&batch).map(|()| count)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use warpsim_model::{Column, Output, Random, SeriesTable, Sum, Table};
+
+    use super::*;
+    use crate::{Sorter, pack};
+
+    type Part = Output<SeriesTable<Sum, 0>>;
+
+    /// Has three workers fill a series, and checks its table. `edit` may change the pieces that they have stored.
+    fn publish(edit: impl FnOnce(&mut Vec<Vec<u8>>)) -> io::Result<()> {
+        let tables = vec![Table { name: "sums", columns: ["start", "sum"].map(Column::integer).into() }];
+        let (mut random, mut expected, mut pieces) = (Random::new(1, 0), BTreeMap::new(), Vec::new());
+        let mut parts: [Part; 3] = Default::default();
+        for now in 0..300_000 {
+            let time = now + random.below(if now < 200_000 { 10 } else { 10_000 });
+            *expected.entry(time / 2 * 2).or_default() += now;
+            let part = &mut parts[random.below(3) as usize];
+            *part.statistics.containing(Time(time), Time(2)) += now;
+            part.spill();
+            pieces.extend((part.rows().cell_count() > 0).then(|| pack(&tables, &part.take_rows())));
+        }
+        assert!(pieces.len() > 10);
+        let mut whole = Part::default();
+        for part in parts {
+            whole.merge(postcard::from_bytes(&postcard::to_stdvec(&part).unwrap()).unwrap());
+        }
+        let mut whole = whole.totalled();
+        assert_eq!(whole.statistics.sum, expected.values().sum::<u64>());
+        assert_eq!(Some(&whole.statistics.last_start().0), expected.keys().next_back());
+        let convert = |start: Time, sum, record: &mut dyn FnMut(&[Cell])| record(&[Cell(start.0), Cell(sum)]);
+        whole.record_series(whole.statistics.clone(), convert);
+
+        edit(&mut pieces);
+        let (mut sorter, mut found) = (Sorter::new(tables, &std::env::temp_dir())?, Vec::new());
+        pieces.iter().try_for_each(|piece| sorter.add_piece(piece))?;
+        sorter.add_rows(&whole.take_rows())?;
+        let count = sorter.finish()?.remove(0).read_series(&whole.take_deferred()[0], 1000, |rows| {
+            assert!(found.len() % 1000 == 0 && rows.len() <= 1000);
+            found.extend(rows.iter().map(|row| (row[0].0, row[1].0)));
+            Ok(())
+        })?;
+        assert!(count == expected.len() as u64 && found.into_iter().eq(expected));
+        Ok(())
+    }
+
+    #[test]
+    fn a_stored_series_adds_up_to_the_same_as_a_map_in_whatever_order_its_pieces_come() {
+        publish(|pieces| pieces.reverse()).unwrap();
+    }
+
+    #[test]
+    fn a_piece_that_is_missing_or_there_twice_is_an_error() {
+        assert!(publish(|pieces| drop(pieces.remove(1))).is_err());
+        assert!(publish(|pieces| pieces.push(pieces[1].clone())).is_err());
+    }
+}

@@ -304,6 +304,8 @@ impl<'p, M: Model> Worker<'p, M> {
             None => return self.origin.take().and(None),
             Some(Decision::Continue | Decision::Prepare(_)) => return None,
             Some(Decision::Cut(time)) => {
+                // The rows that are taken out next belong to this checkpoint, so the shard must not hold them too.
+                ledger.output.spill();
                 self.shards.push(Shard::of_ledger::<M>(ledger, self.pool.first_lp));
                 self.wants_cut = false;
                 Outcome::Cut(Checkpoint { time, shards: std::mem::take(&mut self.shards) })

@@ -8,6 +8,7 @@ mod exactness;
 mod habits;
 mod isolation;
 mod limits;
+mod long_runs;
 mod memory_estimate;
 mod messages;
 mod moving_load;

@@ -34,9 +34,8 @@ fn check_says_what_only_the_run_can_tell() {
     assert_eq!(caveats("--set traffic=[]"), "[]");
 }
 
-/// This is still open. The time series is held until its table is written. Short intervals make it outweigh all else.
+/// Short intervals would make the time series outweigh all else.
 #[test]
-#[should_panic(expected = "memory grew")]
 fn a_longer_run_takes_no_more_memory() {
     let [short, long] = [50, 400].map(|messages| {
         let flags = format!("--set output.sample_every=1ns --set traffic.0.messages={messages}");
