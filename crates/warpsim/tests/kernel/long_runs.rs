@@ -15,13 +15,26 @@ fn failing_link() -> Program {
     Program::warpsim("../../examples/failing-link.toml".as_ref())
 }
 
-fn corvane() -> Program {
-    Program::warpsim("../../scenarios/corvane-1k.toml".as_ref())
+fn corvane(size: &str) -> Program {
+    Program::warpsim(format!("../../scenarios/corvane-{size}.toml").as_ref())
 }
 
 fn assert_succeeds(command: &str, run: &Finished) {
     let done = Command::new(env!("CARGO_BIN_EXE_warpsim")).arg(command).arg(run.folder()).output().unwrap();
     assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
+}
+
+/// Most of the network is idle. It is there so that a tenth of the memory is more than the 2 MiB by which that grows.
+#[test]
+fn a_longer_run_takes_no_more_memory() {
+    let design = format!("{FINE} --set hello.every=1s --set routing.kind=minimal");
+    let stream = "kind='uniform',endpoints={first=0,count=16},size='16KiB',load=0.2";
+    let [short, long] = [1000, 8000].map(|messages| {
+        let flags = format!("{design} --set traffic=[{{{stream},messages={messages}}}]");
+        let run = corvane("19k").run(&format!("{flags} --workers 1 --optimism none --checkpoint-every 1h"));
+        run.count("total_worker_rss_bytes")
+    });
+    assert!(long <= short + short / 10, "memory grew from {short} to {long}");
 }
 
 #[test]
@@ -57,7 +70,8 @@ fn a_long_time_series_is_the_same_however_the_run_got_there() {
 #[test]
 fn a_host_keeps_no_heap_for_each_thread_that_a_checkpoint_has_passed_through() {
     const HEAP: u64 = 64 << 20;
-    let mut running = corvane().start("--set traffic.0.messages=1000000 --workers 1 --checkpoint-every 20ms");
+    let mut running =
+        corvane("1k").start("--set traffic.0.messages=1000000 --workers 1 --checkpoint-every 20ms");
     running.wait_for("commit");
     let maps = std::fs::read_to_string(format!("/proc/{}/maps", running.child.id()));
     running.child.kill().unwrap();

@@ -33,15 +33,3 @@ fn check_says_what_only_the_run_can_tell() {
     assert!(caveats("--set router.buffer=1MiB").contains("saturates"));
     assert_eq!(caveats("--set traffic=[]"), "[]");
 }
-
-/// Short intervals would make the time series outweigh all else.
-#[test]
-fn a_longer_run_takes_no_more_memory() {
-    let [short, long] = [50, 400].map(|messages| {
-        let flags = format!("--set output.sample_every=1ns --set traffic.0.messages={messages}");
-        let run =
-            Program::warpsim(SCENARIO.as_ref()).run(&format!("{flags} --workers 1 --checkpoint-every 1h"));
-        run.count("total_worker_rss_bytes")
-    });
-    assert!(long <= short + short / 10, "memory grew from {short} to {long}");
-}
