@@ -228,7 +228,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
 - [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)
 - [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
-- [A run's memory is not flat](bugs/memory-grows-with-the-time-series.md)
+- [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)

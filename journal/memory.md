@@ -98,7 +98,7 @@ Checkpoints pass through its threads, and glibc keeps what each thread has freed
 
 Mapping smaller blocks does best, but each large frame between hosts would then fault its pages in; we did not measure what that costs.
 **The workers' shared heap still creeps**, from 123 to 153 MiB in that run on an overloaded machine. By inference, that is because each arena keeps its own peak while LPs move between workers.
-`corvane-long` itself has not been run again.
+`corvane-long` itself has not been run again. [Later](bugs/memory-grows-with-the-time-series.md), a process was given one heap, and zones were made to share their free room.
 
 ## The time series
 
