@@ -232,7 +232,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [After thousands of epochs, a host that came and went could stop every recovery](bugs/long-recoveries-begin-again.md)
 - [Plan 12 of `faults short` sometimes takes 126 s, which is no bug](bugs/plan-12-waits-two-minutes.md)
 - [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
-- [A run's memory is not flat](bugs/memory-grows-with-the-time-series.md)
+- [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
@@ -242,3 +242,4 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)
 - [`cpu_s` counted some workers twice](bugs/workers-time-counted-twice.md)
+- [`cpu_s` was too low on several hosts](bugs/cpu-time-left-out.md)

@@ -37,7 +37,9 @@ mod worker_stats;
 pub use compiled::{CompiledFiles, Location as CompiledLocation};
 pub use control::WORKER_COMMAND;
 pub use job::Job;
-pub use memory::{Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, on_out_of_memory, release_free_memory};
+pub use memory::{
+    Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, on_out_of_memory, release_free_memory, use_one_heap,
+};
 pub use pause_point::PausePoint;
 pub use pool::{FrameInbox, PoolConfig, Storing, WorkerPool};
 pub use pool_event::{PoolEvent, Progress, RowBatch, WorkerResult};

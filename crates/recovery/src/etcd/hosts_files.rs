@@ -1,5 +1,5 @@
 //! What a host's folder remembers of the ways in which the run has been started. A *hosts file* here is all that says
-//! where commits are recorded: the lines, and whether there is a launcher, which store and which site's etcd.
+//! where commits are recorded: the lines, which launcher's folder, which store and which site's etcd.
 
 use std::collections::BTreeSet;
 
@@ -8,13 +8,13 @@ use warpsim_model::Time;
 
 use crate::{Config, EtcdCluster, FormerHosts, Founding, HostId, Succession};
 
-/// How many hosts files a folder remembers, beside the one that had the last etcd.
+/// How many hosts files are recent in a folder, beside the one that had the last etcd.
 const MOST: usize = 16;
 
 /// A hosts file under which a host was started.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostsFile {
-    /// A hash of all the rest.
+    /// A hash of all that says where commits are recorded.
     pub id: u64,
     /// Each of its hosts' [machine](crate::Location::machine).
     pub machines: Vec<HostId>,
@@ -22,6 +22,8 @@ pub struct HostsFile {
     pub lines: u64,
     /// Whether a launcher started the hosts.
     pub had_launcher: bool,
+    /// Names the launcher's folder whose record the host sees, with or without a launcher. One that is made afresh has another name.
+    pub launchers_folder: Option<u64>,
     /// A hash of the URLs of the site's etcd.
     pub site_etcd: Option<u64>,
     /// A hash of the shared store's URL, and of the run's name in it.
@@ -38,25 +40,28 @@ pub struct HostsFiles {
     etcd_hosts_file: u64,
     /// The last that the hosts had agreed on, under any hosts file.
     agreed: Succession,
-    /// Each with its last etcd, agreed on or not.
+    /// The recent ones, each with its last etcd, agreed on or not.
     hosts_files: Vec<(HostsFile, Founding)>,
+    /// All the others. A machine that has been away for long may need witnesses of one.
+    earlier: Vec<(HostsFile, Founding)>,
 }
 
 impl HostsFiles {
-    /// Whether the host has been started under this hosts file.
+    /// Whether the host has recently been started under this hosts file.
     pub fn contains(&self, id: u64) -> bool {
         self.hosts_files.iter().any(|(file, _)| file.id == id)
     }
 
-    /// Notes the host's first start under a hosts file.
+    /// Notes the host's start under a hosts file that is not a recent one.
     pub fn add(&mut self, current: HostsFile) {
         let files = &mut self.hosts_files;
         let latest = files.iter().map(|(_, last)| last.generation).max();
         if files.len() > MOST {
             let oldest = files.iter().position(|(_, last)| Some(last.generation) < latest);
-            files.remove(oldest.unwrap_or(0));
+            self.earlier.push(files.remove(oldest.unwrap_or(0)));
         }
-        files.push((current, Founding::default()));
+        let known = self.earlier.extract_if(.., |(file, _)| file.id == current.id).next();
+        files.push(known.unwrap_or((current, Founding::default())));
     }
 
     /// The etcd that the folder names, if that is of this hosts file.
@@ -67,8 +72,6 @@ impl HostsFiles {
     /// Notes that the run has this etcd under this hosts file.
     pub fn remember(&mut self, id: u64, etcd: &EtcdCluster) {
         (self.etcd, self.etcd_hosts_file) = (Some(etcd.clone()), id);
-        // Only here, where the new etcd names all that the machine's folders remember. Reading them must forget nothing.
-        self.agreed.predecessors.forget_oldest();
         self.agreed.merge(&etcd.agreed());
         for (_, last) in self.hosts_files.iter_mut().filter(|(file, _)| file.id == id) {
             last.raise_to(etcd.founding());
@@ -80,9 +83,11 @@ impl HostsFiles {
     pub fn tell(&self, config: &mut Config, current: &HostsFile, host: Option<HostId>, announced: Time) {
         let mut all = config.former_hosts.to_vec();
         config.agreed.merge(&self.agreed);
-        for (file, last) in &self.hosts_files {
+        for (file, last) in self.hosts_files.iter().chain(&self.earlier) {
             config.floor = config.floor.max(last.floor);
             if all.iter().all(|former| former.id != file.id) && file.id != current.id {
+                let folders = file.launchers_folder.zip(current.launchers_folder);
+                let had_other_launcher = file.had_launcher && folders.is_some_and(|(then, now)| then != now);
                 all.push(FormerHosts {
                     id: file.id,
                     last: *last,
@@ -91,13 +96,16 @@ impl HostsFiles {
                     has_same_lines: file.lines == current.lines,
                     had_store: file.store.is_some(),
                     had_site_etcd: file.site_etcd.is_some(),
-                    is_covered: file.had_launcher && announced > Time::ZERO
+                    had_other_launcher,
+                    is_covered: file.had_launcher && !had_other_launcher && announced > Time::ZERO
                         || file.store.is_some() && file.store == current.store
                         || file.site_etcd.is_some() && file.site_etcd == current.site_etcd,
+                    is_recent: false,
                 });
             }
             for former in all.iter_mut().filter(|former| former.id == file.id) {
                 former.last.raise_to(*last);
+                former.is_recent |= self.contains(file.id);
                 former.seen.extend(host.and_then(|host| file.machines.get(host.index())));
             }
         }

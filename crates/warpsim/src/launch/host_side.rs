@@ -91,7 +91,7 @@ fn serve(
     grace_period: &Arc<GracePeriod>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
-    let HostConfig { mut settings, hosts, secret, is_local, compiled, build, age, floor, .. } = config;
+    let HostConfig { mut settings, hosts, secret, is_local, compiled, build, age, cpu, floor, .. } = config;
     settings.job.compiled = CompiledFiles::at(compiled);
     let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
     // The launcher's folder would say that its build made what this one computes.
@@ -122,8 +122,13 @@ fn serve(
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
     let host_count = hosts.0.len() as u32;
-    let place =
-        Place { me, cluster: Some((hosts, secret.clone())), completion: None, launcher_floor: Some(floor) };
+    let place = Place {
+        me,
+        cluster: Some((hosts, secret.clone())),
+        completion: None,
+        launcher_floor: Some(floor),
+        launchers_folder: config.folder,
+    };
     let on_start = |stop_handle: StopHandle| {
         grace_period.stop_handle.get_or_init(|| stop_handle.clone());
         let (grace_period, launchers) = (grace_period.clone(), launchers.clone());
@@ -143,7 +148,7 @@ fn serve(
         settings.clone(),
         place,
         simulation.clone(),
-        launch,
+        (launch, cpu),
         (&claim, &folder),
         on_start,
         on_status,
