@@ -69,14 +69,19 @@
 //!
 //! `warpsim run --check-handlers` tests the rest. It builds the model twice, and repeats every `start` and every event
 //! with the second, also with credits counted early. It repeats some events much later, and draws the result in two ways.
-//! It repeats every call once more in a new process where no other LP has run, an LP's last call first. It repeats
-//! all calls backwards, and at the end it runs all events again. It names the one at fault. It can't catch:
+//! In other processes it repeats every call on the model as it was built, and notices what each writes outside its LP:
+//! to a `static`, a thread-local, the model or its heap. Then it repeats every call in each state that such writes lead to.
+//! At the end it runs all events again. A write is no fault, so a cache passes. A call that does something else is named.
+//!
+//! If no call writes, or the states run out, then no order of the run's calls changes what any of them does. For each
+//! 64 MiB of calls it tries from 8 to 256 states, first those that change a byte which none has changed. It can't catch:
 //!
 //! - an input that is the same in all of those processes, but not elsewhere: a coarse clock, the environment, a file,
 //!   the platform's `ln`, or by chance the order of a very small hash map;
-//! - a flag that the reader's own LP raises outside its state, both before and after each event that reads it (LPs
-//!   whose numbers are a multiple of 127 apart count as one);
-//! - a flag that is up only for a while, and that an LP keeps lowering both before and after each event that reads it;
+//! - a call that differs only in a state which is not tried, such as one value of a counter that the run never has;
+//! - a call that differs only before its own LP has filled a costly cache, once the check has spent 2 s on filling that
+//!   anew, and keeps it. LPs whose numbers are a multiple of 127 apart count as one. So fill large tables in `build`;
+//! - a flag that is up only for a while, and is raised by a call that can't be undone, such as one that starts a thread;
 //! - a mistake in code that the scenario never reaches, or that only a speculative state does.
 //!
 //! `warpsim verify` finds most of those, by comparing a parallel run with a sequential one in a new process.

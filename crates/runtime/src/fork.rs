@@ -90,7 +90,7 @@ impl Drop for WorkerProcess {
 /// is a shortage of processes or threads, and may pass.
 pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
     process::set_child_subreaper(Some(process::getpid()))?;
-    let (mut template, socket) = spawn_copy(WORKER_COMMAND)?;
+    let (mut template, socket) = spawn_copy(WORKER_COMMAND, None)?;
     let (built, news) = mpsc::channel::<()>();
     let (pid, mut workers) = (Pid::from_child(&template), Vec::new());
     let was_blocked = &AtomicBool::new(false);
@@ -141,13 +141,14 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
     workers.into_iter().map(|(_, worker, socket)| Ok((worker, socket.ok_or_else(too_many)?))).collect()
 }
 
-/// Starts a copy of this program, with a socket as its standard input.
-pub(crate) fn spawn_copy(command: &str) -> io::Result<(Child, UnixStream)> {
+/// Starts a copy of this program, with a socket as its standard input, and perhaps one more variable in its environment.
+pub(crate) fn spawn_copy(command: &str, variable: Option<(&str, String)>) -> io::Result<(Child, UnixStream)> {
     let (ours, theirs) = UnixStream::pair()?;
     // Not the program's path, at which another build may have been installed since.
     let child = Command::new("/proc/self/exe")
         .arg0(std::env::args_os().next().unwrap_or_default())
         .arg(command)
+        .envs(variable)
         .stdin(OwnedFd::from(theirs))
         .stdout(io::stderr())
         .spawn()?;

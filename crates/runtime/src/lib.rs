@@ -26,6 +26,7 @@ mod starvation;
 mod threads;
 mod time_breakdown;
 mod timeline;
+mod undo;
 mod usage;
 mod waiting;
 mod watchdog;

@@ -1,11 +1,8 @@
-//! Repeats each call of the model's code in another process, in which no other LP has run.
+//! Records each call of the model's code, and has a *witness* repeat it in other processes.
 //!
-//! That process has none of what other LPs leave in the model or in a `static`, and its own hash maps and process id. An
-//! LP's own calls are repeated there backwards, so none finds what an earlier one left. Then all LPs' calls are repeated
-//! backwards here, where each finds what the next one left.
+//! Those have their own hash maps and process ids. A call is made there on the model as it was built, and on the model as
+//! other calls leave it. So it is named if it depends on anything that changes outside its LP.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::io;
 
 use serde::{Deserialize, Serialize};
@@ -15,8 +12,11 @@ use warpsim_model::{LpId, Model, Output, Table, Time, impossible};
 use super::behaviour::{Behaviour, hash_in_any_order, reload, save};
 use super::failure::Failure;
 use super::output::{End, hash_conclusion, hash_output};
+use super::start::call_hints;
+use super::travel::travel;
 use crate::Diagnostic;
 use crate::current_event::CurrentEvent;
+use crate::diagnostic::show;
 use crate::execution::{Process, count_lps};
 use crate::lookahead::Lookaheads;
 use crate::panics::attempt;
@@ -24,11 +24,28 @@ use crate::sequential::Sequential;
 
 /// Calls are repeated once they take so many bytes.
 const BATCH_BYTES: usize = 64 << 20;
-/// A batch takes at most so many processes. In a larger model, LPs that are this far apart share one.
-const PROCESSES: u32 = 127;
+/// Those that write outside their LPs stay for the next batch, up to so many bytes.
+const WRITER_BYTES: usize = BATCH_BYTES / 4;
 
-/// Has a new process repeat some calls with a [`Repeater`], and returns the place of the first that does something else.
-pub type Witness<'a> = Box<dyn FnMut(&[PastCall]) -> io::Result<Option<usize>> + 'a>;
+/// Has other processes repeat a batch of calls with a [`Repeater`].
+pub type Witness<'a> = Box<dyn FnMut(&[PastCall]) -> io::Result<Finding> + 'a>;
+
+/// What a [`Witness`] has found. Calls are known by their places in the batch.
+#[derive(Serialize, Deserialize)]
+pub enum Finding {
+    /// All calls did what they had done.
+    Agreement {
+        /// Those whose writes outside their LPs the others were tried with, ascending.
+        writers: Vec<usize>,
+    },
+    /// One did not.
+    Difference {
+        /// That one.
+        call: usize,
+        /// The call that made it so, unless it differs on the model as it was built.
+        after: Option<usize>,
+    },
+}
 
 /// A call of the model's code, with a hash of what it did.
 #[derive(Serialize, Deserialize)]
@@ -38,9 +55,6 @@ pub struct PastCall {
     #[serde(with = "serde_bytes")]
     input: Vec<u8>,
     outcome: Option<u64>,
-    /// It grows with each call of a batch.
-    #[serde(skip)]
-    order: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,7 +73,7 @@ pub struct Repeater<'m, M: Model> {
     model: &'m M,
     lookaheads: Lookaheads,
     tables: Vec<Table>,
-    effects: Effects<M>,
+    lps: u32,
 }
 
 impl<'m, M: Model> Repeater<'m, M> {
@@ -67,22 +81,20 @@ impl<'m, M: Model> Repeater<'m, M> {
     pub fn new(model: &'m M) -> Self {
         let layout = model.layout();
         let lps = count_lps(&layout);
-        let mut effects = Effects::new(lps);
-        effects.keeps_observations = true;
-        Self { model, lookaheads: Lookaheads::new(&layout, 0..lps), tables: model.tables(), effects }
+        Self { model, lookaheads: Lookaheads::new(&layout, 0..lps), tables: model.tables(), lps }
     }
 
-    /// Whether a call does here what it did when it was recorded.
-    pub fn agrees(&mut self, call: &PastCall) -> bool {
+    /// Whether a call does here what it did when it was recorded. All that it allocates for itself is freed.
+    pub fn agrees(&self, call: &PastCall) -> bool {
         self.outcome(&call.occasion, &call.input) == call.outcome
     }
 
     /// There is none if the call can't be made.
-    fn outcome(&mut self, occasion: &Occasion, input: &[u8]) -> Option<u64> {
-        let (model, output) = (self.model, &mut Output::default());
-        self.effects.clear();
+    fn outcome(&self, occasion: &Occasion, input: &[u8]) -> Option<u64> {
+        let (model, effects, output) = (self.model, &mut Effects::new(self.lps), &mut Output::default());
+        effects.keeps_observations = true;
         attempt(|| {
-            let call = &mut Call { model, effects: &mut self.effects, output };
+            let call = &mut Call { model, effects, output };
             let behaviour = match *occasion {
                 Occasion::Design => {
                     let design = (model.seed(), model.layout(), model.least_delay(), &self.tables);
@@ -96,7 +108,14 @@ impl<'m, M: Model> Repeater<'m, M> {
                     let envelope: Envelope<_> = postcard::from_bytes(envelope).ok()?;
                     let mut lp = reload(input).ok()?;
                     CurrentEvent::around(envelope.key, envelope.to, || {
-                        Behaviour::of_event(&mut lp, &envelope, call)
+                        let behaviour = Behaviour::of_event(&mut lp, &envelope, call);
+                        // A worker calls these too, so it counts what they write.
+                        attempt(|| {
+                            call_hints(model, &lp.state);
+                            model.anticipate(&lp.state, &envelope.event);
+                            travel(envelope.event).ok()
+                        });
+                        behaviour
                     })
                 }
                 Occasion::Finish(id, end) => {
@@ -105,7 +124,7 @@ impl<'m, M: Model> Repeater<'m, M> {
                 }
                 Occasion::Conclude(end) => return hash_conclusion(model, input, end, &self.tables),
             };
-            self.hash(&behaviour.ok()?, &self.effects)
+            self.hash(&behaviour.ok()?, call.effects)
         })
     }
 
@@ -126,9 +145,13 @@ impl<'m, M: Model> Repeater<'m, M> {
 pub(super) struct Isolation<'m, M: Model> {
     here: Repeater<'m, M>,
     witness: Witness<'m>,
-    /// By the process that is to repeat them. Those of no LP come first.
-    batch: BTreeMap<Option<u32>, Vec<PastCall>>,
+    /// It begins with the writers of earlier batches, of which there are `old_writers`.
+    batch: Vec<PastCall>,
     batch_bytes: usize,
+    old_writers: usize,
+    batches: u64,
+    /// Whether there are writers that the first batch has not been tried with.
+    has_late_writers: bool,
     /// How many events the run has had, and the sum of their outcomes.
     events: u64,
     sum: u64,
@@ -139,8 +162,11 @@ impl<'m, M: Model> Isolation<'m, M> {
         Self {
             here: Repeater::new(model),
             witness,
-            batch: BTreeMap::new(),
+            batch: Vec::new(),
             batch_bytes: 0,
+            old_writers: 0,
+            batches: 0,
+            has_late_writers: false,
             events: 0,
             sum: 0,
         }
@@ -148,12 +174,8 @@ impl<'m, M: Model> Isolation<'m, M> {
 
     /// Makes a call that is no event's, and records it.
     pub fn note(&mut self, occasion: Occasion, input: Vec<u8>) -> Result<(), Failure> {
-        let process = match occasion {
-            Occasion::Start(id) | Occasion::Finish(id, _) => Some(id.0 % PROCESSES),
-            _ => None,
-        };
         let outcome = self.here.outcome(&occasion, &input);
-        self.record(process, PastCall { occasion, input, outcome, order: self.batch_bytes });
+        self.record(PastCall { occasion, input, outcome });
         self.repeat_if_due()
     }
 
@@ -166,8 +188,7 @@ impl<'m, M: Model> Isolation<'m, M> {
     ) {
         let outcome = self.count(behaviour, effects);
         let occasion = Occasion::Event(postcard::to_stdvec(envelope).unwrap_or_default());
-        let call = PastCall { occasion, input: saved, outcome, order: self.batch_bytes };
-        self.record(Some(envelope.to.0 % PROCESSES), call);
+        self.record(PastCall { occasion, input: saved, outcome });
     }
 
     fn count(&mut self, behaviour: &Behaviour, effects: &Effects<M>) -> Option<u64> {
@@ -176,9 +197,9 @@ impl<'m, M: Model> Isolation<'m, M> {
         outcome
     }
 
-    fn record(&mut self, process: Option<u32>, call: PastCall) {
+    fn record(&mut self, call: PastCall) {
         self.batch_bytes += 4 * size_of::<PastCall>() + call.input.capacity();
-        self.batch.entry(process).or_default().push(call);
+        self.batch.push(call);
     }
 
     pub fn repeat_if_due(&mut self) -> Result<(), Failure> {
@@ -186,19 +207,30 @@ impl<'m, M: Model> Isolation<'m, M> {
     }
 
     fn repeat_batch(&mut self) -> Result<(), Failure> {
-        self.batch_bytes = 0;
-        let (model, mut batch) = (self.here.model, std::mem::take(&mut self.batch));
-        for calls in batch.values_mut() {
-            calls.reverse();
-            if let Some(place) = (self.witness)(calls).map_err(Failure::Witness)? {
-                return Err(calls[place].blame(model, "in a new process, where no other LP has run"));
+        if self.batch.len() == self.old_writers {
+            return Ok(());
+        }
+        let (model, batch) = (self.here.model, std::mem::take(&mut self.batch));
+        let writers = match (self.witness)(&batch).map_err(Failure::Witness)? {
+            Finding::Agreement { writers } => writers,
+            Finding::Difference { call, after } => {
+                let when = match after {
+                    None => "where no other call has been made".into(),
+                    Some(writer) => format!("if it comes after {}", batch[writer].describe(model)),
+                };
+                return Err(batch[call].blame(model, &when));
+            }
+        };
+        self.has_late_writers |=
+            self.batches > 0 && writers.last().is_some_and(|&last| last >= self.old_writers);
+        (self.batches, self.batch_bytes) = (self.batches + 1, 0);
+        for (place, call) in batch.into_iter().enumerate() {
+            if writers.binary_search(&place).is_ok() && self.batch_bytes < WRITER_BYTES {
+                self.record(call);
             }
         }
-        // Backwards, a flag that was raised for a while is up before that while. The second time it is up after it too.
-        let mut calls = Vec::from_iter(batch.values().flatten());
-        calls.sort_unstable_by_key(|call| Reverse(call.order));
-        let changed = calls.iter().chain(&calls).find(|call| !self.here.agrees(call));
-        changed.map_or(Ok(()), |call| Err(call.blame(model, "when all calls are repeated, the last first")))
+        self.old_writers = self.batch.len();
+        Ok(())
     }
 
     /// Has the last calls repeated, and then runs all the events again. A worker may run an event after later ones of
@@ -206,7 +238,7 @@ impl<'m, M: Model> Isolation<'m, M> {
     pub fn conclude(&mut self) -> Result<(), Failure> {
         self.repeat_batch()?;
         let (events, sum) = (self.events, self.sum);
-        self.rerun(events, false)?;
+        self.rerun(events, self.has_late_writers)?;
         if self.sum == sum {
             return Ok(());
         }
@@ -247,8 +279,33 @@ const ADVICE: &str = "It reads something that changes outside its LP, in the mod
     between processes, such as the order of a hash map. Send an event instead, and use ordered collections";
 
 impl PastCall {
+    /// The LP that it is made for, if any.
+    pub fn lp<M: Model>(&self) -> Option<LpId> {
+        match self.occasion {
+            Occasion::Start(id) | Occasion::Finish(id, _) => Some(id),
+            Occasion::Event(ref envelope) => {
+                Some(postcard::from_bytes::<Envelope<M::Event>>(envelope).ok()?.to)
+            }
+            Occasion::Design | Occasion::Conclude(_) => None,
+        }
+    }
+
+    fn describe<M: Model>(&self, model: &M) -> String {
+        match self.occasion {
+            Occasion::Design => "`seed` and `layout`".into(),
+            Occasion::Start(id) => format!("the start of {}", show(|| model.name(id))),
+            Occasion::Event(ref envelope) => {
+                let Envelope::<M::Event> { key, to, event } =
+                    postcard::from_bytes(envelope).expect("it has travelled before");
+                show(|| format!("{event:?} at {}, of {}", model.name(to), key.time()))
+            }
+            Occasion::Finish(id, _) => format!("`finish` of {}", show(|| model.name(id))),
+            Occasion::Conclude(_) => "`conclude`".into(),
+        }
+    }
+
     fn blame<M: Model>(&self, model: &M, when: &str) -> Failure {
-        let reason = |what| impossible!("{what} does something else {when}. {ADVICE}");
+        let reason = |what| impossible!("{what} does something else in a new process, {when}. {ADVICE}");
         let state = || reload::<M>(&self.input).expect("it has been loaded before").state;
         let diagnostic = match self.occasion {
             Occasion::Design => Diagnostic::of_start(model, LpId(0), &reason("`build`")),

@@ -9,7 +9,7 @@
 //! next epoch has a new heap.
 #![allow(unsafe_code)]
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::io;
 use std::ptr::{self, null_mut};
@@ -19,6 +19,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use super::arena::Arena;
 use super::granules::{AddressSpace, Granules, shared_slice};
+use crate::undo::UndoableOrSystem;
 
 /// What `dlmalloc` aligns every allocation to.
 const MALLOC_ALIGNMENT: usize = 2 * size_of::<usize>();
@@ -135,7 +136,7 @@ unsafe impl GlobalAlloc for SharedOrSystem {
                 Some(arena) => {
                     arena.allocate(layout.size(), |heap| heap.malloc(layout.size(), alignment_for(layout)))
                 }
-                None => System.alloc(layout),
+                None => UndoableOrSystem.alloc(layout),
             }
         }
     }
@@ -148,7 +149,7 @@ unsafe impl GlobalAlloc for SharedOrSystem {
                 Some(arena) => {
                     arena.allocate(layout.size(), |heap| heap.calloc(layout.size(), layout.align()))
                 }
-                None => System.alloc_zeroed(layout),
+                None => UndoableOrSystem.alloc_zeroed(layout),
             }
         }
     }
@@ -166,8 +167,11 @@ unsafe impl GlobalAlloc for SharedOrSystem {
                     });
                 }
                 None => {
-                    PRIVATE_FREES.set(PRIVATE_FREES.get() + 1);
-                    System.dealloc(pointer, layout)
+                    // A witness has no shared heap, and would take the count for a write of the model's.
+                    if HEAP.get().is_some() {
+                        PRIVATE_FREES.set(PRIVATE_FREES.get() + 1);
+                    }
+                    UndoableOrSystem.dealloc(pointer, layout)
                 }
             }
         }
@@ -177,7 +181,9 @@ unsafe impl GlobalAlloc for SharedOrSystem {
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: the caller's promises are passed on.
         unsafe {
-            let Some(arena) = owner_of(pointer) else { return System.realloc(pointer, layout, size) };
+            let Some(arena) = owner_of(pointer) else {
+                return UndoableOrSystem.realloc(pointer, layout, size);
+            };
             if ptr::eq(arena.for_size(size), arena) {
                 let resized = arena.resize(layout.size(), size, |heap| match layout.align() {
                     ..=MALLOC_ALIGNMENT => heap.c_realloc(pointer, size),

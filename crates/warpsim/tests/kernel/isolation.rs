@@ -28,11 +28,9 @@ fn a_flag_that_only_one_event_reads_is_named() {
     }
 }
 
-/// This is still open. Only a process for each event would show it.
 #[test]
-#[should_panic(expected = "was not named")]
 fn so_is_one_that_the_reader_raises_before_and_after() {
-    assert_eq!(check("flag-in-static", "handler", "[49,0,100]").status, Some(1), "it was not named");
+    assert_named(&check("flag-in-static", "handler", "[49,0,100]"), &["LP 49", "outside its LP"]);
 }
 
 #[test]
@@ -42,11 +40,9 @@ fn so_is_one_that_is_lowered_again() {
     }
 }
 
-/// This is still open. Only to repeat each event after each other one would show it.
 #[test]
-#[should_panic(expected = "was not named")]
 fn so_is_one_that_is_kept_lowered_around_the_reading() {
-    assert_eq!(check("renewed-flag", "handler", "[0,85,95]").status, Some(1), "it was not named");
+    assert_named(&check("renewed-flag", "handler", "[0,85,95]"), &["LP 49", "outside its LP"]);
 }
 
 #[test]

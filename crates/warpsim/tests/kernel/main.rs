@@ -15,6 +15,7 @@ mod overtaking;
 mod partial_results;
 mod processes;
 mod program;
+mod shared_flags;
 mod stealing;
 mod storms;
 mod suspension;

@@ -43,6 +43,13 @@ impl Program {
         Self { path, scenario: "tests/fixtures/clocks.toml".into(), flags: flags.to_owned() }
     }
 
+    /// The one whose LPs share a flag or a cache, with some `KEY=VALUE` settings.
+    pub fn flags(settings: &str) -> Self {
+        let path = Path::new(WARPSIM).with_file_name("examples/flags");
+        let flags = settings.split_whitespace().map(|setting| format!("--set {setting} ")).collect();
+        Self { path, scenario: "tests/fixtures/flags.toml".into(), flags }
+    }
+
     /// The one with bad habits.
     pub fn habit(habit: &str) -> Self {
         let path = Path::new(WARPSIM).with_file_name("examples/habits");

@@ -1,31 +1,38 @@
 //! The other processes of `--check-handlers`, which [repeat the calls](warpsim_engine::check::Witness) of a checked run.
 //!
 //! The run starts one copy of the program, the *witness*. That builds the model as a host's template does, and calls
-//! no handler itself. It forks a process for each list of calls, so each finds the model as it was built.
+//! no handler itself. For each batch of calls it [searches](search) for one that does something else, in processes that
+//! it forks.
+
+mod pass;
+mod search;
 
 use std::hash::RandomState;
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::ExitStatusExt;
-use std::process::{Child, ExitStatus};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::process::Child;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use rustix::process::{self, Pid, Signal, WaitOptions};
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
-use warpsim_engine::check::{PastCall, Repeater};
+use warpsim_engine::catch_hook_panics;
+use warpsim_engine::check::{Finding, PastCall, Repeater};
 use warpsim_model::Model;
 
-use crate::shared::shared_slice;
+use self::pass::Passes;
+use self::search::Search;
 use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT};
-use crate::{Job, OUT_OF_MEMORY_STATUS, ProcessFailure, control, fork, watch_this_thread};
+use crate::{Job, control, fork, undo};
 
 /// The argument with which the program is started as a witness. It should then call [`Witness::receive`], build the
 /// job's model, and call [`Simulation::witness`](crate::Simulation::witness).
 pub const WITNESS_COMMAND: &str = "witness";
+
+const TUNABLES: &str = "GLIBC_TUNABLES";
 
 #[derive(Serialize, Deserialize)]
 struct Config {
@@ -35,8 +42,8 @@ struct Config {
     run_pid: u32,
 }
 
-/// The place of the first call that did something else, or why that is not known.
-type Answer = Result<Option<usize>, String>;
+/// What was found, or why nothing is known.
+type Answer = Result<Finding, String>;
 
 /// A witness, as the checked run sees it. It is killed when this is dropped.
 pub struct WitnessProcess {
@@ -47,7 +54,9 @@ pub struct WitnessProcess {
 impl WitnessProcess {
     /// Starts one, and waits until it has built the model.
     pub fn start(job: &Job, handler_limit: Duration) -> io::Result<Self> {
-        let (child, socket) = fork::spawn_copy(WITNESS_COMMAND)?;
+        let others = std::env::var(TUNABLES).map(|others| others + ":").unwrap_or_default();
+        let (child, socket) =
+            fork::spawn_copy(WITNESS_COMMAND, Some((TUNABLES, others + undo::GLIBC_TUNABLE)))?;
         let (pid, witness) = (Pid::from_child(&child), Self { child, socket });
         let ((built, news), was_blocked) = (mpsc::channel(), &AtomicBool::new(false));
         let is_alone = thread::scope(|scope| {
@@ -69,7 +78,7 @@ impl WitnessProcess {
         }
     }
 
-    pub(crate) fn repeat(&mut self, calls: &[PastCall]) -> io::Result<Option<usize>> {
+    pub(crate) fn repeat(&mut self, calls: &[PastCall]) -> io::Result<Finding> {
         control::write(&self.socket, &calls).map_err(ended)?;
         control::read::<Answer>(&self.socket).map_err(ended)?.map_err(io::Error::other)
     }
@@ -108,35 +117,17 @@ impl Witness {
 
     /// Answers until the run has gone.
     pub(crate) fn serve<M: Model>(self, model: &M) -> io::Result<()> {
-        let (mut repeater, me) = (Repeater::new(model), std::process::id());
-        let (agreed, is_alone) = (&shared_slice(1, |_| AtomicUsize::new(0))?[0], threads::is_alone());
+        let (repeater, passes) = (Repeater::new(model), Passes::new(self.config.handler_limit)?);
+        let is_alone = threads::is_alone();
         (&self.run).write_all(&[is_alone.into()])?;
         while is_alone && let Ok(calls) = control::read::<Vec<PastCall>>(&self.run) {
-            agreed.store(0, Relaxed);
-            // This moves the keys on, so a hash map that is made on first use has another order in each process.
+            // This moves the keys on, so a hash map that is made on first use has another order in each batch.
             _ = RandomState::new();
-            let Some(pid) = fork::fork()? else {
-                fork::die_with(me)?;
-                watch_this_thread(self.config.handler_limit, |failure| match failure {
-                    ProcessFailure::OutOfMemory(_) => OUT_OF_MEMORY_STATUS,
-                    _ => 0,
-                })?;
-                for _ in calls.iter().take_while(|call| repeater.agrees(call)) {
-                    agreed.fetch_add(1, Relaxed);
-                }
-                signal_hook::low_level::exit(0)
-            };
-            let ending = rustix::io::retry_on_intr(|| process::waitpid(Some(pid), WaitOptions::empty()))?;
-            let status = ExitStatus::from_raw(ending.map_or(0, |(_, status)| status.as_raw()));
-            // A call that hangs or aborts only here has done something else too.
-            let answer: Answer = match status.success() || status.signal() == Some(Signal::ABORT.as_raw()) {
-                true => Ok(Some(agreed.load(Relaxed)).filter(|&place| place < calls.len())),
-                false if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) => {
-                    Err("it ran out of memory".into())
-                }
-                false => Err(format!("it has ended ({status})")),
-            };
-            control::write(&self.run, &answer)?;
+            let lps = Vec::from_iter(calls.iter().map(|call| call.lp::<M>()));
+            let search = || Search::new(&passes, &|call| repeater.agrees(&calls[call])).run(&lps);
+            // This keeps the model's panics off the terminal.
+            let finding = catch_hook_panics(search).map_err(io::Error::other)?;
+            control::write(&self.run, &finding.map_err(|error| error.to_string()))?;
         }
         Ok(())
     }
