@@ -15,29 +15,30 @@ time zero before and after the run. It calls the two hints, and checks the form.
 
 **Cost.** The check holds the model twice and a few hundred saved states, and is a little slower. Other runs are not touched.
 
-**Second fix.** One process can't show an input that is constant within it, such as a hash map in a
-`static`, and a sample can miss a flag that few events read. So the check starts a *witness*, which builds the model and forks a process for
-each LP. That repeats all of the LP's calls, the last first (`check/isolation.rs`). At the end all events run again on the used model, which
-shows a flag that is raised only after it is read. Tests: `warpsim/tests/kernel/isolation.rs`, which has the two that were expected to fail.
-The check takes about three times as long, and holds the model a third time, the LPs twice and 64 MiB of calls.
+**Second and third fixes.** One process can't show a hash map in a `static`, and a sample can miss a flag that few events read. So a *witness* forked a
+process for each LP, which repeated its calls backwards, and then all calls were repeated backwards twice. Independent checks found no sound model accused,
+but each order left a cousin: a flag that the reader raises before and after the reading, and one that another LP keeps lowering around it. A process for each
+call named the first, but took 0.8 ms a call, and was not kept.
 
-**Checked independently.** No sound model was accused: the examples, the tutorials' models, and traces by a relative path. No process was left.
-But a flag that another LP raised and lowered again passed the check, and gave one worker another result.
+**Fourth fix.** The cause was that the check guessed at orders, and never saw the shared state. Now the witness's processes write-protect their memory, and so notice
+and undo what each call writes outside its LP (`runtime/src/undo.rs`). Every call is made on the model as it was built, and in each state that writes lead to
+(`witness/search.rs`). Writers stay for later batches, and the run is repeated for those that come late. A write accuses nobody: a call must do something
+else, and do so again in an ordinary process. What `anticipate`, `lane`, `warm_up` and `pack` write counts too. The two older orders are left only for where
+the search is cut short. The sample of `hindsight.rs` stays, for `check::simulate`, which has no witness.
 
-**Third fix.** Each batch is also repeated twice in the checked process, all LPs' calls together and the last
-first. That is two more runs of each handler. Test: `so_is_one_that_is_lowered_again`.
+**Test.** `warpsim/tests/kernel/isolation.rs`, whose two expected failures now pass, and `shared_flags.rs`. The models of each of its tests that
+names something passed the check before, but for the cache that another LP fills.
 
-**Checked independently.** It accuses none of the example scenarios in their first microsecond, nor the caches of Zipf's weights and of a large graph's tables.
+**Cost.** Processor time of a check, against the third fix: 0.7 times for `dragonfly.toml`, where nothing writes. With a cache, each batch is repeated in 8 states or more:
+1.5 times for `corvane-1k.toml`, 2.5 for `hyperx-hot-spots.toml` (Zipf's weights), and 5.5 for `failing-link.toml` (detours; 114 s). A small model with a cache
+takes 3 s more. A call that starts a thread takes two forks. With another global allocator nothing is undone, but no parallel run starts either.
 
-**Open.** The third fix failed where the other LP keeps lowering the flag all around the reading. Only to repeat each event after each other one
-would show that, and flags that several LPs share need every order of them. To name any write outside an LP would accuse a sound cache.
-`so_is_one_that_is_kept_lowered_around_the_reading` is expected to fail.
-
-**Also open.** A flag that the reader's own LP raises before and after the reading, within one batch of calls. Only a process for each call would
-show it. A batch has at most 127, which LPs share by their numbers. With 1,021, a check of 1,000 endpoints spent most of its time forking.
-A process for each call was tried, and names it. But that takes 0.8 ms a call, so 5,000 calls took 5 s in place of 0.1, and a small network's
-million would take a quarter of an hour. It was not kept. `so_is_one_that_the_reader_raises_before_and_after` is expected to fail.
+**Open.** To undo a costly cache has every call fill it anew: 5 ms and a million calls make over an hour. So it is kept after 2 s, with any flag that the same call
+raised. Other LPs are then tried without it, but its own is not: `so_is_one_that_the_reader_fills_throughout_a_long_run` is expected to fail.
+Nor is it seen what a call writes that starts a thread, since the C library blocks the signal that reports a write as it starts one:
+`so_is_a_flag_that_is_raised_by_a_call_with_a_thread` is expected to fail.
 
 **What no finite check can find.** A check sees some runs of the model, and safe Rust may read the clock, a file or the machine's name. For any
 finite set of runs, some model agrees in all of them and differs in the next. Likewise a hash map of two keys has one order in n processes,
 one time in 2ⁿ⁻¹. And a handler may misbehave only in a state that a wrong guess leads to, of which there is no end.
+Nor can it try each of the 2⁶⁴ values of a shared counter, at any one of which a call may differ.

@@ -72,6 +72,14 @@ fn so_is_one_that_the_reader_fills_throughout_a_long_run() {
     assert_eq!(run.status, Some(1), "it was not named");
 }
 
+/// This is still open too. What such a call writes is not seen.
+#[test]
+#[should_panic(expected = "was not named")]
+fn so_is_a_flag_that_is_raised_by_a_call_with_a_thread() {
+    let run = Program::flags("cache=thread writer=renewer raising=40").run("--check-handlers");
+    assert_eq!(run.status, Some(1), "it was not named");
+}
+
 #[test]
 fn a_cache_passes_the_check_and_so_does_a_flag_that_nothing_reads() {
     for cache in CACHES {
