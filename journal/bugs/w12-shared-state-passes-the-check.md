@@ -31,7 +31,7 @@ names something passed the check before, but for the cache that another LP fills
 
 **Cost.** Processor time of a check, against the third fix: 0.7 times for `dragonfly.toml`, where nothing writes. With a cache, each batch is repeated in 8 states or more:
 1.5 times for `corvane-1k.toml`, 2.5 for `hyperx-hot-spots.toml` (Zipf's weights), and 5.5 for `failing-link.toml` (detours; 114 s). A small model with a cache
-takes 3 s more. A call that starts a thread takes two forks. With another global allocator nothing is undone, but no parallel run starts either.
+takes 1 s more. A call that starts a thread takes two forks. With another global allocator nothing is undone, and only the older orders are tried; no parallel run starts with one.
 
 **Open.** To undo a costly cache has every call fill it anew: 5 ms and a million calls make over an hour. So it is kept after 2 s, with any flag that the same call
 raised. Other LPs are then tried without it, but its own is not: `so_is_one_that_the_reader_fills_throughout_a_long_run` is expected to fail.

@@ -84,6 +84,8 @@
 //! - a flag that is up only for a while, and is raised by a call that can't be undone, such as one that starts a thread;
 //! - a mistake in code that the scenario never reaches, or that only a speculative state does.
 //!
+//! Without the feature `allocator`, which parallel runs need, it can't see writes, and only repeats calls in other orders.
+//!
 //! `warpsim verify` finds most of those, by comparing a parallel run with a sequential one in a new process.
 //!
 //! Workers are forked, and have one thread each. Rayon's parallel iterators work there, on that thread. A `build` that

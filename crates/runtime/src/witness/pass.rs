@@ -54,7 +54,7 @@ impl Passes {
         current_event.install();
         on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
         // The clock is set up on first use, which must not count as a write of the model's.
-        processor_time(|| ());
+        processor_time();
         Ok(Self { handler_limit, current_event, agreed: &shared_slice(1, |_| AtomicUsize::new(0))?[0] })
     }
 
@@ -130,17 +130,22 @@ impl Passes {
         let spent = Cell::new(Duration::ZERO);
         for (made, &call) in (1..).zip(others) {
             log.keep_if(&|| {
-                let took = processor_time(|| self.make(agrees, &[call]));
-                let changes = log.changes(keys.get());
+                let start = processor_time();
+                self.make(agrees, &[call]);
+                let (took, changes) = (processor_time() - start, log.changes(keys.get()));
                 if changes.bytes.is_empty() {
                     return false;
                 }
                 report(Report::Wrote(call, changes));
                 // If the process ends in the second call, this is the one to try again.
                 self.agreed.fetch_sub(1, Relaxed);
-                let is_cache = took > SLOW_CALL && processor_time(|| _ = agrees(call)) < took / 4;
+                let is_cache = took > SLOW_CALL && {
+                    let again = processor_time();
+                    agrees(call);
+                    processor_time() - again < took / 4
+                };
                 self.agreed.fetch_add(1, Relaxed);
-                let keeps = is_cache && spent.replace(spent.get() + took) >= refilling;
+                let keeps = is_cache && spent.replace(spent.get() + processor_time() - start) >= refilling;
                 keeps.then(|| report(Report::Kept(call))).is_some()
             });
             if made % CALLS_PER_KEY == 0 {
@@ -190,9 +195,6 @@ fn failure(status: ExitStatus) -> io::Error {
     }
 }
 
-fn processor_time(call: impl FnOnce()) -> Duration {
-    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-    let start = now();
-    call();
-    now().saturating_sub(start)
+fn processor_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative")
 }

@@ -5,7 +5,7 @@
 //! fault, since a cache writes too: only a call that does something else is.
 //!
 //! A cache or a counter has more states than can be tried. So the first few after the built one *gather* a call for each
-//! byte that no state has changed yet. So a flag is soon up, however many entries of a cache come before it.
+//! byte that no state has changed yet. That way a flag is soon up, however many entries of a cache come before it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -22,14 +22,14 @@ use crate::undo::Changes;
 const GATHERING_STATES: usize = 4;
 /// So many are always tried, if there are as many.
 const LEAST_STATES: usize = 8;
-/// More are tried up to this number, or until the batch has taken this much processor time.
+/// More are tried up to this number, or until the states of a batch have taken this much processor time.
 const MOST_STATES: usize = 256;
-const MOST_TIME: Duration = Duration::from_secs(3);
+const MOST_TIME: Duration = Duration::from_secs(1);
 /// To undo a costly cache is to have every call fill it anew. So much time is spent on that in the built state, and so
 /// much in any other process. Then it is kept.
 const REFILLING_AS_BUILT: Duration = Duration::from_secs(2);
 const REFILLING: Duration = Duration::from_millis(20);
-/// If one was kept, the LPs are tried apart, in so many processes at most.
+/// If some call was not undone, the LPs are tried apart, in so many processes at most.
 const GROUPS: u32 = 127;
 
 /// The calls that lead to a state from the built one.
@@ -89,17 +89,11 @@ impl<'a> Search<'a> {
         if let Some(finding) = self.try_state(&[], &calls, REFILLING_AS_BUILT)? {
             return Ok(finding);
         }
-        // The call that was kept may have raised a flag too. So each LP gets to see only what its own have left.
-        let (backwards, group) =
-            (Vec::from_iter(calls.iter().rev().copied()), |call: &usize| lps[*call].map(|lp| lp.0 % GROUPS));
-        if self.has_kept {
-            let mut by_group = backwards.clone();
-            by_group.sort_by_key(group);
-            for calls in by_group.chunk_by(|one, other| group(one) == group(other)) {
-                if let Some(finding) = self.try_state(&[], calls, REFILLING)? {
-                    return Ok(finding);
-                }
-            }
+        let backwards = Vec::from_iter(calls.iter().rev().copied());
+        if self.has_kept
+            && let Some(finding) = self.try_lps_apart(lps, backwards.clone())?
+        {
+            return Ok(finding);
         }
         let start = time_of_children();
         for tried in 1..MOST_STATES {
@@ -117,9 +111,21 @@ impl<'a> Search<'a> {
             writers.extend(path);
         }
         // This reaches states that are too far for the search, and those that calls leave which can't be undone.
-        let has_more = self.has_kept || self.has_other_allocator || !self.waiting.is_empty();
+        let has_more = self.has_kept || !self.waiting.is_empty();
         let found = if has_more { self.confirm(&backwards.repeat(2), 0)? } else { None };
         Ok(found.unwrap_or(Finding::Agreement { writers: writers.into_iter().collect() }))
+    }
+
+    /// A call that was not undone may have raised a flag. So here each LP sees only what its own calls have left.
+    fn try_lps_apart(&mut self, lps: &[Option<LpId>], mut calls: Vec<usize>) -> io::Result<Option<Finding>> {
+        let group = |call: &usize| lps[*call].map(|lp| lp.0 % GROUPS);
+        calls.sort_by_key(group);
+        let groups = calls.chunk_by(|one, other| group(one) == group(other));
+        let mut findings = groups.map(|calls| match self.has_other_allocator {
+            true => self.confirm(calls, 0),
+            false => self.try_state(&[], calls, REFILLING),
+        });
+        findings.find_map(Result::transpose).transpose()
     }
 
     /// Makes some calls in the state that a path leads to, and notes the states that they lead to in turn.
@@ -150,11 +156,14 @@ impl<'a> Search<'a> {
                     }
                     Report::Kept(call) => made.extend([call; 2]),
                 })?;
-            self.has_kept |= made.len() > path.len();
+            self.has_kept |= made.len() > path.len() || self.has_other_allocator;
+            if self.has_other_allocator {
+                break;
+            }
             let Some(undone) = agreed.checked_sub(path.len()) else {
                 return self.confirm(&path[..=agreed], 0);
             };
-            let Some(&suspect) = calls.get(undone).filter(|_| !self.has_other_allocator) else { break };
+            let Some(&suspect) = calls.get(undone) else { break };
             made.push(suspect);
             if let Some(finding) = self.confirm(&made, undone)? {
                 return Ok(Some(finding));
