@@ -11,6 +11,9 @@
 keeps only their sum, which is all that `result.json` and `partial.json` need. The parts are added up while the table is written, and their size is checked against the ledger's. No result or table changes.
 Those two runs now grow by 7% and 4% on an overloaded machine. Queues and lists still take a while to reach their capacity, and each arena keeps its peak, in steps of 2 MiB.
 
+**What is left.** On three hosts, `failing-link` with 25,000 messages grew from 118 to 151 MiB in 2.5 minutes. Two thirds of that is etcd, whose three members went from 12 to 20 MiB each. In a run with a
+checkpoint every 50 ms they levelled off at about 33. With `GOGC=20` they reached 14, and the run grew by 11%. That was not kept, since it still misses the target and was not tried under faults.
+
 **Test.** `long_runs`, in the kernel suite; `the_room_that_a_block_leaves_in_its_zone_is_used_again`; and those in `crates/rows/src/series.rs`. `a_longer_run_takes_no_more_memory` keeps its limit of
 10%, on a larger design: on `corvane-1k` one step of 2 MiB would have exceeded that. Its first version, with four workers and the default interval, did not always fail, and measured the second cause.
 
