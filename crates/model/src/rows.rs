@@ -1,15 +1,16 @@
 //! Rows of tables that have been recorded, and have not yet left memory.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, SharedBytes, TableId};
+use crate::{Cell, TableId};
 
 /// Some rows of each of a model's tables, in no order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rows {
     tables: Vec<Vec<Cell>>,
     /// Packed intervals of [series](crate::SeriesTable), each with the position of its table.
-    chunks: Vec<(usize, SharedBytes)>,
+    chunks: Vec<(usize, Bytes)>,
 }
 
 impl Rows {
@@ -27,17 +28,17 @@ impl Rows {
         self.chunks.extend_from_slice(&other.chunks);
     }
 
-    pub(crate) fn push_chunk(&mut self, table: TableId, chunk: SharedBytes) {
+    pub(crate) fn push_chunk(&mut self, table: TableId, chunk: Bytes) {
         self.chunks.push((table.0, chunk));
     }
 
     /// The packed intervals of series, each with the position of its table.
-    pub fn chunks(&self) -> &[(usize, SharedBytes)] {
+    pub fn chunks(&self) -> &[(usize, Bytes)] {
         &self.chunks
     }
 
     /// Takes those out.
-    pub fn take_chunks(&mut self) -> Vec<(usize, SharedBytes)> {
+    pub fn take_chunks(&mut self) -> Vec<(usize, Bytes)> {
         std::mem::take(&mut self.chunks)
     }
 

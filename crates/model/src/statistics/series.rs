@@ -5,10 +5,11 @@ use std::collections::BinaryHeap;
 use std::fmt::{self, Debug};
 use std::marker::PhantomData;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Keyed, Sealed, Statistics};
-use crate::{SharedBytes, Time};
+use crate::Time;
 
 /// At least this many intervals are open before any is packed.
 const OPEN_INTERVALS: usize = 256;
@@ -20,7 +21,7 @@ const OPEN_INTERVALS: usize = 256;
 pub struct Series<S: Statistics> {
     open: Keyed<Time, S>,
     /// Each chunk is a list of starts and their statistics, in the order of time.
-    chunks: Vec<SharedBytes>,
+    chunks: Vec<Bytes>,
     /// Their size.
     packed_bytes: usize,
     /// The latest start that has been packed.
@@ -111,7 +112,7 @@ impl<S: Statistics> Statistics for Series<S> {
 /// What a [`Series`] has added up to. It stays packed, and is cheap to clone.
 #[derive(Default)]
 pub struct Intervals<S> {
-    chunks: Vec<SharedBytes>,
+    chunks: Vec<Bytes>,
     last_start: Time,
     statistics: PhantomData<fn() -> S>,
 }
@@ -132,23 +133,23 @@ impl<S: Statistics> Intervals<S> {
         std::iter::from_fn(move || unread.next_before(None))
     }
 
-    pub(super) fn into_chunks(self) -> Vec<SharedBytes> {
+    pub(super) fn into_chunks(self) -> Vec<Bytes> {
         self.chunks
     }
 }
 
 /// Some chunks, read as one. It holds the unread part of each, with the start at its front.
 #[derive(Default)]
-pub(super) struct Chunks(BinaryHeap<(Reverse<Time>, SharedBytes)>);
+pub(super) struct Chunks(BinaryHeap<(Reverse<Time>, Bytes)>);
 
 impl Chunks {
-    fn new(chunks: impl Iterator<Item = SharedBytes>) -> Self {
+    fn new(chunks: impl Iterator<Item = Bytes>) -> Self {
         let mut all = Self::default();
         chunks.for_each(|chunk| all.add(chunk));
         all
     }
 
-    pub fn add(&mut self, chunk: SharedBytes) {
+    pub fn add(&mut self, chunk: Bytes) {
         self.0.extend(first_start(&chunk).map(|start| (Reverse(start), chunk)));
     }
 

@@ -4,11 +4,12 @@
 use std::fmt::{self, Debug};
 use std::io;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::series::{Chunks, first_start, pack};
 use super::{Intervals, Sealed, Series, Statistics};
-use crate::{Cell, Rows, SharedBytes, TableId, Time};
+use crate::{Cell, Rows, TableId, Time};
 
 /// Packed intervals are taken out once they have this many bytes. So most short runs store none.
 const CHUNK_BYTES: usize = 32 << 10;
@@ -33,7 +34,7 @@ impl<S: Statistics, const TABLE: usize> SeriesTable<S, TABLE> {
     }
 
     #[cold]
-    fn take_chunk(&mut self) -> SharedBytes {
+    fn take_chunk(&mut self) -> Bytes {
         let (mut packed, mut chunk) = (self.recent.take_packed(), Vec::new());
         while let Some(interval) = packed.next_before::<S>(None) {
             pack(&interval, &mut chunk);
@@ -140,7 +141,7 @@ pub trait Convert<T>: FnMut(Time, T, &mut dyn FnMut(&[Cell])) + Clone + Send + S
 
 impl<T, F: FnMut(Time, T, &mut dyn FnMut(&[Cell])) + Clone + Send + Sync + 'static> Convert<T> for F {}
 
-type ReadBack<'a> = &'a mut dyn Iterator<Item = io::Result<SharedBytes>>;
+type ReadBack<'a> = &'a mut dyn Iterator<Item = io::Result<Bytes>>;
 type FallibleRecord<'a> = &'a mut dyn FnMut(&[Cell]) -> io::Result<()>;
 type Write = dyn Fn(ReadBack, FallibleRecord) -> io::Result<()> + Send + Sync;
 

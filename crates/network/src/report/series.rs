@@ -2,6 +2,9 @@
 
 use warpsim_model::{Max, Sum, statistics};
 
+/// The position of its table.
+pub const TABLE: usize = 2;
+
 statistics! {
     /// The data packets of one interval.
     pub struct SampleTally => Sample {

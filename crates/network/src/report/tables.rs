@@ -19,7 +19,7 @@ use crate::traffic::Activity;
 
 pub(super) const LINKS: TableId = TableId(0);
 pub(super) const ENDPOINTS: TableId = TableId(1);
-pub(super) const SERIES: TableId = TableId(2);
+// The time series is next, as `series::TABLE`.
 const LATENCY: TableId = TableId(3);
 const OUTAGES: TableId = TableId(4);
 const MEASURED: &[&str] = &["packet", "message"];

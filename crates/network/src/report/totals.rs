@@ -7,8 +7,7 @@ use super::bottleneck::BottleneckTally;
 use super::credits::AuditTally;
 use super::deadlock::WaitTally;
 use super::quarters::QuarterTally;
-use super::series::SampleTally;
-use super::tables::SERIES;
+use super::series::{self, SampleTally};
 use super::window_stalls::StallTally;
 use super::{Delivery, Observation, records};
 use crate::Network;
@@ -20,7 +19,7 @@ statistics! {
     /// All that a run counts.
     pub struct Tally => Totals {
         /// By the start of each interval in which anything happened.
-        pub(super) series: SeriesTable<SampleTally, { SERIES.0 }>,
+        pub(super) series: SeriesTable<SampleTally, { series::TABLE }>,
         /// Of a packet, even if its message fails. A measuring window with no end lasts until then.
         pub(super) last_delivery: Max<Time>,
         /// When the last bit of any kind left any port.
