@@ -45,7 +45,7 @@ use warpsim_cluster::{
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
-use warpsim_runtime::Simulation;
+use warpsim_runtime::{Simulation, Usage};
 use warpsim_store::held;
 use warpsim_transport::Secret;
 
@@ -133,6 +133,8 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
         warpsim_cluster::require_etcd()?;
     }
+    // The secret is made with the folder, and lost with it.
+    let folder = (!is_local).then(|| secret.public_name());
     // Hosts of a launch with other flags get another secret, so the two never mix.
     let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).map_err(|_| {
         Failure::BadInput(miette::miette!(
@@ -150,8 +152,10 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
         compiled,
         build,
         age: Duration::ZERO,
+        cpu: Usage::own_cpu(),
         only_stop: false,
         floor: Time::ZERO,
+        folder,
     })
 }
 
