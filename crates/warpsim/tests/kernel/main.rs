@@ -17,6 +17,7 @@ mod partial_results;
 mod process_limit;
 mod processes;
 mod program;
+mod shared_flags;
 mod stealing;
 mod storms;
 mod suspension;
