@@ -16,7 +16,6 @@ use crate::lapses::Interruptions;
 use crate::lease::Stamp;
 use crate::parts::{Part, Receipt};
 use crate::plan::History;
-use crate::reach::Reach;
 use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids, Predecessors};
 
 /// A message between hosts, numbered so that one that was overtaken can be dropped.
@@ -75,6 +74,16 @@ pub(crate) struct Orders {
     pub is_up_to_date: bool,
     pub to_record: Option<CommitDelta>,
     pub to_announce: Option<CommitDelta>,
+}
+
+/// Whether the hosts that answer a leader are enough to commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Reach {
+    /// That has only just changed, or the leader is new.
+    #[default]
+    Unsettled,
+    TooFew,
+    Enough,
 }
 
 /// Of several leaders, hosts follow the one with the greatest claim.

@@ -9,10 +9,10 @@ use warpsim_catalog::EpochId;
 use crate::context::Context;
 use crate::etcd::EtcdStatus;
 use crate::leader::Leader;
-use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Stage};
+use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Reach, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
-use crate::reach::{Candidate, Reach};
+use crate::reach::Candidate;
 use crate::shutdown::Shutdown;
 use crate::{Action, Config, Ending, EtcdCluster, Heritage, HostId, Input, Message, Plan, timeouts};
 

@@ -8,21 +8,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::context::Context;
-use crate::message::{Claim, Heartbeat};
+use crate::message::{Claim, Heartbeat, Reach};
 use crate::{HostId, timeouts};
-
-/// Whether the hosts that answer a leader are enough to commit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Reach {
-    /// That has only just changed, or the leader is new.
-    #[default]
-    Unsettled,
-    TooFew,
-    Enough,
-}
 
 /// The hosts that have lately answered a leader, whether or not they follow it.
 #[derive(Default)]
