@@ -6,7 +6,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Max, Time, Warning, statistics};
+use warpsim_model::{Bandwidth, Bytes, Max, Time, Warning, statistics};
 
 use super::window::Window;
 use crate::Network;
@@ -17,7 +17,7 @@ use crate::port::{Far, Port};
 use crate::rounding::roughly;
 
 /// A link is full if it sends for this share of the measuring window.
-const FULL: f64 = 0.99;
+pub const FULL: f64 = 0.99;
 /// Buffers are blamed only if their credits keep a link busy for less than this share of the time.
 const ENOUGH_CREDIT: f64 = 0.95;
 /// And only if this share of that link's packets, or more, waited for a credit.
@@ -44,11 +44,12 @@ impl fmt::Display for LinkName {
 
 /// Links are ordered by how busy they were. Of those that were full, the one that carried most comes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct BusyLink {
+pub struct BusyLink {
     /// For how long it sent in the measuring window, up to what makes it full.
-    in_window: Time,
-    in_all: Time,
-    name: LinkName,
+    pub in_window: Time,
+    pub in_all: Time,
+    pub name: LinkName,
+    pub bandwidth: Bandwidth,
 }
 
 /// A link whose packets often waited for credits, of which there are too few for its round trip.
@@ -66,9 +67,9 @@ struct StarvedLink {
 statistics! {
     /// The links that are most likely to have set the pace.
     pub struct BottleneckTally => Bottleneck {
-        busiest: Max<Option<BusyLink>>,
+        pub(super) busiest: Max<Option<BusyLink>>,
         /// The longest that any link sent for, in the whole run.
-        most_sending: Max<Time>,
+        pub(super) most_sending: Max<Time>,
         most_starved: Max<Option<StarvedLink>>,
     }
 }
@@ -78,7 +79,12 @@ impl BottleneckTally {
     pub fn add_busy(&mut self, name: LinkName, link: &Link, bytes: [u64; 2], window: Window) -> bool {
         let [in_window, in_all] = bytes.map(|bytes| sending_time(bytes, link));
         let full = window.to().map_or(Time::MAX, |to| full_time(window.length(to)));
-        self.busiest.record(Some(BusyLink { in_window: in_window.min(full), in_all, name }));
+        self.busiest.record(Some(BusyLink {
+            in_window: in_window.min(full),
+            in_all,
+            name,
+            bandwidth: link.bandwidth,
+        }));
         self.most_sending.record(in_all);
         in_window >= full
     }
@@ -118,11 +124,6 @@ impl Bottleneck {
         self.busiest
             .filter(|link| window > Time::ZERO && link.in_window >= full_time(window))
             .map(|link| link.name)
-    }
-
-    /// Whether all that some link has sent takes about so long.
-    pub fn fills(&self, time: Time) -> bool {
-        time > Time::ZERO && self.most_sending >= full_time(time)
     }
 
     /// Packets wait for credits behind any congestion, and larger buffers would not cure that. So buffers are blamed

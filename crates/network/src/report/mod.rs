@@ -6,6 +6,7 @@ mod credits;
 mod deadlock;
 pub mod ethernet;
 mod late_faults;
+mod link_load;
 mod quarters;
 mod records;
 mod retransmissions;

@@ -21,6 +21,9 @@ pub fn warning(packets: &Sample, totals: &Totals, end: Time, network: &Network) 
         true => duplicates > 0 && packets.retransmitted > 0,
         false => is_common && duplicates > 3 * packets.dropped && slowest.0 > timer.0 / 2,
     };
+    if !is_to_blame {
+        return None;
+    }
     let raise = "Raise `transport.retransmit_after`.";
     let cause = if slowest.0 > timer.0 / 2 {
         format!(
@@ -34,7 +37,7 @@ pub fn warning(packets: &Sample, totals: &Totals, end: Time, network: &Network) 
     } else {
         format!("No data was lost, but some acknowledgements did not come within {timer}. {raise}")
     };
-    is_to_blame.then(|| Warning {
+    Some(Warning {
         code: "spurious_retransmissions",
         text: format!(
             "{duplicates} packets arrived again, beside {} that were new. {cause}",

@@ -11,6 +11,7 @@
 use warpsim_model::{Bytes, Time};
 
 use super::bottleneck::LinkName;
+use super::link_load::{LinkAtLimit, has_job};
 use super::quarters::{FEWEST_MESSAGES, Quarter};
 use super::totals::{Messages, Totals};
 use crate::Network;
@@ -28,9 +29,8 @@ const DEVIATIONS_OF_A_LINK: f64 = 3.0;
 
 /// Messages have queued if they take so many times as long as they would [`alone`].
 const QUEUED: f64 = 2.0;
-/// A rise of latency that is the only sign of queues must be so many standard errors. Paths differ in length, and with
-/// two, one idle network in forty would show it by chance.
-const ERRORS_OF_A_RISE: f64 = 4.0;
+/// The number of messages on the wires may swell by so many standard deviations.
+const DEVIATIONS_OF_A_SWELL: f64 = 4.0;
 
 /// A stream whose queues grew throughout the measuring window.
 pub struct Saturation {
@@ -58,11 +58,11 @@ impl Saturation {
         let edges = network.recording.quarters[entry.index()].edges;
         // Any network fills up at first, so growth is counted from the end of the first quarter.
         let ages = [edges[1], edges[4]].map(|edge| (edge - load.period.start).0 as f64);
-        let full_link = full_link(totals, network);
+        let full_link = totals.bottleneck.full_link(network.recording.window.length(totals.last_delivery));
         let fills_a_link = full_link.is_some() && !has_job(entry, totals, network);
         let sign = shortfall(&messages.quarters, ages, load)
-            .filter(|_| fills_a_link || !is_filling_wires(entry, messages, totals, network))
-            .or_else(|| slower_tail(&messages.quarters, ages, load).filter(|_| fills_a_link))?;
+            .or_else(|| slower_tail(&messages.quarters, ages, load).filter(|_| fills_a_link))
+            .filter(|_| !is_filling_wires(entry, messages, totals, network))?;
         Some(Self { entry, sign, full_link })
     }
 
@@ -89,20 +89,6 @@ impl Saturation {
     }
 }
 
-/// The most heavily loaded of the links that were never idle in the window.
-pub fn full_link(totals: &Totals, network: &Network) -> Option<LinkName> {
-    totals.bottleneck.full_link(network.recording.window.length(totals.last_delivery))
-}
-
-/// Whether a job runs throughout a stream's quarters. It fills any link that it can, and its queues are bounded.
-pub fn has_job(entry: EntryId, totals: &Totals, network: &Network) -> bool {
-    let edges = network.recording.quarters[entry.index()].edges;
-    totals.entries.iter().any(|(other, its)| {
-        let pattern = &network.traffic[other.index()];
-        pattern.offered_load().is_none() && pattern.volume().start < edges[1] && its.last_delivery > edges[3]
-    })
-}
-
 /// More of a stream's messages were created than delivered, in both halves of the window.
 pub struct Growth {
     /// The share that was delivered after the first quarter.
@@ -121,23 +107,22 @@ impl Growth {
     }
 }
 
-/// Whether a stream's [`Growth`] is only that of the messages on the wires, as in an idle network: it began so shortly before
-/// the window that its first messages can be on their way, or their number varies that much by chance; and latency does not show any queues.
+/// Whether a stream's trends may be only those of the messages on the wires, as in an idle network: it began so shortly before
+/// the window that its first messages can be on their way, or their number varies that much by chance; and neither a link
+/// nor its senders are overloaded.
 pub fn is_filling_wires(entry: EntryId, messages: &Messages, totals: &Totals, network: &Network) -> bool {
     let Some(load) = network.traffic[entry.index()].offered_load() else { return false };
-    let Some(Growth { carried, backlog }) = Growth::of(&messages.quarters, load) else { return false };
-    let (edges, [first, .., last]) = (network.recording.quarters[entry.index()].edges, &messages.quarters);
-    let is_young = (edges[0] - load.period.start).0 < messages.latency.max();
+    let age = network.recording.quarters[entry.index()].edges[0] - load.period.start;
+    let is_young = age.0 < messages.latency.max();
     // The messages on their way are a Poisson count, and the growth is the difference of two such.
-    let on_their_way = f64::from(load.sources) * messages.latency.mean() / load.gap;
-    let is_chance = backlog * f64::from(load.sources) <= ERRORS_OF_A_RISE * (2.0 * on_their_way).sqrt();
-    // A queue adds at least the share that is not carried, of the time that passes. Half of that is asked for.
-    let margin = (1.0 - carried) * (edges[3] - edges[0]).0 as f64 / 2.0;
-    let chance = ERRORS_OF_A_RISE * last.standard_error(first, u32::MAX);
-    let rises = last.exceeds(first, margin.max(chance), u32::MAX);
-    // Messages that share a link can all finish late, whenever they were created.
+    let sources = f64::from(load.sources);
+    let swell = DEVIATIONS_OF_A_SWELL * (2.0 * sources * messages.latency.mean() / load.gap).sqrt();
+    let is_chance =
+        Growth::of(&messages.quarters, load).is_some_and(|growth| growth.backlog * sources <= swell);
+    let overloads_a_link = LinkAtLimit::find(entry, totals, network).is_some_and(|link| link.is_overloaded);
+    // Whatever else holds a stream back, such as credits, a window or a host, keeps its messages waiting at their sources.
     let is_slow = messages.latency.mean() > QUEUED * alone(load, messages, totals, network);
-    (is_young || is_chance) && !rises && !is_slow
+    (is_young || is_chance) && !overloads_a_link && !is_slow
 }
 
 /// About the most picoseconds that a message of the mean size takes, if it waits for no other at its source.

@@ -4,7 +4,8 @@
 
 use warpsim_model::{Time, Warning};
 
-use super::saturation::{Growth, LEAST_GROWTH, Saturation, full_link, has_job, is_filling_wires};
+use super::link_load::LinkAtLimit;
+use super::saturation::{Growth, LEAST_GROWTH, Saturation, is_filling_wires};
 use super::totals::{Messages, Totals};
 use super::window::Window;
 use crate::Network;
@@ -68,9 +69,12 @@ impl Stream<'_> {
         }
         // A saturated network never settles, so all that can be asked is that the first messages have crossed it.
         let is_saturated = Saturation::of(entry, messages, totals, network).is_some();
+        let grows = Growth::of(&messages.quarters, self.load).is_some();
         let crossing = match is_saturated {
             true => Time(totals.packet_latency.min().max(network.round_trip().0 / 2)),
-            false if is_filling_wires(entry, messages, totals, network) => Time(messages.latency.max()),
+            false if grows && is_filling_wires(entry, messages, totals, network) => {
+                Time(messages.latency.max())
+            }
             false => Time(messages.latency.quantile(0.5)),
         };
         let (window, warm) = (network.recording.window, period.start + crossing);
@@ -85,7 +89,7 @@ impl Stream<'_> {
                 return self
                     .slow_growth()
                     .or_else(|| self.rising_latency(length))
-                    .or_else(|| self.growth_behind_a_link());
+                    .or_else(|| self.link_at_limit());
             }
         };
         Some(format!(
@@ -118,16 +122,10 @@ impl Stream<'_> {
         )))
     }
 
-    /// A stream can be too short for an overload to show in its count of messages. But a link is never idle, and they get slower.
-    fn growth_behind_a_link(&self) -> Option<String> {
-        let &Self { entry, load, messages, totals, network } = self;
-        let link = full_link(totals, network).filter(|_| !has_job(entry, totals, network))?;
-        let (edges, [first, .., last]) =
-            (network.recording.quarters[entry.index()].edges, &messages.quarters);
-        let rises = last.exceeds(first, LEAST_GROWTH * (edges[3] - edges[0]).0 as f64, load.sources);
-        rises.then(|| {
-            self.near_the_limit(&format!("{link} was never idle and the messages of {entry:?} got slower"))
-        })
+    /// A stream can be too short for an overload to show in any trend.
+    fn link_at_limit(&self) -> Option<String> {
+        let LinkAtLimit { name, .. } = LinkAtLimit::find(self.entry, self.totals, self.network)?;
+        Some(self.near_the_limit(&format!("{:?} may have offered {name} more than it can carry", self.entry)))
     }
 
     fn near_the_limit(&self, sign: &str) -> String {
@@ -137,8 +135,8 @@ impl Stream<'_> {
             ", and set `output.measure = \"steady\"`"
         };
         format!(
-            "Queues had not settled by the end of the measuring window, in which {sign}. That \
-             load is near the network's limit, and only a longer run can tell on which side: raise `traffic.{}.{}`{steady}.",
+            "Queues may not have settled by the end of the measuring window, in which {sign}. That \
+             load may be near the network's limit, and only a longer run can tell on which side: raise `traffic.{}.{}`{steady}.",
             self.entry.0, self.load.length_key,
         )
     }

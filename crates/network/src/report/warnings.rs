@@ -30,11 +30,7 @@ pub fn all(
     ending: Ending,
     network: &Network,
 ) -> Vec<Warning> {
-    // No window would let a lone job end sooner than its busiest link does.
-    let is_at_link_speed = matches!(&network.traffic[..], [job] if job.offered_load().is_none()
-        && totals.bottleneck.fills(totals.last_delivery.saturating_sub(job.volume().start)));
-    let window_limited = totals.window_stalls.warning(totals.accepted, totals.capacity, window, network);
-    let window_limited = window_limited.filter(|_| !is_at_link_speed);
+    let window_limited = totals.window_stalls.warning(totals, window, network);
     let buffer_limited = totals.bottleneck.warning(network).filter(|_| !matches!(ending, Ending::Deadlocked));
     let cause = if buffer_limited.is_some() {
         Some("The buffers are too small for this load: raise `router.buffer`.")

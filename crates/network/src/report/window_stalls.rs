@@ -5,12 +5,13 @@
 //! window only if the round trip that ended it was about as quick as it would be in an empty network.
 //!
 //! It is blamed if all senders together lost a little time, or any one lost much: in a collective, the few senders
-//! with long paths set the pace for the rest.
+//! with long paths set the pace for the rest. But it is not blamed if a larger one would only move the wait to a link.
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Keyed, Max, Sum, Time, Warning, statistics};
 
 use super::stall::{SenderStalls, WindowStall};
+use super::totals::Totals;
 use crate::ids::EndpointId;
 use crate::rounding::roughly;
 use crate::{Network, round_trip};
@@ -21,6 +22,8 @@ const UNCONGESTED: f64 = 1.2;
 const LEAST_SHARE_LOST: f64 = 0.03;
 /// Or if one sender lost this share of the measuring window.
 const LEAST_SHARE_LOST_BY_ONE: f64 = 0.1;
+/// A lone job gets the warning only if its busiest link would let it end sooner by this share of its time.
+const LEAST_GAIN: f64 = 0.05;
 /// Round trips are rounded to so many leading bits, which is within 2%.
 const ROUND_TRIP_BITS: u32 = 6;
 
@@ -88,15 +91,8 @@ impl StallTally {
 }
 
 impl Stalls {
-    /// For a measuring `window` of this length, in which this [amount](super::arrival::Arrival) was `accepted` by endpoints whose links
-    /// carry `capacity` bits a second.
-    pub fn warning(
-        &self,
-        accepted: u128,
-        capacity: u128,
-        window: Time,
-        network: &Network,
-    ) -> Option<Warning> {
+    /// For a measuring `window` of this length.
+    pub fn warning(&self, totals: &Totals, window: Time, network: &Network) -> Option<Warning> {
         let (mut lost, mut longest, mut needed) = (0.0, Time::ZERO, 0);
         for (class, &ClassTotals { picoseconds, flow }) in &self.classes {
             if class.is_uncongested(flow, network) {
@@ -106,9 +102,12 @@ impl Stalls {
                 needed = needed.max(link.bytes_in(class.round_trip) * u64::from(network.placement.planes));
             }
         }
+        if is_at_link_speed(longest, totals, network) {
+            return None;
+        }
         let stalled = self.held_back + self.classes.values().map(|class| class.picoseconds).sum::<u128>();
-        let mean_bandwidth = capacity as f64 / f64::from(network.topology.shape().endpoints);
-        let sending = accepted as f64 / mean_bandwidth;
+        let mean_bandwidth = totals.capacity as f64 / f64::from(network.topology.shape().endpoints);
+        let sending = totals.accepted as f64 / mean_bandwidth;
         let share = lost / (stalled as f64 + sending).max(1.0);
         let (waited, sender) = self.worst_sender;
         let share_of_one = ((waited.0 as f64).min(lost) / window.0.max(1) as f64).min(1.0);
@@ -133,4 +132,13 @@ impl Stalls {
             ),
         })
     }
+}
+
+/// With any window, a lone job lasts for as long as its busiest link sends, and for one way of a `round_trip` besides.
+/// Whether it took little longer than that.
+fn is_at_link_speed(round_trip: Time, totals: &Totals, network: &Network) -> bool {
+    let [job] = &network.traffic[..] else { return false };
+    let least = totals.bottleneck.most_sending.0 as f64 + round_trip.0 as f64 / 2.0;
+    let taken = totals.last_delivery.saturating_sub(job.volume().start);
+    job.offered_load().is_none() && least > (1.0 - LEAST_GAIN) * taken.0 as f64
 }

@@ -74,6 +74,9 @@ impl Channels {
     /// The warning for a run whose detours have needed so many.
     pub fn warning(&self, needed: u16) -> Option<Warning> {
         let (built, others) = (self.built(needed), u16::from(self.classes) * u16::from(self.copies));
+        if needed <= built {
+            return None;
+        }
         let text = match self.classes {
             u8::MAX => format!(
                 "A path had more valleys than the routers have virtual channels, which is {built}, so the design may deadlock."
@@ -85,7 +88,7 @@ impl Channels {
                 built.saturating_sub(others),
             ),
         };
-        (needed > built).then_some(Warning { code: "too_few_channels", text })
+        Some(Warning { code: "too_few_channels", text })
     }
 
     /// The channel that a packet takes between two routers.

@@ -126,6 +126,14 @@ impl Limit {
         }
     }
 
+    /// The picoseconds for which an endpoint can be expected to create messages, with a mean `gap` of so many.
+    fn mean(self, gap: f64) -> f64 {
+        match self {
+            Self::Messages(messages) => f64::from(messages) * gap,
+            Self::Duration(duration) => duration.0 as f64,
+        }
+    }
+
     /// For how long all of the load is offered, with a mean `gap` of so many picoseconds. A count of messages
     /// keeps it up until a tenth of the endpoints can be expected to have created all of theirs.
     fn at_full_load(self, gap: f64) -> Time {
@@ -182,10 +190,12 @@ impl<D: Destinations> Stream<D> {
             let [gap, shortest_gap] = bandwidths.map(|bandwidth| bit_picoseconds / bandwidth.0 as f64);
             OfferedLoad {
                 period: start..start + length.at_full_load(shortest_gap),
+                length: length.mean(gap),
                 sources: members.count,
                 gap,
                 burstiness: sizes.burstiness(),
                 wire_time: cost.wire_time,
+                bit_picoseconds: cost.wire_time * entry.given_bandwidth().0 as f64,
                 length_key: length.key(),
             }
         });

@@ -40,12 +40,16 @@ pub struct Volume {
 pub struct OfferedLoad {
     /// The time for which all of it is offered.
     pub period: Range<Time>,
+    /// The mean picoseconds for which a source creates messages.
+    pub length: f64,
     /// The endpoints that offer it.
     pub sources: u32,
     /// The mean picoseconds between two messages of one source.
     pub gap: f64,
     /// The mean picoseconds that a message takes on an endpoint's link.
     pub wire_time: f64,
+    /// That time, times the link's bandwidth, which gives the same for any other link.
+    pub bit_picoseconds: f64,
     /// The mean square of a message's size, over the square of its mean: 1 if all are alike.
     pub burstiness: f64,
     /// The entry's key that makes it last longer.

@@ -353,9 +353,7 @@ fn a_very_short_and_mild_overload_has_a_warning_too() {
     assert_ne!(codes(&with(20)), NONE, "the overload has no warning");
 }
 
-/// This is still open. A load just under the limit could have drawn the same few arrivals.
 #[test]
-#[should_panic(expected = "an overload has no warning")]
 fn so_has_one_of_a_dozen_messages() {
     let study =
         Study::new(DRAGONFLY).with(STEADY).with("links.latency.global = '200ns'\nrouter.buffer = '1MiB'");
@@ -418,7 +416,6 @@ fn a_job_that_keeps_a_link_full_is_not_held_back_by_its_window() {
 }
 
 #[test]
-#[should_panic(expected = "a larger window ends no sooner")]
 fn nor_is_one_that_would_only_overload_a_slower_link() {
     let study = Study::whole(
         "seed = 54
