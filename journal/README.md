@@ -92,6 +92,7 @@ Some things that the entries take for granted:
 - [The fault campaigns on earlier versions](earlier-campaigns.md): what was run, on which commit.
 - [The kept results at version 22](version-22.md): which figures the fixes moved, and why.
 - [Version 23](version-23.md): likewise.
+- [Version 24](version-24.md): likewise.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
 
 ## Designs that were replaced

@@ -8,7 +8,7 @@
 //! since they were empty. Only growth well beyond that counts. Less is left to [`not_steady`](super::steadiness). So is
 //! growth while a stream's first messages are still on the wires.
 
-use warpsim_model::{Bytes, Time};
+use warpsim_model::Time;
 
 use super::bottleneck::LinkName;
 use super::link_load::{LinkAtLimit, has_job};
@@ -127,7 +127,7 @@ pub fn is_filling_wires(entry: EntryId, messages: &Messages, totals: &Totals, ne
 
 /// About the most picoseconds that a message of the mean size takes, if it waits for no other at its source.
 fn alone(load: &OfferedLoad, messages: &Messages, totals: &Totals, network: &Network) -> f64 {
-    let (work, _) = network.host.sending(Bytes(messages.measured_bytes / messages.latency.count().max(1)));
+    let (work, _) = network.host.sending(messages.mean_size());
     let handshake = network.host.rendezvous.map_or(Time::ZERO, |rendezvous| rendezvous.delay);
     let in_server = network.servers.scale_up.map_or(Time::ZERO, |switch| switch.latency);
     (work + handshake + in_server).0 as f64 + totals.packet_latency.max() as f64 + load.wire_time

@@ -89,7 +89,7 @@ impl Stream<'_> {
                 return self
                     .slow_growth()
                     .or_else(|| self.rising_latency(length))
-                    .or_else(|| self.link_at_limit());
+                    .or_else(|| self.at_a_limit());
             }
         };
         Some(format!(
@@ -123,9 +123,15 @@ impl Stream<'_> {
     }
 
     /// A stream can be too short for an overload to show in any trend.
-    fn link_at_limit(&self) -> Option<String> {
-        let LinkAtLimit { name, .. } = LinkAtLimit::find(self.entry, self.totals, self.network)?;
-        Some(self.near_the_limit(&format!("{:?} may have offered {name} more than it can carry", self.entry)))
+    fn at_a_limit(&self) -> Option<String> {
+        let &Self { entry, load, messages, totals, network } = self;
+        let (work, _) = network.host.sending(messages.mean_size());
+        let sign = match LinkAtLimit::find(entry, totals, network) {
+            Some(link) => format!("{entry:?} may have offered {} more than it can carry", link.name),
+            None if work.0 as f64 >= load.gap => format!("{entry:?} came faster than hosts can send it"),
+            None => return None,
+        };
+        Some(self.near_the_limit(&sign))
     }
 
     fn near_the_limit(&self, sign: &str) -> String {

@@ -1,6 +1,6 @@
 //! The sums that observations add up to.
 
-use warpsim_model::{Distribution, Keyed, Max, Output, Series, Sum, Time, statistics};
+use warpsim_model::{Bytes, Distribution, Keyed, Max, Output, Series, Sum, Time, statistics};
 
 use super::arrival::Arrival;
 use super::bottleneck::BottleneckTally;
@@ -77,6 +77,11 @@ statistics! {
 }
 
 impl Messages {
+    /// The mean payload of those that `latency` counts.
+    pub fn mean_size(&self) -> Bytes {
+        Bytes(self.measured_bytes / self.latency.count().max(1))
+    }
+
     /// Adds the messages of another entry. Each entry has its own quarters and response times, so those are left out.
     pub fn add(&mut self, other: &Self) {
         self.sent += other.sent;

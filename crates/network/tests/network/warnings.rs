@@ -364,6 +364,25 @@ fn so_has_one_of_a_dozen_messages() {
 }
 
 #[test]
+fn and_one_of_the_hosts() {
+    // Each host has a message every 270 ns.
+    let study = switch(8).with(STEADY).with("host.message_overhead = '300ns'").uniform(20, 0.37);
+    for seed in 0..40 {
+        assert_ne!(codes(&study.with(&format!("seed = {seed}"))), NONE, "{seed}");
+    }
+}
+
+#[test]
+fn a_link_that_is_full_by_chance_while_the_wires_fill_is_no_saturation() {
+    let study = Study::new("topology = { kind = 'fat-tree', radix = 8, tiers = 2 }").with(STEADY);
+    let study = study.with("links.latency.global = '2us'\nrouter.buffer = '1MiB'\nrouting.kind = 'adaptive'");
+    for seed in 0..40 {
+        let study = study.with(&format!("seed = {seed}")).uniform(12, 0.6);
+        assert!(!study.run().warns_of("saturated"), "{study}");
+    }
+}
+
+#[test]
 fn a_fault_is_late_only_once_nothing_more_is_sent() {
     let study = mesh("[2]").with("links.latency.endpoint = '500ns'");
     let study = study.flow(0, 1, "messages = 1, size = '1200B', arrivals = 'together'");
@@ -413,6 +432,18 @@ fn a_job_that_keeps_a_link_full_is_not_held_back_by_its_window() {
     let [small, enough, large] = ["12000B", "15600B", "1MiB"].map(job);
     assert_eq!(enough.count("completion_time_ps"), large.count("completion_time_ps"));
     assert!(small.warns_of("window_limited") && !enough.warns_of("window_limited"));
+}
+
+#[test]
+fn nor_is_one_whose_link_is_idle_only_while_its_packets_cross_the_network() {
+    let study = mesh("[2]").with("links.bandwidth = { endpoint = '400Gbps', local = '25Gbps' }");
+    let study = study.with("links.latency.local = '5us'\nrouter.buffer = '1MiB'");
+    let [enough, large] = ["36000B", "1MiB"].map(|window| {
+        let study = study.with(&format!("transport.window = '{window}'"));
+        study.flow(0, 1, "arrivals = 'together', messages = 1, size = '240000B'").run()
+    });
+    assert_eq!(enough.count("completion_time_ps"), large.count("completion_time_ps"));
+    assert!(!enough.warns_of("window_limited"));
 }
 
 #[test]
