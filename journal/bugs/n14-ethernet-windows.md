@@ -18,5 +18,11 @@ was blamed on its first window, since waits for grants and for a shrunken window
 on uncongested paths, and can't tell whether another link would then set the pace.
 
 **Checked independently.** Of 200 more runs, 165 were warned, and 13 of those gained under 3% from the window that the warning names. In five of them a link was never idle, so the warning was false. A lone job like that
-no longer gets it (`a_job_that_keeps_a_link_full_is_not_held_back_by_its_window`). Five others gain 2 to 3%. The last three gain nothing, which it takes the other run to find out:
-`nor_is_one_that_would_only_overload_a_slower_link` is expected to fail.
+no longer gets it (`a_job_that_keeps_a_link_full_is_not_held_back_by_its_window`). Five others gain 2 to 3%. The last three gain nothing.
+
+**A slower link.** With any window, a lone job lasts for as long as its busiest link sends, and for one crossing besides. It now gets the warning only if that leaves 5% to gain
+(`nor_is_one_that_would_only_overload_a_slower_link` and the test before it). 400 new jobs were run with windows of up to 64 times the size. Of the warned, those that gain under 3% fell from 19 of 168 to 2 of 147.
+Of 169 that gain over 5%, 26 have no warning, where 23 had none. Of 149 that gain over 10%, 12 have none, as before: a window that is full on a congested path is not blamed. This has not been checked independently yet.
+
+**Still open.** Those two are rings. In one the senders that wait do not set the pace, and in the other a larger window brings trims. Asking for 10% to gain was tried on 500 other jobs, and lost 16 more true warnings
+to remove one false one. `nor_is_a_ring_whose_waiting_senders_do_not_set_its_pace` is expected to fail.

@@ -1,32 +1,22 @@
-# N2: an idle network was called `saturated`
+# N2: an idle network was called `saturated`, and a short overload had no warning
 
-**How it showed.** A stream of 40 small messages at a load of 0.1, over long links, got `saturated`, which says that the
-accepted load is sound. That load was a fraction of the true one, and `not_steady` was left out.
+**How it showed.** A stream of 40 small messages at a load of 0.1, over long links, got `saturated`, which says that the accepted load is sound. That load was a fraction
+of the true one, and `not_steady` was left out. And 20 messages from each source at 1.2 times a link's rate got no warning at all.
 
-**Cause.** More messages are created than delivered while the wires fill, and that was taken for growing queues. A
-saturated stream's warm-up was then taken to end with its quickest packet.
+**Cause.** Both warnings went by trends. More messages are created than delivered while the wires fill, which was taken for growing queues. A dozen messages show no trend.
 
-**Fix.** In a stream that is younger than its slowest message, growth counts only if something shows queues: latency
-rises with it, messages take far longer than packets, or a link is never idle. Otherwise the window includes the
-warm-up. A saturated stream's warm-up lasts until the longest idle path has been crossed. Asking only that latency rise
-was rejected, since flows that share a link can all finish late together.
+**Fix.** A link's sending time in the whole run, over the stream's length, is the load that it was offered, whatever the wires held (`report/link_load.rs`). If that is within two standard deviations
+of the link's rate or above it, or hosts get messages faster than they send them, a stream that is not `saturated` is `not_steady`. With over 100 messages from each source the link counts only if they get slower, since adaptive routing fills a link on purpose.
+Trends that the wires could explain count only if that load is more than two
+above, or messages wait at their sources. A saturated stream's warm-up lasts until the longest idle path has been crossed.
 
-**Test.** `warnings::a_light_load_is_never_saturation_however_short_its_stream` and
-`a_short_overload_over_long_links_is_still_saturation`, in the network suite.
+**Test.** In `warnings.rs` of the network suite, `a_light_load_is_never_saturation_however_short_its_stream` and the six after it, and `more_messages_on_long_links_by_chance_are_no_saturation`.
 
-**Cost.** Only warnings change. A saturated run whose window begins within the first crossing now gets `not_steady` too.
-A first version took a host's rendezvous for a queue. An overload that ends before its first messages have crossed the
-network is now `not_steady` only.
+**Measured.** Each design's limit was found by long runs, and 2,597 streams of 12 to 400 messages were run on designs that the rule was not worked out on. Of 1,680 at 0.1 to 0.7 of the limit, 24 were
+`saturated` under version 23, and none is now. Of 917 at 1.12 to 1.6 times the limit, 104 had no warning, and then 2, both held back by their hosts. The rule for hosts came of those two.
 
-**Short overloads.** 20 messages from each source at 1.2 times a link's rate got no warning. Now a stream is `not_steady` if a link was never idle
-and its messages got slower (`a_very_short_and_mild_overload_has_a_warning_too`). Of 300 overloads of 12 to 60 messages, 57 had no warning, and now 5 have none.
-No warning of 300 lighter streams changed. Those 5 were at most 23% over the limit, with so few random arrivals that a load just under it could
-have drawn the same. `so_has_one_of_a_dozen_messages` is expected to fail.
+**Cost.** Only warnings change. Of those overloads 431 are `saturated` where 513 were, and the rest are told to run longer. So are 71 more of the lighter streams, all but one of 40 messages or fewer.
 
-**Checked independently.** Of 607 light streams, 4 were still called `saturated`: the last quarter had more long paths by chance. A rise must now be four
-standard errors (`more_long_paths_in_the_last_quarter_by_chance_are_no_saturation`). That leaves 1 in 1,001, of 12 messages from each source, which is `not_steady` too.
-
-**Checked independently.** After the second fix, none of 221 light streams was called saturated, and 109 of 112 overloads were.
-
-**A swell by chance.** The random scenarios found one more, in 5,000 light streams: it was older than its slowest message, and by chance had more on its long links at the window's end.
-Growth within four standard deviations of that number now needs another sign of queues too (`more_messages_on_long_links_by_chance_are_no_saturation`).
+**What failed.** Asking that latency rise, by two and then by four standard errors, left a light stream in a thousand `saturated`, and flows that share a link can all finish late together.
+Taking a link that was never idle for proof called streams at half the limit `saturated`. Asking for such a link and a rise left one overload in nine without a warning.
+Those versions were checked independently, and this one has not been yet.

@@ -17,6 +17,8 @@ use crate::traffic::OfferedLoad;
 const WARM_UP_RISE: f64 = 1.2;
 /// A window may include warm-up for this share of its length.
 const NEGLIGIBLE: f64 = 0.001;
+/// With up to so many messages from each source, a mild overload need not show in any trend.
+const TOO_FEW_FOR_A_TREND: f64 = 100.0;
 
 /// The window is judged by the entry that it mostly measures, since a burst amid steady traffic is deliberate.
 pub fn warning(totals: &Totals, network: &Network) -> Option<Warning> {
@@ -126,7 +128,12 @@ impl Stream<'_> {
     fn at_a_limit(&self) -> Option<String> {
         let &Self { entry, load, messages, totals, network } = self;
         let (work, _) = network.host.sending(messages.mean_size());
-        let sign = match LinkAtLimit::find(entry, totals, network) {
+        // Adaptive routing fills a link on purpose before it takes another. So a stream that is long enough for a trend must show one.
+        let (edges, [first, .., last]) =
+            (network.recording.quarters[entry.index()].edges, &messages.quarters);
+        let may_grow = load.length <= TOO_FEW_FOR_A_TREND * load.gap
+            || last.exceeds(first, LEAST_GROWTH * (edges[3] - edges[0]).0 as f64, load.sources);
+        let sign = match LinkAtLimit::find(entry, totals, network).filter(|_| may_grow) {
             Some(link) => format!("{entry:?} may have offered {} more than it can carry", link.name),
             None if work.0 as f64 >= load.gap => format!("{entry:?} came faster than hosts can send it"),
             None => return None,

@@ -462,3 +462,21 @@ fn nor_is_one_that_would_only_overload_a_slower_link() {
     let gains = large.count("completion_time_ps") < small.count("completion_time_ps");
     assert!(gains || !small.warns_of("window_limited"), "a larger window ends no sooner");
 }
+
+/// This is still open. Senders do wait for their windows, but those on the longest paths, which pace the ring, do not.
+#[test]
+#[should_panic(expected = "a larger window ends no sooner")]
+fn nor_is_a_ring_whose_waiting_senders_do_not_set_its_pace() {
+    let study = Study::whole(
+        "seed = 793395
+        topology = { kind = 'torus', dimensions = [4, 4], endpoints_per_router = 1 }
+        links = { bandwidth = { endpoint = '100Gbps', local = '25Gbps' }, latency = { endpoint = '20ns', local = '10us' } }
+        router = { kind = 'ethernet', delay = '100ns', ecn = true, trimming = true }
+        transport = { kind = 'uet', congestion_control = 'nscc', retransmit_after = '20ms' }
+        traffic = [{ kind = 'allreduce', size = '4MiB' }]",
+    );
+    let [small, large] =
+        ["256KiB", "1MiB"].map(|window| study.with(&format!("transport.window = '{window}'")).run());
+    let gains = large.count("completion_time_ps") < small.count("completion_time_ps");
+    assert!(gains || !small.warns_of("window_limited"), "a larger window ends no sooner");
+}
