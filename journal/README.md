@@ -93,6 +93,7 @@ Some things that the entries take for granted:
 - [The kept results at version 22](version-22.md): which figures the fixes moved, and why.
 - [Version 23](version-23.md): likewise.
 - [Version 24](version-24.md): likewise.
+- [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
 
 ## Designs that were replaced
@@ -229,7 +230,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
 - [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)
 - [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
-- [A run's memory is not flat](bugs/memory-grows-with-the-time-series.md)
+- [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
