@@ -5,5 +5,5 @@ These fixes change the warnings of some results, and so raised the version from 
 | fix | what moves |
 | --- | --- |
 | [N2](bugs/n2-idle-network-called-saturated.md), short overloads | A stream of up to 100 messages from each source gains `not_steady` if the load on its busiest link is within chance of all that it can carry, or its hosts can't keep up. The text about queues that have not settled changes. |
-| N2, full wires | A stream whose first messages are still on the wires has `not_steady` in place of `saturated`, unless it overloads a link beyond chance or waits at its sources. |
+| N2, full wires | A stream as short, whose first messages are still on the wires, has `not_steady` in place of `saturated`, unless it overloads a link beyond chance or waits at its sources. |
 | [N14](bugs/n14-ethernet-windows.md), a slower link | A lone job loses `window_limited` if its busiest link would not let it end 5% sooner. |

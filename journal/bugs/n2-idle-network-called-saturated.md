@@ -8,7 +8,7 @@ of the true one, and `not_steady` was left out. And 20 messages from each source
 **Fix.** A link's sending time in the whole run, over the stream's length, is the load that it was offered, whatever the wires held (`report/link_load.rs`). If that is within two standard deviations
 of the link's rate or above it, or hosts get messages faster than they send them, a stream that is not `saturated` is `not_steady`. With over 100 messages from each source the link counts only if they get slower, since adaptive routing fills a link on purpose.
 Trends that the wires could explain count only if that load is more than two
-above, or messages wait at their sources. A saturated stream's warm-up lasts until the longest idle path has been crossed.
+above, or messages wait at their sources, or a stream of over 100 clearly gets slower, as in a torus whose packets block each other. A saturated stream's warm-up lasts until the longest idle path has been crossed.
 
 **Test.** In `warnings.rs` of the network suite, `a_light_load_is_never_saturation_however_short_its_stream` and the six after it, and `more_messages_on_long_links_by_chance_are_no_saturation`.
 

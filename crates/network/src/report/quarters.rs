@@ -87,10 +87,14 @@ impl Quarter {
         variance.max(0.0) / self.created.min(sources.into()) as f64
     }
 
+    /// Of the difference between its mean and that of `earlier`.
+    pub fn standard_error(&self, earlier: &Self, sources: u32) -> f64 {
+        (self.variance_of_mean(sources) + earlier.variance_of_mean(sources)).sqrt()
+    }
+
     /// Whether its mean is above that of `earlier` by `margin`, and by more than chance explains.
     pub fn exceeds(&self, earlier: &Self, margin: f64, sources: u32) -> bool {
-        let chance =
-            STANDARD_ERRORS * (self.variance_of_mean(sources) + earlier.variance_of_mean(sources)).sqrt();
+        let chance = STANDARD_ERRORS * self.standard_error(earlier, sources);
         self.created.min(earlier.created) >= FEWEST_MESSAGES
             && self.mean() - earlier.mean() > margin.max(chance)
     }

@@ -29,8 +29,10 @@ const DEVIATIONS_OF_A_LINK: f64 = 3.0;
 
 /// Messages have queued if they take so many times as long as they would [`alone`].
 const QUEUED: f64 = 2.0;
-/// The number of messages on the wires may swell by so many standard deviations.
+/// The number of messages on the wires, and their mean latency, may swell by so many standard deviations.
 const DEVIATIONS_OF_A_SWELL: f64 = 4.0;
+/// With up to so many messages from each source, latency can rise without an overload, and need not with one.
+const TOO_FEW_FOR_A_TREND: f64 = 100.0;
 
 /// A stream whose queues grew throughout the measuring window.
 pub struct Saturation {
@@ -108,21 +110,30 @@ impl Growth {
 }
 
 /// Whether a stream's trends may be only those of the messages on the wires, as in an idle network: it began so shortly before
-/// the window that its first messages can be on their way, or their number varies that much by chance; and neither a link
-/// nor its senders are overloaded.
+/// the window that its first messages can be on their way, or their number varies that much by chance; and nothing shows queues.
 pub fn is_filling_wires(entry: EntryId, messages: &Messages, totals: &Totals, network: &Network) -> bool {
     let Some(load) = network.traffic[entry.index()].offered_load() else { return false };
-    let age = network.recording.quarters[entry.index()].edges[0] - load.period.start;
-    let is_young = age.0 < messages.latency.max();
+    let (edges, [first, .., last]) = (network.recording.quarters[entry.index()].edges, &messages.quarters);
+    let growth = Growth::of(&messages.quarters, load);
+    let is_young = (edges[0] - load.period.start).0 < messages.latency.max();
     // The messages on their way are a Poisson count, and the growth is the difference of two such.
     let sources = f64::from(load.sources);
     let swell = DEVIATIONS_OF_A_SWELL * (2.0 * sources * messages.latency.mean() / load.gap).sqrt();
-    let is_chance =
-        Growth::of(&messages.quarters, load).is_some_and(|growth| growth.backlog * sources <= swell);
+    let is_chance = growth.as_ref().is_some_and(|growth| growth.backlog * sources <= swell);
     let overloads_a_link = LinkAtLimit::find(entry, totals, network).is_some_and(|link| link.is_overloaded);
-    // Whatever else holds a stream back, such as credits, a window or a host, keeps its messages waiting at their sources.
+    // Packets can block each other with no link overloaded. Their queues add at least the share that is not carried, of the time
+    // that passes. Half of that is asked for.
+    let margin = growth.map_or(0.0, |growth| 1.0 - growth.carried) * (edges[3] - edges[0]).0 as f64 / 2.0;
+    let chance = DEVIATIONS_OF_A_SWELL * last.standard_error(first, u32::MAX);
+    let rises = !is_short(load) && last.exceeds(first, margin.max(chance), u32::MAX);
+    // Messages that a window or a host holds back wait at their sources.
     let is_slow = messages.latency.mean() > QUEUED * alone(load, messages, totals, network);
-    (is_young || is_chance) && !overloads_a_link && !is_slow
+    (is_young || is_chance) && !overloads_a_link && !rises && !is_slow
+}
+
+/// Whether a stream is too short for the trend of its latency to tell anything.
+pub fn is_short(load: &OfferedLoad) -> bool {
+    load.length <= TOO_FEW_FOR_A_TREND * load.gap
 }
 
 /// About the most picoseconds that a message of the mean size takes, if it waits for no other at its source.

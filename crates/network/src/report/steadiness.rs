@@ -5,7 +5,7 @@
 use warpsim_model::{Time, Warning};
 
 use super::link_load::LinkAtLimit;
-use super::saturation::{Growth, LEAST_GROWTH, Saturation, is_filling_wires};
+use super::saturation::{Growth, LEAST_GROWTH, Saturation, is_filling_wires, is_short};
 use super::totals::{Messages, Totals};
 use super::window::Window;
 use crate::Network;
@@ -17,8 +17,6 @@ use crate::traffic::OfferedLoad;
 const WARM_UP_RISE: f64 = 1.2;
 /// A window may include warm-up for this share of its length.
 const NEGLIGIBLE: f64 = 0.001;
-/// With up to so many messages from each source, a mild overload need not show in any trend.
-const TOO_FEW_FOR_A_TREND: f64 = 100.0;
 
 /// The window is judged by the entry that it mostly measures, since a burst amid steady traffic is deliberate.
 pub fn warning(totals: &Totals, network: &Network) -> Option<Warning> {
@@ -131,7 +129,7 @@ impl Stream<'_> {
         // Adaptive routing fills a link on purpose before it takes another. So a stream that is long enough for a trend must show one.
         let (edges, [first, .., last]) =
             (network.recording.quarters[entry.index()].edges, &messages.quarters);
-        let may_grow = load.length <= TOO_FEW_FOR_A_TREND * load.gap
+        let may_grow = is_short(load)
             || last.exceeds(first, LEAST_GROWTH * (edges[3] - edges[0]).0 as f64, load.sources);
         let sign = match LinkAtLimit::find(entry, totals, network).filter(|_| may_grow) {
             Some(link) => format!("{entry:?} may have offered {} more than it can carry", link.name),

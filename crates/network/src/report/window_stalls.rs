@@ -10,8 +10,8 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Keyed, Max, Sum, Time, Warning, statistics};
 
+use super::bottleneck::Bottleneck;
 use super::stall::{SenderStalls, WindowStall};
-use super::totals::Totals;
 use crate::ids::EndpointId;
 use crate::rounding::roughly;
 use crate::{Network, round_trip};
@@ -91,8 +91,16 @@ impl StallTally {
 }
 
 impl Stalls {
-    /// For a measuring `window` of this length.
-    pub fn warning(&self, totals: &Totals, window: Time, network: &Network) -> Option<Warning> {
+    /// For a measuring `window` of this length, in which this [amount](super::arrival::Arrival) was `accepted` by endpoints whose links
+    /// carry `capacity` bits a second.
+    pub fn warning(
+        &self,
+        accepted: u128,
+        capacity: u128,
+        window: Time,
+        (bottleneck, last_delivery): (&Bottleneck, Time),
+        network: &Network,
+    ) -> Option<Warning> {
         let (mut lost, mut longest, mut needed) = (0.0, Time::ZERO, 0);
         for (class, &ClassTotals { picoseconds, flow }) in &self.classes {
             if class.is_uncongested(flow, network) {
@@ -102,12 +110,12 @@ impl Stalls {
                 needed = needed.max(link.bytes_in(class.round_trip) * u64::from(network.placement.planes));
             }
         }
-        if is_at_link_speed(longest, totals, network) {
+        if is_at_link_speed(longest, bottleneck, last_delivery, network) {
             return None;
         }
         let stalled = self.held_back + self.classes.values().map(|class| class.picoseconds).sum::<u128>();
-        let mean_bandwidth = totals.capacity as f64 / f64::from(network.topology.shape().endpoints);
-        let sending = totals.accepted as f64 / mean_bandwidth;
+        let mean_bandwidth = capacity as f64 / f64::from(network.topology.shape().endpoints);
+        let sending = accepted as f64 / mean_bandwidth;
         let share = lost / (stalled as f64 + sending).max(1.0);
         let (waited, sender) = self.worst_sender;
         let share_of_one = ((waited.0 as f64).min(lost) / window.0.max(1) as f64).min(1.0);
@@ -136,9 +144,14 @@ impl Stalls {
 
 /// With any window, a lone job lasts for as long as its busiest link sends, and for one way of a `round_trip` besides.
 /// Whether it took little longer than that.
-fn is_at_link_speed(round_trip: Time, totals: &Totals, network: &Network) -> bool {
+fn is_at_link_speed(
+    round_trip: Time,
+    bottleneck: &Bottleneck,
+    last_delivery: Time,
+    network: &Network,
+) -> bool {
     let [job] = &network.traffic[..] else { return false };
-    let least = totals.bottleneck.most_sending.0 as f64 + round_trip.0 as f64 / 2.0;
-    let taken = totals.last_delivery.saturating_sub(job.volume().start);
+    let least = bottleneck.most_sending.0 as f64 + round_trip.0 as f64 / 2.0;
+    let taken = last_delivery.saturating_sub(job.volume().start);
     job.offered_load().is_none() && least > (1.0 - LEAST_GAIN) * taken.0 as f64
 }
