@@ -16,7 +16,7 @@ use crate::lapses::Interruptions;
 use crate::lease::Stamp;
 use crate::parts::{Part, Receipt};
 use crate::plan::History;
-use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids};
+use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids, Predecessors};
 
 /// A message between hosts, numbered so that one that was overtaken can be dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,11 +41,14 @@ pub(crate) enum Body {
     Fetching,
     /// The sender needs nothing more from the receiver.
     Goodbye,
+    /// The sender hears the receiver's heartbeats, though it does not follow it.
+    Heard,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub orders: Orders,
+    pub hears_receiver: bool,
     /// How much of the receiver's [`Report`] has come.
     pub report: Receipt,
     /// The plan and the roster are large, so they go only to members that lack them.
@@ -59,6 +62,7 @@ pub(crate) struct Heartbeat {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Orders {
     pub claim: Claim,
+    pub reach: Reach,
     pub etcd: Option<EtcdCluster>,
     /// Whether etcd does not answer the leader, so that its followers are to try.
     pub probe_etcd: bool,
@@ -72,12 +76,23 @@ pub(crate) struct Orders {
     pub to_announce: Option<CommitDelta>,
 }
 
+/// Whether the hosts that answer a leader are enough to commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Reach {
+    /// That has only just changed, or the leader is new.
+    #[default]
+    Unsettled,
+    TooFew,
+    Enough,
+}
+
 /// Of several leaders, hosts follow the one with the greatest claim.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Claim {
     /// What etcd last granted to this leader, unless it has refused it since.
     pub term: Option<Term>,
-    /// Whether it had taken part in an epoch before it began to lead. A host that keeps restarting never has.
+    /// Whether it had taken part in an epoch, or in many view changes, before it began to lead. A host that keeps
+    /// restarting never has.
     pub is_experienced: bool,
 }
 
@@ -103,6 +118,8 @@ pub(crate) struct Status {
     pub listing_time: Duration,
     /// For how long it has heard of no epoch, from any leader.
     pub without_epoch: Duration,
+    /// The last [`Input::Used`](crate::Input::Used).
+    pub used: Duration,
     pub interruptions: Interruptions,
     pub measurements: Measurements,
 }
@@ -125,6 +142,8 @@ pub(crate) struct Report {
     pub stolen: u32,
     /// What it knows from its last epoch, if it has had one since it started.
     pub history: Option<History>,
+    /// All the hosts files that it knows to have been taken over from.
+    pub predecessors: Predecessors,
 }
 
 /// How far a member has come in its epoch.

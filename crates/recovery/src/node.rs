@@ -9,19 +9,19 @@ use warpsim_catalog::EpochId;
 use crate::context::Context;
 use crate::etcd::EtcdStatus;
 use crate::leader::Leader;
-use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Stage};
+use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Reach, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
+use crate::reach::Candidate;
 use crate::shutdown::Shutdown;
-use crate::{Action, Config, Ending, EtcdCluster, HostId, Input, Message, Plan, timeouts};
+use crate::{Action, Config, Ending, EtcdCluster, Heritage, HostId, Input, Message, Plan, timeouts};
 
 /// One host's part in the protocol.
 pub struct Node {
     config: Config,
     participant: Participant,
     role: Role,
-    /// The other hosts that claim to lead, each with its claim and the time of its last heartbeat.
-    leaders: BTreeMap<HostId, (Claim, Duration)>,
+    leaders: BTreeMap<HostId, Candidate>,
     /// The time for which this host has been running. It leaves out the host's own pauses, so that they are not taken
     /// for timeouts of its peers.
     now: Duration,
@@ -29,6 +29,8 @@ pub struct Node {
     next_heartbeat: Duration,
     /// The number of the last message from each incarnation of each host.
     last_messages: BTreeMap<(HostId, u64), u64>,
+    /// The processor time that each of those has used, if it has followed this host.
+    used: BTreeMap<(HostId, u64), Duration>,
     /// The incarnations that this host has tried to fetch the files from. Each is tried once, or two hosts
     /// without the files would keep each other up for ever.
     sources_tried: BTreeSet<u64>,
@@ -59,10 +61,10 @@ impl Node {
         participant.etcd.status.floor = config.floor;
         participant.etcd.status.agreed = config.agreed.clone();
         remembered.into_iter().for_each(|etcd| participant.etcd.note_remembered(etcd));
-        participant.etcd.status.former_hosts = config.former_hosts.clone();
+        participant.etcd.inherit(&Heritage::default(), &config);
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
         let leaders =
-            (config.me != HostId(0)).then_some((HostId(0), (Claim::default(), now))).into_iter().collect();
+            (config.me != HostId(0)).then_some((HostId(0), Candidate::default())).into_iter().collect();
         let (role, last_messages, sources_tried) = (Role::Waiting(now), BTreeMap::new(), BTreeSet::new());
         Self {
             config,
@@ -73,6 +75,7 @@ impl Node {
             clock: now,
             next_heartbeat: now,
             last_messages,
+            used: BTreeMap::new(),
             sources_tried,
             last_standings: Vec::new(),
             out,
@@ -103,6 +106,15 @@ impl Node {
     /// Those that are not have come after the epoch began, and would stand in for any that fails.
     pub fn bystanders(&self, plan: &Plan) -> Vec<(HostId, bool)> {
         self.standings().into_iter().filter(|&(host, _)| plan.member(host).is_none()).collect()
+    }
+
+    /// The processor time that hosts have told this one of, except for those that work in the plan.
+    pub fn used_without_work(&self, plan: &Plan) -> Duration {
+        let works = |&(host, incarnation): &(HostId, u64)| {
+            plan.member(host).is_some_and(|it| it.workers > 0 && it.incarnation == incarnation)
+        };
+        let idle = self.used.iter().filter(|(host, _)| !works(host));
+        idle.fold(Duration::ZERO, |sum, (_, &used)| sum.saturating_add(used))
     }
 
     /// The hosts that follow this one, or did when the run ended, each with whether it is left out.
@@ -138,7 +150,7 @@ impl Node {
             (Input::Gone(host), Role::Finished(shutdown)) => _ = shutdown.awaited.remove(&host),
             // Host 0 may only be a moment later in starting.
             (Input::Gone(host), _) => {
-                _ = self.leaders.extract_if(host..=host, |_, its| !its.1.is_zero()).count()
+                _ = self.leaders.extract_if(host..=host, |_, its| !its.heard.is_zero()).count()
             }
             (Input::Published(bytes), _) => self.finish(Ending::Published(bytes)),
             (Input::FetchFailed, Role::Fetching(..)) => self.role = Role::Waiting(self.now),
@@ -158,7 +170,8 @@ impl Node {
         }
         match &mut self.role {
             Role::Following(leader, told) => {
-                let status = self.participant.status(self.now, &self.config);
+                let mut status = self.participant.status(self.now, &self.config);
+                self.participant.etcd.abridge(&mut status.etcd);
                 let news = Some(Box::new((status.activity.clone(), status.etcd.clone())));
                 if std::mem::replace(told, news) != *told || is_beat {
                     self.out.send(*leader, Body::Status(Box::new(status)));
@@ -212,17 +225,19 @@ impl Node {
             (Body::Heartbeat(heartbeat), _) => self.receive_heartbeat(from, &heartbeat),
             (Body::Status(status), Role::Leading(leading)) => {
                 let (leader, orders) = &mut **leading;
+                self.used.insert((from, incarnation), status.used);
                 if leader.note_status(self.now, from, incarnation, *status, &self.config) {
                     self.out.send(from, Body::Heartbeat(Box::new(leader.heartbeat(orders.clone(), from))));
                 }
             }
-            (Body::Status(_) | Body::Fetching | Body::Goodbye, _) => {}
+            (Body::Heard, Role::Leading(leading)) => leading.0.answers.note(self.now, from),
+            (Body::Status(_) | Body::Heard | Body::Fetching | Body::Goodbye, _) => {}
         }
     }
 
     fn receive_heartbeat(&mut self, from: HostId, heartbeat: &Heartbeat) {
         let orders = &heartbeat.orders;
-        self.leaders.insert(from, (orders.claim, self.now.max(Duration::from_nanos(1))));
+        self.leaders.entry(from).or_default().note(self.now, heartbeat);
         self.choose_leader();
         if let Role::Leading(leading) = &mut self.role {
             leading.0.followers.remove(&from);
@@ -231,20 +246,36 @@ impl Node {
             self.participant.has_lease = self.out.lease.is_granted_by_leader(from, &self.config);
             self.participant.obey(self.now, heartbeat, &self.config, &mut self.out);
             self.participant.etcd.probe(self.now, orders, &mut self.out);
+        } else {
+            self.out.send(from, Body::Heard);
         }
         if orders.evictions.contains(from) && orders.stage == Stage::ViewChange {
             self.leaders.remove(&from);
         }
     }
 
-    /// Follows the leader with the greatest claim, and of several with the same, the first.
+    /// Follows the leader with the greatest claim, and of several with the same, the first. One that
+    /// [reaches](crate::reach) too few hosts may be passed over.
     fn choose_leader(&mut self) {
         let (now, me, suspicion) = (self.now, self.config.me, self.participant.suspicion(&self.config));
-        self.leaders.retain(|_, (_, heard)| now.saturating_sub(*heard) < suspicion);
-        let best = self.leaders.iter().map(|(&host, &(claim, _))| (claim, Reverse(host))).max();
+        self.leaders.retain(|_, its| now.saturating_sub(its.heard) < suspicion);
+        let own_reach =
+            if let Role::Leading(leading) = &self.role { leading.0.answers.reach } else { Reach::Unsettled };
+        let has_any_enough =
+            own_reach == Reach::Enough || self.leaders.values().any(|its| its.reach == Reach::Enough);
+        let is_eligible = |reach, is_deaf| reach != Reach::TooFew || !(has_any_enough || is_deaf);
+        // Hosts that keep restarting may take turns to lead, so one that has seen many view changes in vain steps in.
+        let steps_in = self.participant.is_most_stretched() && !self.participant.evictions.contains(me);
+        let eligible = self.leaders.iter().filter(|(_, its)| {
+            is_eligible(its.reach, its.is_deaf_for(suspicion)) && !(steps_in && its.claim == Claim::default())
+        });
+        let best = eligible.map(|(&host, its)| (its.claim, Reverse(host))).max();
         self.role = match (&self.role, best) {
             (Role::Fetching(..) | Role::Finished(_) | Role::Exited, _) => return,
-            (Role::Leading(leading), _) if Some((leading.0.claim(&self.config), Reverse(me))) > best => {
+            (Role::Leading(leading), _)
+                if is_eligible(own_reach, false)
+                    && Some((leading.0.claim(&self.config), Reverse(me))) > best =>
+            {
                 return;
             }
             (Role::Following(leader, _), Some((_, Reverse(best)))) if *leader == best => return,

@@ -13,7 +13,7 @@ use crate::eviction::{Evictions, Penalty};
 use crate::followers::Followers;
 use crate::message::{Activity, Report};
 use crate::plan::History;
-use crate::{Action, Config, EtcdMode, HostId, Member, Origin, Plan, timeouts};
+use crate::{Action, Config, EtcdMode, Heritage, HostId, Member, Origin, Plan, timeouts};
 
 pub(crate) struct ViewChange {
     pub epoch: EpochId,
@@ -214,11 +214,17 @@ impl ViewChange {
         let is_fit = |host: &HostId| !evictions.contains(*host);
         let needs_all = !config.can_commit(reports.keys().copied().filter(is_fit));
         // Hosts that keep restarting might end every epoch before its commit. So once many have ended, any that has
-        // only just come waits to be admitted.
-        let is_steady = |host: &HostId| is_fit(host) && now - followers[host].arrived >= me.suspicion(config);
-        let is_choosy =
-            me.is_most_stretched() && config.can_commit(reports.keys().copied().filter(is_steady));
-        let takes_part = |host: &HostId| if is_choosy { is_steady(host) } else { needs_all || is_fit(host) };
+        // only just come waits to be admitted. A long plan takes long to send, so the longer this leader has tried in
+        // vain, the longer that is.
+        let is_steady = |host: &HostId, span| is_fit(host) && now - followers[host].arrived >= span;
+        let in_vain = now - me.recorded_at.max(followers[&config.me].arrived);
+        let steady_for =
+            [me.suspicion(config).max(in_vain / 2), me.suspicion(config)].into_iter().find(|&span| {
+                me.is_most_stretched()
+                    && config.can_commit(reports.keys().copied().filter(|host| is_steady(host, span)))
+            });
+        let takes_part =
+            |host: &HostId| steady_for.map_or(needs_all || is_fit(host), |span| is_steady(host, span));
         let members = reports.iter().filter(|(host, _)| takes_part(host)).map(|(&host, report)| Member {
             host,
             incarnation: followers[&host].incarnation,
@@ -229,6 +235,7 @@ impl ViewChange {
         });
         let last = history(reports);
         let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));
+        let named = reports.values().map(|report| &report.predecessors);
         let mut plan = Plan {
             epoch: self.epoch,
             leader: config.me,
@@ -244,6 +251,7 @@ impl ViewChange {
             conservative_until: None,
             evicted: evictions.evicted(),
             sharing: Default::default(),
+            heritage: Heritage::gather(etcd.cluster.as_ref(), followers, named),
         };
         for (_, holders) in plan.origin.iter_mut().flat_map(|origin| &mut origin.files) {
             holders.sort_by_key(|holder| !is_fit(holder));

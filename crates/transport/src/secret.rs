@@ -95,6 +95,11 @@ impl Secret {
             fs::remove_file(draft)?;
             linked.or_else(|error| if file.exists() { Ok(()) } else { Err(error) })?;
         }
+        Self::read(file)
+    }
+
+    /// The one in an owner-only file that is there already.
+    pub fn read(file: &Path) -> io::Result<Self> {
         let require_own = |found: fs::Metadata| match found.uid() == rustix::process::geteuid().as_raw() {
             _ if found.is_symlink() => Err(io::Error::other("it is a link")),
             true => Ok(found),
@@ -113,6 +118,11 @@ impl Secret {
     /// Another secret, which says nothing of this one.
     pub fn derive(&self, context: &[u8]) -> Self {
         Self(blake3::keyed_hash(&self.key("derivation"), context).to_string())
+    }
+
+    /// Tells it from other secrets, and may be shown.
+    pub fn public_name(&self) -> u64 {
+        u64::from_le_bytes(*self.key("name").first_chunk().expect("a key has 32 bytes"))
     }
 
     pub(crate) fn key(&self, purpose: &str) -> [u8; 32] {

@@ -38,6 +38,7 @@ pub(crate) fn write_draft(out: &Path, conclusion: &Conclusion, rows: Sorter) -> 
 
 /// Writes each table into a folder. `rows` has those that were taken out of the run before its conclusion.
 pub(crate) fn write_into(folder: &Path, conclusion: &Conclusion, mut rows: Sorter) -> Result<()> {
+    warpsim_runtime::start_rayon();
     rows.add_rows(&conclusion.last_rows)?;
     let tables = rows.finish()?.into_par_iter().enumerate();
     tables.try_for_each(|(id, rows)| write_table(folder, TableId(id), rows, conclusion))
@@ -93,12 +94,15 @@ fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Concl
         }
         Ok(())
     };
-    rows.read(ROWS_IN_A_GROUP, |rows| Ok(write_groups(rows)?))?;
+    let emit = |rows: &[&[Cell]]| Ok(write_groups(rows)?);
+    let recorded = match conclusion.deferred.iter().find(|series| series.table == id) {
+        Some(series) => size.rows + rows.read_series(series, ROWS_IN_A_GROUP, emit)?,
+        None => rows.read(ROWS_IN_A_GROUP, emit).map(|()| size.rows)?,
+    };
     let written = writer.close()?.file_metadata().num_rows();
-    if written as u64 != size.rows {
+    if written as u64 != recorded {
         return Err(ParquetError::General(format!(
-            "`{name}` has {written} rows, but the run recorded {}",
-            size.rows
+            "`{name}` has {written} rows, but the run recorded {recorded}"
         )));
     }
     Ok(warpsim_store::sync_and_close(file)?)

@@ -1,13 +1,13 @@
 //! The sums that observations add up to.
 
-use warpsim_model::{Distribution, Keyed, Max, Output, Series, Sum, Time, statistics};
+use warpsim_model::{Bytes, Distribution, Keyed, Max, Output, SeriesTable, Sum, Time, statistics};
 
 use super::arrival::Arrival;
 use super::bottleneck::BottleneckTally;
 use super::credits::AuditTally;
 use super::deadlock::WaitTally;
 use super::quarters::QuarterTally;
-use super::series::SampleTally;
+use super::series::{self, SampleTally};
 use super::window_stalls::StallTally;
 use super::{Delivery, Observation, records};
 use crate::Network;
@@ -19,7 +19,7 @@ statistics! {
     /// All that a run counts.
     pub struct Tally => Totals {
         /// By the start of each interval in which anything happened.
-        pub(super) series: Series<SampleTally>,
+        pub(super) series: SeriesTable<SampleTally, { series::TABLE }>,
         /// Of a packet, even if its message fails. A measuring window with no end lasts until then.
         pub(super) last_delivery: Max<Time>,
         /// When the last bit of any kind left any port.
@@ -77,6 +77,11 @@ statistics! {
 }
 
 impl Messages {
+    /// The mean payload of those that `latency` counts.
+    pub fn mean_size(&self) -> Bytes {
+        Bytes(self.measured_bytes / self.latency.count().max(1))
+    }
+
     /// Adds the messages of another entry. Each entry has its own quarters and response times, so those are left out.
     pub fn add(&mut self, other: &Self) {
         self.sent += other.sent;

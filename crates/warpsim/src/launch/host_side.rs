@@ -13,10 +13,7 @@ use warpsim_cluster::{
     Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle, Tenancy, build_hash, say_if_slow,
 };
 use warpsim_recovery::{Announcement, Ending, HostId};
-use warpsim_runtime::{
-    CompiledFiles, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, Simulation, on_out_of_memory,
-    on_out_of_threads,
-};
+use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, Simulation, note_launched, on_out_of_memory};
 use warpsim_store::is_absent;
 use warpsim_transport::Secret;
 
@@ -38,7 +35,7 @@ const SENDERS: u32 = 3;
 
 pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> {
     on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
-    on_out_of_threads(OUT_OF_THREADS_STATUS);
+    note_launched();
     let launchers = Arc::new(Subscribers::default());
     let grace_period = GracePeriod::watch(launchers.clone())?;
     launchers.add(io::stdout());
@@ -95,7 +92,7 @@ fn serve(
     grace_period: &Arc<GracePeriod>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
-    let HostConfig { mut settings, hosts, secret, is_local, compiled, build, age, floor, .. } = config;
+    let HostConfig { mut settings, hosts, secret, is_local, compiled, build, age, cpu, floor, .. } = config;
     settings.job.compiled = CompiledFiles::at(compiled);
     let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
     // The launcher's folder would say that its build made what this one computes.
@@ -126,8 +123,13 @@ fn serve(
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
     let host_count = hosts.0.len() as u32;
-    let place =
-        Place { me, cluster: Some((hosts, secret.clone())), completion: None, launcher_floor: Some(floor) };
+    let place = Place {
+        me,
+        cluster: Some((hosts, secret.clone())),
+        completion: None,
+        launcher_floor: Some(floor),
+        launchers_folder: config.folder,
+    };
     let on_start = |stop_handle: StopHandle| {
         grace_period.stop_handle.get_or_init(|| stop_handle.clone());
         let (grace_period, launchers) = (grace_period.clone(), launchers.clone());
@@ -147,7 +149,7 @@ fn serve(
         settings.clone(),
         place,
         simulation.clone(),
-        launch,
+        (launch, cpu),
         (&claim, &folder),
         on_start,
         on_status,

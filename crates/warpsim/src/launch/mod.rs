@@ -45,7 +45,7 @@ use warpsim_cluster::{
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
-use warpsim_runtime::Simulation;
+use warpsim_runtime::{PROCESS_ADVICE, Simulation, Usage};
 use warpsim_store::held;
 use warpsim_transport::Secret;
 
@@ -133,6 +133,8 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
         warpsim_cluster::require_etcd()?;
     }
+    // The secret is made with the folder, and lost with it.
+    let folder = (!is_local).then(|| secret.public_name());
     // Hosts of a launch with other flags get another secret, so the two never mix.
     let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).map_err(|_| {
         Failure::BadInput(miette::miette!(
@@ -150,8 +152,10 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
         compiled,
         build,
         age: Duration::ZERO,
+        cpu: Usage::own_cpu(),
         only_stop: false,
         floor: Time::ZERO,
+        folder,
     })
 }
 
@@ -237,9 +241,18 @@ impl<'a> Launcher<'a> {
                 let command = self.fleet.command(supervisor.host, supervisor.has_shell);
                 let program = command.get_program().to_owned();
                 if let Err(error) = supervisor.start(command, config.clone()) {
+                    let is_shortage = error.kind() == std::io::ErrorKind::WouldBlock;
                     let error = Error::of_path(format_args!("can't run {program:?}"), &error);
-                    self.display.warn(&format!("{}: {error}", supervisor.host));
-                    supervisor.fail_to_start(error);
+                    if is_shortage {
+                        self.display.warn(&format!(
+                            "waiting to start {}: {error}. {PROCESS_ADVICE}",
+                            supervisor.host
+                        ));
+                        supervisor.wait_for_processes();
+                    } else {
+                        self.display.warn(&format!("{}: {error}", supervisor.host));
+                        supervisor.fail_to_start(error);
+                    }
                 }
             }
         }
@@ -255,7 +268,7 @@ impl<'a> Launcher<'a> {
         if errors.len() * 2 > self.supervisors.len() {
             return Err(errors[0].clone());
         }
-        if self.hopeful_hosts().any(Supervisor::is_stable) {
+        if self.hopeful_hosts().any(|host| host.is_stable() || host.is_short_of_processes) {
             self.outage.reset();
         }
         let gave_up = self.supervisors.iter().find_map(|host| host.gave_up.as_deref());
