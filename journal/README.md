@@ -235,6 +235,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
+- [A fat tree that was given as a graph needed five channels](bugs/trees-given-as-graphs.md)
 - [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)

@@ -10,8 +10,8 @@ the model's version 23. Only warpsim was run. The figures of BookSim, uet-htsim,
 One row of [the tables](../docs/booksim.md) moved. The fat tree saturated at 0.657, which is 1.7% above BookSim's, where it had been 0.641 and 0.7% below.
 
 It is given as a graph, and the file numbers its routers from the leaves up. By those numbers no path had a valley, so all packets took one channel, as in BookSim.
-Since [N10](bugs/n10-channels-that-are-not-counted.md) a graph ranks its routers by their distance from router 0, and paths spread over several channels. The figure still agreed, but was of another network.
-The scenario now says `virtual_channels = 1`, and both tables are as they were. It gets a warning that it may deadlock, which paths that go up and then down can't.
+After [N10](bugs/n10-channels-that-are-not-counted.md) a graph ranked its routers by their distance from router 0, and paths spread over several channels. The figure still agreed, but was of another network.
+Now [a fat tree is ranked from its leaves](bugs/trees-given-as-graphs.md), and both tables are as they were.
 
 ## Ethernet
 

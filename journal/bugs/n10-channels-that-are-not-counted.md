@@ -15,8 +15,7 @@ and if the routers have fewer, the result has the warning `too_few_channels`.
 
 **Cost.** Packets take other channels in graphs, so congested runs on them change. `buffer_bytes_per_router` of a result
 can exceed that of `check`. There is a new warning. A ranking by the links that fail was rejected, since a what-if with
-another fault would then differ from time zero. A tree that is given as a graph now has valleys, and so uses more than one channel.
-[BookSim's fat tree](../comparisons-again.md#booksim) therefore asks for one.
+another fault would then differ from time zero. That ranking gave a fat tree valleys, which is [mended](trees-given-as-graphs.md).
 
 **Paths of 255 valleys.** A graph can be devised whose shortest paths need more channels than a router can have. Classes stopped rising at 255 in silence, for
 detours too. Now that class never has a channel to itself, so a run that reaches it gets `too_few_channels`

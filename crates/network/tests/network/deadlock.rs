@@ -136,3 +136,45 @@ fn a_shortest_path_with_more_valleys_than_there_can_be_channels_is_named() {
     };
     assert_eq!([1, 2].map(is_named), [false, true]);
 }
+
+/// Whether a graph needs one channel by every account: no warning, one in its inventory, and no deadlock in a jam.
+fn needs_one_channel(wiring: &str) -> bool {
+    let study = jam(&Study::new("topology = { kind = 'graph', file = 'wiring' }").file(wiring), "fifo");
+    let mut with_one = study.with("router.virtual_channels = 1");
+    with_one.build().unwrap();
+    let outcome = study.with("routing.kind = 'spray'").run();
+    assert!(outcome.delivered_everything() && !outcome.warns_of("too_few_channels"), "{wiring}");
+    let channels =
+        outcome.count("inventory/buffer_bytes_per_router") / outcome.count("inventory/max_radix") / 1250;
+    let is_warned = with_one.warnings.iter().any(|warning| warning.key == "router.virtual_channels");
+    assert_eq!(is_warned, channels > 1, "{wiring}");
+    channels == 1
+}
+
+/// The file of a graph whose routers are numbered afresh: router r becomes `step` × r + `first`.
+fn renumbered(links: &[(u32, u32)], leaves: &[u32], (step, first): (u32, u32)) -> String {
+    let routers = links.iter().map(|&(a, b)| a.max(b) + 1).max().unwrap();
+    let number = |router: u32| (step * router + first) % routers;
+    let links = links.iter().map(|&(a, b)| format!("{},{}\n", number(a), number(b)));
+    links.chain(leaves.iter().enumerate().map(|(at, &leaf)| format!("{},e{at}\n", number(leaf)))).collect()
+}
+
+#[test]
+fn a_tree_that_is_given_as_a_graph_needs_one_channel_however_it_is_numbered() {
+    let leaf_spine = Vec::from_iter((0..6).flat_map(|leaf| (6..9).map(move |spine| (leaf, spine))));
+    // Four pods of two leaves and two middle routers, and four routers on top.
+    let lower = (0..8).flat_map(|leaf| (0..2).map(move |up| (leaf, 8 + leaf / 2 * 2 + up)));
+    let upper = (8..16).flat_map(|middle| (0..2).map(move |up| (middle, 16 + middle % 2 * 2 + up)));
+    let fat = Vec::from_iter(lower.chain(upper));
+    let plain = Vec::from_iter((1..12).map(|router| ((router - 1) / 2, router)));
+    for numbers in [(1, 0), (1, 2), (7, 3), (179, 8)] {
+        assert!(needs_one_channel(&renumbered(&leaf_spine, &[0, 1, 2, 3, 4, 5], numbers)));
+        assert!(needs_one_channel(&renumbered(&fat, &[0, 1, 2, 3, 4, 5, 6, 7], numbers)));
+        assert!(needs_one_channel(&renumbered(&fat, &[0, 1, 2, 5], numbers)));
+        assert!(needs_one_channel(&renumbered(&plain, &[0, 3, 7, 9, 11], numbers)));
+        // Paths between spines go down and then up, and those of a ring close a cycle.
+        assert!(!needs_one_channel(&renumbered(&leaf_spine, &Vec::from_iter(0..9), numbers)));
+        let ring = Vec::from_iter((0..12).map(|router| (router, (router + 1) % 12)));
+        assert!(!needs_one_channel(&renumbered(&ring, &[0, 2, 4, 6, 8, 10], numbers)));
+    }
+}
