@@ -39,6 +39,7 @@ pub(crate) struct Participant {
     pub failure_counts: FailureCounts,
     pub interruptions: Interruptions,
     pub disk_silence: Duration,
+    used: Duration,
     /// The listings that its disk has yet to make, each with when it was asked for, and how long the last one took.
     listings: Vec<(EpochId, Duration)>,
     listing_time: Duration,
@@ -112,6 +113,7 @@ impl Participant {
             is_listing: !self.listings.is_empty(),
             listing_time: self.listing_time,
             without_epoch: now - self.epoch_seen_at,
+            used: self.used,
             measurements,
         }
     }
@@ -194,6 +196,7 @@ impl Participant {
 
     fn start(&mut self, plan: &Arc<Plan>, config: &Config, out: &mut Outbox) {
         out.act(Action::Start(plan.clone(), self.suspicion(config) * timeouts::LINK_FACTOR));
+        self.etcd.inherit(&plan.heritage, config);
         // A disk that was lost or away catches up on the records that the others have.
         let mut known = Vec::from_iter(plan.origin.iter().map(|origin| &origin.commit).chain(&plan.latest));
         known.dedup_by_key(|commit| commit.checkpoint);
@@ -222,6 +225,9 @@ impl Participant {
         {
             self.recent_view_changes = 0;
             out.act(Action::Prune(retention));
+        }
+        if orders.to_announce.is_some() {
+            self.etcd.keep_heritage(out);
         }
         work.is_bound = out.lease.is_held_outside(plan, config);
         if let Some(roster) = heartbeat.roster.clone().filter(|_| !work.has_roster) {
@@ -334,6 +340,7 @@ impl Participant {
             (Input::EtcdMemberStopped(member), _) => self.etcd.note_stopped(now, member),
             (Input::Proposed(_, answer), _) => self.etcd.status.has_answered = answer.is_ok(),
             (Input::Announced(is_printed), _) => self.note_announced(is_printed),
+            (Input::Used(used), _) => self.used = used,
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
                 if let Some(last) = self.listings.iter().position(|&(epoch, _)| epoch == of) {
@@ -347,7 +354,8 @@ impl Participant {
                 if *activity == Activity::Listing(of) {
                     let whole = inventory.commits.iter().filter(|commit| !commit.is_abridged());
                     self.listed_records = whole.map(|commit| commit.checkpoint).collect();
-                    let report = Report { inventory, workers, stolen: config.stolen, history };
+                    let predecessors = self.etcd.status.agreed.predecessors.clone();
+                    let report = Report { inventory, workers, stolen: config.stolen, history, predecessors };
                     (self.report, self.next_plan) =
                         (Encoded::new(out.unique(), &report), Assembly::default());
                     let nothing = Receipt::default();
