@@ -18,5 +18,15 @@ have gained the sender's port. Peers that miss it also try 16 of those, in case 
 A peer that is down costs twice the dials. Nothing can listen on a machine all of whose ports are held, and a spare port is of no use if a firewall closes it.
 
 **Checked independently.** Hundreds of held spare ports on every machine kept hosts apart for minutes. A host that has moved now tries all of a missing peer's in order, 128 a second, or 25 if they
-are silent: `hosts_find_each_other_though_hundreds_of_their_spare_ports_were_held`. A port that the hosts file names is still waited for, which is a known issue. No fix has been tried; one might listen on a spare port until the named one is free. The user has chosen it,
-as a rule for a firewall, and a host that left it would be cut off for good where one that waits is not.
+are silent: `hosts_find_each_other_though_hundreds_of_their_spare_ports_were_held`.
+
+**A port that the hosts file names** was still waited for, so its holder kept the host out, and a small run from committing. That host now takes a spare port too, says so, and moves back once its own is free.
+Tests: `so_does_one_whose_line_names_the_port_that_is_held` and the one after it, and `a_host_listens_though_the_port_on_its_line_is_held`.
+
+- That alone made things worse behind a firewall that opens only the named port. The host was heard and given work but could not be called, so the run stood for 20 s and then left it out for minutes.
+  A host on a spare port now uses no link to a peer until that peer has called it back (`Channel::CallBack`, which is new in the protocol). Test: `a_host_behind_a_firewall_holds_nobody_up_…`.
+  There it counts as dead while its port is held, as before, and gives up after two minutes: the firewall leaves it no other place to listen.
+- The named port also kept out a second copy of the host, even if the first was paused. An abstract socket does that now, and counts only if its holder is the same user:
+  `a_second_copy_of_it_does_not_whichever_port_the_first_has`. If a stranger has taken its name, a copy is found only by dialling, as where no port is named.
+  That missed a copy on a later port than the first free one, and now tries all 16: `nor_does_a_copy_take_a_port_that_was_held_when_the_first_started`.
+- A peer that is down is now looked for on 16 spare ports a second even if its line names a port.

@@ -42,7 +42,13 @@ impl Listener {
             Error::BadInput(format!("{me} can't use the address {}: {error}", hosts[*me].name))
         })?;
         network.interface().warning.iter().cloned().for_each(&notify);
-        let port = wait_for_port(&network, inbox, notify)?;
+        let port = wait_for_port(&network, inbox, &notify)?;
+        if let (Some(named), Some(spare)) = (hosts[*me].named_port(), network.spare_port_in_use()) {
+            let named = hosts[*me].name.with_port(named);
+            notify(format!(
+                "{named} is in use by another program or run, so {me} listens on port {spare} until it is free"
+            ));
+        }
         let etcd = Etcd::new(settings, hosts, &network, credentials, folder)?;
         Ok(Some(Self { network, etcd, port }))
     }
@@ -68,6 +74,7 @@ impl Listener {
             Channel::Control => messages.accept(from, link),
             Channel::Events(epoch) => context.pending_links.accept(epoch, from, link),
             Channel::Bulk => _ = tokio::spawn(bulk_server::serve(context.clone(), from, link)),
+            Channel::CallBack => unreachable!("the network answers it"),
         }));
         Peers { messenger, etcd }
     }

@@ -61,6 +61,16 @@ impl Network {
         channel: Channel,
         limit: Duration,
     ) -> Result<Link, DialError> {
+        let link = self.find(peer, channel, limit).await?;
+        self.require_call_back(peer, limit).await.map(|()| link)
+    }
+
+    pub(crate) async fn find(
+        self: &Arc<Self>,
+        peer: HostId,
+        channel: Channel,
+        limit: Duration,
+    ) -> Result<Link, DialError> {
         let (location, ports) = (&self.locations[peer.index()], &self.hosts[peer].ports);
         let failed_scan = || location.failed_scan.lock().expect("nothing panics with the lock");
         let was_scanned = |interval| failed_scan().is_some_and(|at| at.elapsed() < interval);

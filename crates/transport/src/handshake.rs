@@ -15,6 +15,8 @@ pub enum Channel {
     Events(u64),
     /// One request and its response.
     Bulk,
+    /// Nothing but a request to dial the caller, who is on a spare port. It is closed once that has been tried.
+    CallBack,
 }
 
 /// What the hosts of a run have in common: the name of each such thing, and its fingerprint.

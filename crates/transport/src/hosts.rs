@@ -73,6 +73,13 @@ pub struct Host {
     pub rack: Option<String>,
 }
 
+impl Host {
+    /// The port that the user has chosen, if any.
+    pub fn named_port(&self) -> Option<u16> {
+        if let [port] = self.ports[..] { Some(port) } else { None }
+    }
+}
+
 /// Every host of a run, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hosts(pub Vec<Host>);

@@ -41,9 +41,13 @@ impl Network {
     /// Listens on the first of this host's ports that is free, or else on a spare one.
     pub async fn bind(&self) -> Result<TcpListener, BindError> {
         let (host, mut held, mut free) = (&self.hosts[self.me], Vec::new(), None);
+        let mark = match host.named_port() {
+            Some(port) => self.mark_as_running(port).await?,
+            None => None,
+        };
         for port in host.ports.iter().copied().chain(self.spare_ports(self.me)) {
             let address = host.name.with_port(port);
-            match self.socket(Some(port)).and_then(|socket| socket.listen(4096)) {
+            match self.listen(port) {
                 Ok(listener) => {
                     free = Some((port, listener));
                     break;
@@ -56,6 +60,9 @@ impl Network {
                 Err(error) => return Err(BindError::Other(address, error)),
             }
         }
+        let (port, listener) = free.ok_or_else(|| BindError::InUse(host.name.with_port(host.ports[0])))?;
+        // A copy may be on a later port, if this one was held when that started.
+        held.extend(host.ports.iter().skip(held.len() + 1));
         // The holders are asked together, since each may be silent.
         let find_copy = async |&port: &u16| {
             self.dial_port(self.me, port, Channel::Control, PROBE_TIMEOUT).await.ok().map(|_| port)
@@ -65,9 +72,13 @@ impl Network {
         {
             return Err(BindError::Duplicate(host.name.with_port(port)));
         }
-        let (port, listener) = free.ok_or_else(|| BindError::InUse(host.name.with_port(host.ports[0])))?;
         self.locations[self.me.index()].port.store(port, Relaxed);
+        mark.into_iter().for_each(|mark| _ = self.mark.set(mark));
         Ok(listener)
+    }
+
+    pub(crate) fn listen(&self, port: u16) -> io::Result<TcpListener> {
+        self.socket(Some(port))?.listen(4096)
     }
 
     /// Calls `on_link` with every link that another host of this run opens. It never returns.
@@ -76,19 +87,23 @@ impl Network {
         listener: TcpListener,
         on_link: impl Fn(HostId, Channel, Link) + Send + Sync + 'static,
     ) {
-        if !self.hosts[self.me].ports.contains(&self.locations[self.me.index()].port.load(Relaxed)) {
-            for peer in (0..self.hosts.0.len() as u32).map(HostId).filter(|&peer| peer != self.me) {
-                tokio::spawn(self.clone().keep_calling(peer));
-            }
-        }
-        let on_link = Arc::new(on_link);
-        let gate = self.gate.clone();
+        let (network, on_link) = (self.clone(), Arc::new(on_link));
         let on_admitted = move |stream| async move {
-            if let Ok(Ok(Some((theirs, link)))) = timeout(HANDSHAKE_TIMEOUT, self.accept(stream)).await {
-                on_link(theirs.from, theirs.channel, link);
+            if let Ok(Ok(Some((theirs, link)))) = timeout(HANDSHAKE_TIMEOUT, network.accept(stream)).await {
+                match theirs.channel {
+                    Channel::CallBack => network.call_back(theirs.from, theirs.port).await,
+                    channel => on_link(theirs.from, channel, link),
+                }
             }
         };
-        gate.serve(listener, on_admitted).await
+        let listener = match self.spare_port_in_use() {
+            None => listener,
+            Some(_) => tokio::select! {
+                () = self.gate.clone().serve(listener, on_admitted.clone()) => return,
+                named = self.stay_on_spare_port() => named,
+            },
+        };
+        self.gate.clone().serve(listener, on_admitted).await
     }
 
     /// Returns the link, unless the caller is a stranger. Even then it gets a hello, so that it can tell
@@ -99,12 +114,15 @@ impl Network {
         let theirs: Hello = link.receive_value().await?;
         self.note_round_trip(theirs.from, round_trip);
         let ours = self.hello(theirs.from, theirs.channel);
-        link.send_value(&ours).await?;
-        let is_peer = theirs.from != self.me && theirs.from.index() < self.hosts.0.len();
-        if !is_peer || ours.check(&theirs).is_err() {
-            return Ok(None);
+        let is_listed = theirs.from != self.me && theirs.from.index() < self.hosts.0.len();
+        let is_peer = is_listed && ours.check(&theirs).is_ok();
+        // This comes before the answer, upon which a peer that calls back says that it has.
+        if is_peer {
+            let location = &self.locations[theirs.from.index()];
+            location.port.store(theirs.port, Relaxed);
+            location.has_called.store(true, Relaxed);
         }
-        self.locations[theirs.from.index()].port.store(theirs.port, Relaxed);
-        Ok(Some((theirs, link)))
+        link.send_value(&ours).await?;
+        Ok(is_peer.then_some((theirs, link)))
     }
 }

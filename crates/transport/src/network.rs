@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
-use tokio::net::TcpSocket;
+use tokio::net::{TcpSocket, UnixListener};
 use tokio_rustls::TlsConnector;
 use warpsim_engine::HostId;
 
@@ -31,8 +31,10 @@ pub struct Network {
     pub(crate) counters: Arc<Counters>,
     /// See [`Self::round_trip`].
     pub(crate) round_trip_us: AtomicU64,
+    /// See [`Self::mark_as_running`].
+    pub(crate) mark: OnceLock<UnixListener>,
+    pub(crate) identity: Identity,
     interface: Interface,
-    identity: Identity,
 }
 
 /// Where a peer was last found.
@@ -42,6 +44,8 @@ pub(crate) struct PeerLocation {
     pub port: AtomicU16,
     /// Whether its spare ports are being tried now.
     pub is_searched: AtomicBool,
+    /// Whether it has ever opened a link to this host.
+    pub has_called: AtomicBool,
     /// When all its ports were last tried in vain.
     pub failed_scan: Mutex<Option<Instant>>,
 }
@@ -72,6 +76,7 @@ impl Network {
             gate: Gate::new(server, credentials.passes, STRANGERS),
             counters: Arc::default(),
             round_trip_us: AtomicU64::new(u64::MAX),
+            mark: OnceLock::new(),
             interface,
             identity,
         }))

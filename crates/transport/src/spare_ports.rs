@@ -3,17 +3,22 @@
 //! Its spare ports are a long sequence that only the secret's holders can foresee, and it takes the first that is free. It
 //! then calls every peer, since a hello says where its sender listens. Two hosts that have both had to move can't call each
 //! other, so whoever misses a peer also tries a few of its spare ports, and a host that has moved itself tries them all.
+//!
+//! A port that the hosts file names may be the only one that a firewall leaves open, so its host takes it once it is free.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use rustix::process::geteuid;
+use tokio::net::{TcpListener, UnixListener, UnixStream};
 use tokio::task::JoinSet;
 use warpsim_engine::HostId;
 
-use crate::{Channel, Network};
+use crate::{BindError, Channel, DialError, Network};
 
 /// The first few are among etcd's, which a firewall must leave open anyway.
 const NEAR: Range<u16> = 12_000..16_000;
@@ -31,19 +36,73 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const CALL_PAUSE: Duration = Duration::from_millis(250);
 
 impl Network {
-    /// A host whose line names a port has no others.
     fn spare_port(&self, host: HostId, number: u32) -> Option<u16> {
         let hash = blake3::keyed_hash(&self.port_key, &[host.0.to_le_bytes(), number.to_le_bytes()].concat());
         let (range, bits) = (if number < NEAR_COUNT { NEAR } else { FAR }, hash.as_bytes());
         let port = range.start + u16::from_le_bytes([bits[0], bits[1]]) % range.len() as u16;
         let mut neighbours = self.hosts.0.iter().filter(|other| other.name == self.hosts[host].name);
-        (self.hosts[host].ports.len() > 1 && neighbours.all(|other| !other.ports.contains(&port)))
-            .then_some(port)
+        neighbours.all(|other| !other.ports.contains(&port)).then_some(port)
     }
 
     /// A host's, in the order in which it tries them.
     pub(crate) fn spare_ports(&self, host: HostId) -> impl Iterator<Item = u16> {
         (0..1 << COUNT_BITS).filter_map(move |number| self.spare_port(host, number))
+    }
+
+    /// The port that this host listens on, if that is a spare one.
+    pub fn spare_port_in_use(&self) -> Option<u16> {
+        let port = self.locations[self.me.index()].port.load(Relaxed);
+        (!self.hosts[self.me].ports.contains(&port)).then_some(port)
+    }
+
+    /// Keeps out a second copy of a host whose line names a port. Asking that port's holder is not enough: the first copy
+    /// may be paused, or on a spare port. The mark is an abstract socket, which goes with its process and carries nothing.
+    /// Anyone can take its name, so it counts only if it is this user's.
+    pub(crate) async fn mark_as_running(&self, port: u16) -> Result<Option<UnixListener>, BindError> {
+        let address = self.hosts[self.me].name.with_port(port);
+        let host = format!("{address} {:?}", self.identity);
+        let name = format!("\0warpsim-{}", blake3::keyed_hash(&self.port_key, host.as_bytes()));
+        let holder = match UnixListener::bind(&name) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => UnixStream::connect(&name).await,
+            mark => return Ok(mark.ok()),
+        };
+        match holder.and_then(|holder| holder.peer_cred()) {
+            Ok(holder) if holder.uid() == geteuid().as_raw() => Err(BindError::Duplicate(address)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Keeps all peers told of this host's spare port. It returns once the host has the port that its line names.
+    pub(crate) async fn stay_on_spare_port(self: &Arc<Self>) -> TcpListener {
+        let peers = (0..self.hosts.0.len() as u32).map(HostId).filter(|&peer| peer != self.me);
+        let _calls = JoinSet::from_iter(peers.map(|peer| self.clone().keep_calling(peer)));
+        let Some(port) = self.hosts[self.me].named_port() else { return std::future::pending().await };
+        loop {
+            tokio::time::sleep(CALL_PAUSE).await;
+            if let Ok(listener) = self.listen(port) {
+                self.locations[self.me.index()].port.store(port, Relaxed);
+                return listener;
+            }
+        }
+    }
+
+    /// Fails if this host is on a spare port, and the peer can't dial it there. A host that could be heard but not called
+    /// would be given work, and would hold the run up until it was left out for a long time.
+    pub(crate) async fn require_call_back(&self, peer: HostId, limit: Duration) -> Result<(), DialError> {
+        let location = &self.locations[peer.index()];
+        let is_in_reach = || self.spare_port_in_use().is_none() || location.has_called.load(Relaxed);
+        if !is_in_reach() {
+            let mut request =
+                self.dial_port(peer, location.port.load(Relaxed), Channel::CallBack, limit).await?;
+            _ = request.reader.receive(limit * 3).await;
+        }
+        let why = "it can't reach this host's spare port";
+        is_in_reach().then_some(()).ok_or_else(|| DialError::Unreachable(io::Error::other(why)))
+    }
+
+    /// Answers [`Channel::CallBack`].
+    pub(crate) async fn call_back(&self, peer: HostId, port: u16) {
+        _ = self.dial_port(peer, port, Channel::Control, CALL_TIMEOUT).await;
     }
 
     /// Tries a peer's spare ports in their order, until it is found there or elsewhere.
@@ -77,11 +136,11 @@ impl Network {
     }
 
     /// Keeps a peer told of this host's port. The link is silent, so it ends when the peer does or finds it idle.
-    pub(crate) async fn keep_calling(self: Arc<Self>, peer: HostId) {
+    async fn keep_calling(self: Arc<Self>, peer: HostId) {
         let mut walk = JoinSet::new();
         loop {
             _ = walk.try_join_next();
-            match self.dial(peer, Channel::Control, CALL_TIMEOUT).await {
+            match self.find(peer, Channel::Control, CALL_TIMEOUT).await {
                 Ok(mut link) => {
                     walk.abort_all();
                     _ = link.reader.receive(CALL_TIMEOUT).await;
@@ -99,12 +158,16 @@ mod tests {
     use super::*;
     use crate::{Credentials, Secret};
 
-    /// Two hosts, on addresses that no other test has.
     fn pair(port: &str) -> [Arc<Network>; 2] {
+        [0, 1].map(maker(port))
+    }
+
+    /// Makes either of two hosts, on addresses that no other test has.
+    fn maker(port: &str) -> impl Fn(u32) -> Arc<Network> {
         let ([a, b, ..], credentials) =
             (crate::random().to_le_bytes(), Credentials::derive(&Secret::generate()));
         let hosts = [2, 3].map(|last| format!("127.{}.{b}.{last}{port}", a | 1)).join("\n");
-        [0, 1].map(|me| Network::new(HostId(me), hosts.parse().unwrap(), &credentials, Vec::new()).unwrap())
+        move |me| Network::new(HostId(me), hosts.parse().unwrap(), &credentials, Vec::new()).unwrap()
     }
 
     fn hold(network: &Network, count: usize) -> Vec<std::net::TcpListener> {
@@ -132,12 +195,49 @@ mod tests {
         tokio::time::timeout(Duration::from_secs(120), meeting).await.unwrap();
     }
 
-    /// This is still open.
+    async fn meet(from: &Arc<Network>, port: u16) {
+        let meeting = async {
+            while from.dial(HostId(1), Channel::Control, CALL_TIMEOUT).await.is_err()
+                || from.locations[1].port.load(Relaxed) != port
+            {
+                tokio::time::sleep(CALL_PAUSE).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), meeting).await.unwrap();
+    }
+
     #[tokio::test]
-    #[should_panic(expected = "InUse")]
     async fn a_host_listens_though_the_port_on_its_line_is_held() {
-        let [network, _] = pair(":7411");
-        let _held = hold(&network, 1);
-        network.bind().await.unwrap();
+        let [peer, host] = pair(":7411");
+        let held = hold(&host, 1);
+        for network in [&peer, &host] {
+            tokio::spawn(network.clone().serve(network.bind().await.unwrap(), |_, _, _| {}));
+        }
+        meet(&peer, host.spare_port_in_use().unwrap()).await;
+        drop(held);
+        meet(&peer, 7411).await;
+    }
+
+    /// The first copy does not answer, as if it were paused.
+    #[tokio::test]
+    async fn a_second_copy_of_it_does_not_whichever_port_the_first_has() {
+        for held in [0, 1] {
+            let copy = maker(":7411");
+            let first = copy(0);
+            let held = hold(&first, held);
+            let _listener = first.bind().await.unwrap();
+            drop(held);
+            assert!(matches!(copy(0).bind().await, Err(BindError::Duplicate(_))));
+        }
+    }
+
+    #[tokio::test]
+    async fn nor_does_a_copy_take_a_port_that_was_held_when_the_first_started() {
+        let copy = maker("");
+        let first = copy(0);
+        let held = hold(&first, 1);
+        tokio::spawn(first.clone().serve(first.bind().await.unwrap(), |_, _, _| {}));
+        drop(held);
+        assert!(matches!(copy(0).bind().await, Err(BindError::Duplicate(_))));
     }
 }

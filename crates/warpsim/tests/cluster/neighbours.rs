@@ -1,9 +1,13 @@
 //! Runs that share machines. None may disturb another.
 
 use std::fs;
-use std::process::Command;
+use std::io::Read;
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
 
-use crate::site::{SCENARIO, Site, WARPSIM};
+use serde_json::Value;
+
+use crate::site::{SCENARIO, Site, WARPSIM, has_root};
 use crate::wiring::Wiring;
 
 /// Another site on the first one's machines, with the same secret, as one user's runs have.
@@ -44,10 +48,44 @@ fn hosts_that_find_a_stranger_at_a_peers_address_say_so_and_go_on() {
     (1..5).for_each(|host| second.start(host));
     await_complaint(&mut second, "it has another hosts file");
     second.start(0);
-    await_complaint(&mut second, "waiting to listen");
+    await_complaint(&mut second, "until it is free");
+    let named = format!("{}:7411", first.wiring.address(0));
     first.finish();
+    second.wait_until("it has the port that its line names", |_| TcpStream::connect(&named).ok());
     second.await_commit();
     second.finish();
+}
+
+#[test]
+fn a_host_behind_a_firewall_holds_nobody_up_while_its_port_is_held_and_works_once_it_is_free() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::namespaces(4));
+    let lines = String::from_iter((0..4).map(|host| site.wiring.address(host) + ":7411\n"));
+    fs::write(site.path("hosts"), lines).unwrap();
+    site.start_all();
+    site.survive(3, |site| site.kill(0));
+    site.wiring.open_only(0, 7411);
+    let hold =
+        "import os, socket; os.setuid(65534); port = socket.create_server(('', 7411)); print(); input()";
+    let mut stranger = site.wiring.command(0, "python3");
+    stranger.args(["-uc", hold]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    let mut stranger = stranger.spawn().unwrap();
+    stranger.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let (earlier, said) = (site.lines().len(), site.stderr().len());
+    site.start(0);
+    await_complaint(&mut site, "until it is free");
+    let has_host_0 = |line: &Value| {
+        line["type"] == "started" && line["hosts"].as_array().unwrap().iter().any(|it| it["host"] == 0)
+    };
+    site.wait_until("it is alone", |site| site.stderr()[said..].contains("1 of 4 are here").then_some(()));
+    site.await_commit();
+    assert!(!site.lines()[earlier..].iter().any(|(_, line)| has_host_0(line)));
+    stranger.kill().and(stranger.wait()).unwrap();
+    site.await_line("started", has_host_0);
+    site.await_commit();
+    site.finish();
 }
 
 #[test]

@@ -91,6 +91,12 @@ impl Wiring {
         self.nft(host, "add rule ip faults input iif wire tcp flags & (syn | ack) == syn drop");
     }
 
+    /// Likewise for all but one of its ports.
+    pub fn open_only(&self, host: usize, port: u16) {
+        let others = format!("iif wire tcp dport != {port} tcp flags & (syn | ack) == syn");
+        self.nft(host, &format!("add rule ip faults input {others} drop"));
+    }
+
     pub fn partition(&self, one: &[usize], other: &[usize]) {
         self.mute(one, other);
         self.mute(other, one);

@@ -8,7 +8,11 @@ use crate::desk::Desk;
 use crate::other_users::{as_stranger, has_root};
 
 /// A run of three hosts commits only if all of them take part, each with a member of etcd.
-fn commits_though_a_stranger_holds(ports: impl Iterator<Item = u16> + Clone + Send, machines: &[usize]) {
+fn commits_though_a_stranger_holds(
+    named: &str,
+    ports: impl Iterator<Item = u16> + Clone + Send,
+    machines: &[usize],
+) {
     if !has_root() {
         return;
     }
@@ -23,22 +27,32 @@ fn commits_though_a_stranger_holds(ports: impl Iterator<Item = u16> + Clone + Se
         .flat_map(move |name| ports.clone().map(move |port| (name, port)));
     let _held = as_stranger(|| Vec::from_iter(places.filter_map(|place| TcpListener::bind(place).ok())));
     let desk = Desk::new();
-    desk.write("hosts.txt", &names.join("\n"));
+    desk.write("hosts.txt", &names.map(|name| name + named).join("\n"));
     let run = desk.run("--hosts hosts.txt --launch env --workers 3 --out out --until 10us");
     assert_eq!(run.times("commit").last(), Some(&10));
 }
 
 #[test]
 fn a_host_takes_part_though_all_its_ports_are_held() {
-    commits_though_a_stranger_holds(7411..7427, &[2]);
+    commits_though_a_stranger_holds("", 7411..7427, &[2]);
 }
 
 #[test]
 fn so_do_all_hosts_though_none_can_be_called_on_its_own_ports() {
-    commits_though_a_stranger_holds(7411..7427, &[0, 1, 2]);
+    commits_though_a_stranger_holds("", 7411..7427, &[0, 1, 2]);
 }
 
 #[test]
 fn so_does_one_whose_ports_for_etcd_are_all_held_too() {
-    commits_though_a_stranger_holds((7411..7427).chain(12_000..16_000), &[1]);
+    commits_though_a_stranger_holds("", (7411..7427).chain(12_000..16_000), &[1]);
+}
+
+#[test]
+fn so_does_one_whose_line_names_the_port_that_is_held() {
+    commits_though_a_stranger_holds(":7411", 7411..7412, &[1]);
+}
+
+#[test]
+fn so_do_all_hosts_whose_lines_name_ports_that_are_held() {
+    commits_though_a_stranger_holds(":7411", 7411..7412, &[0, 1, 2]);
 }
