@@ -10,10 +10,14 @@ so another run's count for nothing if they are copied along.
 
 **Test.** `folders/users_files.rs`: `another_runs_verdict_is_never_taken_for_a_stopped_runs` and `nor_for_a_row_of_a_sweep`.
 
-**Cost.** `run` refuses a finished folder whose verdict or `job.json` has been edited, or that was copied without `warpsim-receipts`, since nothing else ties a result to its job.
-`report`, `explain` and `verify` read it as before, and the first two believe it. Each look at a receipt hashes `job.json`.
+**Cost.** `run` refuses a finished folder whose verdict or whose job's values have been edited, or that was copied without `warpsim-receipts`, since nothing else ties a result to its job.
+`report`, `explain` and `verify` read it as before, and the first two believe it.
 
 **Checked independently.** A colleague's `report`, `explain`, `verify` and `--from`, a damaged `job.json` in a stopped run, sweeps that were resumed, shared or of 120 runs under 64 open files,
-`saturate` and a wiped store held. A `job.json` that was only laid out afresh voided the receipts too. They now leave out the white space between its tokens
-(`a_run_is_still_over_once_its_job_has_been_laid_out_afresh`); any other edit, such as sorting its keys, still voids them.
+`saturate` and a wiped store held. A `job.json` that was only laid out afresh voided the receipts too. They then left out the white space between its tokens
+(`a_run_is_still_over_once_its_job_has_been_laid_out_afresh`).
 That was checked in its turn. Compact, tabbed and padded jobs, and a sweep's with other line ends, were known. Another run's verdict with its receipts, and an edited one, were still refused.
+
+**Sorting its keys**, or escaping its strings otherwise, still voided them, though the folder's claim accepted the file. And every look at a receipt hashed all of it. Receipts now go by the job's
+fingerprint and build, as the claim does, and a process parses the file again only if its inode, size or time of change differs. It holds the job a second time for that moment.
+Tests: `or_rewritten_with_the_same_values_but_not_with_others`, `a_job_is_read_once_for_all_its_receipts_and_again_if_it_changes`.

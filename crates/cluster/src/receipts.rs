@@ -4,10 +4,15 @@
 //! crash leaves has a receipt, and only a file that has one is ever replaced, removed or taken for the run's verdict. Receipts
 //! stay, since hosts that share the folder may be publishing at once.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
+use serde::{Deserialize, Serialize};
+use warpsim_runtime::Job;
 use warpsim_store::{entries_of, own, unless_absent};
 
 /// The folder that holds them. It is not hidden, so that `cp -r DIR/*` takes it along.
@@ -20,27 +25,42 @@ const MOST_HASHED: u64 = 16 << 20;
 fn receipt(out: &Path, name: &Path, mut contents: impl Read + Seek) -> io::Result<PathBuf> {
     let (mut hasher, length) = (blake3::Hasher::new(), contents.seek(SeekFrom::End(0))?);
     // Another job's receipts count for nothing, should they be copied here or left behind.
-    if let Some(job) = unless_absent(own::open(&out.join(JOB)))? {
-        hash_without_layout(job, &mut hasher)?;
-    }
+    hasher.update(name_job(out)?.as_bytes());
     contents.seek(SeekFrom::Start(length.saturating_sub(MOST_HASHED)))?;
     hasher.update(&length.to_le_bytes()).update(name.as_os_str().as_encoded_bytes());
     Ok(out.join(RECEIPTS).join(&hasher.update_reader(contents)?.finalize().to_hex()[..32]))
 }
 
-/// Leaves out the white space between JSON's tokens, which an editor may change. A job may be too large to parse each time.
-fn hash_without_layout(mut json: impl Read, hasher: &mut blake3::Hasher) -> io::Result<()> {
-    let (mut chunk, mut is_in_string, mut is_escaped) = (Vec::new(), false, false);
-    while json.by_ref().take(1 << 16).read_to_end(&mut chunk)? > 0 {
-        chunk.retain(|&byte| {
-            is_in_string ^= byte == b'"' && !is_escaped;
-            is_escaped = byte == b'\\' && !is_escaped;
-            is_in_string || !byte.is_ascii_whitespace()
-        });
-        hasher.update(&chunk);
-        chunk.clear();
+/// `job.json`.
+#[derive(Serialize, Deserialize)]
+pub struct JobFile {
+    /// Whose the folder is.
+    #[serde(flatten)]
+    pub job: Job,
+    /// The build that runs it. Early versions of the program left it out.
+    #[serde(default)]
+    pub build: String,
+}
+
+/// Names the folder's job by its values, so that a tool may rewrite the file in another layout. A job that is missing or
+/// damaged has an empty name. The file may hold a large trace, so it is read only if it has changed.
+fn name_job(out: &Path) -> io::Result<String> {
+    /// A file's device, inode and size, and the time of its last change.
+    type Version = (u64, u64, u64, i64, i64);
+    static NAMES: Mutex<BTreeMap<Version, String>> = Mutex::new(BTreeMap::new());
+    let names = || NAMES.lock().unwrap_or_else(PoisonError::into_inner);
+    let Some(file) = unless_absent(own::open(&out.join(JOB)))? else { return Ok(String::new()) };
+    let version = file.metadata().map(|it| (it.dev(), it.ino(), it.len(), it.ctime(), it.ctime_nsec()))?;
+    if let Some(name) = names().get(&version) {
+        return Ok(name.clone());
     }
-    Ok(())
+    let name = match serde_json::from_reader(BufReader::new(file)) {
+        Ok(JobFile { job, build }) => job.fingerprint() + &build,
+        Err(error) if error.is_io() => return Err(error.into()),
+        Err(_) => return Ok(String::new()),
+    };
+    names().insert(version, name.clone());
+    Ok(name)
 }
 
 /// Syncs the receipts of outputs that are about to get these names.
@@ -107,15 +127,29 @@ pub fn withdraw_output(out: &Path, name: &str) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::write_output;
+
+    fn write_job(out: &Path, trace: &str) {
+        let job = format!(r#"{{"model": "a", "version": 1, "scenario": "", "files": {{"a": "{trace}"}}}}"#);
+        fs::write(out.join(JOB), job).unwrap();
+    }
+
+    fn bytes_read_by_this_thread() -> usize {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+    }
 
     #[test]
-    fn only_the_white_space_in_a_jobs_strings_counts() {
-        let hash = |json: &str| {
-            let mut hasher = blake3::Hasher::new();
-            hash_without_layout(json.as_bytes(), &mut hasher).unwrap();
-            hasher.finalize()
-        };
-        assert_eq!(hash(r#"{ "a\\": [1, 2] }"#), hash(r#"{"a\\":[1,2]}"#));
-        assert_ne!(hash(r#"["\"1 23"]"#), hash(r#"["\"12 3"]"#));
+    fn a_job_is_read_once_for_all_its_receipts_and_again_if_it_changes() {
+        let (out, trace) = (tempfile::tempdir().unwrap(), "1 23".repeat(1 << 18));
+        write_job(out.path(), &trace);
+        let before = bytes_read_by_this_thread();
+        for name in ["summary.txt", "run.json"] {
+            write_output(out.path(), name, b"text").unwrap();
+            assert!(is_written(out.path(), name));
+        }
+        assert!(bytes_read_by_this_thread() - before < 2 * trace.len());
+        write_job(out.path(), &trace.replace(' ', ""));
+        assert!(!is_written(out.path(), "run.json"));
     }
 }

@@ -1,5 +1,9 @@
 //! No command writes over a file that it did not make, or removes one.
 
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+
 use crate::desk::{Desk, wait_until};
 
 const WORK: &str = "a week's work";
@@ -240,4 +244,23 @@ fn a_run_is_still_over_once_its_job_has_been_laid_out_afresh() {
     desk.write("out/job.json", &desk.read("out/job.json").replace('\n', "\r\n"));
     let again = desk.call("run design.toml --json --workers 1 --out out");
     assert!(again.ends_with(0, "").stdout.contains("already_finished"));
+}
+
+#[test]
+fn or_rewritten_with_the_same_values_but_not_with_others() {
+    let desk = Desk::new();
+    let rewrite = |out: &str| {
+        let job: BTreeMap<String, Value> =
+            serde_json::from_str(&desk.read(&format!("{out}/job.json"))).unwrap();
+        let sorted = serde_json::to_string(&job).unwrap();
+        desk.write(&format!("{out}/job.json"), &sorted.replace("hyperx", r"\u0068yperx"));
+    };
+    desk.run("--workers 1 --out out --until 5us");
+    rewrite("out");
+    assert_eq!(desk.run("--workers 1 --out out").times("resumed"), [5]);
+    desk.run("--workers 1 --out other --set seed=7");
+    rewrite("other");
+    assert!(desk.run("--workers 1 --out other --set seed=7").stdout.contains("already_finished"));
+    desk.shell("cp other/job.json out");
+    desk.call("run design.toml --workers 1 --out out --set seed=7").ends_with(2, "in the way");
 }
