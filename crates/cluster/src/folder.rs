@@ -7,6 +7,7 @@
 //! .lock            locked while a host uses the folder
 //! log              what the host has done, and why
 //! uses-store       there if checkpoints go to a shared store
+//! inode            the folder's number, by which a copy of it knows that it is one
 //! peers            the hosts that may keep checkpoints in another DIR, one a line
 //! probe            synced every second, to see that the disk answers
 //! etcd.json        which etcd the run has, and which hosts files it has had
@@ -14,7 +15,7 @@
 //! ```
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -32,6 +33,7 @@ use crate::{Completion, Error, Place, Tenancy, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
+const INODE: &str = "inode";
 const PEERS: &str = "peers";
 const LOG: &str = "log";
 const COMPLETION: &str = "completion";
@@ -206,6 +208,7 @@ impl Folder {
         let name_of = |host: HostId| Some(hosts?.0.get(host.index())?.name.as_str());
         let unusable =
             |error| Error::Other(format!("can't take over the checkpoints in {}: {error}", out.display()));
+        forget_claims_if_copied(&self.path, job).map_err(unusable)?;
         let last_user = |folder: &Path| own::read_to_string(&folder.join(MACHINE)).ok();
         let folders = Folder::all(out).map_err(unusable)?.into_iter();
         let folders = Vec::from_iter(folders.map(|(host, folder)| (host, last_user(&folder), folder)));
@@ -220,6 +223,7 @@ impl Folder {
                 && own::require(folder, STORE_LEVELS).is_ok()
                 && let Ok(Some(idle)) = Lock::try_take(&folder.join(LOCK), true)
             {
+                forget_claims_if_copied(folder, job).map_err(unusable)?;
                 let theirs = folder.join(job);
                 match (idle.is_enforced, name_of(*host)) {
                     // If the disk is shared after all, the host that is listed must still find its files.
@@ -237,4 +241,18 @@ impl Folder {
         Store::remove_partial_files(&mine);
         Store::folder(&mine).map_err(Error::other)
     }
+}
+
+/// The epochs that a copy of a host's folder has [claimed](Store::claim) are the original's, which may still be working in
+/// them, and still needs their checkpoints.
+fn forget_claims_if_copied(folder: &Path, job: &str) -> io::Result<()> {
+    let inode = fs::metadata(folder)?.ino().to_string();
+    match own::read_to_string(&folder.join(INODE)) {
+        Ok(noted) if noted == inode => return Ok(()),
+        Ok(_) => Store::forget_claims(&folder.join(job))?,
+        // It was made anew under its host, or is new.
+        Err(_) => {}
+    }
+    _ = write_atomically(folder, INODE, inode.as_bytes());
+    Ok(())
 }

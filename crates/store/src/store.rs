@@ -155,6 +155,15 @@ impl Store {
         }
     }
 
+    /// Gives up all of a folder's [claims](Self::claim).
+    pub fn forget_claims(folder: &std::path::Path) -> io::Result<()> {
+        let claims = folder.join(name::EPOCHS);
+        for claim in entries_of(&claims)? {
+            fs::remove_file(claim.path())?;
+        }
+        crate::unless_absent(fs::File::open(claims))?.map_or(Ok(()), |claims| claims.sync_all())
+    }
+
     /// The latest time that a commit record in this folder is named for, even one that is damaged.
     pub fn last_recorded(folder: &std::path::Path) -> io::Result<Time> {
         let names = entries_of(&folder.join(name::COMMITS))?.into_iter().map(|entry| entry.file_name());

@@ -4,8 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::process::Signal;
+use warpsim_store::Store;
+
 use crate::files::{checkpoint_files_in, flip_a_bit, json_in, pieces_in, whole};
-use crate::site::{SCENARIO, Site, WARPSIM};
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::{Wiring, shell};
 
 const MICROSECOND: u64 = 1_000_000;
@@ -105,6 +108,38 @@ fn so_is_one_that_has_only_copied_an_earlier_checkpoint_of_that_run() {
         let command = format!("run --workers 1 --until {until}ps --run-name {name}");
         assert_eq!(run_program(&mut site, WARPSIM.as_ref(), 1, &command), Some(status));
     }
+}
+
+#[test]
+fn a_copy_of_a_folder_prunes_none_of_the_originals_checkpoints() {
+    let mut site = with_store(1);
+    run(&mut site, 0, &format!("{BY_HAND} --workers 2 --until 20us"));
+    let originals = checkpoint_files_in(&site.path("store"));
+    shell(&format!("cp -a {:?} {:?}", site.disk(0), site.disk(1)));
+    go_on(&mut site, 1, BY_HAND);
+    assert!(originals.iter().all(|file| file.exists()));
+    assert_eq!(checkpoint_files_in(&site.path("store")).len(), originals.len() + 2);
+    run(&mut site, 0, &format!("{BY_HAND} --workers 2 --until 25us --run-name original"));
+    assert!(times(&site, 0, "resumed").contains(&20) && !site.has_recomputed());
+}
+
+#[test]
+fn nor_does_it_answer_with_a_commit_that_the_original_has_made_since() {
+    let mut site = with_store(1);
+    site.run(&["--workers", "1", "--run-name", "first"]);
+    site.await_commit();
+    signal(&site.pid(0), Signal::STOP);
+    // A write that was under way may still end.
+    shell(&format!("until cp -aT {:?} {:?}; do :; done", site.disk(0), site.disk(1)));
+    signal(&site.pid(0), Signal::CONT);
+    let copied = fs::read_dir(site.disk(1).join("hosts/0")).unwrap();
+    let copied = copied.filter_map(|entry| Store::last_recorded(&entry.unwrap().path()).ok()).max();
+    let until = copied.unwrap().0 + 1;
+    site.await_line("commit", |line| line["time_ps"].as_u64() > Some(until));
+    site.cut_power();
+    site.assert_no_process_is_left();
+    let command = format!("run --workers 1 --until {until}ps --run-name first");
+    assert_eq!(run_program(&mut site, WARPSIM.as_ref(), 1, &command), Some(2));
 }
 
 #[test]

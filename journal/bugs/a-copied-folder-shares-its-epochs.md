@@ -1,0 +1,15 @@
+# A copy of a folder took the original's epochs for its own
+
+**How it showed.** Found by reading. It takes a `--store` and one name for both runs, which hosts that are started by hand have by default. The copy went on, and removed
+the checkpoints of the original's last commit, which then had to compute all again to stop before the copy's time. And a copy that was made while its run went on
+answered an `--until` with the original's later commit and status 0, where any other folder is refused.
+
+**Cause.** A host notes on its disk the epochs that it joins, and [prunes](l8-runs-delete-each-others-checkpoints.md) and [owns](own-commit-taken-for-anothers.md) what those put in the store. The notes were copied too.
+
+**Fix.** A host's folder has a note of its own inode. A host that finds another number there forgets the folder's epochs before it does anything else, and so does one that takes the folder over.
+Without a store, or under another name, the two never shared anything: epochs are random, and each resumes in a new one.
+
+**Test.** In the cluster suite: `stores::a_copy_of_a_folder_prunes_none_of_the_originals_checkpoints`, `nor_does_it_answer_with_a_commit_that_the_original_has_made_since`.
+
+**Cost.** Hosts' folders gain `inode`, at one write for each new folder. A folder that is moved to another file system, or whose file system does not keep inodes' numbers, looks like a copy: up to three checkpoints stay in
+the store. A clone of a whole disk keeps the numbers, so give it another `--run-name`.
