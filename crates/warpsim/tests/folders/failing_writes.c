@@ -1,11 +1,13 @@
 // Makes one call fail, of those that FAILING_CALL names (write, sync, close or rename) on files under FAILING_PATH.
 // The file FAILING_COUNT grows by a byte with each such call, and the one that makes it FAILING_TURN bytes long fails.
 // A write stores half of its bytes, and the next one to that file fails. A sync or a close loses half of the file.
+// The call "crash" is a rename that is done, after which the process is killed.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -62,6 +64,10 @@ int close(int file) {
 }
 
 int rename(const char *from, const char *to) {
+    if (is_turn("crash")) {
+        NEXT(rename)(from, to);
+        kill(getpid(), SIGKILL);
+    }
     if (!is_turn("rename")) return NEXT(rename)(from, to);
     errno = EIO;
     return -1;

@@ -94,3 +94,24 @@ fn output_that_is_lost_when_its_file_is_closed_is_a_failure() {
     let finished = call_with_fault(&desk(), "schema", ("close", ".stdout"), 1);
     finished.expect("it closes its output").ends_with(1, "standard output");
 }
+
+#[test]
+fn an_output_that_got_its_name_just_before_a_crash_is_not_taken_for_the_users() {
+    let desk = desk();
+    for flags in ["--sequential", "--sequential --until 20us"] {
+        let run = format!("run design.toml --out out {flags}");
+        desk.shell("rm -rf out");
+        desk.call(&run).ends_with(0, "");
+        let sound = outputs(&desk);
+        for turn in 1.. {
+            desk.shell("rm -r out");
+            let Some(crashed) = call_with_fault(&desk, &run, ("crash", ""), turn) else {
+                assert!(turn > 1);
+                break;
+            };
+            assert_eq!(crashed.status, None);
+            desk.call(&run).ends_with(0, "");
+            assert!(outputs(&desk) == sound, "crash {turn} has spoilt the files of `{run}`");
+        }
+    }
+}

@@ -79,5 +79,10 @@ fn studies_in_a_colleagues_folder_name_it_as_the_user_did() {
         let out = format!("scratch/theirs/{}", &command[..5]);
         let study = desk.call(&format!("{command} --workers 2 --out {out}")).ends_with(0, "");
         assert!(study.stdout.contains(&out) && !study.stdout.contains("/proc"), "{}", study.stdout);
+        // So does an error, which comes after the folder is held.
+        desk.shell(&format!("cd {out}; for run in runs/*; do rm -f $run/probe.json $run/result.json; echo mine > $run/summary.txt; done"));
+        let failed = desk.call(&format!("{command} --workers 2 --out {out}"));
+        let said = failed.stdout + &failed.stderr;
+        assert!(said.contains(&format!("{out}/runs")) && !said.contains("/proc"), "{said}");
     }
 }
