@@ -31,6 +31,9 @@ use warpsim_transport::Hosts;
 use crate::removal::LOCK;
 use crate::{Completion, Error, Place, Tenancy, saved_name, write_atomically};
 
+/// The file in a [launcher's folder](Folder::of_launcher) that holds the run's secret.
+pub const SECRET: &str = "secret";
+
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
 const INODE: &str = "inode";

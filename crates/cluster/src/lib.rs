@@ -41,7 +41,7 @@ pub use build::{build_hash, saved_name};
 pub use completion::Completion;
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};
 pub use etcd::require_program as require_etcd;
-pub use folder::{Folder, lock};
+pub use folder::{Folder, SECRET, lock};
 pub use host::{Host, StopHandle};
 pub use memory::last_recorded;
 pub use outcome::{Outcome, Publisher, RunStatistics};

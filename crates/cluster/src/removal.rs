@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use warpsim_model::Time;
 use warpsim_store::{Store, entries_of, held, own};
 
-use crate::{Error, write_atomically};
+use crate::{Error, FINAL_FILES, Folder, SECRET, write_atomically};
 
 /// The file that is locked, in a run's folder and in a host's.
 pub const LOCK: &str = ".lock";
@@ -41,7 +41,7 @@ pub fn note_unmarked_removal(out: &Path, job: &str) -> io::Result<()> {
             && Store::lacks_a_part(&store)
             && Store::last_recorded(&store).is_ok_and(|last| last > Time::ZERO)
     };
-    if hosts.chain([(out.join("launcher"), "secret")]).any(is_remade) { note_removal(out) } else { Ok(()) }
+    if hosts.chain([(Folder::of_launcher(out), SECRET)]).any(is_remade) { note_removal(out) } else { Ok(()) }
 }
 
 /// Refuses an `until` that is before a marked folder's last commit, which is at `floor`, or before its verdict.
@@ -55,8 +55,8 @@ pub fn refuse_removed_run(out: &Path, until: Option<Time>, floor: Time) -> Resul
         let verdict = own::read(&out.join(name)).ok().and_then(|text| serde_json::from_slice(&text).ok());
         verdict.is_some_and(|verdict: serde_json::Value| verdict[key].as_u64() >= Some(until.0))
     };
-    let verdicts = [("result.json", "end_time_ps"), ("diagnostic.json", "time_ps")];
-    if floor <= until && !verdicts.into_iter().any(is_too_late) {
+    let mut verdicts = FINAL_FILES.into_iter().zip(["end_time_ps", "time_ps"]);
+    if floor <= until && !verdicts.any(is_too_late) {
         return Ok(());
     }
     Err(Error::BadInput(format!(

@@ -156,10 +156,7 @@ fn save(out: &Path, name: &str, contents: &str) -> Result<(), Failure> {
     let written = write_output(out, name, contents.as_bytes());
     let is_refused =
         written.as_ref().is_err_and(|it| matches!(it.kind(), PermissionDenied | ReadOnlyFilesystem));
-    if written.is_err() && !is_refused {
-        directory::require_replaceable(out, &[name])?;
-    }
-    match written.while_(format_args!("writing {}", out.join(name).display())) {
+    match directory::blame_users_file(out, written, format_args!("writing {}", out.join(name).display())) {
         Err(failure) if is_refused => {
             display::warn(&format!("warning: {failure}"));
             Ok(())

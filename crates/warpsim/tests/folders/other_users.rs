@@ -11,7 +11,7 @@ use std::thread;
 use rustix::fs::FlockOperation;
 use rustix::process::{Pid, Signal, Uid, geteuid, kill_process};
 
-use crate::desk::{Desk, wait_until};
+use crate::desk::{Desk, Finished, wait_until};
 
 const STRANGER: u32 = 65534;
 const PRIVATE: &str = "b6f1c07a9d3e45e2a8c4917f0b5d62e3";
@@ -31,6 +31,16 @@ pub fn as_stranger<T: Send>(act: impl FnOnce() -> T + Send) -> T {
         act()
     };
     thread::scope(|scope| scope.spawn(act).join().unwrap())
+}
+
+/// Runs commands to their end as any user, with a copy of the program that they may run.
+fn caller(desk: &Desk) -> impl Fn(u32, &str) -> Finished {
+    let program = desk.another_build();
+    move |user, arguments| {
+        let mut command = Command::new(&program);
+        command.uid(user).gid(user);
+        desk.spawn(command, arguments).finish()
+    }
 }
 
 /// It has a folder in which anyone may make their own, and a file that only its user can read.
@@ -128,12 +138,10 @@ fn a_folder_that_its_user_cannot_write_in_is_bad_input() {
     }
     let desk = shared_desk();
     desk.shell("mkdir -m 755 roots; mkdir -m 700 hidden");
-    let program = desk.another_build();
+    let call_as = caller(&desk);
     for command in ["run design.toml", "run design.toml --sequential", "sweep design.toml --seeds 1"] {
         for out in ["roots", "roots/new", "hidden", "design.toml"] {
-            let mut as_user = Command::new(&program);
-            as_user.uid(STRANGER).gid(STRANGER);
-            desk.spawn(as_user, &format!("{command} --out {out}")).finish().ends_with(2, "can write to");
+            call_as(STRANGER, &format!("{command} --out {out}")).ends_with(2, "can write to");
         }
     }
 }
@@ -197,12 +205,7 @@ fn a_colleagues_results_can_be_read_and_lead_to_none_of_the_readers_files() {
         return;
     }
     let desk = shared_desk();
-    let program = desk.another_build();
-    let call_as = |user, arguments: &str| {
-        let mut command = Command::new(&program);
-        command.uid(user).gid(user);
-        desk.spawn(command, arguments).finish()
-    };
+    let call_as = caller(&desk);
     // A link of a user's own leads them to their folder, and leads their readers to it too.
     as_stranger(|| {
         fs::create_dir(desk.path("scratch/theirs")).unwrap();
@@ -261,15 +264,10 @@ fn a_finished_run_that_was_copied_without_its_lock_and_made_read_only_tells_its_
         return;
     }
     let (desk, run) = (shared_desk(), "run design.toml --workers 1 --out scratch/out");
-    let program = desk.another_build();
-    let call = || {
-        let mut command = Command::new(&program);
-        command.uid(STRANGER).gid(STRANGER);
-        desk.spawn(command, run).finish()
-    };
-    call().ends_with(0, "");
+    let call_as = caller(&desk);
+    call_as(STRANGER, run).ends_with(0, "");
     desk.shell("rm scratch/out/.lock; chmod -R a-w scratch/out");
-    call().ends_with(0, "");
+    call_as(STRANGER, run).ends_with(0, "");
 }
 
 #[test]
@@ -386,17 +384,12 @@ fn a_colleagues_run_is_explained_whatever_has_become_of_their_own_explanation() 
         return;
     }
     let desk = shared_desk();
-    let program = desk.another_build();
-    let call_as = |user, arguments: &str| {
-        let mut command = Command::new(&program);
-        command.uid(user).gid(user);
-        desk.spawn(command, arguments).finish().ends_with(0, "")
-    };
-    call_as(STRANGER, "run design.toml --workers 1 --out scratch/theirs");
-    call_as(STRANGER, "explain scratch/theirs");
+    let call_as = caller(&desk);
+    call_as(STRANGER, "run design.toml --workers 1 --out scratch/theirs").ends_with(0, "");
+    call_as(STRANGER, "explain scratch/theirs").ends_with(0, "");
     desk.shell("find scratch/theirs ! -name .lock -exec chmod a+rX,go-w {} +");
     for change in ["echo >>explanation.json", "chmod 600 explanation.json", "rm -r warpsim-receipts"] {
         desk.shell(&format!("cd scratch/theirs; {change}"));
-        call_as(STRANGER - 1, "explain scratch/theirs");
+        call_as(STRANGER - 1, "explain scratch/theirs").ends_with(0, "");
     }
 }
