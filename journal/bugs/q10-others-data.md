@@ -10,7 +10,7 @@ panic while a table is decoded is an error that names the file, with exit 2.
 
 **Test.** `a_designs_name_is_text_and_never_a_formula` in `crates/warpsim/tests/queue/studies.rs`,
 `test_a_designs_name_stays_as_it_is_in_the_summary` in `python/tests`, and
-`a_report_refuses_a_damaged_table_without_a_panic` in `crates/warpsim/tests/kernel/tables.rs`.
+`a_report_refuses_a_damaged_table_without_a_panic` in `crates/warpsim/tests/kernel/tables.rs`. With a second user's files: `a_colleagues_names_are_no_formulas_…`.
 
 **Cost.** Such text differs between the CSV and the Parquet files by its apostrophe.
 

@@ -7,7 +7,7 @@
 **Fix.** All three of a host's ports have one guard (`transport/src/gate.rs`), and etcd sees only connections that have shown the secret. A host's hellos carry a pass, a keyed hash that is cheap to
 check and is spent once a handshake with it fails. Hellos without one are answered 20 times a second (250 at etcd's ports), and the rest are dropped.
 
-**Test.** `a_replayed_hello_is_answered_only_at_a_fixed_rate_and_keeps_no_host_out`, `idle_connections_do_not_take_the_files_that_etcd_needs`.
+**Test.** `a_replayed_hello_is_answered_only_at_a_fixed_rate_and_keeps_no_host_out`, `idle_connections_do_not_take_the_files_that_etcd_needs`. The last is run as a second user, and so is `another_users_replayed_hellos_…`.
 
 **Cost.** etcd's traffic passes through its host. Its members' hellos have no pass, so under a flood of hellos at a member's peer port, new connections between members need many tries. Those that are open go on.
 

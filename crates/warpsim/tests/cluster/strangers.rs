@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpStream};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Uid, geteuid, getrlimit, setrlimit};
 use rustls::client::ResolvesClientCert;
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ClientConnection, SignatureScheme, StreamOwned};
@@ -31,6 +31,17 @@ const QUESTIONS: [&[u8]; 2] =
     [&[5, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 0], b"GET /version HTTP/1.0\r\nHost: warpsim\r\n\r\n"];
 /// The head of a TLS record of 16 KiB.
 const LONG_RECORD: [u8; 5] = [22, 3, 1, 64, 0];
+
+/// Acts as another user, if the test has root.
+fn as_stranger<T: Send + 'static>(act: impl FnOnce() -> T + Send + 'static) -> T {
+    let act = || {
+        if geteuid().is_root() {
+            rustix::thread::set_thread_uid(Uid::from_raw(65534)).unwrap();
+        }
+        act()
+    };
+    thread::spawn(act).join().unwrap()
+}
 
 /// Where the site's processes listen.
 fn listeners(site: &Site) -> BTreeSet<SocketAddr> {
@@ -256,7 +267,7 @@ fn idle_connections_do_not_take_the_files_that_etcd_needs() {
     let connections = |port| (0..300).map(move |_| TcpStream::connect(port).unwrap());
     let ports = site
         .wait_until("all ports are open", |site| Some(listeners(site)).filter(|ports| ports.len() >= PORTS));
-    let _idle: Vec<_> = ports.into_iter().flat_map(connections).collect();
+    let _idle: Vec<_> = as_stranger(move || ports.into_iter().flat_map(connections).collect());
     for (_, pid) in site.etcd_members() {
         let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().count();
         assert!(files < 200, "a member has {files} files open");
@@ -267,5 +278,33 @@ fn idle_connections_do_not_take_the_files_that_etcd_needs() {
         site.kill(leader);
         site.start(leader);
     });
+    site.finish();
+}
+
+#[test]
+fn another_users_replayed_hellos_are_answered_only_at_a_fixed_rate_and_commits_go_on() {
+    let mut site = Site::new(Wiring::loopback(HOSTS));
+    let [held, flooded] = [0, 1].map(|host| format!("{}:7411", site.wiring.address(host)));
+    // Whoever holds a host's port first is sent a real hello.
+    let squatter = as_stranger(move || TcpListener::bind(held).unwrap());
+    (0..HOSTS).for_each(|host| site.start(host));
+    let read_hello = |mut caller: TcpStream| {
+        let mut hello = vec![0; 5];
+        caller.read_exact(&mut hello).ok()?;
+        hello.resize(5 + usize::from(u16::from_be_bytes([hello[3], hello[4]])), 0);
+        caller.read_exact(&mut hello[5..]).ok().map(|()| hello)
+    };
+    let hello = squatter.incoming().flatten().find_map(read_hello).unwrap();
+    drop(squatter);
+    site.await_commit();
+    let began = Instant::now();
+    let replay = move |_: &usize| {
+        let mut stream = TcpStream::connect(&flooded).unwrap();
+        stream.write_all(&hello).and_then(|()| stream.read_exact(&mut [0])).is_ok()
+    };
+    let answers = as_stranger(move || (0..1000).filter(replay).count());
+    let took = began.elapsed();
+    assert!((1..=45 + took.as_millis() as usize / 50).contains(&answers), "{answers} in {took:?}");
+    site.await_commit();
     site.finish();
 }

@@ -393,3 +393,28 @@ fn a_colleagues_run_is_explained_whatever_has_become_of_their_own_explanation() 
         call_as(STRANGER - 1, "explain scratch/theirs").ends_with(0, "");
     }
 }
+
+#[test]
+fn a_colleagues_names_are_no_formulas_and_their_damaged_table_is_refused_without_a_panic() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    let call_as = caller(&desk);
+    as_stranger(|| fs::write(desk.path("scratch/designs"), "['=1+1']\nrouter.delay = '1us'\n").unwrap());
+    desk.call("sweep design.toml --designs scratch/designs --workers 1 --out sweep").ends_with(0, "");
+    assert!(desk.read("sweep/results.csv").contains("'=1+1"));
+
+    call_as(STRANGER, "run design.toml --workers 1 --out scratch/theirs").ends_with(0, "");
+    let table = desk.path("scratch/theirs/tables/outages.parquet");
+    let intact = fs::read(&table).unwrap();
+    let refusals = (0..intact.len()).filter(|&at| {
+        let mut damaged = intact.clone();
+        damaged[at] = 0x7f;
+        as_stranger(|| fs::write(&table, damaged).unwrap());
+        let report = desk.call("report scratch/theirs");
+        assert!(matches!(report.status, Some(0 | 2)) && !report.stderr.contains("panicked"), "byte {at}");
+        report.status == Some(2)
+    });
+    assert!(refusals.count() > 0);
+}
