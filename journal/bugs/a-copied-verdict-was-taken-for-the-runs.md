@@ -18,6 +18,7 @@ so another run's count for nothing if they are copied along.
 (`a_run_is_still_over_once_its_job_has_been_laid_out_afresh`).
 That was checked in its turn. Compact, tabbed and padded jobs, and a sweep's with other line ends, were known. Another run's verdict with its receipts, and an edited one, were still refused.
 
-**Sorting its keys**, or escaping its strings otherwise, still voided them, though the folder's claim accepted the file. And every look at a receipt hashed all of it. Receipts now go by the job's
-fingerprint and build, as the claim does, and a process parses the file again only if its inode, size or time of change differs. It holds the job a second time for that moment.
+**Sorting its keys**, or escaping its strings otherwise, still voided them, though the folder's claim accepted the file. And every look at a receipt hashed all of it. Receipts now go by a hash of its
+values (`cluster/src/job_hash.rs`), and a process reads the file again only if its inode, size or time of change differs. Parsing it was tried first, and took a run with a trace of 100 MB from 116 MB to 312.
+A key that is added still voids them.
 Tests: `or_rewritten_with_the_same_values_but_not_with_others`, `a_job_is_read_once_for_all_its_receipts_and_again_if_it_changes`.

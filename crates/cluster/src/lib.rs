@@ -18,6 +18,7 @@ mod etcd;
 mod folder;
 mod hangs;
 mod host;
+mod job_hash;
 mod keepers;
 mod memory;
 mod outcome;
@@ -50,7 +51,7 @@ pub use publication::{
     FINAL_FILES, Publication, REPORT, draft_of, drafted_name, write_atomically, write_once, write_output,
 };
 pub use publication_writer::{PublicationWriter, TableChunks};
-pub use receipts::{JOB, JobFile, RECEIPTS, is_written, require_outputs, withdraw_output};
+pub use receipts::{JOB, RECEIPTS, is_written, require_outputs, withdraw_output};
 pub use removal::{LOCK, note_removal, note_unmarked_removal, refuse_removed_run};
 pub use settings::{Place, Settings};
 pub use shared_store::existing_store;

@@ -4,16 +4,13 @@
 //! crash leaves has a receipt, and only a file that has one is ever replaced, removed or taken for the run's verdict. Receipts
 //! stay, since hosts that share the folder may be publishing at once.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Seek, SeekFrom};
-use std::os::unix::fs::MetadataExt;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, PoisonError};
 
-use serde::{Deserialize, Serialize};
-use warpsim_runtime::Job;
 use warpsim_store::{entries_of, own, unless_absent};
+
+use crate::job_hash;
 
 /// The folder that holds them. It is not hidden, so that `cp -r DIR/*` takes it along.
 pub const RECEIPTS: &str = "warpsim-receipts";
@@ -25,42 +22,12 @@ const MOST_HASHED: u64 = 16 << 20;
 fn receipt(out: &Path, name: &Path, mut contents: impl Read + Seek) -> io::Result<PathBuf> {
     let (mut hasher, length) = (blake3::Hasher::new(), contents.seek(SeekFrom::End(0))?);
     // Another job's receipts count for nothing, should they be copied here or left behind.
-    hasher.update(name_job(out)?.as_bytes());
+    if let Some(job) = unless_absent(own::open(&out.join(JOB)))? {
+        hasher.update(job_hash::of_file(job)?.as_bytes());
+    }
     contents.seek(SeekFrom::Start(length.saturating_sub(MOST_HASHED)))?;
     hasher.update(&length.to_le_bytes()).update(name.as_os_str().as_encoded_bytes());
     Ok(out.join(RECEIPTS).join(&hasher.update_reader(contents)?.finalize().to_hex()[..32]))
-}
-
-/// `job.json`.
-#[derive(Serialize, Deserialize)]
-pub struct JobFile {
-    /// Whose the folder is.
-    #[serde(flatten)]
-    pub job: Job,
-    /// The build that runs it. Early versions of the program left it out.
-    #[serde(default)]
-    pub build: String,
-}
-
-/// Names the folder's job by its values, so that a tool may rewrite the file in another layout. A job that is missing or
-/// damaged has an empty name. The file may hold a large trace, so it is read only if it has changed.
-fn name_job(out: &Path) -> io::Result<String> {
-    /// A file's device, inode and size, and the time of its last change.
-    type Version = (u64, u64, u64, i64, i64);
-    static NAMES: Mutex<BTreeMap<Version, String>> = Mutex::new(BTreeMap::new());
-    let names = || NAMES.lock().unwrap_or_else(PoisonError::into_inner);
-    let Some(file) = unless_absent(own::open(&out.join(JOB)))? else { return Ok(String::new()) };
-    let version = file.metadata().map(|it| (it.dev(), it.ino(), it.len(), it.ctime(), it.ctime_nsec()))?;
-    if let Some(name) = names().get(&version) {
-        return Ok(name.clone());
-    }
-    let name = match serde_json::from_reader(BufReader::new(file)) {
-        Ok(JobFile { job, build }) => job.fingerprint() + &build,
-        Err(error) if error.is_io() => return Err(error.into()),
-        Err(_) => return Ok(String::new()),
-    };
-    names().insert(version, name.clone());
-    Ok(name)
 }
 
 /// Syncs the receipts of outputs that are about to get these names.

@@ -10,10 +10,10 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use miette::miette;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use warpsim_cluster::{
-    Error, Folder, JobFile, LOCK, Publication, RECEIPTS, Settings, build_hash, note_removal,
-    note_unmarked_removal, saved_name,
+    Error, Folder, LOCK, Publication, RECEIPTS, Settings, build_hash, note_removal, note_unmarked_removal,
+    saved_name,
 };
 use warpsim_runtime::Job;
 use warpsim_store::{Lock, held, own};
@@ -25,6 +25,16 @@ use crate::scenario::settings;
 const DIFFERENCES_SHOWN: usize = 8;
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 const ANOTHER_BUILD: &str = "a run that another build of this program made, whose models may differ";
+
+/// `job.json`.
+#[derive(Serialize, Deserialize)]
+struct JobFile {
+    #[serde(flatten)]
+    job: Job,
+    /// Early versions of the program left it out.
+    #[serde(default)]
+    build: String,
+}
 
 /// A folder that has been made a job's.
 #[derive(Clone)]
