@@ -219,6 +219,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [T: a spare that had been silent was in no list of `run.json`](bugs/t-spare-in-no-list.md)
 - [T: tests that starve a host failed on a busy machine](bugs/t-starved-host-on-a-busy-machine.md)
 - [Another run's `result.json` was taken for a run's own](bugs/a-copied-verdict-was-taken-for-the-runs.md)
+- [A copy of a folder took the original's epochs for its own](bugs/a-copied-folder-shares-its-epochs.md)
 - [`check` forecast too little memory for small runs](bugs/check-forecasts-too-little-for-small-runs.md)
 - [`--check-handlers` showed no progress for minutes](bugs/check-shows-no-progress.md)
 - [D: traces from PyTorch were refused with advice that could not help](bugs/d-advice-for-pytorch-traces.md)
@@ -229,7 +230,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
 - [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)
 - [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
-- [A run's memory is not flat](bugs/memory-grows-with-the-time-series.md)
+- [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
@@ -239,3 +240,4 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)
 - [`cpu_s` counted some workers twice](bugs/workers-time-counted-twice.md)
+- [`cpu_s` was too low on several hosts](bugs/cpu-time-left-out.md)

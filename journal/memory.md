@@ -98,12 +98,12 @@ Checkpoints pass through its threads, and glibc keeps what each thread has freed
 
 Mapping smaller blocks does best, but each large frame between hosts would then fault its pages in; we did not measure what that costs.
 **The workers' shared heap still creeps**, from 123 to 153 MiB in that run on an overloaded machine. By inference, that is because each arena keeps its own peak while LPs move between workers.
-`corvane-long` itself has not been run again.
+`corvane-long` itself has not been run again. [Later](bugs/memory-grows-with-the-time-series.md), a process was given one heap, and zones were made to share their free room.
 
 ## The time series
 
 With the backlog gone, the 63 sources still took 218 MiB: their run lasts 6 s, which is 630,000 intervals of the time series. Older intervals are now packed
-into a few bytes each (`Series`). A worker peaks at 53 MiB and the sequential run at 174, mostly while the table is written. The series still grows with the run, as its table does.
+into a few bytes each (`Series`). A worker peaks at 53 MiB and the sequential run at 174, mostly while the table is written. The series still grew with the run, until [it was sent to disk](bugs/memory-grows-with-the-time-series.md).
 
 ## Traces
 

@@ -31,9 +31,6 @@ use warpsim_transport::Hosts;
 use crate::removal::LOCK;
 use crate::{Completion, Error, Place, Tenancy, saved_name, write_atomically};
 
-/// The file in a [launcher's folder](Folder::of_launcher) that holds the run's secret.
-pub const SECRET: &str = "secret";
-
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
 const INODE: &str = "inode";
@@ -77,6 +74,11 @@ impl Folder {
     /// Where a launcher keeps the run's secret, and its record of the commits that it has announced.
     pub fn of_launcher(out: &Path) -> PathBuf {
         out.join("launcher")
+    }
+
+    /// The file of that secret.
+    pub fn launchers_secret(out: &Path) -> PathBuf {
+        Self::of_launcher(out).join("secret")
     }
 
     /// The hosts' folders that can be seen from here.

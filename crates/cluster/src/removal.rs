@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use warpsim_model::Time;
 use warpsim_store::{Store, entries_of, held, own};
 
-use crate::{Error, FINAL_FILES, Folder, SECRET, write_atomically};
+use crate::{Error, FINAL_FILES, Folder, write_atomically};
 
 /// The file that is locked, in a run's folder and in a host's.
 pub const LOCK: &str = ".lock";
@@ -34,14 +34,15 @@ pub fn note_removal(out: &Path) -> io::Result<()> {
 /// killed before it looked again. The record is then in a folder that nobody has opened, among only a part of a store.
 pub fn note_unmarked_removal(out: &Path, job: &str) -> io::Result<()> {
     let hosts =
-        entries_of(&out.join("hosts")).unwrap_or_default().into_iter().map(|host| (host.path(), LOCK));
-    let is_remade = |(folder, opened): (PathBuf, &str)| {
-        let store = folder.join(job);
-        matches!(folder.join(opened).try_exists(), Ok(false))
+        entries_of(&out.join("hosts")).unwrap_or_default().into_iter().map(|host| host.path().join(LOCK));
+    // Each of these files is made when its folder is opened.
+    let is_remade = |opened: PathBuf| {
+        let store = opened.with_file_name(job);
+        matches!(opened.try_exists(), Ok(false))
             && Store::lacks_a_part(&store)
             && Store::last_recorded(&store).is_ok_and(|last| last > Time::ZERO)
     };
-    if hosts.chain([(Folder::of_launcher(out), SECRET)]).any(is_remade) { note_removal(out) } else { Ok(()) }
+    if hosts.chain([Folder::launchers_secret(out)]).any(is_remade) { note_removal(out) } else { Ok(()) }
 }
 
 /// Refuses an `until` that is before a marked folder's last commit, which is at `floor`, or before its verdict.
