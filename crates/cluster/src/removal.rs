@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use warpsim_model::Time;
 use warpsim_store::{Store, entries_of, held, own};
 
-use crate::{Error, FINAL_FILES, Folder, write_atomically};
+use crate::{Error, FINAL_FILES, write_atomically};
 
 /// The file that is locked, in a run's folder and in a host's.
 pub const LOCK: &str = ".lock";
@@ -32,7 +32,7 @@ pub fn note_removal(out: &Path) -> io::Result<()> {
 
 /// Marks it if a record has made it anew, because the removal came just after its run had looked. That run may have been
 /// killed before it looked again. The record is then in a folder that nobody has opened, among only a part of a store.
-pub fn note_unmarked_removal(out: &Path, job: &str) -> io::Result<()> {
+pub fn note_unmarked_removal(out: &Path, job: &str, launchers_secret: PathBuf) -> io::Result<()> {
     let hosts =
         entries_of(&out.join("hosts")).unwrap_or_default().into_iter().map(|host| host.path().join(LOCK));
     // Each of these files is made when its folder is opened.
@@ -42,7 +42,7 @@ pub fn note_unmarked_removal(out: &Path, job: &str) -> io::Result<()> {
             && Store::lacks_a_part(&store)
             && Store::last_recorded(&store).is_ok_and(|last| last > Time::ZERO)
     };
-    if hosts.chain([Folder::launchers_secret(out)]).any(is_remade) { note_removal(out) } else { Ok(()) }
+    if hosts.chain([launchers_secret]).any(is_remade) { note_removal(out) } else { Ok(()) }
 }
 
 /// Refuses an `until` that is before a marked folder's last commit, which is at `floor`, or before its verdict.

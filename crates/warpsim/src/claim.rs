@@ -83,7 +83,8 @@ impl Claim {
         examine(name, job)?;
         let out = directory::hold(name)?;
         let claim = Self::new(&out, job)?;
-        note_unmarked_removal(&out, &saved_name(job)).while_(format_args!("writing in {}", out.display()))?;
+        note_unmarked_removal(&out, &saved_name(job), directory::secret(&out))
+            .while_(format_args!("writing in {}", out.display()))?;
         Ok(claim)
     }
 
