@@ -54,7 +54,7 @@ All names go with each view change, whose reports and plan are sent in parts, so
 without a floor that covers it. The plan also lists the hosts files that seem open, and hosts then say what they know of those. No rule for when to wait has changed.
 
 **Its tests.** In `forks`: `a_machine_that_comes_back_after_sixty_hosts_files_does_not_stop_commits`, `nor_does_one_that_comes_back_among_machines_that_are_all_new`
-and `nor_does_one_that_alone_had_heard_of_a_last_etcd`. With room for one name and one hosts file in a status, `forks` and `histories` passed too.
+and `nor_does_one_that_alone_had_heard_of_a_last_etcd`. `messages_do_not_grow_with_the_number_of_hosts_files` holds the bound. With room for one name and one hosts file in a status, `forks` and `histories` passed too.
 
 **Its cost.** `etcd.json` grows by a few hundred bytes with each hosts file, and a view change by some 20 for each host, though no message is longer than one part allows. A host that has learnt names syncs that file once more.
 

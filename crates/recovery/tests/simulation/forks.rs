@@ -177,3 +177,19 @@ fn nor_does_one_that_alone_had_heard_of_a_last_etcd() {
     world.boot_all();
     assert!(world.commits_within(120 * SECOND), "{:?}", world.promises.notices);
 }
+
+#[test]
+fn messages_do_not_grow_with_the_number_of_hosts_files() {
+    let mut world = under_way(Setup { starter: Starter::Hand, end: Time::MAX, ..Setup::of(3) });
+    let mut site = Site::of(3);
+    for name in 0..700 {
+        site.list(&mut world, (0..3).collect());
+        site.give_etcd(&mut world, Some(name));
+        // Only then are messages measured.
+        world.has_tables = name == 699;
+        world.boot_all();
+        assert!(world.commits_within(60 * SECOND) && world.commits_within(60 * SECOND));
+    }
+    // One part of a report, and a status.
+    assert!(world.largest_message < 12_000, "{}", world.largest_message);
+}
