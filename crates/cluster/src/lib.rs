@@ -27,6 +27,7 @@ mod processor_time;
 mod publication;
 mod publication_writer;
 mod receipts;
+mod record_transfer;
 mod removal;
 mod replication;
 mod results;
