@@ -41,11 +41,14 @@ pub(crate) enum Body {
     Fetching,
     /// The sender needs nothing more from the receiver.
     Goodbye,
+    /// The sender hears the receiver's heartbeats, though it does not follow it.
+    Heard,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub orders: Orders,
+    pub hears_receiver: bool,
     /// How much of the receiver's [`Report`] has come.
     pub report: Receipt,
     /// The plan and the roster are large, so they go only to members that lack them.
@@ -59,6 +62,7 @@ pub(crate) struct Heartbeat {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Orders {
     pub claim: Claim,
+    pub reach: Reach,
     pub etcd: Option<EtcdCluster>,
     /// Whether etcd does not answer the leader, so that its followers are to try.
     pub probe_etcd: bool,
@@ -72,12 +76,23 @@ pub(crate) struct Orders {
     pub to_announce: Option<CommitDelta>,
 }
 
+/// Whether the hosts that answer a leader are enough to commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Reach {
+    /// That has only just changed, or the leader is new.
+    #[default]
+    Unsettled,
+    TooFew,
+    Enough,
+}
+
 /// Of several leaders, hosts follow the one with the greatest claim.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Claim {
     /// What etcd last granted to this leader, unless it has refused it since.
     pub term: Option<Term>,
-    /// Whether it had taken part in an epoch before it began to lead. A host that keeps restarting never has.
+    /// Whether it had taken part in an epoch, or in many view changes, before it began to lead. A host that keeps
+    /// restarting never has.
     pub is_experienced: bool,
 }
 

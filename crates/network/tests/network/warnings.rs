@@ -353,15 +353,32 @@ fn a_very_short_and_mild_overload_has_a_warning_too() {
     assert_ne!(codes(&with(20)), NONE, "the overload has no warning");
 }
 
-/// This is still open. A load just under the limit could have drawn the same few arrivals.
 #[test]
-#[should_panic(expected = "an overload has no warning")]
 fn so_has_one_of_a_dozen_messages() {
     let study =
         Study::new(DRAGONFLY).with(STEADY).with("links.latency.global = '200ns'\nrouter.buffer = '1MiB'");
     let study = study.traffic("kind = 'shift', by = 8, size = '1200B', messages = 12, load = 0.14");
     for seed in 0..40 {
         assert_ne!(codes(&study.with(&format!("seed = {seed}"))), NONE, "an overload has no warning");
+    }
+}
+
+#[test]
+fn and_one_of_the_hosts() {
+    // Each host has a message every 270 ns.
+    let study = switch(8).with(STEADY).with("host.message_overhead = '300ns'").uniform(20, 0.37);
+    for seed in 0..40 {
+        assert_ne!(codes(&study.with(&format!("seed = {seed}"))), NONE, "{seed}");
+    }
+}
+
+#[test]
+fn a_link_that_is_full_by_chance_while_the_wires_fill_is_no_saturation() {
+    let study = Study::new("topology = { kind = 'fat-tree', radix = 8, tiers = 2 }").with(STEADY);
+    let study = study.with("links.latency.global = '2us'\nrouter.buffer = '1MiB'\nrouting.kind = 'adaptive'");
+    for seed in 0..40 {
+        let study = study.with(&format!("seed = {seed}")).uniform(12, 0.6);
+        assert!(!study.run().warns_of("saturated"), "{study}");
     }
 }
 
@@ -418,7 +435,18 @@ fn a_job_that_keeps_a_link_full_is_not_held_back_by_its_window() {
 }
 
 #[test]
-#[should_panic(expected = "a larger window ends no sooner")]
+fn nor_is_one_whose_link_is_idle_only_while_its_packets_cross_the_network() {
+    let study = mesh("[2]").with("links.bandwidth = { endpoint = '400Gbps', local = '25Gbps' }");
+    let study = study.with("links.latency.local = '5us'\nrouter.buffer = '1MiB'");
+    let [enough, large] = ["36000B", "1MiB"].map(|window| {
+        let study = study.with(&format!("transport.window = '{window}'"));
+        study.flow(0, 1, "arrivals = 'together', messages = 1, size = '240000B'").run()
+    });
+    assert_eq!(enough.count("completion_time_ps"), large.count("completion_time_ps"));
+    assert!(!enough.warns_of("window_limited"));
+}
+
+#[test]
 fn nor_is_one_that_would_only_overload_a_slower_link() {
     let study = Study::whole(
         "seed = 54
@@ -431,6 +459,24 @@ fn nor_is_one_that_would_only_overload_a_slower_link() {
         let study = study.with(&format!("transport.window = '{window}'"));
         study.flow(8, 0, "arrivals = 'together', messages = 1, size = '1MiB'").run()
     });
+    let gains = large.count("completion_time_ps") < small.count("completion_time_ps");
+    assert!(gains || !small.warns_of("window_limited"), "a larger window ends no sooner");
+}
+
+/// This is still open. Senders do wait for their windows, but those on the longest paths, which pace the ring, do not.
+#[test]
+#[should_panic(expected = "a larger window ends no sooner")]
+fn nor_is_a_ring_whose_waiting_senders_do_not_set_its_pace() {
+    let study = Study::whole(
+        "seed = 793395
+        topology = { kind = 'torus', dimensions = [4, 4], endpoints_per_router = 1 }
+        links = { bandwidth = { endpoint = '100Gbps', local = '25Gbps' }, latency = { endpoint = '20ns', local = '10us' } }
+        router = { kind = 'ethernet', delay = '100ns', ecn = true, trimming = true }
+        transport = { kind = 'uet', congestion_control = 'nscc', retransmit_after = '20ms' }
+        traffic = [{ kind = 'allreduce', size = '4MiB' }]",
+    );
+    let [small, large] =
+        ["256KiB", "1MiB"].map(|window| study.with(&format!("transport.window = '{window}'")).run());
     let gains = large.count("completion_time_ps") < small.count("completion_time_ps");
     assert!(gains || !small.warns_of("window_limited"), "a larger window ends no sooner");
 }

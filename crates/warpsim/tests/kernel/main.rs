@@ -14,6 +14,7 @@ mod messages;
 mod moving_load;
 mod overtaking;
 mod partial_results;
+mod process_limit;
 mod processes;
 mod program;
 mod shared_flags;
