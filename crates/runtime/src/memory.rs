@@ -5,8 +5,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
-use std::{fs, io, panic};
+use std::{fs, io};
 
 use crate::procfs::field;
 use crate::shared::heap::SharedOrSystem;
@@ -15,32 +14,15 @@ use crate::shared::heap::SharedOrSystem;
 pub const MEMORY_ADVICE: &str = "That is no verdict on the design, and nothing was published. Give the run more memory \
     or more machines, and run it again on the same folder: it goes on from its last checkpoint, if it has one";
 
-/// What a user is told to do when no more threads or processes can be started.
-pub const PROCESS_ADVICE: &str =
-    "There are too many processes: raise `ulimit -u` or the container's limit on them, or use fewer workers";
-
 /// The exit status of a worker or a launched host that has run out of memory. It is `ENOMEM`.
 pub const OUT_OF_MEMORY_STATUS: u8 = 12;
-
-/// That of a launched host that can start no more threads, and of a process that can fork no more workers. It is `EAGAIN`.
-pub const OUT_OF_THREADS_STATUS: u8 = 11;
 
 /// This much memory is set aside, so that the handler can allocate.
 const RESERVE_BYTES: usize = 4 << 20;
 
-/// With this much left to map, it was not memory that kept a thread from starting.
-const ROOM_FOR_STACKS: usize = 64 << 20;
-
 type Handler = Box<dyn FnOnce() -> u8 + Send>;
 
 static HANDLER: Mutex<Option<(Handler, Vec<u8>)>> = Mutex::new(None);
-
-static STATUS_WITHOUT_THREADS: AtomicU8 = AtomicU8::new(1);
-
-/// Has the process exit with this status, and not 1, if the limit on processes keeps a thread from starting.
-pub fn on_out_of_threads(status: u8) {
-    STATUS_WITHOUT_THREADS.store(status, Relaxed);
-}
 
 /// Has `handler` called if an allocation fails. The process then exits with the status that it returns.
 pub fn on_out_of_memory(handler: impl FnOnce() -> u8 + Send + 'static) {
@@ -53,45 +35,6 @@ pub fn on_out_of_memory(handler: impl FnOnce() -> u8 + Send + 'static) {
 /// Tells the user that this process has run out of memory, without allocating.
 fn report_out_of_memory() {
     _ = writeln!(io::stderr(), "warpsim ran out of memory. {MEMORY_ADVICE}.");
-}
-
-/// Ends the process with advice if a library panics because it can't start a thread. Where there is no room for the
-/// thread's stack, that is treated like a failed allocation.
-pub fn catch_failed_threads() {
-    let previous = panic::take_hook();
-    panic::set_hook(Box::new(move |info| {
-        previous(info);
-        match Shortage::behind(info.payload_as_str().unwrap_or_default()) {
-            Some(Shortage::Memory) => exit_out_of_memory(),
-            Some(Shortage::Processes) => {
-                _ = writeln!(io::stderr(), "warpsim can't start a thread. {PROCESS_ADVICE}.");
-                signal_hook::low_level::exit(STATUS_WITHOUT_THREADS.load(Relaxed).into())
-            }
-            None => {}
-        }
-    }));
-}
-
-/// Why a thread could not be started.
-#[derive(Debug, PartialEq)]
-enum Shortage {
-    Memory,
-    Processes,
-}
-
-impl Shortage {
-    /// The C library gives one error for both, so this tries whether there is room for a stack.
-    fn behind(panic: &str) -> Option<Self> {
-        let mentions = |words: &[&str]| words.iter().any(|word| panic.contains(word));
-        let has_room = || memmap2::MmapMut::map_anon(ROOM_FOR_STACKS).is_ok();
-        if !mentions(&["thread", "stack"]) {
-            None
-        } else if mentions(&["Resource temporarily unavailable"]) {
-            Some(if has_room() { Self::Processes } else { Self::Memory })
-        } else {
-            mentions(&["Cannot allocate memory"]).then_some(Self::Memory)
-        }
-    }
 }
 
 /// The system's allocator, or in a worker the heap that its host's workers share. Where Rust would abort the
@@ -133,7 +76,7 @@ fn or_exit(pointer: *mut u8) -> *mut u8 {
 /// If the handler runs out of memory too, this is called again and finds none. `extern` keeps a panic from
 /// unwinding out of the allocator.
 #[cold]
-extern "C" fn exit_out_of_memory() -> ! {
+pub(crate) extern "C" fn exit_out_of_memory() -> ! {
     let armed = HANDLER.try_lock().ok().and_then(|mut slot| slot.take());
     let status = match armed {
         Some((handler, reserve)) => {
@@ -207,14 +150,6 @@ fn headroom_in_groups(groups: &str, root: &Path) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_thread_that_cannot_start_while_there_is_memory_is_put_down_to_the_limit_on_processes() {
-        let behind = |error| Shortage::behind(&format!("failed to spawn thread: {error}"));
-        assert_eq!(behind("Resource temporarily unavailable"), Some(Shortage::Processes));
-        assert_eq!(behind("Cannot allocate memory"), Some(Shortage::Memory));
-        assert_eq!(behind("butterfingers"), None);
-    }
 
     #[test]
     fn a_batch_jobs_limit_binds_the_groups_within_it() {
