@@ -18,6 +18,7 @@ mod etcd;
 mod folder;
 mod hangs;
 mod host;
+mod job_hash;
 mod keepers;
 mod memory;
 mod outcome;

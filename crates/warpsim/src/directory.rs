@@ -108,16 +108,21 @@ fn foreign(refusal: io::Error) -> Failure {
 
 /// Refuses a folder in which the user has put a file under one of these names, or has edited one.
 pub(crate) fn require_replaceable(out: &Path, names: &[&str]) -> Result<(), Failure> {
-    blame_users_file(out, require_outputs(out, names), "looking into")
+    blame_users_file(out, require_outputs(out, names), format_args!("looking into {}", out.display()))
 }
 
-fn blame_users_file<T>(out: &Path, outcome: io::Result<T>, doing: &str) -> Result<T, Failure> {
+/// Says how to go on if a user's file was in the way.
+pub(crate) fn blame_users_file<T>(
+    out: &Path,
+    outcome: io::Result<T>,
+    doing: impl Display,
+) -> Result<T, Failure> {
     match outcome {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
             let help = "move that file, and give the same command again";
             Err(Failure::BadInput(miette!(help = help, "in {}, {error}", out.display())))
         }
-        outcome => outcome.while_(format_args!("{doing} {}", out.display())),
+        outcome => outcome.while_(doing),
     }
 }
 
@@ -187,7 +192,7 @@ pub(crate) fn start_log(out: &Path) -> Result<fs::File, Failure> {
         write_atomically(out, LOG, LOG_HEADING.as_bytes())?;
         own::append(&out.join(LOG))
     };
-    blame_users_file(out, start(), "opening the log in")
+    blame_users_file(out, start(), format_args!("opening the log in {}", out.display()))
 }
 
 fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
@@ -234,7 +239,7 @@ pub(crate) fn publish_after(
     blame_users_file(
         out,
         write_output_after(earlier, out, name, contents.as_ref()),
-        &format!("writing {name} in"),
+        format_args!("writing {name} in {}", out.display()),
     )
 }
 

@@ -96,6 +96,27 @@ fn output_that_is_lost_when_its_file_is_closed_is_a_failure() {
 }
 
 #[test]
+fn an_output_that_got_its_name_just_before_a_crash_is_not_taken_for_the_users() {
+    let desk = desk();
+    for flags in ["--sequential", "--sequential --until 20us"] {
+        let run = format!("run design.toml --out out {flags}");
+        desk.shell("rm -rf out");
+        desk.call(&run).ends_with(0, "");
+        let sound = outputs(&desk);
+        for turn in 1.. {
+            desk.shell("rm -r out");
+            let Some(crashed) = call_with_fault(&desk, &run, ("crash", ""), turn) else {
+                assert!(turn > 1);
+                break;
+            };
+            assert_eq!(crashed.status, None);
+            desk.call(&run).ends_with(0, "");
+            assert!(outputs(&desk) == sound, "crash {turn} has spoilt the files of `{run}`");
+        }
+    }
+}
+
+#[test]
 fn a_sweep_does_not_take_a_log_that_was_cut_short_for_the_users() {
     let (desk, sweep) = (desk(), "sweep design.toml --seeds 1 --workers 1 --out out");
     call_with_fault(&desk, sweep, ("write", "log.txt"), 1).expect("it writes a log").ends_with(1, "");
