@@ -78,6 +78,16 @@ fn all_of_a_flood_arrives_under_rccc() {
 }
 
 #[test]
+fn so_do_the_messages_of_a_sender_whose_requests_fill_its_own_link() {
+    let pair = fabric_on("kind = 'mesh', dimensions = [1], endpoints_per_router = 2").with(RCCC);
+    // With requests of the usual size it takes some 50,000 messages.
+    let study = pair.with("transport.ack = '1kB'");
+    let outcome =
+        study.traffic("kind = 'shift', by = 1, arrivals = 'together', messages = 5000, size = '12kB'").run();
+    assert_eq!((outcome.count("packets/dropped"), outcome.count("messages/failed")), (0, 0));
+}
+
+#[test]
 fn a_flow_whose_grants_are_all_dropped_still_gets_them() {
     let study = fabric_on(
         "kind = 'dragonfly-plus', groups = 3, leaves_per_group = 2, endpoints_per_router = 3, global_links_per_router = 2",

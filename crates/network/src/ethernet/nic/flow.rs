@@ -317,6 +317,14 @@ impl Flow {
         }
     }
 
+    /// Takes its last request for answered if any of its NIC's has been since, at `answered_at`. Its own may be queued
+    /// behind those, and thousands of flows that asked again at once would get each other given up.
+    pub fn note_others_answer(&mut self, answered_at: Time) {
+        if answered_at > self.last_active {
+            self.probes = 0;
+        }
+    }
+
     /// Marks the overdue packets for retransmission. If the flow may not send, it asks its receiver, by way of `plane`.
     pub fn expire(
         &mut self,
