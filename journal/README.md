@@ -225,6 +225,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [`check` forecast too little memory for small runs](bugs/check-forecasts-too-little-for-small-runs.md)
 - [`--check-handlers` showed no progress for minutes](bugs/check-shows-no-progress.md)
 - [D: traces from PyTorch were refused with advice that could not help](bugs/d-advice-for-pytorch-traces.md)
+- [D: statements that were not true](bugs/d-statements-that-were-not-true.md)
 - [A damaged record of an earlier commit was never replaced](bugs/damaged-old-records-stay.md)
 - [Damaged pieces of rows were not copied again](bugs/damaged-pieces-are-found-late.md)
 - [Errors at `close` were ignored, and `explain` hid failed writes](bugs/errors-at-close.md)
@@ -241,6 +242,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
 - [A fat tree that was given as a graph needed five channels](bugs/trees-given-as-graphs.md)
+- [Under `rccc`, 50,000 messages that were sent together failed though nothing was dropped](bugs/many-flows-under-rccc.md)
 - [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)

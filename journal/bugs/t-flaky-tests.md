@@ -17,3 +17,6 @@ etcd's first member paused for 8 s, a host stopped for 0.9 s, and four tutorials
 **Two more.** The tests of `disks::check_copies` counted exact copies though a host had fallen silent, and the others had rightly made up for it. A pause of 4 s failed both.
 They now demand at least three copies if an epoch has lacked a host that was not relieved, and what they did otherwise.
 **Checked independently.** The exact counts were demanded in all of 24 runs. The other branch keeps the three copies, and has no upper bound.
+
+**Counts that were suspected by reading.** Four kernel tests demand that a count which depends on the scheduler is above zero, and are unchanged. The command of each was run eight times or more at a load of over 150, half of them on two cores.
+The least counts were 1,194 stolen tasks and one block cut afresh (`stealing.rs`), 65 stalls (`storms.rs`) and 5 suspensions (`suspension.rs`). That is no proof, and the block's margin is thin.
