@@ -30,7 +30,8 @@ the search is cut short. The sample of `hindsight.rs` stays, for `check::simulat
 names something passed the check before, but for the cache that another LP fills.
 
 **Cost.** Processor time of a check, against the third fix: 0.7 times for `dragonfly.toml`, where nothing writes. With a cache, each batch is repeated in 8 states or more:
-1.5 times for `corvane-1k.toml`, 2.5 for `hyperx-hot-spots.toml` (Zipf's weights), and 5.5 for `failing-link.toml` (detours; 114 s). A small model with a cache
+1.5 times for `corvane-1k.toml`, 2.5 for `hyperx-hot-spots.toml` (Zipf's weights), and 5.5 for `failing-link.toml` (detours; 114 s). Those were measured while states still differed by where their allocations lay,
+which gave a cache that is filled once as many as a counter. Unoptimised, 100,000 events with such a cache take 44 s. A small model with a memo table
 takes 1 s more. A call that starts a thread takes two forks. With another global allocator nothing is undone, and only the older orders are tried; no parallel run starts with one.
 
 **Open.** To undo a costly cache has every call fill it anew: 5 ms and a million calls make over an hour. So it is kept after 2 s, with any flag that the same call

@@ -11,7 +11,7 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::fs::File;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::hint::black_box;
 use std::io::{self, Read};
 use std::ops::Range;
@@ -28,6 +28,10 @@ pub(crate) const GLIBC_TUNABLE: &str = "glibc.pthread.rseq=0";
 const ROOM: usize = 1 << 30;
 /// So many pages may stay open between calls. To compare one costs far less than a fault.
 const MOST_OPEN: usize = 32;
+/// Pages are compared in pieces of this size, and then in groups of eight bytes.
+const PIECE: usize = 128;
+/// Each allocation begins at a group, and the group before it holds its size.
+const HEADER: usize = 8;
 
 static INSTALLED: AtomicPtr<UndoLog> = AtomicPtr::new(ptr::null_mut());
 
@@ -122,25 +126,35 @@ impl UndoLog {
 
     /// What has been written so far in this call, but for an `ignored` group. There are no bytes if it has all been put back.
     pub fn changes(&self, ignored: Option<usize>) -> Changes {
-        let mut changes = Changes::default();
-        if self.live.get() > 0 {
-            changes.hash = hash(self.new_memory());
+        // Where the new allocations lie does not count, or each call that fills one cache would leave another state.
+        let new_addresses = self.kept.get() as u64..=self.top.get() as u64;
+        let value =
+            |group: &[u8; 8]| Some(u64::from_ne_bytes(*group)).filter(|value| !new_addresses.contains(value));
+        let (mut groups, mut hasher) = (self.new_memory().as_chunks::<8>().0.iter(), DefaultHasher::new());
+        while let Some(&size) = groups.find(|&&group| group != [0; 8]) {
+            let size = u64::from_ne_bytes(size) as usize;
+            size.hash(&mut hasher);
+            groups.by_ref().take(size.div_ceil(8)).for_each(|group| value(group).hash(&mut hasher));
         }
+        let mut changes =
+            Changes { bytes: Vec::new(), hash: if self.live.get() > 0 { hasher.finish() } else { 0 } };
         for (page, copy) in self.open_pages() {
             // SAFETY: the page is mapped, and what is allocated here lies in no open page.
             let now = unsafe { slice::from_raw_parts(at(page), self.page_size) };
             if now == copy {
                 continue;
             }
-            let groups = now.as_chunks::<8>().0.iter().zip(copy.as_chunks::<8>().0);
-            for (address, (new, old)) in (page..).step_by(8).zip(groups) {
-                if new == old || Some(address) == ignored {
-                    continue;
+            let pieces =
+                (0..now.len()).step_by(PIECE).filter(|&at| now[at..at + PIECE] != copy[at..at + PIECE]);
+            for offset in pieces.flat_map(|at| (at..at + PIECE).step_by(8)) {
+                let (address, new, old) =
+                    (page + offset, &now.as_chunks().0[offset / 8], &copy.as_chunks().0[offset / 8]);
+                if new != old && Some(address) != ignored {
+                    changes
+                        .bytes
+                        .push((address, (0..8).map(|byte| u8::from(new[byte] != old[byte]) << byte).sum()));
+                    changes.hash ^= hash((address, value(new))) ^ hash((address, value(old)));
                 }
-                changes
-                    .bytes
-                    .push((address, (0..8).map(|byte| u8::from(new[byte] != old[byte]) << byte).sum()));
-                changes.hash ^= hash((address, new)) ^ hash((address, old));
             }
         }
         changes
@@ -179,11 +193,13 @@ impl UndoLog {
     }
 
     fn allocate(&self, layout: Layout) -> *mut u8 {
-        let start = self.top.get().next_multiple_of(layout.align());
+        let start = (self.top.get() + HEADER).next_multiple_of(layout.align());
         if layout.size() > self.heap.end.saturating_sub(start) {
             leave();
         }
-        self.top.set(start + layout.size());
+        // SAFETY: the header lies in the free part of the heap, and `top` keeps it aligned.
+        unsafe { at(start - HEADER).cast::<u64>().write(layout.size() as u64) };
+        self.top.set((start + layout.size()).next_multiple_of(HEADER));
         self.live.set(self.live.get() + 1);
         at(start)
     }
@@ -192,10 +208,12 @@ impl UndoLog {
     fn free(&self, start: usize, size: usize) {
         if (self.kept.get()..self.top.get()).contains(&start) {
             // SAFETY: it is an allocation that has just been given up.
-            unsafe { at(start).write_bytes(0, size) };
+            unsafe { at(start - HEADER).write_bytes(0, HEADER + size) };
             match self.live.replace(self.live.get() - 1) {
                 1 => self.top.set(self.kept.get()),
-                _ if start + size == self.top.get() => self.top.set(start),
+                _ if (start + size).next_multiple_of(HEADER) == self.top.get() => {
+                    self.top.set(start - HEADER)
+                }
                 _ => {}
             }
         }
