@@ -13,9 +13,10 @@ above, or messages wait at their sources, or a stream of over 100 clearly gets s
 **Test.** In `warnings.rs` of the network suite, `a_light_load_is_never_saturation_however_short_its_stream` and the six after it, and `more_messages_on_long_links_by_chance_are_no_saturation`.
 
 **Measured.** Each design's limit was found by long runs, and 2,597 streams of 12 to 400 messages were run on designs that the rule was not worked out on. Of 1,680 at 0.1 to 0.7 of the limit, 24 were
-`saturated` under version 23, and none is now. Of 917 at 1.12 to 1.6 times the limit, 104 had no warning, and then 2, both held back by their hosts. The rule for hosts came of those two.
+`saturated` under version 23, and none is now. Of 917 at 1.12 to 1.6 times the limit, 104 had no warning, and now one has none: 400 messages, 12% over.
+These streams were run twice, and the rule for hosts came of two that the first time missed.
 
-**Cost.** Only warnings change. Of those overloads 431 are `saturated` where 513 were, and the rest are told to run longer. So are 71 more of the lighter streams, all but one of 40 messages or fewer.
+**Cost.** Only warnings change. Of those overloads 432 are `saturated` where 513 were, and the rest are told to run longer. So are 71 more of the lighter streams, all but one of 40 messages or fewer.
 
 **What failed.** Asking that latency rise, by two and then by four standard errors, left a light stream in a thousand `saturated`, and flows that share a link can all finish late together.
 Taking a link that was never idle for proof called streams at half the limit `saturated`. Asking for such a link and a rise left one overload in nine without a warning.
