@@ -92,6 +92,7 @@ Some things that the entries take for granted:
 - [The fault campaigns on earlier versions](earlier-campaigns.md): what was run, on which commit.
 - [The kept results at version 22](version-22.md): which figures the fixes moved, and why.
 - [Version 23](version-23.md): likewise.
+- [Version 24](version-24.md): likewise.
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
 
@@ -204,6 +205,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Q6: `saturate`'s `high` was not the lowest, and a full disk ended a sweep](bugs/q6-bounds-and-full-disks.md)
 - [Q6: `explain --since` could not see a store, and the report hid that it was of a part](bugs/q6-explain-since.md)
 - [Q7: a leader that lost packets kept the lead](bugs/q7-lossy-leader.md)
+- [A leader that was heard, but heard too few, stopped all commits](bugs/deaf-leader.md)
 - [Q8: `--hosts 4000000000` used up memory](bugs/q8-billions-of-hosts.md)
 - [Q8: an endless file, and a graph with gaps, used up memory](bugs/q8-endless-files-and-sparse-graphs.md)
 - [Q8: `ulimit -u` was reported as a lack of memory](bugs/q8-limit-on-processes.md)
@@ -219,6 +221,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [T: a spare that had been silent was in no list of `run.json`](bugs/t-spare-in-no-list.md)
 - [T: tests that starve a host failed on a busy machine](bugs/t-starved-host-on-a-busy-machine.md)
 - [Another run's `result.json` was taken for a run's own](bugs/a-copied-verdict-was-taken-for-the-runs.md)
+- [A copy of a folder took the original's epochs for its own](bugs/a-copied-folder-shares-its-epochs.md)
 - [`check` forecast too little memory for small runs](bugs/check-forecasts-too-little-for-small-runs.md)
 - [`--check-handlers` showed no progress for minutes](bugs/check-shows-no-progress.md)
 - [D: traces from PyTorch were refused with advice that could not help](bugs/d-advice-for-pytorch-traces.md)
@@ -228,6 +231,8 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
 - [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)
+- [After thousands of epochs, a host that came and went could stop every recovery](bugs/long-recoveries-begin-again.md)
+- [Plan 12 of `faults short` sometimes takes 126 s, which is no bug](bugs/plan-12-waits-two-minutes.md)
 - [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
 - [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
@@ -235,6 +240,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
+- [A fat tree that was given as a graph needed five channels](bugs/trees-given-as-graphs.md)
 - [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)

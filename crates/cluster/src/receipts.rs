@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 
 use warpsim_store::{entries_of, own, unless_absent};
 
+use crate::job_hash;
+
 /// The folder that holds them. It is not hidden, so that `cp -r DIR/*` takes it along.
 pub const RECEIPTS: &str = "warpsim-receipts";
 /// Says whose a run's folder is.
@@ -21,26 +23,11 @@ fn receipt(out: &Path, name: &Path, mut contents: impl Read + Seek) -> io::Resul
     let (mut hasher, length) = (blake3::Hasher::new(), contents.seek(SeekFrom::End(0))?);
     // Another job's receipts count for nothing, should they be copied here or left behind.
     if let Some(job) = unless_absent(own::open(&out.join(JOB)))? {
-        hash_without_layout(job, &mut hasher)?;
+        hasher.update(job_hash::of_file(job)?.as_bytes());
     }
     contents.seek(SeekFrom::Start(length.saturating_sub(MOST_HASHED)))?;
     hasher.update(&length.to_le_bytes()).update(name.as_os_str().as_encoded_bytes());
     Ok(out.join(RECEIPTS).join(&hasher.update_reader(contents)?.finalize().to_hex()[..32]))
-}
-
-/// Leaves out the white space between JSON's tokens, which an editor may change. A job may be too large to parse each time.
-fn hash_without_layout(mut json: impl Read, hasher: &mut blake3::Hasher) -> io::Result<()> {
-    let (mut chunk, mut is_in_string, mut is_escaped) = (Vec::new(), false, false);
-    while json.by_ref().take(1 << 16).read_to_end(&mut chunk)? > 0 {
-        chunk.retain(|&byte| {
-            is_in_string ^= byte == b'"' && !is_escaped;
-            is_escaped = byte == b'\\' && !is_escaped;
-            is_in_string || !byte.is_ascii_whitespace()
-        });
-        hasher.update(&chunk);
-        chunk.clear();
-    }
-    Ok(())
 }
 
 /// Syncs the receipts of outputs that are about to get these names.
@@ -107,15 +94,29 @@ pub fn withdraw_output(out: &Path, name: &str) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::write_output;
+
+    fn write_job(out: &Path, trace: &str) {
+        let job = format!(r#"{{"model": "a", "version": 1, "scenario": "", "files": {{"a": "{trace}"}}}}"#);
+        fs::write(out.join(JOB), job).unwrap();
+    }
+
+    fn bytes_read_by_this_thread() -> usize {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+    }
 
     #[test]
-    fn only_the_white_space_in_a_jobs_strings_counts() {
-        let hash = |json: &str| {
-            let mut hasher = blake3::Hasher::new();
-            hash_without_layout(json.as_bytes(), &mut hasher).unwrap();
-            hasher.finalize()
-        };
-        assert_eq!(hash(r#"{ "a\\": [1, 2] }"#), hash(r#"{"a\\":[1,2]}"#));
-        assert_ne!(hash(r#"["\"1 23"]"#), hash(r#"["\"12 3"]"#));
+    fn a_job_is_read_once_for_all_its_receipts_and_again_if_it_changes() {
+        let (out, trace) = (tempfile::tempdir().unwrap(), "1 23".repeat(1 << 18));
+        write_job(out.path(), &trace);
+        let before = bytes_read_by_this_thread();
+        for name in ["summary.txt", "run.json"] {
+            write_output(out.path(), name, b"text").unwrap();
+            assert!(is_written(out.path(), name));
+        }
+        assert!(bytes_read_by_this_thread() - before < 2 * trace.len());
+        write_job(out.path(), &trace.replace(' ', ""));
+        assert!(!is_written(out.path(), "run.json"));
     }
 }

@@ -1,5 +1,9 @@
 //! No command writes over a file that it did not make, or removes one.
 
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+
 use crate::desk::{Desk, wait_until};
 
 const WORK: &str = "a week's work";
@@ -159,14 +163,17 @@ fn another_runs_verdict_is_never_taken_for_a_stopped_runs() {
 
 #[test]
 fn nor_for_that_of_one_which_goes_on() {
-    for way in ["", "--hosts 1", "--hosts hosts.txt --launch env"] {
+    let [local, remote] = ["--hosts 1", "--hosts hosts.txt --launch env"];
+    for (way, restarts) in [("", false), (local, false), (remote, false), (local, true), (remote, true)] {
         let desk = Desk::new();
         desk.write("hosts.txt", "127.0.0.1\n");
         desk.write("leash", "10us");
         let run = desk.start(&format!("run design.toml --json --workers 1 --out out --leash leash {way}"));
-        run.await_line("started");
+        let host = run.await_line("started")["hosts"][0]["pid"].clone();
         desk.run("--workers 1 --out other --set seed=7");
-        desk.shell("cp other/result.json out; rm leash");
+        // A host that starts again looks whether the run is over.
+        let kill = if restarts { format!("kill -9 {host};") } else { String::new() };
+        desk.shell(&format!("cp other/result.json out; {kill} rm leash"));
         wait_until("it names the file", || desk.read("0.stderr").contains("result.json").then_some(()));
         assert_eq!(desk.read("out/result.json"), desk.read("other/result.json"));
         // A launcher starts its hosts again until the file has been moved.
@@ -240,4 +247,23 @@ fn a_run_is_still_over_once_its_job_has_been_laid_out_afresh() {
     desk.write("out/job.json", &desk.read("out/job.json").replace('\n', "\r\n"));
     let again = desk.call("run design.toml --json --workers 1 --out out");
     assert!(again.ends_with(0, "").stdout.contains("already_finished"));
+}
+
+#[test]
+fn or_rewritten_with_the_same_values_but_not_with_others() {
+    let desk = Desk::new();
+    let rewrite = |out: &str| {
+        let job: BTreeMap<String, Value> =
+            serde_json::from_str(&desk.read(&format!("{out}/job.json"))).unwrap();
+        let sorted = serde_json::to_string(&job).unwrap();
+        desk.write(&format!("{out}/job.json"), &sorted.replace("hyperx", r"\u0068yperx"));
+    };
+    desk.run("--workers 1 --out out --until 5us");
+    rewrite("out");
+    assert_eq!(desk.run("--workers 1 --out out").times("resumed"), [5]);
+    desk.run("--workers 1 --out other --set seed=7");
+    rewrite("other");
+    assert!(desk.run("--workers 1 --out other --set seed=7").stdout.contains("already_finished"));
+    desk.shell("cp other/job.json out");
+    desk.call("run design.toml --workers 1 --out out --set seed=7").ends_with(2, "in the way");
 }
