@@ -34,6 +34,9 @@ names something passed the check before, but for the cache that another LP fills
 which gave a cache that is filled once as many as a counter. Unoptimised, 100,000 events with such a cache take 44 s. A small model with a memo table
 takes 1 s more. A call that starts a thread takes two forks. With another global allocator nothing is undone, and only the older orders are tried; no parallel run starts with one.
 
+Most of the unoptimised time goes to making a new `Effects`, with its two rings, for each repeated call. To reuse one was tried and not kept: a send writes
+to its ring's landing place, which then counts as a write of the model's.
+
 **Open.** To undo a costly cache has every call fill it anew: 5 ms and a million calls make over an hour. So it is kept after 2 s, with any flag that the same call
 raised. Other LPs are then tried without it, but its own is not: `so_is_one_that_the_reader_fills_throughout_a_long_run` is expected to fail.
 Nor is it seen what a call writes that starts a thread, since the C library blocks the signal that reports a write as it starts one:
