@@ -44,6 +44,12 @@ def test_each_scenario_has_a_folder_of_its_own(design):
     assert "until_ps" not in one.result and one.result["digest"] != other.result["digest"]
 
 
+def test_a_partial_result_is_never_taken_for_a_finished_runs(design):
+    early, run = warpsim.run(design, until="5us", workers=1), warpsim.run(design, workers=1)
+    (run.folder / "partial.json").write_text(json.dumps(early.result))
+    assert "until_ps" not in run.result
+
+
 @pytest.mark.parametrize("early", [{"until": "2us"}, {"flags": ["--until", "2us"]}, {"flags": ["--until=2us"]}])
 def test_until_gives_its_own_time_although_the_scenario_has_been_further(design, early):
     late = warpsim.run(design, until="5us", workers=1)
@@ -87,6 +93,14 @@ def test_an_explanation_has_its_causes_and_slowest_messages_as_frames(design):
     explanation = warpsim.explain(run, slowest=5)
     assert list(explanation["slowest"]["cause.reason"]) == ["down"] * 5
     assert "down" in set(explanation["causes"].reason)
+
+
+def test_an_explanation_answers_its_own_call_whatever_the_folder_holds(design, monkeypatch):
+    run, program, both = warpsim.run(design, workers=1), warpsim.program.locate(), Path("both").resolve()
+    both.write_text(f"#!/bin/sh\n'{program}' \"$@\" && '{program}' explain --slowest=2 '{run.folder}' >/dev/null\n")
+    both.chmod(0o755)
+    monkeypatch.setenv("WARPSIM", str(both))
+    assert len(warpsim.explain(run, slowest=5)["slowest"]) == 5
 
 
 def test_errors_name_the_key(design):

@@ -18,14 +18,17 @@ mod etcd;
 mod folder;
 mod hangs;
 mod host;
+mod job_hash;
 mod keepers;
 mod memory;
 mod outcome;
 mod parent_death;
 mod peers;
+mod processor_time;
 mod publication;
 mod publication_writer;
 mod receipts;
+mod record_transfer;
 mod removal;
 mod replication;
 mod results;
@@ -47,7 +50,8 @@ pub use memory::last_recorded;
 pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use parent_death::die_with_parent;
 pub use publication::{
-    FINAL_FILES, Publication, REPORT, draft_of, drafted_name, write_atomically, write_once, write_output,
+    FINAL_FILES, PARTIAL, Publication, REPORT, draft_of, drafted_name, write_atomically, write_once,
+    write_output, write_output_after,
 };
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use receipts::{JOB, RECEIPTS, is_written, require_outputs, withdraw_output};

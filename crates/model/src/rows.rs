@@ -1,5 +1,6 @@
 //! Rows of tables that have been recorded, and have not yet left memory.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Cell, TableId};
@@ -8,6 +9,8 @@ use crate::{Cell, TableId};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rows {
     tables: Vec<Vec<Cell>>,
+    /// Packed intervals of [series](crate::SeriesTable), each with the position of its table.
+    chunks: Vec<(usize, Bytes)>,
 }
 
 impl Rows {
@@ -22,6 +25,21 @@ impl Rows {
     /// Adds a copy of other rows.
     pub fn extend(&mut self, other: &Self) {
         other.tables().for_each(|(table, cells)| self.push(table, cells));
+        self.chunks.extend_from_slice(&other.chunks);
+    }
+
+    pub(crate) fn push_chunk(&mut self, table: TableId, chunk: Bytes) {
+        self.chunks.push((table.0, chunk));
+    }
+
+    /// The packed intervals of series, each with the position of its table.
+    pub fn chunks(&self) -> &[(usize, Bytes)] {
+        &self.chunks
+    }
+
+    /// Takes those out.
+    pub fn take_chunks(&mut self) -> Vec<(usize, Bytes)> {
+        std::mem::take(&mut self.chunks)
     }
 
     /// A table's cells, row after row.
@@ -29,9 +47,9 @@ impl Rows {
         self.tables.get(table.0).map_or(&[], Vec::as_slice)
     }
 
-    /// How many cells there are in all tables.
+    /// How many cells there are in all tables. A byte of a packed interval holds about one.
     pub fn cell_count(&self) -> usize {
-        self.tables.iter().map(Vec::len).sum()
+        self.tables.iter().map(Vec::len).chain(self.chunks.iter().map(|(_, chunk)| chunk.len())).sum()
     }
 
     pub(crate) fn tables(&self) -> impl Iterator<Item = (TableId, &[Cell])> {

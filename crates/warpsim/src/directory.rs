@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use warpsim_cluster::{
     Error, LOCK, Publication, RECEIPTS, REPORT, drafted_name, require_outputs, withdraw_output,
-    write_atomically, write_once, write_output,
+    write_atomically, write_once, write_output_after,
 };
 use warpsim_store::{Lock, held, own};
 
@@ -20,7 +20,7 @@ use crate::failure::{Failure, While};
 
 pub(crate) const JOB: &str = warpsim_cluster::JOB;
 pub(crate) const TABLES: &str = "tables";
-pub(crate) const PARTIAL: &str = "partial.json";
+pub(crate) const PARTIAL: &str = warpsim_cluster::PARTIAL;
 pub(crate) const HOSTS: &str = "hosts";
 pub(crate) const LAUNCHER: &str = "launcher";
 /// Lists the runs in a sweep's folder.
@@ -108,16 +108,21 @@ fn foreign(refusal: io::Error) -> Failure {
 
 /// Refuses a folder in which the user has put a file under one of these names, or has edited one.
 pub(crate) fn require_replaceable(out: &Path, names: &[&str]) -> Result<(), Failure> {
-    blame_users_file(out, require_outputs(out, names), "looking into")
+    blame_users_file(out, require_outputs(out, names), format_args!("looking into {}", out.display()))
 }
 
-fn blame_users_file<T>(out: &Path, outcome: io::Result<T>, doing: &str) -> Result<T, Failure> {
+/// Says how to go on if a user's file was in the way.
+pub(crate) fn blame_users_file<T>(
+    out: &Path,
+    outcome: io::Result<T>,
+    doing: impl Display,
+) -> Result<T, Failure> {
     match outcome {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
             let help = "move that file, and give the same command again";
             Err(Failure::BadInput(miette!(help = help, "in {}, {error}", out.display())))
         }
-        outcome => outcome.while_(format_args!("{doing} {}", out.display())),
+        outcome => outcome.while_(doing),
     }
 }
 
@@ -183,10 +188,11 @@ pub(crate) fn start_log(out: &Path) -> Result<fs::File, Failure> {
             let why = format!("{LOG} is not as warpsim wrote it, and is in the way");
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
         }
-        let mut log = own::create(&out.join(LOG))?;
-        log.write_all(LOG_HEADING.as_bytes()).map(|()| log)
+        // A heading that a failure had cut short would make it the user's for good.
+        write_atomically(out, LOG, LOG_HEADING.as_bytes())?;
+        own::append(&out.join(LOG))
     };
-    blame_users_file(out, start(), "opening the log in")
+    blame_users_file(out, start(), format_args!("opening the log in {}", out.display()))
 }
 
 fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
@@ -207,7 +213,7 @@ pub(crate) fn of_launcher(out: &Path) -> PathBuf {
 
 /// The file in which a launcher keeps the secret of hosts that are not its children.
 pub(crate) fn secret(out: &Path) -> PathBuf {
-    of_launcher(out).join("secret")
+    warpsim_cluster::Folder::launchers_secret(out)
 }
 
 /// Writes a file that appears whole or not at all.
@@ -219,8 +225,22 @@ pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Resul
 
 /// Likewise for an output, which never replaces a file of the user's.
 pub(crate) fn publish(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
+    publish_after(&[], out, name, contents)
+}
+
+/// Likewise for one that must not outlive these `earlier` ones, should the folder be wiped meanwhile.
+pub(crate) fn publish_after(
+    earlier: &[&str],
+    out: &Path,
+    name: &str,
+    contents: impl AsRef<[u8]>,
+) -> Result<(), Failure> {
     let _slow = warn_if_file_is_slow(out.join(name).display().to_string());
-    blame_users_file(out, write_output(out, name, contents.as_ref()), &format!("writing {name} in"))
+    blame_users_file(
+        out,
+        write_output_after(earlier, out, name, contents.as_ref()),
+        format_args!("writing {name} in {}", out.display()),
+    )
 }
 
 /// Says that a file is being waited for, unless the guard is dropped within seconds. A process that works alone can't go

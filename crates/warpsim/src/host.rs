@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use miette::miette;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
-    Completion, Error, Folder, Host, Place, Publication, Settings, Source, Status, StatusEvent, StopHandle,
+    Completion, Error, Folder, Host, Place, Publication, RunStatistics, Settings, Source, Status,
+    StatusEvent, StopHandle,
 };
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::Simulation;
@@ -19,13 +20,16 @@ use crate::claim::Claim;
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
-use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_interrupt};
+use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, await_threads, explain_interrupt};
 use crate::records::Stores;
 use crate::scenario::{ModelKind, Scenario};
 use crate::{arguments, publish};
 
 /// How often signals are looked for.
 pub(crate) const TICK: Duration = Duration::from_millis(20);
+
+/// The fewest threads and processes that a host or a launcher starts.
+pub(crate) const HOST_THREADS: usize = 10;
 
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let (launch, me, common) = (Instant::now(), HostId(arguments.index), &arguments.common);
@@ -36,6 +40,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         return Err(Failure::BadInput(miette!("there is no {me}: {file} lists hosts 0 to {last}")));
     }
     scenario.require_memory(count_machines(&hosts))?;
+    await_threads(HOST_THREADS, &StopSignals::default())?;
     let out = common.out();
     let starting = warn_if_disk_is_slow(&out);
     let claim = Claim::hold(&out, &scenario.job)?;
@@ -50,6 +55,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         cluster: Some((hosts.clone(), secret)),
         completion: folder.completion(&scenario.job),
         launcher_floor: None,
+        launchers_folder: None,
     };
     drop(starting);
     if Publication::is_in(&out) || place.completion.is_some() {
@@ -121,7 +127,7 @@ pub(crate) fn supervise(
         settings.clone(),
         place,
         scenario.simulation.clone(),
-        launch,
+        (launch, Duration::ZERO),
         (claim, folder),
         |_| {},
         on_status,
@@ -163,14 +169,15 @@ pub(crate) fn serve(
     settings: Settings,
     place: Place,
     simulation: Arc<dyn Simulation>,
-    launch: Instant,
+    (launch, launcher_cpu): (Instant, Duration),
     (claim, folder): (&Claim, &Folder),
     on_start: impl FnOnce(StopHandle) + Send,
     mut on_status: impl FnMut(Option<StatusEvent>, &StopHandle),
 ) -> Result<Ending, Error> {
     let (to_publish, to_confirm, model) = (claim.clone(), claim.clone(), simulation.clone());
     let (publishers_tenancy, tenancy) = (folder.tenancy(), folder.tenancy());
-    let publisher = Arc::new(move |outcome, statistics| {
+    let publisher = Arc::new(move |outcome, mut statistics: RunStatistics| {
+        statistics.worker_result.usage.cpu += launcher_cpu;
         publishers_tenancy.confirm().map_err(|lost| lost.to_string())?;
         publish::outcome(&to_publish, &*model, outcome, statistics, launch)
             .map_err(|failure| failure.to_string())

@@ -21,8 +21,8 @@ use self::behaviour::{Behaviour, reload, save};
 use self::credits::CreditCheck;
 pub use self::failure::Failure;
 use self::hindsight::Hindsight;
+pub use self::isolation::{Finding, PastCall, Repeater, Witness};
 use self::isolation::{Isolation, Occasion};
-pub use self::isolation::{PastCall, Repeater, Witness};
 use self::output::{End, OrderCheck, Published, result_at_zero};
 use self::travel::travel;
 use crate::current_event::CurrentEvent;
@@ -220,6 +220,7 @@ impl<'m, M: Model> Checker<'m, M> {
         let dry_run = &mut Call { model: self.twin, effects: call.effects, output: &mut self.discarded };
         let travelled = Envelope { event: travel(envelope.event)?, ..*envelope };
         let rerun = Behaviour::of_event(&mut restored, &travelled, dry_run)?;
+        self.discarded.spill();
         self.discarded.take_rows();
         call.effects.clear();
         // The run goes on from the state that was never saved, so what saving loses shows up later.

@@ -1,11 +1,14 @@
-// Makes one call fail, of those that FAILING_CALL names (write, sync, close or rename) on files under FAILING_PATH.
+// Makes one call fail, of those that FAILING_CALL names (write, sync, close, rename, read or stat) on files under FAILING_PATH.
 // The file FAILING_COUNT grows by a byte with each such call, and the one that makes it FAILING_TURN bytes long fails.
 // A write stores half of its bytes, and the next one to that file fails. A sync or a close loses half of the file.
+// The call "crash" is a rename that is done, after which the process is killed.
+// The call "wipe" is a sync of a file or a folder, just before which the folder `out` is emptied.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -24,11 +27,14 @@ static int is_turn(const char *call) {
     return is_due;
 }
 
-static int fails(const char *call, int file) {
+static int is_chosen(int file) {
     char link[32], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, getenv("FAILING_PATH"))) return 0;
-    return (fcntl(file, F_GETFL) & O_ACCMODE) != O_RDONLY && is_turn(call);
+    return readlink(link, path, sizeof path - 1) >= 0 && strstr(path, getenv("FAILING_PATH"));
+}
+
+static int fails(const char *call, int file) {
+    return is_chosen(file) && (fcntl(file, F_GETFL) & O_ACCMODE) != O_RDONLY && is_turn(call);
 }
 
 static int lose_half(int file) {
@@ -53,6 +59,7 @@ ssize_t write(int file, const void *bytes, size_t count) {
 }
 
 int fsync(int file) {
+    if (is_chosen(file) && is_turn("wipe") && system("unset LD_PRELOAD; find out -mindepth 1 -delete")) abort();
     return fails("sync", file) ? lose_half(file) : 0;
 }
 
@@ -62,7 +69,26 @@ int close(int file) {
 }
 
 int rename(const char *from, const char *to) {
+    if (is_turn("crash")) {
+        NEXT(rename)(from, to);
+        kill(getpid(), SIGKILL);
+    }
     if (!is_turn("rename")) return NEXT(rename)(from, to);
+    errno = EIO;
+    return -1;
+}
+
+ssize_t read(int file, void *bytes, size_t count) {
+    if (!is_chosen(file) || !is_turn("read")) return syscall(SYS_read, file, bytes, count);
+    errno = EIO;
+    return -1;
+}
+
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+    // The header says that there is always a path, but a call with none finds out whether the kernel has `statx`.
+    const char *volatile given = path;
+    if (!given || !strstr(given, getenv("FAILING_PATH")) || !is_turn("stat"))
+        return syscall(SYS_statx, folder, path, flags, mask, found);
     errno = EIO;
     return -1;
 }
