@@ -3,6 +3,7 @@
 //! Those have their own hash maps and process ids. A call is made there on the model as it was built, and on the model as
 //! other calls leave it. So it is named if it depends on anything that changes outside its LP.
 
+use std::cell::RefCell;
 use std::io;
 
 use serde::{Deserialize, Serialize};
@@ -73,7 +74,8 @@ pub struct Repeater<'m, M: Model> {
     model: &'m M,
     lookaheads: Lookaheads,
     tables: Vec<Table>,
-    lps: u32,
+    /// To make one takes longer than most calls.
+    effects: RefCell<Effects<M>>,
 }
 
 impl<'m, M: Model> Repeater<'m, M> {
@@ -81,7 +83,15 @@ impl<'m, M: Model> Repeater<'m, M> {
     pub fn new(model: &'m M) -> Self {
         let layout = model.layout();
         let lps = count_lps(&layout);
-        Self { model, lookaheads: Lookaheads::new(&layout, 0..lps), tables: model.tables(), lps }
+        let mut effects = Effects::new(lps);
+        effects.keeps_observations = true;
+        effects.wipe();
+        Self {
+            model,
+            lookaheads: Lookaheads::new(&layout, 0..lps),
+            tables: model.tables(),
+            effects: effects.into(),
+        }
     }
 
     /// Whether a call does here what it did when it was recorded. All that it allocates for itself is freed.
@@ -91,9 +101,8 @@ impl<'m, M: Model> Repeater<'m, M> {
 
     /// There is none if the call can't be made.
     fn outcome(&self, occasion: &Occasion, input: &[u8]) -> Option<u64> {
-        let (model, effects, output) = (self.model, &mut Effects::new(self.lps), &mut Output::default());
-        effects.keeps_observations = true;
-        attempt(|| {
+        let (model, effects, output) = (self.model, &mut *self.effects.borrow_mut(), &mut Output::default());
+        let outcome = attempt(|| {
             let call = &mut Call { model, effects, output };
             let behaviour = match *occasion {
                 Occasion::Design => {
@@ -125,7 +134,10 @@ impl<'m, M: Model> Repeater<'m, M> {
                 Occasion::Conclude(end) => return hash_conclusion(model, input, end, &self.tables),
             };
             self.hash(&behaviour.ok()?, call.effects)
-        })
+        });
+        // A witness would take whatever is left there for a write of the model's.
+        effects.wipe();
+        outcome
     }
 
     /// Of what a handler did, and what `tally` makes of its observations.

@@ -170,6 +170,12 @@ impl<E: Copy> Buckets<E> {
         self.ring.as_ptr().wrapping_byte_add(offset_of!(Ring<E>, landing)).cast()
     }
 
+    /// Fills the landing place with zeros.
+    pub(super) fn wipe_landing(&mut self) {
+        // SAFETY: it is room for one event, which is only read just after it has been written.
+        unsafe { self.landing().write_bytes(0, 1) };
+    }
+
     #[inline(always)]
     fn cursor(&self, list: usize) -> &Cursor<E> {
         // SAFETY: the ring lives as long as `self`, and nothing else points to its cursors.

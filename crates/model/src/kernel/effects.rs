@@ -32,6 +32,14 @@ impl<M: Model> Effects<M> {
         self.sends.clear();
         self.observations.clear();
     }
+
+    /// Also frees their memory, and leaves the same bytes after any call that was made outside a quantum.
+    pub fn wipe(&mut self) {
+        (self.sends, self.observations) = (Vec::new(), Vec::new());
+        self.quantum.needs_attention = false;
+        self.quantum.events.wipe_landing();
+        self.quantum.credits.wipe_landing();
+    }
 }
 
 /// The part of an LP's state that its [`Context`](crate::Context) keeps.
