@@ -34,13 +34,17 @@ names something passed the check before, but for the cache that another LP fills
 which gave a cache that is filled once as many as a counter. Unoptimised, 100,000 events with such a cache take 44 s. A small model with a memo table
 takes 1 s more. A call that starts a thread takes two forks. With another global allocator nothing is undone, and only the older orders are tried; no parallel run starts with one.
 
-Most of the unoptimised time goes to making a new `Effects`, with its two rings, for each repeated call. To reuse one was tried and not kept: a send writes
-to its ring's landing place, which then counts as a write of the model's.
+Most of that unoptimised time went to making a new `Effects`, with its two rings, for each repeated call, and the script of W11 ran out of its time. Now one is reused,
+and wiped after each call, since a send writes to its ring's landing place.
 
-**Open.** To undo a costly cache has every call fill it anew: 5 ms and a million calls make over an hour. So it is kept after 2 s, with any flag that the same call
-raised. Other LPs are then tried without it, but its own is not: `so_is_one_that_the_reader_fills_throughout_a_long_run` is expected to fail.
-Nor is it seen what a call writes that starts a thread, since the C library blocks the signal that reports a write as it starts one:
-`so_is_a_flag_that_is_raised_by_a_call_with_a_thread` is expected to fail.
+**Fifth fix.** Two gaps were left: a costly cache was kept after 2 s, with any flag that came with it, and it was not seen what a call wrote that starts a thread or has the kernel
+write into the model. Now the check passes no model that it has not tried. Such a call is made before the memory is protected, and the state that it leaves is always tried. A cache is
+always undone. Where that is too much (33 such calls, or 16 GiB of caches of 64 KiB or more, in one batch) the model is named as one that can't be checked. Both limits are counts, so load changes no verdict.
+The two expected failures of `shared_flags.rs` now pass, with two cousins.
+
+**Cost of that.** The rules now say that `build` fills large tables, reads files and starts threads. A model that does those in handlers and gives the right result used to pass, and may now be
+named, with that advice; it still runs. A small cache that is slow to fill is filled anew by each call, however long that takes, and the check says so after a minute. The network model's witness fills Zipf's weights and a
+large graph's routes in `build`, and caches no detours. So those three are compared with the run's own cached answers, but not tried in other states; and the witness holds all of a graph's routes.
 
 **What no finite check can find.** A check sees some runs of the model, and safe Rust may read the clock, a file or the machine's name. For any
 finite set of runs, some model agrees in all of them and differs in the next. Likewise a hash map of two keys has one order in n processes,

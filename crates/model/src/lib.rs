@@ -62,6 +62,7 @@
 //! - `start` and the handler depend only on the model, the LP's state, the event and the [`Context`]. No clocks,
 //!   no globals, no hash-map order, and `libm` for `ln` and `exp`.
 //! - The model does not change, and an LP takes copies of its data, never the memory itself.
+//! - `build` fills large tables, reads files and does any work that needs a thread. Handlers don't.
 //! - All of an LP's state survives a trip through `serde`.
 //! - So does every event, and one that is [packed](Event::pack) by hand comes back the same.
 //! - `tally` and `finish` only add to the statistics, whose values survive that trip too.
@@ -73,15 +74,16 @@
 //! to a `static`, a thread-local, the model or its heap. Then it repeats every call in each state that such writes lead to.
 //! At the end it runs all events again. A write is no fault, so a cache passes. A call that does something else is named.
 //!
+//! A cache is emptied after each call, so one that is slow to fill makes the check slow. A model is named as one that can't be
+//! checked if, among 64 MiB of calls, caches of 64 KiB or more would be filled anew for over 16 GiB in all, or more than 32
+//! calls can't be undone, as when they start a thread or read a file into the model.
+//!
 //! If no call writes, or the states run out, then no order of the run's calls changes what any of them does. For each
 //! 64 MiB of calls it tries from 8 to 256 states, first those that change a byte which none has changed. It can't catch:
 //!
 //! - an input that is the same in all of those processes, but not elsewhere: a coarse clock, the environment, a file,
 //!   the platform's `ln`, or by chance the order of a very small hash map;
 //! - a call that differs only in a state which is not tried, such as one value of a counter that the run never has;
-//! - a call that differs only before its own LP has filled a costly cache, once the check has spent 2 s on filling that
-//!   anew, and keeps it. LPs whose numbers are a multiple of 127 apart count as one. So fill large tables in `build`;
-//! - a flag that is up only for a while, and is raised by a call that can't be undone, such as one that starts a thread;
 //! - a mistake in code that the scenario never reaches, or that only a speculative state does.
 //!
 //! Without the feature `allocator`, which parallel runs need, it can't see writes, and only repeats calls in other orders.

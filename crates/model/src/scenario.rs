@@ -98,6 +98,13 @@ pub trait Inputs {
     fn was_validated(&self) -> bool {
         false
     }
+
+    /// Whether this copy of the model only repeats the calls of a checked run, and has each call's writes undone. Then a
+    /// cache that handlers fill is of no use. The built-in model fills its own ahead, or does without.
+    #[doc(hidden)]
+    fn is_for_witness(&self) -> bool {
+        false
+    }
 }
 
 /// A reason why a result's numbers may not mean what they seem to.

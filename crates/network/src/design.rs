@@ -99,6 +99,7 @@ impl FromScenario for Network {
         if let Some(hello) = network.hello {
             network.routing.detours = Detours::new(hello.foresee(&network));
         }
+        network.routing.detours.is_forgetful = inputs.is_for_witness();
         network.add_traffic(&given, inputs)?;
         if is_ethernet {
             let fabric = ethernet::design::Fabric::new(&given, network.parts(), inputs)?;

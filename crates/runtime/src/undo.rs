@@ -11,7 +11,7 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::fs::File;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::hint::black_box;
 use std::io::{self, Read};
 use std::ops::Range;
@@ -20,6 +20,7 @@ use std::{mem, ptr, slice};
 
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use serde::{Deserialize, Serialize};
+use warpsim_model::mix;
 
 /// The kernel kills a process whose restartable sequences it can't write to. This has the C library register none.
 pub(crate) const GLIBC_TUNABLE: &str = "glibc.pthread.rseq=0";
@@ -32,6 +33,8 @@ const MOST_OPEN: usize = 32;
 const PIECE: usize = 128;
 /// Each allocation begins at a group, and the group before it holds its size.
 const HEADER: usize = 8;
+/// It stands for them all in a hash, and is unlikely to be a value of its own.
+const ANY_NEW_ADDRESS: u64 = 0xa11c_0ca7_ed00_4e77;
 
 static INSTALLED: AtomicPtr<UndoLog> = AtomicPtr::new(ptr::null_mut());
 
@@ -42,6 +45,8 @@ pub(crate) struct Changes {
     pub bytes: Vec<(usize, u8)>,
     /// A hash of the new contents and the old. Those of successive changes add up by exclusive or.
     pub hash: u64,
+    /// How many bytes there are in those groups, and in the allocations that are left.
+    pub size: usize,
 }
 
 /// It lives on the stack, which is not undone.
@@ -127,17 +132,18 @@ impl UndoLog {
     /// What has been written so far in this call, but for an `ignored` group. There are no bytes if it has all been put back.
     pub fn changes(&self, ignored: Option<usize>) -> Changes {
         // Where the new allocations lie does not count, or each call that fills one cache would leave another state.
-        let new_addresses = self.kept.get() as u64..=self.top.get() as u64;
-        let value =
-            |group: &[u8; 8]| Some(u64::from_ne_bytes(*group)).filter(|value| !new_addresses.contains(value));
-        let (mut groups, mut hasher) = (self.new_memory().as_chunks::<8>().0.iter(), DefaultHasher::new());
+        let (first, last) = (self.kept.get() as u64, self.top.get() as u64);
+        let value = |group: &[u8; 8]| match u64::from_ne_bytes(*group) {
+            value if (first..=last).contains(&value) => ANY_NEW_ADDRESS,
+            value => value,
+        };
+        let (mut groups, mut changes) = (self.new_memory().as_chunks::<8>().0.iter(), Changes::default());
         while let Some(&size) = groups.find(|&&group| group != [0; 8]) {
-            let size = u64::from_ne_bytes(size) as usize;
-            size.hash(&mut hasher);
-            groups.by_ref().take(size.div_ceil(8)).for_each(|group| value(group).hash(&mut hasher));
+            let size = u64::from_ne_bytes(size);
+            changes.size += size as usize;
+            let contents = groups.by_ref().take(size.div_ceil(8) as usize);
+            changes.hash = contents.fold(mix(changes.hash ^ size), |hash, group| mix(hash ^ value(group)));
         }
-        let mut changes =
-            Changes { bytes: Vec::new(), hash: if self.live.get() > 0 { hasher.finish() } else { 0 } };
         for (page, copy) in self.open_pages() {
             // SAFETY: the page is mapped, and what is allocated here lies in no open page.
             let now = unsafe { slice::from_raw_parts(at(page), self.page_size) };
@@ -153,6 +159,7 @@ impl UndoLog {
                     changes
                         .bytes
                         .push((address, (0..8).map(|byte| u8::from(new[byte] != old[byte]) << byte).sum()));
+                    changes.size += 8;
                     changes.hash ^= hash((address, value(new))) ^ hash((address, value(old)));
                 }
             }

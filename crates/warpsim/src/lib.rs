@@ -122,7 +122,7 @@ pub fn load<'a>(
 
 fn witness(models: &[ModelKind]) -> Result<(), Failure> {
     let witness = Witness::receive().while_("waiting for a run's orders")?;
-    scenario::rebuild(witness.job(), models)?.witness(witness).while_("repeating a run's calls")
+    scenario::rebuild_for_witness(witness.job(), models)?.witness(witness).while_("repeating a run's calls")
 }
 
 fn work(models: &[ModelKind]) -> Result<(), Failure> {

@@ -46,6 +46,37 @@ pub enum Finding {
         /// The call that made it so, unless it differs on the model as it was built.
         after: Option<usize>,
     },
+    /// None was seen to differ, but not all could be tried.
+    Unchecked {
+        /// One of those that stood in the way.
+        call: usize,
+        /// How it did.
+        obstacle: Obstacle,
+    },
+}
+
+/// What calls do that keeps a [`Witness`] from vouching for a model.
+#[derive(Serialize, Deserialize)]
+pub enum Obstacle {
+    /// They fill a cache that is too large to fill anew for each.
+    LargeCache,
+    /// Too many can't be undone.
+    NoUndoing,
+}
+
+impl Obstacle {
+    fn explain(&self) -> &'static str {
+        match self {
+            Self::LargeCache => {
+                "can't be checked: it fills a large table outside its LP. So many calls would do that in a new process \
+                 that they can't all be tried without it. Fill the table in `build`"
+            }
+            Self::NoUndoing => {
+                "can't be checked: like many other calls, it starts a thread, reads a file into the model or takes more \
+                 memory than the check has, so what it leaves outside its LP can't be undone. Do such work in `build`"
+            }
+        }
+    }
 }
 
 /// A call of the model's code, with a hash of what it did.
@@ -230,8 +261,10 @@ impl<'m, M: Model> Isolation<'m, M> {
                     None => "where no other call has been made".into(),
                     Some(writer) => format!("if it comes after {}", batch[writer].describe(model)),
                 };
-                return Err(batch[call].blame(model, &when));
+                let fault = format!("does something else in a new process, {when}. {ADVICE}");
+                return Err(batch[call].blame(model, &fault));
             }
+            Finding::Unchecked { call, obstacle } => return Err(batch[call].blame(model, obstacle.explain())),
         };
         self.has_late_writers |=
             self.batches > 0 && writers.last().is_some_and(|&last| last >= self.old_writers);
@@ -316,8 +349,8 @@ impl PastCall {
         }
     }
 
-    fn blame<M: Model>(&self, model: &M, when: &str) -> Failure {
-        let reason = |what| impossible!("{what} does something else in a new process, {when}. {ADVICE}");
+    fn blame<M: Model>(&self, model: &M, fault: &str) -> Failure {
+        let reason = |what| impossible!("{what} {fault}");
         let state = || reload::<M>(&self.input).expect("it has been loaded before").state;
         let diagnostic = match self.occasion {
             Occasion::Design => Diagnostic::of_start(model, LpId(0), &reason("`build`")),

@@ -21,7 +21,7 @@ use self::behaviour::{Behaviour, reload, save};
 use self::credits::CreditCheck;
 pub use self::failure::Failure;
 use self::hindsight::Hindsight;
-pub use self::isolation::{Finding, PastCall, Repeater, Witness};
+pub use self::isolation::{Finding, Obstacle, PastCall, Repeater, Witness};
 use self::isolation::{Isolation, Occasion};
 use self::output::{End, OrderCheck, Published, result_at_zero};
 use self::travel::travel;

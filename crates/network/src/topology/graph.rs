@@ -98,7 +98,8 @@ impl Graph {
         let is_to_be_run = blueprint.inputs.was_validated();
         // A table has a row for every router, even for one that no link reaches.
         let routers = u64::from(graph.shape.routers);
-        if is_to_be_run && routers * graph.shape.links.max(routers) <= MOST_SEARCHED_AHEAD {
+        let is_small = routers * graph.shape.links.max(routers) <= MOST_SEARCHED_AHEAD;
+        if is_to_be_run && is_small || blueprint.inputs.is_for_witness() {
             graph.fill_tables();
         }
         Ok(graph)

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use warpsim_model::{Invalid, Random};
+use warpsim_model::{Inputs, Invalid, Random};
 
 use crate::keys::Keys;
 
@@ -53,9 +53,10 @@ impl Weights {
 }
 
 impl Zipf {
-    pub fn new(count: u32, exponent: f64, keys: Keys) -> Result<Self, Invalid> {
+    pub fn new(count: u32, exponent: f64, keys: Keys, inputs: &dyn Inputs) -> Result<Self, Invalid> {
         let exponent = keys.within("exponent", exponent, 0.0..=100.0)?;
-        Ok(Self { count, exponent, weights: OnceLock::new() })
+        let ahead = inputs.is_for_witness().then(|| Weights::new(count, exponent));
+        Ok(Self { count, exponent, weights: ahead.map(OnceLock::from).unwrap_or_default() })
     }
 
     /// A place, from 0. It is never `except`, which there must be another place besides.

@@ -10,8 +10,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{self, Signal, WaitOptions};
-use rustix::time::{ClockId, clock_gettime};
+use rustix::process::{self, Resource, Rlimit, Signal, WaitOptions};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::current_event::CurrentEvent;
 
@@ -22,8 +21,8 @@ use crate::{OUT_OF_MEMORY_STATUS, Watchdog, WatchdogLimits, control, fork, on_ou
 const WATCH_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 /// After so many calls, a hash map that is made on first use gets other keys, and so another order.
 const CALLS_PER_KEY: usize = 64;
-/// A write fills a *costly cache* if its call takes this long, and a quarter of that when it is made again.
-const SLOW_CALL: Duration = Duration::from_micros(100);
+/// A call that leaves so many bytes outside its LP has filled a *large cache*.
+const LARGE_CACHE: usize = 64 << 10;
 
 /// What a process that [undoes its calls](Passes::undoing) tells the witness.
 #[derive(Serialize, Deserialize)]
@@ -33,7 +32,7 @@ pub(super) enum Report {
     /// It has made the calls that come first, and they have left these changes.
     Entered(Changes),
     Wrote(usize, Changes),
-    /// This call has been made twice, and not undone.
+    /// This call has filled a large cache, and was not undone.
     Kept(usize),
 }
 
@@ -53,8 +52,8 @@ impl Passes {
         let current_event = CurrentEvent(&shared_slice(1, |_| [const { AtomicU64::new(0) }; 3])?[0]);
         current_event.install();
         on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
-        // The clock is set up on first use, which must not count as a write of the model's.
-        processor_time();
+        // A call that starts a thread ends an undoing process with a fault, which should leave no core file.
+        process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
         Ok(Self { handler_limit, current_event, agreed: &shared_slice(1, |_| AtomicUsize::new(0))?[0] })
     }
 
@@ -74,17 +73,18 @@ impl Passes {
         }
     }
 
-    /// Makes the `first` calls, and then each of the `others` on the memory that those have left. Returns how many agree
-    /// before one does not, or can't be undone. Costly caches are kept once `refilling` has been spent on them.
+    /// Makes the `unwatched` and the `first` calls, and then each of the `others` on the memory that those have left. Returns how
+    /// many agree before one does not, or can't be undone. Large caches are kept once `refilling` bytes of them were undone.
     pub fn undoing(
         &self,
         agrees: Agrees,
-        (first, others): (&[usize], &[usize]),
-        refilling: Duration,
+        [unwatched, first, others]: [&[usize]; 3],
+        refilling: usize,
         listen: impl FnMut(Report),
     ) -> io::Result<usize> {
         let work = |witness: &UnixStream| {
             let report = |report| _ = control::write(witness, &report);
+            self.make(agrees, unwatched);
             _ = UndoLog::run_and_exit(|log| match log.has_the_allocator() {
                 true => self.make_and_undo(log, agrees, (first, others), refilling, &report),
                 false => report(Report::OtherAllocator),
@@ -112,7 +112,7 @@ impl Passes {
         log: &UndoLog,
         agrees: Agrees,
         (first, others): (&[usize], &[usize]),
-        refilling: Duration,
+        refilling: usize,
         report: &dyn Fn(Report),
     ) {
         // Each new hash map moves the keys on. That would give nearly every model states without end.
@@ -127,25 +127,17 @@ impl Passes {
             report(Report::Entered(log.changes(keys.get())));
             true
         });
-        let spent = Cell::new(Duration::ZERO);
+        let spent = Cell::new(0);
         for (made, &call) in (1..).zip(others) {
             log.keep_if(&|| {
-                let start = processor_time();
                 self.make(agrees, &[call]);
-                let (took, changes) = (processor_time() - start, log.changes(keys.get()));
+                let changes = log.changes(keys.get());
                 if changes.bytes.is_empty() {
                     return false;
                 }
+                let size = changes.size;
                 report(Report::Wrote(call, changes));
-                // If the process ends in the second call, this is the one to try again.
-                self.agreed.fetch_sub(1, Relaxed);
-                let is_cache = took > SLOW_CALL && {
-                    let again = processor_time();
-                    agrees(call);
-                    processor_time() - again < took / 4
-                };
-                self.agreed.fetch_add(1, Relaxed);
-                let keeps = is_cache && spent.replace(spent.get() + processor_time() - start) >= refilling;
+                let keeps = size >= LARGE_CACHE && spent.replace(spent.get() + size) >= refilling;
                 keeps.then(|| report(Report::Kept(call))).is_some()
             });
             if made % CALLS_PER_KEY == 0 {
@@ -193,8 +185,4 @@ fn failure(status: ExitStatus) -> io::Error {
         true => io::Error::other("it ran out of memory"),
         false => io::Error::other(format!("it has ended ({status})")),
     }
-}
-
-fn processor_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative")
 }

@@ -45,6 +45,7 @@ pub(super) struct Files {
     pub compiled: CompiledFiles,
     pub warnings: Vec<Invalid>,
     pub ignored: Vec<IgnoredKey>,
+    pub is_for_witness: bool,
 }
 
 impl Inputs for Files {
@@ -88,5 +89,9 @@ impl Inputs for Files {
 
     fn was_validated(&self) -> bool {
         self.folder.is_none()
+    }
+
+    fn is_for_witness(&self) -> bool {
+        self.is_for_witness
     }
 }

@@ -254,10 +254,19 @@ pub(crate) fn seed(source: &Source) -> Result<i64, Failure> {
 
 /// Builds the model of a job that was validated elsewhere.
 pub(crate) fn rebuild(job: &Job, models: &[ModelKind]) -> Result<Arc<dyn Simulation>, Failure> {
+    rebuild_with(job, models, Files::default())
+}
+
+/// The same, for the [witness](warpsim_runtime::Witness) of a checked run.
+pub(crate) fn rebuild_for_witness(job: &Job, models: &[ModelKind]) -> Result<Arc<dyn Simulation>, Failure> {
+    rebuild_with(job, models, Files { is_for_witness: true, ..Files::default() })
+}
+
+fn rebuild_with(job: &Job, models: &[ModelKind], inputs: Files) -> Result<Arc<dyn Simulation>, Failure> {
     let doing = format!("building version {} of the {} model", job.version, job.model);
     let kind = models.iter().find(|kind| (kind.name, kind.version) == (&job.model, job.version));
     let kind = kind.ok_or("this program does not have it").while_(&doing)?;
-    let mut inputs = Files { read: job.files.clone(), compiled: job.compiled.clone(), ..Files::default() };
+    let mut inputs = Files { read: job.files.clone(), compiled: job.compiled.clone(), ..inputs };
     Ok((kind.build)(job.scenario.parse().while_(&doing)?, &mut inputs).while_(&doing)?.simulation)
 }
 

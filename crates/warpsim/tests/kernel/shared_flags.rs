@@ -64,20 +64,26 @@ fn a_costly_cache_that_serves_as_a_flag_is_named() {
     assert_reader_is_named("lps=2 writer=reading-filler", &["LP 1", "no other call"]);
 }
 
-/// This is still open. Only to fill the cache anew for each call would show it.
 #[test]
-#[should_panic(expected = "was not named")]
 fn so_is_one_that_the_reader_fills_throughout_a_long_run() {
     let run = Program::flags("lps=2 ticks=40000 reading=20000 writer=reading-filler").run("--check-handlers");
-    assert_eq!(run.status, Some(1), "it was not named");
+    assert_named(&run, &["LP 1", "can't be checked", "Fill the table in `build`"]);
 }
 
-/// This is still open too. What such a call writes is not seen.
 #[test]
-#[should_panic(expected = "was not named")]
 fn so_is_a_flag_that_is_raised_by_a_call_with_a_thread() {
-    let run = Program::flags("cache=thread writer=renewer raising=40").run("--check-handlers");
-    assert_eq!(run.status, Some(1), "it was not named");
+    assert_reader_is_named("cache=thread writer=renewer raising=40", &["LP 19", "Tick(40) at LP 0"]);
+}
+
+#[test]
+fn or_by_one_that_has_the_kernel_write_into_the_model() {
+    assert_reader_is_named("cache=file writer=renewer raising=40", &["LP 19", "Tick(40) at LP 0"]);
+}
+
+#[test]
+fn a_model_does_not_pass_with_more_such_calls_than_can_be_tried() {
+    let run = Program::flags("cache=thread writer=renewer ticks=1000 raising=900").run("--check-handlers");
+    assert_named(&run, &["can't be checked", "starts a thread"]);
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub struct Detours {
     /// The times at which any port dies or comes back, ascending.
     changes: Vec<Time>,
     cache: Mutex<Cache>,
+    /// Whether each search starts afresh, and nothing is cached.
+    pub(crate) is_forgetful: bool,
 }
 
 #[derive(Default)]
@@ -46,7 +48,7 @@ impl Detours {
         let mut changes: Vec<_> = dead.values().flatten().flat_map(|span| [span.start, span.end]).collect();
         changes.sort_unstable();
         changes.dedup();
-        Self { dead: dead.into_iter().collect(), changes, cache: Mutex::default() }
+        Self { dead: dead.into_iter().collect(), changes, ..Self::default() }
     }
 
     /// The next hop of a trip's path from `origin`, if there is a path at this time and the packet is on it.
@@ -61,7 +63,9 @@ impl Detours {
         // A search is out of the cache while it runs, so that a panic can't leave it there half done.
         let mut search = self.cache().take(key).unwrap_or_else(|| Search::new(origin));
         let path = search.path(&Map { dead: &self.dead, topology, now }, trip.to, (trip.salt >> 32) as u32);
-        self.cache().put(key, search);
+        if !self.is_forgetful {
+            self.cache().put(key, search);
+        }
         path?.iter().find(|step| step.router == trip.at).and_then(|step| step.onward)
     }
 

@@ -28,7 +28,7 @@ impl Destinations for HotSpots {
     type Keys = ZipfKeys;
 
     fn new(given: ZipfKeys, entry: &mut Blueprint) -> Result<Self, Invalid> {
-        let popularity = Zipf::new(entry.members.count, given.exponent, entry.keys)?;
+        let popularity = Zipf::new(entry.members.count, given.exponent, entry.keys, entry.inputs)?;
         Ok(Self { popularity, ranking: Shuffle::new(entry.members.count, &mut entry.random) })
     }
 
