@@ -1,11 +1,15 @@
 //! What processes have used of their machine.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::procfs::{self, field};
+
+/// The processor time of the children that this process had before it ran this program.
+static INHERITED: OnceLock<Duration> = OnceLock::new();
 
 /// The resources used by some processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +42,12 @@ impl Usage {
 
     /// The processor time of this process's children that are gone, such as the workers of earlier epochs.
     pub fn of_past_children() -> Duration {
-        procfs::from_ticks(procfs::stat("self").map_or(0, |stat| (stat.cutime + stat.cstime) as u64))
+        reaped().saturating_sub(INHERITED.get().copied().unwrap_or_default())
+    }
+
+    /// Leaves out the children of a program that has become this one, as `cargo run` does once it has compiled.
+    pub fn disown_past_children() {
+        INHERITED.get_or_init(reaped);
     }
 
     /// The processor time of this process's child so far. Once that is reaped, it counts among the past ones instead.
@@ -53,6 +62,10 @@ impl Usage {
         self.peak_rss = self.peak_rss.max(other.peak_rss);
         self.total_rss += other.total_rss;
     }
+}
+
+fn reaped() -> Duration {
+    procfs::from_ticks(procfs::stat("self").map_or(0, |stat| (stat.cutime + stat.cstime) as u64))
 }
 
 fn memory_status(name: &str) -> u64 {

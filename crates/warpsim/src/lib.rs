@@ -75,6 +75,7 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
 }
 
 fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
+    warpsim_runtime::Usage::disown_past_children();
     // A run's status says whether its folder has what was asked for, even if its terminal has long been closed.
     let is_run = matches!(command, Command::Run(_) | Command::Host(_));
     let outcome = match command {

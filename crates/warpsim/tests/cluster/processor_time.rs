@@ -16,6 +16,11 @@ const SPIN: &str = "while read -a stat </proc/self/stat; ((stat[13] + stat[14] <
 /// More than processes use to exit, once `run.json` is written, and less than any one that spins.
 const LEFT_OUT: f64 = 1.8;
 
+/// The seconds that a process's past children have used, by its `stat` file.
+fn of_children(stat: &str) -> f64 {
+    stat.split(' ').skip(15).take(2).map(|ticks| ticks.parse::<f64>().unwrap()).sum::<f64>() / 100.0
+}
+
 #[test]
 fn cpu_s_counts_the_launcher_and_each_etcd_member_once() {
     let mut site = Site::new(Wiring::loopback(3));
@@ -41,11 +46,23 @@ fn cpu_s_counts_the_launcher_and_each_etcd_member_once() {
     site.await_commit();
     site.finish();
 
-    let stat = fs::read_to_string(total).unwrap();
-    let ticks = stat.split(' ').skip(15).take(2).map(|ticks| ticks.parse::<f64>().unwrap());
-    let used = ticks.sum::<f64>() / 100.0;
+    let used = of_children(&fs::read_to_string(total).unwrap());
     let counted = json_in(&site.disk(0).join("run.json")).unwrap()["cpu_s"].as_f64().unwrap();
     println!("{counted} s were counted of {used} s");
     // The kernel rounds both of its figures down to a tick.
     assert!(used - LEFT_OUT < counted && counted <= used + 0.02);
+}
+
+/// `cargo run` ends so, and the kernel goes on counting the compiler among the program's past children.
+#[test]
+fn cpu_s_leaves_out_the_children_of_a_program_that_has_become_warpsim() {
+    for how in ["--sequential", "--workers=2"] {
+        let folder = tempfile::tempdir().unwrap();
+        let script = format!("( ({SPIN}); exec \"$@\" ) >/dev/null || exit; cat /proc/$$/stat; exit");
+        let mut command = Command::new("bash");
+        command.args(["-c", &script, "-", WARPSIM, "run", SCENARIO, how, "--out"]).arg(folder.path());
+        let used = of_children(&String::from_utf8(command.output().unwrap().stdout).unwrap());
+        let counted = json_in(&folder.path().join("run.json")).unwrap()["cpu_s"].as_f64().unwrap();
+        assert!(counted < used - 1.0, "{how}: {counted} s were counted of {used} s");
+    }
 }
