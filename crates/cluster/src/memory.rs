@@ -46,6 +46,11 @@ fn hash(value: &impl Serialize) -> u64 {
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
+/// Names the launcher's folder on this disk.
+fn launchers_folder(out: &Path) -> Option<u64> {
+    Some(Secret::read(&Folder::launchers_secret(out)).ok()?.public_name())
+}
+
 /// Ports are left out of its name, since a launcher may draw others each time.
 fn hosts_file(settings: &Settings, place: &Place, config: &Config) -> HostsFile {
     let hosts = place.cluster.iter().flat_map(|(hosts, _)| &hosts.0);
@@ -55,13 +60,12 @@ fn hosts_file(settings: &Settings, place: &Place, config: &Config) -> HostsFile 
     let site_etcd = (!settings.etcd.is_empty()).then(|| hash(&(&settings.etcd, &settings.etcd_key)));
     // A store has a record of every commit too, so the launcher's is not missed.
     let recorded_in = place.launchers_folder.filter(|_| store.is_none());
-    let on_this_disk = || Some(Secret::read(&Folder::launchers_secret(&settings.out)).ok()?.public_name());
     HostsFile {
         id: hash(&(&lines, had_launcher, recorded_in, store, site_etcd)),
         machines: config.locations.iter().map(|at| at.machine).collect(),
         lines: hash(&lines),
         had_launcher,
-        launchers_folder: place.launchers_folder.or_else(on_this_disk),
+        launchers_folder: place.launchers_folder.or_else(|| launchers_folder(&settings.out)),
         site_etcd,
         store,
     }
@@ -120,8 +124,9 @@ impl Memory {
         notify: impl Fn(String),
     ) -> Result<Self, Error> {
         let (current, out) = (hosts_file(settings, place, config), &settings.out);
-        let announced =
-            last_recorded(&Folder::of_launcher(out), job)?.max(place.launcher_floor.unwrap_or_default());
+        let on_this_disk = last_recorded(&Folder::of_launcher(out), job)?;
+        let announced = on_this_disk.max(place.launcher_floor.unwrap_or_default());
+        let found = launchers_folder(out).filter(|_| on_this_disk > Time::ZERO);
         let folders = persist(|| Folder::all(out))
             .map_err(|error| Error::Other(format!("can't list {}: {error}", out.display())))?;
         let mut own = Contents::read(&Folder::of(out, place.me), job, &notify);
@@ -139,17 +144,18 @@ impl Memory {
             };
             config.floor = config.floor.max(recorded.unwrap_or_default());
             let contents = if host == place.me { own.clone() } else { Contents::read(&folder, job, &notify) };
-            contents.past.tell(config, &current, recorded.map(|_| host), announced);
+            contents.past.tell(config, &current, recorded.map(|_| host), (announced, found));
         }
 
         let (folder, id) = (Folder::of(out, place.me), current.id);
         if is_first_start {
-            own.past.add(current);
-            // This machine is to count among these hosts even if it never hears of their etcd. A disk that can't be
-            // written is found out by the first write that is needed.
-            if config.locations.len() > 1 {
-                _ = own.write(&folder);
-            }
+            own.past.add(current.clone());
+        }
+        let has_other_launcher = own.past.note_launcher(&current);
+        // This machine is to count among these hosts even if it never hears of their etcd. A disk that can't be
+        // written is found out by the first write that is needed.
+        if (is_first_start || has_other_launcher) && config.locations.len() > 1 {
+            _ = own.write(&folder);
         }
         Ok(Self { folder, id, contents: Mutex::new(own) })
     }

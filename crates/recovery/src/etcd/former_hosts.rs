@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use warpsim_model::Time;
 
+use super::hosts_files::SEVERAL;
 use crate::config::COPIES;
 use crate::followers::Followers;
 use crate::message::Status;
@@ -74,7 +75,10 @@ pub(super) fn check(
     for former in open(last, followers).into_iter().filter(is_due) {
         let witnesses = heard.iter().flat_map(|known| known.iter()).filter(|other| other.id == former.id);
         let seen = BTreeSet::from_iter(witnesses.flat_map(|witness| &witness.seen));
-        let is_covered = all(followers).any(|other| other.id == former.id && other.is_covered);
+        let mut memories = all(followers).filter(|other| other.id == former.id);
+        let had_one_launcher = former.launchers_folder != SEVERAL
+            && memories.clone().all(|other| other.launchers_folder == former.launchers_folder);
+        let is_covered = memories.any(|other| other.is_covered || other.is_in_record && had_one_launcher);
         // If those that are here could not have gone on either, the others may have taken over under a third hosts file,
         // and one of them may be slow to start now.
         let are_enough = !former.could_go_on(|machine| !seen.contains(machine))

@@ -10,6 +10,8 @@ use crate::{Config, EtcdCluster, FormerHosts, Founding, HostId, Succession};
 
 /// How many hosts files are recent in a folder, beside the one that had the last etcd.
 const MOST: usize = 16;
+/// Takes the place of a launcher's folder, once a hosts file has been launched from more than one. None of their records has all.
+pub(super) const SEVERAL: Option<u64> = Some(0);
 
 /// A hosts file under which a host was started.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +66,15 @@ impl HostsFiles {
         files.push(known.unwrap_or((current, Founding::default())));
     }
 
+    /// Notes from which folder the host has been launched this time. With a store, that may differ under one hosts file.
+    /// Returns whether it does.
+    pub fn note_launcher(&mut self, current: &HostsFile) -> bool {
+        let differs =
+            |file: &HostsFile| file.store.is_some() && file.launchers_folder != current.launchers_folder;
+        let known = self.hosts_files.iter_mut().find(|(file, _)| file.id == current.id && differs(file));
+        known.map(|(file, _)| file.launchers_folder = SEVERAL).is_some()
+    }
+
     /// The etcd that the folder names, if that is of this hosts file.
     pub fn etcd(&self, id: u64) -> Option<EtcdCluster> {
         self.etcd.clone().filter(|_| self.etcd_hosts_file == id)
@@ -79,8 +90,15 @@ impl HostsFiles {
     }
 
     /// Adds what the folder remembers to the settings of a host that starts under `current`. `host` is the one that the
-    /// folder was for, if its records have been seen. `announced` is the last commit in the launcher's record.
-    pub fn tell(&self, config: &mut Config, current: &HostsFile, host: Option<HostId>, announced: Time) {
+    /// folder was for, if its records have been seen. `announced` is the last commit in any launcher's record that the host
+    /// knows. `found` names the launcher's folder on this disk, if that has a record. It may be a former launcher's.
+    pub fn tell(
+        &self,
+        config: &mut Config,
+        current: &HostsFile,
+        host: Option<HostId>,
+        (announced, found): (Time, Option<u64>),
+    ) {
         let mut all = config.former_hosts.to_vec();
         config.agreed.merge(&self.agreed);
         for (file, last) in self.hosts_files.iter().chain(&self.earlier) {
@@ -88,6 +106,7 @@ impl HostsFiles {
             if all.iter().all(|former| former.id != file.id) && file.id != current.id {
                 let folders = file.launchers_folder.zip(current.launchers_folder);
                 let had_other_launcher = file.had_launcher && folders.is_some_and(|(then, now)| then != now);
+                let is_found = found.is_some() && found == file.launchers_folder;
                 all.push(FormerHosts {
                     id: file.id,
                     last: *last,
@@ -97,14 +116,19 @@ impl HostsFiles {
                     had_store: file.store.is_some(),
                     had_site_etcd: file.site_etcd.is_some(),
                     had_other_launcher,
-                    is_covered: file.had_launcher && !had_other_launcher && announced > Time::ZERO
-                        || file.store.is_some() && file.store == current.store
+                    launchers_folder: file.launchers_folder,
+                    is_in_record: file.had_launcher
+                        && (is_found || !had_other_launcher && announced > Time::ZERO),
+                    is_covered: file.store.is_some() && file.store == current.store
                         || file.site_etcd.is_some() && file.site_etcd == current.site_etcd,
                     is_recent: false,
                 });
             }
             for former in all.iter_mut().filter(|former| former.id == file.id) {
                 former.last.raise_to(*last);
+                if former.launchers_folder != file.launchers_folder {
+                    former.launchers_folder = SEVERAL;
+                }
                 former.is_recent |= self.contains(file.id);
                 former.seen.extend(host.and_then(|host| file.machines.get(host.index())));
             }

@@ -140,7 +140,11 @@ pub struct FormerHosts {
     pub had_site_etcd: bool,
     /// Whether its launcher kept its record in another folder than the one that this host sees.
     pub had_other_launcher: bool,
-    /// Whether this host also knows a record of all that was announced under it: the launcher's, the store's or etcd's.
+    /// Its [launcher's folder](HostsFile::launchers_folder).
+    pub launchers_folder: Option<u64>,
+    /// Whether this host knows the record in that folder.
+    pub is_in_record: bool,
+    /// Whether the run still has the store or the site's etcd that has a record of all that was announced under it.
     pub is_covered: bool,
     /// Whether it is among the last few of some folder. A host tells its leader of any other only when it is asked.
     pub is_recent: bool,

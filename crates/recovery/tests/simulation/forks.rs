@@ -84,6 +84,32 @@ fn one_launchers_record_does_not_stand_in_for_the_machines_of_another() {
     }
 }
 
+/// With a store, a launch from another folder is under the same hosts file. The eighth machine may have missed it.
+#[test]
+fn nor_once_the_store_that_both_had_is_dropped() {
+    for has_missed_it in [false, true] {
+        let mut world = under_way(Setup { starter: Starter::Launcher, has_store: true, ..Setup::of(8) });
+        let mut site = Site::of(8);
+        commit_with_every_host(&mut world);
+        world.cut_power();
+        let (first_record, old_disk) =
+            (std::mem::take(&mut world.launcher_record), world.machines[7].disk.clone());
+        world.launchers_folder = 1;
+        commit_with_every_host(&mut world);
+        let ahead = site.leave_some_behind(&mut world);
+        let behind = Vec::from_iter((0..8).filter(|machine| !ahead.contains(machine)));
+        if has_missed_it {
+            world.cut_power();
+            world.machines[behind[0]].disk = old_disk;
+        }
+
+        site.list(&mut world, behind);
+        (world.launcher_record, world.launchers_folder, world.setup.has_store) = (first_record, 0, false);
+        world.boot_all();
+        assert!(!world.commits_within(60 * SECOND) && world.has_said("only 3 of the former 8 machines"));
+    }
+}
+
 #[test]
 fn machines_from_which_a_lone_host_has_taken_over_are_not_waited_for_again() {
     let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(2) });

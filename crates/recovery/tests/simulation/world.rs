@@ -195,7 +195,7 @@ impl World {
             machines,
             lines,
             had_launcher,
-            launchers_folder: Some(self.launchers_folder),
+            launchers_folder: Some(hash(self.launchers_folder)),
             site_etcd,
             store,
         }
@@ -235,11 +235,12 @@ impl World {
         let current = self.hosts_file();
         let Machine { process, disk, .. } = &mut self.machines[me.index()];
         for (&host, folder) in disk.other_folders.iter().chain([(&me, &disk.memory)]) {
-            folder.tell(&mut config, &current, Some(host), announced);
+            folder.tell(&mut config, &current, Some(host), (announced, None));
         }
         if !disk.memory.contains(current.id) {
             disk.memory.add(current.clone());
         }
+        disk.memory.note_launcher(&current);
         process.get_or_insert_with(|| Process {
             node: match disk.published.clone() {
                 Some(published) => Node::finished(config, published),

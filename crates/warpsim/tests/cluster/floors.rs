@@ -134,6 +134,26 @@ fn a_launcher_that_has_lost_its_folder_waits_for_every_machine() {
     });
 }
 
+/// As when a job is queued again, and its new nodes include the one on which it was launched before.
+#[test]
+fn a_former_launchers_record_on_a_listed_machine_stands_in_for_its_hosts() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(7));
+    site.list_hosts(5);
+    launch_on_own_disks(&mut site);
+    site.await_commit();
+    kill_launch(&mut site);
+    go_on(&mut site, |site| {
+        let kept = site.path(&format!("disk-of-{}", site.wiring.address(0)));
+        fs::rename(site.disk(0).join("launcher"), kept.join("launcher")).unwrap();
+        let lines = [5, 0, 6].map(|host| site.wiring.address(host) + "\n");
+        fs::write(site.path("hosts"), lines.concat()).unwrap();
+        launch_on_own_disks(site);
+    });
+}
+
 #[test]
 fn a_run_that_began_on_the_launchers_machine_goes_on_from_its_last_commit_on_others() {
     if !has_root() {
