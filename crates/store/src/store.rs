@@ -142,7 +142,7 @@ impl Store {
 
     /// Whether a folder is seen to lack any of those that a store is made with.
     pub fn lacks_a_part(folder: &std::path::Path) -> bool {
-        name::FOLDERS.iter().any(|part| matches!(folder.join(part).try_exists(), Ok(false)))
+        name::FOLDERS.iter().any(|part| crate::is_absent(&folder.join(part)))
     }
 
     /// Removes the half-written files that a crash left in a folder. Nobody may be writing to it.
@@ -153,6 +153,15 @@ impl Store {
                 _ = fs::remove_file(entry.path());
             }
         }
+    }
+
+    /// Gives up all of a folder's [claims](Self::claim).
+    pub fn forget_claims(folder: &std::path::Path) -> io::Result<()> {
+        let claims = folder.join(name::EPOCHS);
+        for claim in entries_of(&claims)? {
+            fs::remove_file(claim.path())?;
+        }
+        crate::unless_absent(fs::File::open(claims))?.map_or(Ok(()), |claims| claims.sync_all())
     }
 
     /// The latest time that a commit record in this folder is named for, even one that is damaged.

@@ -2,11 +2,13 @@
 
 mod bad_paths;
 mod desk;
+mod failing_reads;
 mod failing_writes;
 mod held_ports;
 mod other_runs;
 mod other_users;
 mod readers;
+mod refused_locks;
 mod removal;
 mod sequential;
 mod stale_files;
