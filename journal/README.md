@@ -246,5 +246,11 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)
+- [A disk that was wiped as the run published left a result without its tables](bugs/wipe-while-publishing.md)
+- [A run that may lock no file made new ones for ever](bugs/refused-locks-fill-the-folder.md)
+- [Python's `explain` gave the answer to another question](bugs/python-explain-reads-an-old-file.md)
+- [`partial.json` stayed beside a fetched result, and Python gave it as the result](bugs/partial-result-stays-beside-a-fetched-verdict.md)
+- [A sweep took its own log for the user's](bugs/log-cut-short-taken-for-the-users.md)
+- [A read that failed was taken for a file that is not there](bugs/failed-reads-taken-for-absence.md)
 - [`cpu_s` counted some workers twice](bugs/workers-time-counted-twice.md)
 - [`cpu_s` was too low on several hosts](bugs/cpu-time-left-out.md)
