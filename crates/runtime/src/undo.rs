@@ -60,6 +60,8 @@ pub(crate) struct UndoLog {
     kept: Cell<usize>,
     top: Cell<usize>,
     live: Cell<usize>,
+    /// Where the last allocation ends.
+    last: Cell<usize>,
     /// An entry for each of the `open` pages: its address, and then its copy.
     entries: Range<usize>,
     open: AtomicUsize,
@@ -82,6 +84,7 @@ impl UndoLog {
             kept: room.start.into(),
             top: room.start.into(),
             live: 0.into(),
+            last: room.start.into(),
             entries: middle..room.end,
             open: 0.into(),
         };
@@ -200,15 +203,34 @@ impl UndoLog {
     }
 
     fn allocate(&self, layout: Layout) -> *mut u8 {
-        let start = (self.top.get() + HEADER).next_multiple_of(layout.align());
-        if layout.size() > self.heap.end.saturating_sub(start) {
-            leave();
-        }
-        // SAFETY: the header lies in the free part of the heap, and `top` keeps it aligned.
+        let start = self
+            .gap(self.top.get(), layout)
+            .or_else(|| self.gap(self.last.get().max(self.kept.get()), layout))
+            .or_else(|| self.gap(self.kept.get(), layout))
+            .unwrap_or_else(|| leave());
+        // SAFETY: the header lies in a free part of the heap, and is aligned.
         unsafe { at(start - HEADER).cast::<u64>().write(layout.size() as u64) };
-        self.top.set((start + layout.size()).next_multiple_of(HEADER));
+        self.last.set((start + layout.size()).next_multiple_of(HEADER));
+        self.top.set(self.top.get().max(self.last.get()));
         self.live.set(self.live.get() + 1);
         at(start)
+    }
+
+    /// The first place for an allocation at or after `free`, which lies inside of no other.
+    fn gap(&self, mut free: usize, layout: Layout) -> Option<usize> {
+        loop {
+            let start = (free + HEADER).next_multiple_of(layout.align());
+            let end = start.checked_add(layout.size()).filter(|&end| end <= self.heap.end)?;
+            // SAFETY: it is below `top`, and is free or a header, since no earlier group had a size.
+            while free < end.min(self.top.get()) && unsafe { at(free).cast::<u64>().read() } == 0 {
+                free += HEADER;
+            }
+            if free >= end.min(self.top.get()) {
+                return Some(start);
+            }
+            // SAFETY: likewise.
+            free += HEADER + (unsafe { at(free).cast::<u64>().read() } as usize).next_multiple_of(HEADER);
+        }
     }
 
     /// Older memory is left as it is, since it may be wanted back.

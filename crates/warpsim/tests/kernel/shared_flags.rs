@@ -93,3 +93,12 @@ fn a_cache_passes_the_check_and_so_does_a_flag_that_nothing_reads() {
         assert_eq!(model.run("--check-handlers").result(), model.run("--workers 2").result(), "{cache}");
     }
 }
+
+#[test]
+fn so_do_handlers_that_allocate_more_in_turn_than_the_check_has_room_for_at_once() {
+    let model = Program::flags("cache=buffers lps=2 ticks=40");
+    assert_eq!(
+        model.run_with_limit("-v 1000000", "--check-handlers").result(),
+        model.run("--sequential").result()
+    );
+}
