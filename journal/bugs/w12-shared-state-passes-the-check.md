@@ -50,3 +50,8 @@ large graph's routes in `build`, and caches no detours. So those three are compa
 finite set of runs, some model agrees in all of them and differs in the next. Likewise a hash map of two keys has one order in n processes,
 one time in 2ⁿ⁻¹. And a handler may misbehave only in a state that a wrong guess leads to, of which there is no end.
 Nor can it try each of the 2⁶⁴ values of a shared counter, at any one of which a call may differ.
+
+**Checked independently.** The fourth fix, with sound models (caches, locks, channels, printing, files, rayon, threads, deep recursion, large allocations, panics), `ulimit -v`, an
+unprivileged user and signals. It accused none, and left no process. But a state was skipped without a word if its caches together outgrew the check's heap; now it is entered unwatched
+(`nor_do_caches_that_together_take_more_room_than_the_check_has`). And that heap did not reuse freed memory, so the fifth fix named a sound model; now it does
+(`so_do_handlers_that_allocate_more_in_turn_than_the_check_has_room_for_at_once`). The fifth fix came out of this check, and nobody else has tried to break it.

@@ -194,7 +194,11 @@ impl<'a> Search<'a> {
                 break;
             }
             let Some(undone) = agreed.checked_sub(path.len()) else {
-                return self.confirm(&path[..=agreed], 0);
+                // Calls that could each be undone may be too much together. Then they are made unwatched.
+                return match self.confirm(&path[..=agreed], 0)? {
+                    None if self.opaque.insert(path[agreed]) => self.try_state(path, calls, refilling),
+                    found => Ok(found),
+                };
             };
             let Some(&suspect) = calls.get(undone) else { break };
             made.push(suspect);

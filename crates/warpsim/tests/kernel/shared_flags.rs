@@ -59,6 +59,11 @@ fn no_cache_hides_a_flag() {
 }
 
 #[test]
+fn nor_do_caches_that_together_take_more_room_than_the_check_has() {
+    assert_reader_is_named("cache=reserves writer=renewer", &["LP 19", "Tick(42) at LP 0"]);
+}
+
+#[test]
 fn a_costly_cache_that_serves_as_a_flag_is_named() {
     assert_reader_is_named("lps=2 ticks=20000 reading=10000 writer=filler", &["LP 1", "no other call"]);
     assert_reader_is_named("lps=2 writer=reading-filler", &["LP 1", "no other call"]);
