@@ -22,7 +22,10 @@ no longer gets it (`a_job_that_keeps_a_link_full_is_not_held_back_by_its_window`
 
 **A slower link.** With any window, a lone job lasts for as long as its busiest link sends, and for one crossing besides. It now gets the warning only if that leaves 5% to gain
 (`nor_is_one_that_would_only_overload_a_slower_link` and the test before it). 400 new jobs were run with windows of up to 64 times the size. Of the warned, those that gain under 3% fell from 19 of 168 to 2 of 147.
-Of 169 that gain over 5%, 26 have no warning, where 23 had none. Of 149 that gain over 10%, 12 have none, as before: a window that is full on a congested path is not blamed. This has not been checked independently yet.
+Of 169 that gain over 5%, 26 have no warning, where 23 had none. Of 149 that gain over 10%, 12 have none, as before: a window that is full on a congested path is not blamed.
 
-**Still open.** Those two are rings. In one the senders that wait do not set the pace, and in the other a larger window brings trims. Asking for 10% to gain was tried on 500 other jobs, and lost 16 more true warnings
-to remove one false one. `nor_is_a_ring_whose_waiting_senders_do_not_set_its_pace` is expected to fail.
+**Checked independently.** 400 new jobs. A ring was blamed although its window covered a slower link that its flows could not avoid, which now excuses a wait (`nor_is_a_ring_whose_waiting_senders_do_not_set_its_pace`).
+And a wait behind a single packet counted as congestion, which hid gains of up to a third (`a_wait_behind_one_packet_is_no_congestion_that_excuses_a_small_window`). Of the jobs that gain over 10%, 7 have no warning where 11 had none, and no false one is new.
+
+**Still open.** Of 168 warned, 5 gain under 3%, mostly because a larger window brings trims, which a run with the small one can't see. The text now says that only another run can tell. That and a missed warning are expected failures in `warnings_at_the_margin.rs`.
+Asking for 10% to gain lost 16 true warnings to remove one false one. Excusing a window that covers all the ways out of its first router lost two and removed none. Blaming every full window while no link is busy for 75% of the time found three and added a false one.

@@ -35,6 +35,8 @@ pub struct RoundTrip {
     pub time: Time,
     /// The routers on the way there.
     pub hops: u16,
+    /// What a full packet takes to be sent on each link in turn.
+    pub on_wires: Time,
 }
 
 /// The round trip between two endpoints while nothing else is sent, if there is a path.
@@ -43,5 +45,7 @@ pub fn idle(from: EndpointId, to: EndpointId, network: &Network) -> Option<Round
     let path = shortest_path::links([from, to], &**topology, placement)?;
     let stages = path.iter().map(|&link| Stage { link, rate: links[link].bandwidth, ahead: 0 });
     let time = there_and_back(stages, network);
-    Some(RoundTrip { time, hops: (path.len() - 1).try_into().unwrap_or(u16::MAX) })
+    let packet = network.transport.largest_packet();
+    let on_wires = Time(path.iter().map(|&link| links[link].time_for(packet).0).sum());
+    Some(RoundTrip { time, on_wires, hops: (path.len() - 1).try_into().unwrap_or(u16::MAX) })
 }

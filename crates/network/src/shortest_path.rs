@@ -32,6 +32,24 @@ pub fn links(
     Some(path)
 }
 
+/// The links between routers that all shortest paths between two endpoints begin with, up to their first choice.
+pub fn links_without_choice(
+    [from, to]: [EndpointId; 2],
+    topology: &dyn Topology,
+    placement: &Placement,
+) -> impl Iterator<Item = LinkKind> {
+    let (mut at, to) = (placement.home(from).0, placement.home(to).0);
+    let next = move || {
+        let ways = (at != to).then(|| [0, u64::MAX].map(|salt| topology.next_hops(Trip { at, to, salt })))?;
+        let mut ports = ways.iter().flat_map(|ports| ports.iter());
+        let port = ports.next().filter(|&first| ports.all(|other| other == first))?;
+        let wire = topology.wire(at, port)?;
+        at = wire.router;
+        Some(wire.link)
+    };
+    std::iter::from_fn(next).take(MOST_TABLES)
+}
+
 /// The links between a trip's two routers, found breadth first from its end.
 fn search(Trip { mut at, to, .. }: Trip, topology: &dyn Topology) -> Option<Vec<LinkKind>> {
     let mut onward = vec![None; topology.shape().routers as usize];

@@ -4,10 +4,13 @@
 //! for which the stream lasts, is the load that it was offered, whatever the wires and the queues held meanwhile. Messages
 //! come at random, so that load is known only to within the square root of their number.
 
+use warpsim_model::Time;
+
 use super::bottleneck::{BusyLink, FULL, LinkName};
 use super::totals::Totals;
 use crate::Network;
 use crate::ids::EntryId;
+use crate::traffic::OfferedLoad;
 
 /// A link's load may be so many standard deviations from what it would be in a long run.
 const DEVIATIONS: f64 = 2.0;
@@ -15,7 +18,9 @@ const DEVIATIONS: f64 = 2.0;
 /// A link that was offered as much as it can carry, for all that the run can tell.
 pub struct LinkAtLimit {
     pub name: LinkName,
-    /// It was offered more than that, beyond chance.
+    /// It was offered more than that in this run.
+    pub has_overflowed: bool,
+    /// And by more than chance explains.
     pub is_overloaded: bool,
 }
 
@@ -24,15 +29,36 @@ impl LinkAtLimit {
     pub fn find(entry: EntryId, totals: &Totals, network: &Network) -> Option<Self> {
         let load = network.traffic[entry.index()].offered_load()?;
         let BusyLink { in_window, in_all, name, bandwidth } = totals.bottleneck.busiest?;
-        let message = load.bit_picoseconds / bandwidth.0 as f64;
-        let excess = |sending: f64, time: f64| (sending - time) / (time * message * load.burstiness).sqrt();
-        let offered = excess(in_all.0 as f64, load.length);
+        let excess = |sending: Time, time: f64, chunk: f64| {
+            (sending.0 as f64 - time) / (time * chunk / bandwidth.0 as f64).sqrt()
+        };
+        let offered = excess(in_all, load.length, chunk(load));
         // Other traffic may have used the link at other times, so it must have been as busy in the window.
         let window = network.recording.window.length(totals.last_delivery);
-        let measured = excess(in_window.0 as f64, FULL * window.0 as f64);
+        let measured = excess(in_window, FULL * window.0 as f64, chunk(load));
         let is_at_limit = offered > -DEVIATIONS && measured > -DEVIATIONS && !has_job(entry, totals, network);
-        is_at_limit.then_some(Self { name, is_overloaded: offered > DEVIATIONS })
+        // What it sent may be other entries' too, which may last longer and have larger messages.
+        let streams = network.traffic.iter().filter_map(|pattern| pattern.offered_load());
+        let beyond = excess(in_all, length_of_all(totals, network), streams.map(chunk).fold(0.0, f64::max));
+        is_at_limit.then_some(Self { name, has_overflowed: beyond > 0.0, is_overloaded: beyond > DEVIATIONS })
     }
+}
+
+/// The message that a typical byte of a stream is in, as its time on a link times that link's bandwidth.
+fn chunk(load: &OfferedLoad) -> f64 {
+    load.bit_picoseconds * load.burstiness
+}
+
+/// The picoseconds over which all traffic was offered.
+fn length_of_all(totals: &Totals, network: &Network) -> f64 {
+    let (mut first, mut last) = (f64::MAX, 0.0_f64);
+    for (entry, messages) in &totals.entries {
+        let pattern = &network.traffic[entry.index()];
+        let start = pattern.volume().start.0 as f64;
+        let end = pattern.offered_load().map_or(messages.last_delivery.0 as f64, |load| start + load.length);
+        (first, last) = (first.min(start), last.max(end));
+    }
+    last - first
 }
 
 /// Whether a job runs throughout a stream's quarters. It fills any link that it can, and its queues are bounded.

@@ -19,17 +19,25 @@ const WARM_UP_RISE: f64 = 1.2;
 const NEGLIGIBLE: f64 = 0.001;
 
 /// The window is judged by the entry that it mostly measures, since a burst amid steady traffic is deliberate.
+/// But any stream that lasts throughout it may be the one that asks too much.
 pub fn warning(totals: &Totals, network: &Network) -> Option<Warning> {
     let (&entry, messages) =
         totals.entries.iter().max_by_key(|(_, messages)| (messages.measured_bytes, messages.delivered))?;
     let text = match network.traffic[entry.index()].offered_load() {
         _ if messages.delivered == 0 => None,
         Some(load) if messages.latency.count() > 0 => {
-            Stream { entry, load, messages, totals, network }.flaw()
+            Stream { entry, load, messages, totals, network }.flaw().or_else(|| overload(totals, network))
         }
         _ => misplaced_window(messages, totals.last_delivery, network),
     };
     Some(Warning { code: "not_steady", text: text? })
+}
+
+fn overload(totals: &Totals, network: &Network) -> Option<String> {
+    if Saturation::find(totals, network).is_some() {
+        return None;
+    }
+    Stream::lasting(totals, network).filter(|it| !it.is_disturbed()).find_map(|it| it.at_a_limit())
 }
 
 fn misplaced_window(messages: &Messages, last_delivery: Time, network: &Network) -> Option<String> {
@@ -60,7 +68,17 @@ struct Stream<'a> {
     network: &'a Network,
 }
 
-impl Stream<'_> {
+impl<'a> Stream<'a> {
+    /// Those that offer all of their load throughout the window.
+    fn lasting(totals: &'a Totals, network: &'a Network) -> impl Iterator<Item = Self> {
+        let window = network.recording.window;
+        totals.entries.iter().filter_map(move |(&entry, messages)| {
+            let load = network.traffic[entry.index()].offered_load()?;
+            let lasts = load.period.start <= window.from() && window.end() <= load.period.end;
+            (lasts && messages.latency.count() > 0).then_some(Self { entry, load, messages, totals, network })
+        })
+    }
+
     /// What is wrong with the window, if anything.
     fn flaw(&self) -> Option<String> {
         let &Self { entry, load: OfferedLoad { period, .. }, messages, totals, network } = self;
@@ -125,18 +143,27 @@ impl Stream<'_> {
     /// A stream can be too short for an overload to show in any trend.
     fn at_a_limit(&self) -> Option<String> {
         let &Self { entry, load, messages, totals, network } = self;
-        let (work, _) = network.host.sending(messages.mean_size());
-        // Adaptive routing fills a link on purpose before it takes another. So a stream that is long enough for a trend must show one.
+        // Streams share hosts, of which the busiest has at least the mean of their work.
+        let work = Self::lasting(totals, network).map(|it| it.host_load() * f64::from(it.load.sources));
+        let shared = work.sum::<f64>() / f64::from(network.topology.shape().endpoints);
+        // Adaptive routing fills a link on purpose before it takes another. There, a stream that is long enough for a trend must show one.
         let (edges, [first, .., last]) =
             (network.recording.quarters[entry.index()].edges, &messages.quarters);
         let may_grow = is_short(load)
             || last.exceeds(first, LEAST_GROWTH * (edges[3] - edges[0]).0 as f64, load.sources);
-        let sign = match LinkAtLimit::find(entry, totals, network).filter(|_| may_grow) {
+        let counts = |link: &LinkAtLimit| may_grow || link.has_overflowed && network.routing.is_oblivious();
+        let sign = match LinkAtLimit::find(entry, totals, network).filter(counts) {
             Some(link) => format!("{entry:?} may have offered {} more than it can carry", link.name),
-            None if work.0 as f64 >= load.gap => format!("{entry:?} came faster than hosts can send it"),
+            None if self.host_load() >= 1.0 => format!("{entry:?} came faster than hosts can send it"),
+            None if shared >= 1.0 => "the streams together came faster than hosts can send them".to_owned(),
             None => return None,
         };
         Some(self.near_the_limit(&sign))
+    }
+
+    /// The share of a source's time that its host needs for this stream.
+    fn host_load(&self) -> f64 {
+        self.network.host.sending(self.messages.mean_size()).0.0 as f64 / self.load.gap
     }
 
     fn near_the_limit(&self, sign: &str) -> String {

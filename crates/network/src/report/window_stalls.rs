@@ -14,10 +14,12 @@ use super::bottleneck::Bottleneck;
 use super::stall::{SenderStalls, WindowStall};
 use crate::ids::EndpointId;
 use crate::rounding::roughly;
-use crate::{Network, round_trip};
+use crate::{Network, round_trip, shortest_path};
 
 /// A round trip counts as free of congestion up to this multiple of the same in an empty network.
 const UNCONGESTED: f64 = 1.2;
+/// A window of so many times what a link carries in a round trip keeps it busy, even if acknowledgements come in batches.
+const AMPLE: f64 = 1.5;
 /// The warning is given if senders lost this share of their time to the window.
 const LEAST_SHARE_LOST: f64 = 0.03;
 /// Or if one sender lost this share of the measuring window.
@@ -43,12 +45,30 @@ pub struct StallClass {
 }
 
 impl StallClass {
+    /// Whether a larger window would have let a flow that waited like this go faster.
+    fn is_due_to_window(self, flow: [EndpointId; 2], network: &Network) -> bool {
+        self.is_uncongested(flow, network) && !self.fills_a_slower_link(flow, network)
+    }
+
+    /// A sender's own link stands idle with any window, if its flow can't avoid a slower one.
+    fn fills_a_slower_link(self, flow: [EndpointId; 2], network: &Network) -> bool {
+        let Network { topology, placement, routing, faults, links, .. } = network;
+        let has_other_ways =
+            routing.waypoints_from < u64::MAX || placement.planes > 1 || !faults.due.is_empty();
+        let room = network.transport.window.saturating_sub(network.transport.largest_packet().into());
+        !has_other_ways
+            && shortest_path::links_without_choice(flow, &**topology, placement)
+                .any(|link| room as f64 >= AMPLE * links[link].bytes_in(self.round_trip) as f64)
+    }
+
     /// Whether a flow's round trip of this class was about as quick as in an empty network.
     fn is_uncongested(self, [from, to]: [EndpointId; 2], network: &Network) -> bool {
         round_trip::idle(from, to, network).is_some_and(|idle| {
             // Routing by way of an intermediate router makes even an uncongested path longer than the shortest.
             let stretch = (f64::from(self.hops) / f64::from(idle.hops)).max(1.0);
-            self.round_trip.0 as f64 <= UNCONGESTED * stretch * idle.time.0 as f64
+            // Even with no queue, each link may be in the middle of another packet.
+            let most = (UNCONGESTED * idle.time.0 as f64).max((idle.time + idle.on_wires).0 as f64);
+            self.round_trip.0 as f64 <= stretch * most
         })
     }
 }
@@ -84,7 +104,7 @@ impl StallTally {
     pub fn add_sender(&mut self, stalls: &SenderStalls, network: &Network) {
         let &SenderStalls { duration, weighted_round_trips, longest: (hops, flow) } = stalls;
         let round_trip = Time((weighted_round_trips / u128::from(duration.0)) as u64);
-        if (StallClass { hops, round_trip }).is_uncongested(flow, network) {
+        if (StallClass { hops, round_trip }).is_due_to_window(flow, network) {
             self.worst_sender.record((duration, flow[0]));
         }
     }
@@ -103,7 +123,7 @@ impl Stalls {
     ) -> Option<Warning> {
         let (mut lost, mut longest, mut needed) = (0.0, Time::ZERO, 0);
         for (class, &ClassTotals { picoseconds, flow }) in &self.classes {
-            if class.is_uncongested(flow, network) {
+            if class.is_due_to_window(flow, network) {
                 let link = &network.links[network.placement.attachment(flow[0], 0, &*network.topology).2];
                 lost += picoseconds as f64;
                 longest = longest.max(class.round_trip);
@@ -133,7 +153,7 @@ impl Stalls {
             code: "window_limited",
             text: format!(
                 "The transport's window of {} held {who} waiting for acknowledgements on uncongested paths. To cover a \
-                 round trip of {}, set `transport.window` to {} or more.",
+                 round trip of {}, set `transport.window` to {} or more. Only that run can tell what it gains.",
                 Bytes(network.transport.window),
                 roughly(longest.0 as f64),
                 Bytes(needed.max(network.transport.window + 1).next_power_of_two()),

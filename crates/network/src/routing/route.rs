@@ -85,6 +85,11 @@ impl Routing {
         self.rule.start()
     }
 
+    /// Whether the rule takes no notice of load.
+    pub fn is_oblivious(&self) -> bool {
+        self.traits.is_oblivious
+    }
+
     /// Whether every packet goes by an intermediate router, however light the load.
     pub fn is_always_indirect(&self) -> bool {
         self.waypoints_from == 0

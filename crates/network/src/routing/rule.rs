@@ -23,6 +23,11 @@ pub trait Rule: Send + Sync {
         false
     }
 
+    /// Whether it takes no notice of load. Otherwise it may fill a link on purpose, so that a full one is no sign of an overload.
+    fn is_oblivious(&self) -> bool {
+        false
+    }
+
     /// One of the live ports that [begin a shortest path](RouteContext::next_hops), if there are any. Where the
     /// topology has [only one way on](crate::topology::Topology::sole_hop), the rule may not be asked.
     fn choose(&self, _state: &mut Self::State, trip: Trip, cx: &mut RouteContext) -> Option<PortId> {
@@ -62,6 +67,7 @@ pub struct Blueprint {
 pub struct Traits {
     pub paths: Paths,
     pub keeps_flows_together: bool,
+    pub is_oblivious: bool,
     pub waypoints_from: Option<u64>,
 }
 
@@ -78,6 +84,7 @@ impl<R: Rule> AnyRule for R {
         Traits {
             paths: self.paths(),
             keeps_flows_together: self.keeps_flows_together(),
+            is_oblivious: self.is_oblivious(),
             waypoints_from: self.waypoints_from(),
         }
     }

@@ -32,3 +32,4 @@ mod transport;
 mod trees;
 mod utilisation;
 mod warnings;
+mod warnings_at_the_margin;

@@ -463,9 +463,8 @@ fn nor_is_one_that_would_only_overload_a_slower_link() {
     assert!(gains || !small.warns_of("window_limited"), "a larger window ends no sooner");
 }
 
-/// This is still open. Senders do wait for their windows, but those on the longest paths, which pace the ring, do not.
+/// Senders do wait for their windows, but these are enough for the slower links that their flows must cross.
 #[test]
-#[should_panic(expected = "a larger window ends no sooner")]
 fn nor_is_a_ring_whose_waiting_senders_do_not_set_its_pace() {
     let study = Study::whole(
         "seed = 793395

@@ -22,6 +22,10 @@ impl Minimal {
 impl Rule for Minimal {
     type State = ();
 
+    fn is_oblivious(&self) -> bool {
+        true
+    }
+
     fn keeps_flows_together(&self) -> bool {
         true
     }

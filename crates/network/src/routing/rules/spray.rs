@@ -19,6 +19,10 @@ impl Spray {
 impl Rule for Spray {
     type State = ();
 
+    fn is_oblivious(&self) -> bool {
+        true
+    }
+
     fn paths(&self) -> Paths {
         Paths::Any
     }

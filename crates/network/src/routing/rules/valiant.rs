@@ -41,6 +41,10 @@ impl Valiant {
 impl Rule for Valiant {
     type State = ();
 
+    fn is_oblivious(&self) -> bool {
+        true
+    }
+
     fn waypoints_from(&self) -> Option<u64> {
         Some(0)
     }

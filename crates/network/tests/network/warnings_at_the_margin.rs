@@ -1,0 +1,116 @@
+//! The warnings of runs that mix streams, or are near the edge of a rule.
+
+use crate::study::*;
+
+fn with_seeds(study: &Study) -> impl Iterator<Item = Study> {
+    (0..6).map(|seed| study.with(&format!("seed = {seed}")))
+}
+
+/// Whether a job has the warning with a `small` window, and the share of its time that a `large` one saves.
+fn window_verdict(study: &Study, small: &str, large: &str) -> (bool, f64) {
+    let [small, large] =
+        [small, large].map(|window| study.with(&format!("transport.window = '{window}'")).run());
+    let gain = 1.0 - large.real("completion_time_ps") / small.real("completion_time_ps");
+    (small.warns_of("window_limited"), gain)
+}
+
+#[test]
+fn what_a_longer_stream_sends_later_does_not_saturate_a_short_one() {
+    let study = Study::whole(
+        "topology = { kind = 'dragonfly', groups = 5, routers_per_group = 2, endpoints_per_router = 2, global_links_per_router = 2 }
+        links.bandwidth = { endpoint = '100Gbps', local = '400Gbps', global = '400Gbps' }
+        links.latency = { endpoint = '100ns', local = '10us', global = '10us' }
+        router = { delay = '50ns', buffer = '4MiB' }
+        transport = { retransmit_after = '200ms', window = '1MiB' }
+        output.measure = 'steady'
+        traffic = [
+            { kind = 'uniform', size = '4096B', load = 0.28, duration = '14us' },
+            { kind = 'uniform', size = '1200B', load = 0.28, duration = '116us' },
+        ]",
+    );
+    for study in with_seeds(&study) {
+        assert!(!study.run().warns_of("saturated"), "{study}");
+    }
+}
+
+#[test]
+fn streams_that_only_together_are_too_much_for_their_hosts_have_a_warning() {
+    // Each host has a message every 270 ns.
+    let half = "{ kind = 'uniform', size = '1200B', messages = 12, load = 0.185 }";
+    let study = switch(8).with(STEADY).with("host.message_overhead = '300ns'");
+    let study = study.with(&format!("traffic = [{half}, {half}]"));
+    for seed in 0..40 {
+        let outcome = study.with(&format!("seed = {seed}")).run();
+        assert!(outcome.warns_of("not_steady") || outcome.warns_of("saturated"), "{seed}");
+    }
+}
+
+#[test]
+fn so_has_a_short_overload_beside_a_longer_and_heavier_stream() {
+    let light =
+        "{ kind = 'uniform', endpoints = { first = 8 }, size = '1200B', duration = '60us', load = 0.3 }";
+    let flood = "{ kind = 'incast', endpoints = { first = 1, count = 7 }, to = [0], size = '1200B', duration = '12us', load = 0.17 }";
+    let study = switch(16).with("router.buffer = '1MiB'\noutput.measure = { from = '6us', to = '12us' }");
+    for study in with_seeds(&study.with(&format!("traffic = [{light}, {flood}]"))) {
+        let outcome = study.run();
+        assert!(outcome.warns_of("not_steady") || outcome.warns_of("saturated"), "{study}");
+    }
+}
+
+#[test]
+fn and_one_of_over_a_hundred_messages_that_shows_no_trend() {
+    // Four sevenths of four endpoints' load cross one link: 115% of it.
+    let study =
+        mesh("[2]").with(STEADY).with("topology.endpoints_per_router = 4\nlinks.latency.local = '2us'");
+    let study = study.with("router.buffer = '1MiB'\ntransport.window = '1MiB'").uniform(120, 0.503);
+    for seed in 0..40 {
+        let outcome = study.with(&format!("seed = {seed}")).run();
+        assert!(outcome.warns_of("not_steady") || outcome.warns_of("saturated"), "{seed}");
+    }
+}
+
+#[test]
+fn a_wait_behind_one_packet_is_no_congestion_that_excuses_a_small_window() {
+    let study = Study::whole(
+        "seed = 869999
+        topology = { kind = 'mesh', dimensions = [2], endpoints_per_router = 4 }
+        links = { bandwidth = '100Gbps', latency = { endpoint = '20ns', local = '100ns' } }
+        router = { delay = '50ns', buffer = '4MiB' }
+        transport.retransmit_after = '200ms'
+        traffic = [{ kind = 'allreduce', size = '4MiB' }]",
+    );
+    let (is_warned, gain) = window_verdict(&study, "8KiB", "32KiB");
+    assert!(gain > 0.25 && is_warned, "{gain}");
+}
+
+/// This is still open. Acknowledgements wait behind the bursts that go the other way, which looks like congestion.
+#[test]
+#[should_panic(expected = "the window is not named")]
+fn nor_is_a_wait_behind_bursts_that_leave_the_link_idle() {
+    let study = Study::whole(
+        "seed = 475441
+        topology = { kind = 'mesh', dimensions = [2], endpoints_per_router = 4 }
+        links = { bandwidth = '25Gbps', latency = { endpoint = '20ns', local = '10us' } }
+        router = { delay = '50ns', buffer = '4MiB' }
+        transport.retransmit_after = '200ms'
+        traffic = [{ kind = 'permutation', arrivals = 'together', messages = 1, size = '1MiB' }]",
+    );
+    let (is_warned, gain) = window_verdict(&study, "32KiB", "128KiB");
+    assert!(is_warned || gain < 0.25, "the window is not named");
+}
+
+/// This is still open. The window does hold senders back, but a larger one brings trims, and so ends later.
+#[test]
+#[should_panic(expected = "a larger window ends no sooner")]
+fn a_window_that_spares_a_ring_its_trims_is_not_named() {
+    let study = Study::whole(
+        "seed = 536092
+        topology = { kind = 'dragonfly', groups = 5, routers_per_group = 2, endpoints_per_router = 2, global_links_per_router = 2 }
+        links = { bandwidth = '100Gbps', latency = { endpoint = '20ns', local = '100ns', global = '500ns' } }
+        router = { kind = 'ethernet', delay = '100ns', ecn = true, trimming = true }
+        transport = { kind = 'uet', congestion_control = 'nscc', retransmit_after = '20ms' }
+        traffic = [{ kind = 'allreduce', size = '4MiB' }]",
+    );
+    let (is_warned, gain) = window_verdict(&study, "32KiB", "64KiB");
+    assert!(gain > 0.0 || !is_warned, "a larger window ends no sooner");
+}
