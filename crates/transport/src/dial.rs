@@ -157,14 +157,17 @@ impl Network {
         if channel == Channel::Bulk {
             keep_alive(&stream);
         }
-        let handshake = timeout(limit * 2, self.handshake(stream, self.hello(peer, channel)));
+        let handshake = timeout(limit * 2, self.handshake(stream, self.hello(peer, port, channel)));
         let verdict = handshake.await.map_err(io::Error::from)??;
-        let link = verdict.map_err(|mismatch| DialError::Stranger {
+        match verdict {
+            Ok(_) => self.locations[peer.index()].port.store(port, Relaxed),
+            Err(Mismatch::Port(real)) => self.locations[peer.index()].port.store(real, Relaxed),
+            Err(_) => {}
+        }
+        verdict.map_err(|mismatch| DialError::Stranger {
             address: self.hosts[peer].name.with_port(port),
             mismatch,
-        })?;
-        self.locations[peer.index()].port.store(port, Relaxed);
-        Ok(link)
+        })
     }
 
     async fn connect(&self, peer: HostId, port: u16, limit: Duration) -> io::Result<TcpStream> {

@@ -30,6 +30,8 @@ pub(crate) struct Hello {
     pub channel: Channel,
     /// Where the sender listens.
     pub port: u16,
+    /// Where it takes the receiver to listen.
+    pub to_port: u16,
 }
 
 /// How the program at an address differs from the host that was looked for.
@@ -51,6 +53,9 @@ pub enum Mismatch {
     /// It is another host of this run.
     #[error("it is {0}")]
     Index(HostId),
+    /// It is not the host, but a way to it. It could read nothing, but it could make a link as slow as it liked.
+    #[error("it passes connections on to port {0}")]
+    Port(u16),
 }
 
 impl Hello {
@@ -61,6 +66,9 @@ impl Hello {
         }
         if (theirs.from, theirs.to) != (self.to, self.from) {
             return Err(Mismatch::Index(theirs.from));
+        }
+        if (theirs.port, theirs.to_port) != (self.to_port, self.port) {
+            return Err(Mismatch::Port(theirs.port));
         }
         Ok(())
     }

@@ -113,7 +113,7 @@ impl Network {
         let mut link = Link::new(stream.into(), self.counters.clone());
         let theirs: Hello = link.receive_value().await?;
         self.note_round_trip(theirs.from, round_trip);
-        let ours = self.hello(theirs.from, theirs.channel);
+        let ours = self.hello(theirs.from, theirs.port, theirs.channel);
         let is_listed = theirs.from != self.me && theirs.from.index() < self.hosts.0.len();
         let is_peer = is_listed && ours.check(&theirs).is_ok();
         // This comes before the answer, upon which a peer that calls back says that it has.

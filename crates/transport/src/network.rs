@@ -111,8 +111,8 @@ impl Network {
         Ok(socket)
     }
 
-    pub(crate) fn hello(&self, to: HostId, channel: Channel) -> Hello {
+    pub(crate) fn hello(&self, to: HostId, to_port: u16, channel: Channel) -> Hello {
         let port = self.locations[self.me.index()].port.load(Relaxed);
-        Hello { identity: self.identity.clone(), from: self.me, to, channel, port }
+        Hello { identity: self.identity.clone(), from: self.me, to, channel, port, to_port }
     }
 }

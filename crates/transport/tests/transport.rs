@@ -167,6 +167,44 @@ async fn a_port_that_a_stranger_keeps_silent_does_not_hide_the_host() {
     }
 }
 
+/// It could read nothing, but it could make the link as slow as it liked.
+#[tokio::test]
+async fn no_link_goes_through_a_stranger_that_passes_connections_on_to_the_host() {
+    for named in ["", ":7411"] {
+        let mut pair = Pair::new();
+        let name = pair.hosts[HostId(1)].name.clone();
+        pair.hosts = format!("127.0.0.1:1\n{name}{named}").parse().unwrap();
+        let squatter = tokio::net::TcpListener::bind(pair.first_address()).await.unwrap();
+        let host = pair.mesh(1, "a").network;
+        let (listener, (accepted, mut links)) = (host.bind().await.unwrap(), mpsc::unbounded_channel());
+        let real = listener.local_addr().unwrap();
+        // A search of spare ports opens control links too.
+        tokio::spawn(host.serve(listener, move |_, channel, link| {
+            if channel != Channel::Control {
+                accepted.send(link).unwrap();
+            }
+        }));
+        let stranger = tokio::spawn(async move {
+            let mut relays = tokio::task::JoinSet::new();
+            while let Ok((mut caller, _)) = squatter.accept().await {
+                let mut host = TcpStream::connect(real).await.unwrap();
+                relays.spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut host).await });
+            }
+        });
+        let (network, began) = (pair.mesh(0, "a").network, std::time::Instant::now());
+        let mut link = loop {
+            match network.dial(HostId(1), Channel::Events(1), TIMEOUT).await {
+                Ok(link) => break link,
+                Err(error) => assert!(began.elapsed() < 3 * TIMEOUT, "{error}"),
+            }
+        };
+        stranger.abort();
+        _ = stranger.await;
+        link.send(b"direct").await.unwrap();
+        assert_eq!(&links.recv().await.unwrap().receive().await.unwrap()[..], b"direct");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replayed_hello_is_answered_only_at_a_fixed_rate_and_keeps_no_host_out() {
     // A stranger that holds a host's port first is sent a real hello.
