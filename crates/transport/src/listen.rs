@@ -41,10 +41,7 @@ impl Network {
     /// Listens on the first of this host's ports that is free, or else on a spare one.
     pub async fn bind(&self) -> Result<TcpListener, BindError> {
         let (host, mut held, mut free) = (&self.hosts[self.me], Vec::new(), None);
-        let mark = match host.named_port() {
-            Some(port) => self.mark_as_running(port).await?,
-            None => None,
-        };
+        let mark = host.named_port().map_or(Ok(None), |port| self.mark_as_running(port))?;
         for port in host.ports.iter().copied().chain(self.spare_ports(self.me)) {
             let address = host.name.with_port(port);
             match self.listen(port) {

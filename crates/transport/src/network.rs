@@ -1,13 +1,13 @@
 //! What a host needs both to dial (`dial.rs`) and to listen (`listen.rs`).
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, UdpSocket};
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
-use tokio::net::{TcpSocket, UnixListener};
+use tokio::net::TcpSocket;
 use tokio_rustls::TlsConnector;
 use warpsim_engine::HostId;
 
@@ -32,7 +32,7 @@ pub struct Network {
     /// See [`Self::round_trip`].
     pub(crate) round_trip_us: AtomicU64,
     /// See [`Self::mark_as_running`].
-    pub(crate) mark: OnceLock<UnixListener>,
+    pub(crate) mark: OnceLock<UdpSocket>,
     pub(crate) identity: Identity,
     interface: Interface,
 }

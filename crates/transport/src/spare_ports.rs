@@ -6,15 +6,16 @@
 //!
 //! A port that the hosts file names may be the only one that a firewall leaves open, so its host takes it once it is free.
 
-use std::io;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use std::{fs, io};
 
 use futures_util::future::join_all;
 use rustix::process::geteuid;
-use tokio::net::{TcpListener, UnixListener, UnixStream};
+use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use warpsim_engine::HostId;
 
@@ -56,20 +57,28 @@ impl Network {
     }
 
     /// Keeps out a second copy of a host whose line names a port. Asking that port's holder is not enough: the first copy
-    /// may be paused, or on a spare port. The mark is an abstract socket, which goes with its process and carries nothing.
-    /// Anyone can take its name, so it counts only if it is this user's.
-    pub(crate) async fn mark_as_running(&self, port: u16) -> Result<Option<UnixListener>, BindError> {
+    /// may be paused, or on a spare port. The mark is a UDP socket that is aimed at a loopback address of this host's own
+    /// and carries nothing. It goes with its process, the kernel lists it with its user, and it has no name or queue
+    /// that a stranger could take up.
+    pub(crate) fn mark_as_running(&self, port: u16) -> Result<Option<UdpSocket>, BindError> {
         let address = self.hosts[self.me].name.with_port(port);
         let host = format!("{address} {:?}", self.identity);
-        let name = format!("\0warpsim-{}", blake3::keyed_hash(&self.port_key, host.as_bytes()));
-        let holder = match UnixListener::bind(&name) {
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse => UnixStream::connect(&name).await,
-            mark => return Ok(mark.ok()),
+        let [a, b, c, d, e, ..] = *blake3::keyed_hash(&self.port_key, host.as_bytes()).as_bytes();
+        let (aim, aim_port) = ([127, a, b, c & 0xfe], u16::from_le_bytes([d, e]).max(1));
+        let make = || -> io::Result<_> {
+            let mark = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+            mark.connect((Ipv4Addr::from(aim), aim_port))?;
+            Ok((mark.local_addr()?.port(), fs::read_to_string("/proc/net/udp")?, mark))
         };
-        match holder.and_then(|holder| holder.peer_cred()) {
-            Ok(holder) if holder.uid() == geteuid().as_raw() => Err(BindError::Duplicate(address)),
-            _ => Ok(None),
-        }
+        let Ok((own_port, sockets, mark)) = make() else { return Ok(None) };
+        let (own, aim) =
+            (format!(":{own_port:04X}"), format!("{:08X}:{aim_port:04X}", u32::from_ne_bytes(aim)));
+        let user = geteuid().as_raw().to_string();
+        let is_copy = |line: &str| {
+            matches!(Vec::from_iter(line.split_whitespace())[..],
+                [_, from, to, _, _, _, _, owner, ..] if to == aim && owner == user && !from.ends_with(&own))
+        };
+        if sockets.lines().any(is_copy) { Err(BindError::Duplicate(address)) } else { Ok(Some(mark)) }
     }
 
     /// Keeps all peers told of this host's spare port. It returns once the host has the port that its line names.
@@ -228,6 +237,17 @@ mod tests {
             let _listener = first.bind().await.unwrap();
             drop(held);
             assert!(matches!(copy(0).bind().await, Err(BindError::Duplicate(_))));
+        }
+    }
+
+    /// Anyone could do what the copy does here, and so fill the queue of a socket that listens.
+    #[tokio::test]
+    async fn nor_after_thousands_of_tries() {
+        let copy = maker(":7411");
+        let (first, second) = (copy(0), copy(0));
+        let _listener = first.bind().await.unwrap();
+        for _ in 0..4200 {
+            assert!(matches!(second.bind().await, Err(BindError::Duplicate(_))));
         }
     }
 
