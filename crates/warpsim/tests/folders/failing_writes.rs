@@ -9,14 +9,14 @@ use crate::desk::{Desk, Finished, WARPSIM};
 const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders/failing_writes.c");
 const RECORDS: &str = "--set output.records=['messages']";
 
-fn desk() -> Desk {
+pub fn desk() -> Desk {
     let desk = Desk::new();
     desk.shell(&format!("cc -shared -fPIC '{SOURCE}' -o failing-writes.so -ldl"));
     desk
 }
 
 /// Fails a `call` on the files whose paths contain `part`. Returns nothing if there were too few for this `turn` to come.
-fn call_with_fault(
+pub fn call_with_fault(
     desk: &Desk,
     arguments: &str,
     (call, part): (&str, &str),
@@ -112,6 +112,31 @@ fn an_output_that_got_its_name_just_before_a_crash_is_not_taken_for_the_users() 
             assert_eq!(crashed.status, None);
             desk.call(&run).ends_with(0, "");
             assert!(outputs(&desk) == sound, "crash {turn} has spoilt the files of `{run}`");
+        }
+    }
+}
+
+#[test]
+fn a_sweep_does_not_take_a_log_that_was_cut_short_for_the_users() {
+    let (desk, sweep) = (desk(), "sweep design.toml --seeds 1 --workers 1 --out out");
+    call_with_fault(&desk, sweep, ("write", "log.txt"), 1).expect("it writes a log").ends_with(1, "");
+    desk.call(sweep).ends_with(0, "");
+}
+
+#[test]
+fn a_folder_that_is_wiped_as_it_gets_its_files_is_neither_left_without_some_nor_refused() {
+    let desk = desk();
+    for flags in ["", "--until 20us"] {
+        let run = format!("run design.toml --sequential --out out {RECORDS} {flags}");
+        desk.shell("rm -rf out");
+        desk.call(&run).ends_with(0, "");
+        let sound = outputs(&desk);
+        for turn in 1.. {
+            desk.shell("rm -r out");
+            let Some(finished) = call_with_fault(&desk, &run, ("wipe", "/out"), turn) else { break };
+            let is_over = desk.path("out/result.json").exists();
+            assert!(!is_over || outputs(&desk) == sound, "{turn}: {}", finished.stderr);
+            desk.call(&run).ends_with(0, "");
         }
     }
 }
