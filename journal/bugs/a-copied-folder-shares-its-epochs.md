@@ -12,4 +12,7 @@ Without a store, or under another name, the two never shared anything: epochs ar
 **Test.** In the cluster suite: `stores::a_copy_of_a_folder_prunes_none_of_the_originals_checkpoints`, `nor_does_it_answer_with_a_commit_that_the_original_has_made_since`.
 
 **Cost.** Hosts' folders gain `inode`, at one write for each new folder. A folder that is moved to another file system, or whose file system does not keep inodes' numbers, looks like a copy: up to three checkpoints stay in
-the store. A clone of a whole disk keeps the numbers, so give it another `--run-name`.
+the store, at each start that finds a new number. A clone of a whole disk keeps the numbers, so give it another `--run-name`.
+
+**Checked independently.** Folders that had a new inode at each start, were restored from a backup or were seen through FUSE lost no checkpoint and took no commit back. Two hosts that took over one copied folder
+without locks could race to forget its epochs, which failed for the loser. That is mended: `hosts_may_race_to_forget_a_folders_claims`.

@@ -22,3 +22,6 @@ That was checked in its turn. Compact, tabbed and padded jobs, and a sweep's wit
 values (`cluster/src/job_hash.rs`), and a process reads the file again only if its inode, size or time of change differs. Parsing it was tried first, and took a run with a trace of 100 MB from 116 MB to 312.
 A key that is added still voids them.
 Tests: `or_rewritten_with_the_same_values_but_not_with_others`, `a_job_is_read_once_for_all_its_receipts_and_again_if_it_changes`.
+
+**Checked independently,** by reading. No two jobs were found that hash alike. A process would keep a stale hash only if a removed job's inode went to another job of the same size within one tick of
+the file system's clock. The folder's claim does not use that hash.

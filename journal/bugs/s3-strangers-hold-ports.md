@@ -26,7 +26,18 @@ Tests: `so_does_one_whose_line_names_the_port_that_is_held` and the one after it
 - That alone made things worse behind a firewall that opens only the named port. The host was heard and given work but could not be called, so the run stood for 20 s and then left it out for minutes.
   A host on a spare port now uses no link to a peer until that peer has called it back (`Channel::CallBack`, which is new in the protocol). Test: `a_host_behind_a_firewall_holds_nobody_up_…`.
   There it counts as dead while its port is held, as before, and gives up after two minutes: the firewall leaves it no other place to listen.
-- The named port also kept out a second copy of the host, even if the first was paused. An abstract socket does that now, and counts only if its holder is the same user:
-  `a_second_copy_of_it_does_not_whichever_port_the_first_has`. If a stranger has taken its name, a copy is found only by dialling, as where no port is named.
+- The named port also kept out a second copy of the host, even if the first was paused. A socket that marks the host as running does that now, and counts only if its holder is the same user:
+  `a_second_copy_of_it_does_not_whichever_port_the_first_has`. Where no port is named, a copy is found only by dialling.
   That missed a copy on a later port than the first free one, and now tries all 16: `nor_does_a_copy_take_a_port_that_was_held_when_the_first_started`.
 - A peer that is down is now looked for on 16 spare ports a second even if its line names a port.
+
+**Checked independently.** Two things broke, and are mended.
+
+- A stranger on a host's port, named or not, could pass connections on to the real one. It read nothing, but by delaying them it made a run 100 times slower for good.
+  A hello now says which port was dialled too (a change of protocol), both ends refuse a link that came by another, and the caller goes to the real one. So a port can't be forwarded to another number.
+  Test: `no_link_goes_through_a_stranger_that_passes_connections_on_to_the_host`.
+- The mark was an abstract socket. Anyone could fill its queue or take its name, and a second copy then ran beside a paused first, with the right result. It is now a UDP socket on loopback
+  that has neither, and is looked for in `/proc/net/udp`. Test: `nor_after_thousands_of_tries`.
+
+Restarts at once, and a stranger who took all of a killed host's ports, held. With two hosts on a firewalled machine, one on a spare port was given work by its neighbour, and was left out within 10 s.
+A run's first start needs every host, so there a held port behind a firewall that leaves no spare one open keeps commits back until it is free, as a dead host does.

@@ -159,7 +159,7 @@ impl Store {
     pub fn forget_claims(folder: &std::path::Path) -> io::Result<()> {
         let claims = folder.join(name::EPOCHS);
         for claim in entries_of(&claims)? {
-            fs::remove_file(claim.path())?;
+            crate::unless_absent(fs::remove_file(claim.path()))?;
         }
         crate::unless_absent(fs::File::open(claims))?.map_or(Ok(()), |claims| claims.sync_all())
     }

@@ -175,3 +175,22 @@ async fn a_file_that_has_read_badly_once_is_next_read_from_the_disk() {
     }
     assert!(forgotten > 0 || heeded < 25);
 }
+
+/// They do if they take over the same copied folder, on a file system without locks.
+#[test]
+fn hosts_may_race_to_forget_a_folders_claims() {
+    let folder = tempdir().unwrap();
+    let claims = folder.path().join("epochs");
+    fs::create_dir(&claims).unwrap();
+    (0..2000).for_each(|epoch| fs::write(claims.join(epoch.to_string()), "").unwrap());
+    let start = std::sync::Barrier::new(4);
+    std::thread::scope(|hosts| {
+        for _ in 0..4 {
+            hosts.spawn(|| {
+                start.wait();
+                Store::forget_claims(folder.path()).unwrap();
+            });
+        }
+    });
+    assert_eq!(fs::read_dir(claims).unwrap().count(), 0);
+}
