@@ -1,6 +1,6 @@
 # The model's version 24
 
-These fixes change the warnings of some results, and so raised the version from 23. No figure or digest moves.
+These fixes change some results, and so raised the version from 23. Only the last two move figures and digests, and no kept result has a graph or Ethernet.
 
 | fix | what moves |
 | --- | --- |
@@ -10,3 +10,5 @@ These fixes change the warnings of some results, and so raised the version from 
 | N2, no trend | Under `minimal`, `spray` and `valiant`, a stream of any length gains `not_steady` if a link was offered more than it can carry. |
 | N14, one packet's wait | A run gains `window_limited` if its round trips were late by up to a packet on each link, and loses it if the window covers a slower link that its flows can't avoid. The text gains a sentence. |
 | [N14](bugs/n14-ethernet-windows.md), a slower link | A lone job loses `window_limited` if its busiest link would not let it end 5% sooner. |
+| [Trees that are given as graphs](bugs/trees-given-as-graphs.md) | A graph whose shortest paths have no valleys has one class of virtual channel. Its inventory falls, its congested runs change, and it loses the warning that it may deadlock. |
+| [Many flows under `rccc`](bugs/many-flows-under-rccc.md) | A flow whose request is unanswered while others of its NIC are answered asks less often, and is not given up. Large bursts end sooner, and lose nothing. |

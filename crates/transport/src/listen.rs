@@ -41,10 +41,7 @@ impl Network {
     /// Listens on the first of this host's ports that is free, or else on a spare one.
     pub async fn bind(&self) -> Result<TcpListener, BindError> {
         let (host, mut held, mut free) = (&self.hosts[self.me], Vec::new(), None);
-        let mark = match host.named_port() {
-            Some(port) => self.mark_as_running(port).await?,
-            None => None,
-        };
+        let mark = host.named_port().map_or(Ok(None), |port| self.mark_as_running(port))?;
         for port in host.ports.iter().copied().chain(self.spare_ports(self.me)) {
             let address = host.name.with_port(port);
             match self.listen(port) {
@@ -113,7 +110,7 @@ impl Network {
         let mut link = Link::new(stream.into(), self.counters.clone());
         let theirs: Hello = link.receive_value().await?;
         self.note_round_trip(theirs.from, round_trip);
-        let ours = self.hello(theirs.from, theirs.channel);
+        let ours = self.hello(theirs.from, theirs.port, theirs.channel);
         let is_listed = theirs.from != self.me && theirs.from.index() < self.hosts.0.len();
         let is_peer = is_listed && ours.check(&theirs).is_ok();
         // This comes before the answer, upon which a peer that calls back says that it has.
