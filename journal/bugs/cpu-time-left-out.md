@@ -13,3 +13,6 @@ every process that sends no result. The launcher tells its hosts what it used be
 
 **Cost.** A status and a launcher's first line have one more field each. Still left out are what processes use to exit once the file is written, and the launcher's passing on of lines:
 together 40 to 65 ms for each host in short runs. So are the workers that are lost with their host, and a site's etcd, which is not the run's.
+
+**Checked independently.** Nothing counted twice with killed or paused leaders, killed hosts and workers, a resumed run or a sweep. But `cpu_s` had the children of a program that had become warpsim by `exec`, as
+`cargo run` does after compiling, and this fix had brought that to `--sequential` too. They are now left out. Test: `processor_time::cpu_s_leaves_out_the_children_of_a_program_that_has_become_warpsim`.

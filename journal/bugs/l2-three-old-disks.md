@@ -24,6 +24,15 @@ Before, any did, so a run that was launched from one machine, then from another,
 Tests: `floors::a_commit_outlives_the_launchers_folder_and_three_disks` and `forks::one_launchers_record_does_not_stand_in_for_the_machines_of_another` in the simulation, and `floors::a_launcher_that_has_lost_its_folder_waits_for_every_machine` in the cluster suite.
 Its cost: after the loss of `DIR/launcher`, with the run's own etcd and no `--store`, there is no `commit` line until every listed machine has come or lost its line. `etcd.json`, a status and a launcher's first line have one more field.
 
+**Checked independently.** The second fix held with a shared, copied or moved `DIR`, a store, a what-if, `--hosts N`, hosts by hand beside a launcher's folder, and in 1,500 simulated histories with two launchers.
+Both pieces of advice in its notices work. It broke in two ways, and each has been mended:
+
+- With `--store`, launches from two folders were under one hosts file. Once the store was dropped, the first one's record stood in for both, and a commit was taken back with no disk lost. Now no launcher's record stands in
+  for such a hosts file. Test: `forks::nor_once_the_store_that_both_had_is_dropped`. Cost: a run that then drops or changes its store waits for the former machines, and a status has two more fields.
+- A launcher in a new folder waited for the former machines, though a listed one had the former launcher's record. Test: `floors::a_former_launchers_record_on_a_listed_machine_stands_in_for_its_hosts` in the cluster suite.
+
+A copy of `DIR/launcher` has the same name as the original, so one that has fallen behind counts as an old record, as below.
+
 **What no program can mend.** Take six listed machines, of which M does not answer, and a launcher or the site's etcd. Give `--until T`. Here are two pairs of runs.
 
 | | M is dead, and nothing else is wrong | M is slow, and only it knows of a commit past T |

@@ -58,4 +58,6 @@ and `nor_does_one_that_alone_had_heard_of_a_last_etcd`. `messages_do_not_grow_wi
 
 **Its cost.** `etcd.json` grows by a few hundred bytes with each hosts file, and a view change by some 20 for each host, though no message is longer than one part allows. A host that has learnt names syncs that file once more.
 
+**Checked independently.** The fourth fix held in 1,500 new histories with two launchers and room for one name and one hosts file in a status.
+
 **What is left** besides is a run in which only slow machines know that it has been started in another way. [No program can mend that](l2-three-old-disks.md).
