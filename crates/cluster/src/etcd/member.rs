@@ -7,14 +7,15 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::IpAddr;
 use std::ops::Range;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::{OpenOptionsExt, symlink};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use serde_json::{Value, json};
 use warpsim_recovery::{EtcdCluster, EtcdMember, HostId, Input, Ports, timeouts};
 use warpsim_transport::{Credentials, Hosts, Relay};
 
@@ -29,8 +30,12 @@ const PORTS: Range<u16> = 12_000..16_000;
 const STAGGER: Duration = Duration::from_millis(80);
 /// The least time between two notices that etcd can't run here.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(600);
-const FLAGS: &str = "--pre-vote --heartbeat-interval=50 --election-timeout=400 \
-    --strict-reconfig-check=false --auto-compaction-mode=revision --auto-compaction-retention=100";
+/// A member holds from one to two times this many commits in memory, and sends a snapshot to a peer that lacks older ones.
+/// By default it would hold 100,000. No flag sets both limits, so its settings are in a file.
+const LOG_ENTRIES: u32 = 200;
+const SETTINGS: &str = "settings.yml";
+/// By default, Go lets a heap double with garbage, and sets every core to collect it.
+const GO_RUNTIME: [(&str, &str); 2] = [("GOGC", "10"), ("GOMAXPROCS", "2")];
 
 /// Fails, with what to install, if there is no `etcd` on the path.
 pub fn require_program() -> Result<(), Error> {
@@ -180,8 +185,21 @@ impl Launcher {
         tracing::info!(?member, "starting an etcd member");
         Folder::private(&self.folder)?;
         thread::sleep(STAGGER * cluster.voters.iter().position(|voter| voter == member).unwrap_or(0) as u32);
+        // etcd makes its sockets where it works, and is told from there where its files are.
+        let (place, files) = match self.sockets.spare_if_needed()? {
+            Some(spare) => {
+                symlink(std::path::absolute(&self.folder)?, spare.join("files"))?;
+                (spare, "files/")
+            }
+            None => (self.folder.clone(), ""),
+        };
         let pem = self.credentials.pem(vec![self.hosts[member.host].name.to_string()]);
-        for (name, text) in [("ca.pem", pem.authority), ("cert.pem", pem.certificate), ("key.pem", pem.key)] {
+        for (name, text) in [
+            ("ca.pem", pem.authority),
+            ("cert.pem", pem.certificate),
+            ("key.pem", pem.key),
+            (SETTINGS, self.settings(cluster, member, files).to_string()),
+        ] {
             let mut options = File::options();
             options
                 .write(true)
@@ -192,38 +210,43 @@ impl Launcher {
                 .write_all(text.as_bytes())?;
         }
         let log = warpsim_store::own::create(&self.folder.with_extension("log"))?;
-        // etcd makes its sockets where it works, and is told from there where its files are.
-        let (place, files) = match self.sockets.spare_if_needed()? {
-            Some(spare) => (spare, std::path::absolute(&self.folder)?),
-            None => (self.folder.clone(), PathBuf::new()),
-        };
-        let mut etcd = self.command(cluster, member, &files);
+        let mut etcd = Command::new("etcd");
+        etcd.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path))).envs(GO_RUNTIME);
+        etcd.envs(cfg!(target_arch = "aarch64").then_some(("ETCD_UNSUPPORTED_ARCH", "arm64")));
+        etcd.arg(format!("--config-file={files}{SETTINGS}"));
         die_with_parent(etcd.current_dir(place).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log))
             .spawn()
     }
 
-    fn command(&self, cluster: &EtcdCluster, member: &EtcdMember, files: &Path) -> Command {
+    fn settings(&self, cluster: &EtcdCluster, member: &EtcdMember, files: &str) -> Value {
         let members = Vec::from_iter(
             cluster.members().map(|it| format!("{}={}", name_of(it), peer_url(&self.hosts, it))),
         );
-        let mut etcd = Command::new("etcd");
-        etcd.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
-        etcd.args(FLAGS.split_whitespace()).args([
-            format!("--name={}", name_of(member)),
-            format!("--initial-cluster={}", members.join(",")),
-            format!("--initial-cluster-token={:x}", cluster.id),
-            format!("--initial-cluster-state={}", if cluster.version == 1 { "new" } else { "existing" }),
-            format!("--initial-advertise-peer-urls={}", peer_url(&self.hosts, member)),
-            format!("--advertise-client-urls={}", url(&self.hosts, member, member.ports.client)),
-            format!("--listen-peer-urls=unix://{PEER_SOCKET}"),
-            format!("--listen-client-urls=unix://{CLIENT_SOCKET}"),
-        ]);
-        etcd.arg("--data-dir").arg(files.join("data"));
-        // These are for the connections that it opens.
-        etcd.arg("--peer-trusted-ca-file").arg(files.join("ca.pem"));
-        etcd.arg("--peer-cert-file").arg(files.join("cert.pem"));
-        etcd.arg("--peer-key-file").arg(files.join("key.pem"));
-        etcd.envs(cfg!(target_arch = "aarch64").then_some(("ETCD_UNSUPPORTED_ARCH", "arm64")));
-        etcd
+        json!({
+            "name": name_of(member),
+            "initial-cluster": members.join(","),
+            "initial-cluster-token": format!("{:x}", cluster.id),
+            "initial-cluster-state": if cluster.version == 1 { "new" } else { "existing" },
+            "initial-advertise-peer-urls": peer_url(&self.hosts, member),
+            "advertise-client-urls": url(&self.hosts, member, member.ports.client),
+            "listen-peer-urls": format!("unix://{PEER_SOCKET}"),
+            "listen-client-urls": format!("unix://{CLIENT_SOCKET}"),
+            "data-dir": format!("{files}data"),
+            // These are for the connections that it opens.
+            "peer-transport-security": {
+                "trusted-ca-file": format!("{files}ca.pem"),
+                "cert-file": format!("{files}cert.pem"),
+                "key-file": format!("{files}key.pem"),
+            },
+            "pre-vote": true,
+            "heartbeat-interval": 50,
+            "election-timeout": 400,
+            "strict-reconfig-check": false,
+            "enable-grpc-gateway": true,
+            "auto-compaction-mode": "revision",
+            "auto-compaction-retention": "100",
+            "snapshot-count": LOG_ENTRIES,
+            "SnapshotCatchUpEntries": LOG_ENTRIES,
+        })
     }
 }

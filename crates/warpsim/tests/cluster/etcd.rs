@@ -22,12 +22,12 @@ fn assert_no_commit_while_stopped(site: &mut Site, etcd: &[Value]) {
 }
 
 /// The etcd that a host's disk names.
-fn remembered(site: &Site, host: usize) -> Value {
+pub fn remembered(site: &Site, host: usize) -> Value {
     json_in(&site.disk(host).join(format!("hosts/{host}/etcd.json"))).unwrap_or_default()
 }
 
 /// Waits until this many members vote, none of them on these hosts. Returns their hosts.
-fn await_voters(site: &mut Site, count: usize, not_on: &[usize]) -> Vec<usize> {
+pub fn await_voters(site: &mut Site, count: usize, not_on: &[usize]) -> Vec<usize> {
     site.wait_until("etcd has its members", |site| {
         let voters = remembered(site, site.leader())["voters"].as_array()?.clone();
         let hosts = Vec::from_iter(voters.iter().map(|voter| voter["host"].as_u64().unwrap() as usize));

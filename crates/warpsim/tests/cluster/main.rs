@@ -10,6 +10,7 @@ mod deadline;
 mod disks;
 mod endings;
 mod etcd;
+mod etcd_log;
 mod failing_calls;
 mod files;
 mod first_checkpoint;
