@@ -29,7 +29,7 @@ fn assert_succeeds(command: &str, run: &Finished) {
 fn a_longer_run_takes_no_more_memory() {
     let design = format!("{FINE} --set hello.every=1s --set routing.kind=minimal");
     let stream = "kind='uniform',endpoints={first=0,count=16},size='16KiB',load=0.2";
-    let [short, long] = [1000, 8000].map(|messages| {
+    let [short, long] = [1000, 16000].map(|messages| {
         let flags = format!("{design} --set traffic=[{{{stream},messages={messages}}}]");
         let run = corvane("19k").run(&format!("{flags} --workers 1 --optimism none --checkpoint-every 1h"));
         run.count("total_worker_rss_bytes")
