@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use warpsim_engine::current_event::CurrentEvent;
 
 use crate::procfs;
+use crate::shared::SharedHeap;
 use crate::{ProcessFailure, Watchdog, WatchdogLimits, memory};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -46,6 +47,8 @@ pub fn watch_this_thread(
         call => watchdog.check(process::id(), call, limits),
     };
     let watch = move || {
+        // A checked handler allocates from there, and may hold the lock when its stack overflows.
+        SharedHeap::stay_out();
         loop {
             thread::sleep(CHECK_EVERY);
             if let Some(failure) = look() {

@@ -55,7 +55,6 @@ static ALLOCATOR: warpsim_runtime::Allocator = warpsim_runtime::Allocator;
 /// Runs the command line. The first of `models` is the one for scenarios that name none.
 pub fn main(models: &[ModelKind]) -> ExitCode {
     warpsim_runtime::catch_failed_threads();
-    warpsim_runtime::use_one_heap();
     // A launcher has three pipes for each host, and a host has files for each worker and for each other host.
     let files = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
@@ -67,6 +66,10 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
             return exit_code(display::check_output());
         }
     };
+    // A handler whose stack overflows may hold its heap's lock, and a watchdog in the same process must still report it.
+    if !matches!(&command, Command::Verify(_)) && !matches!(&command, Command::Run(run) if run.is_sequential()) {
+        warpsim_runtime::use_one_heap();
+    }
     match command {
         // The parent of a host or a worker recognises a panic by Rust's own exit status, so it is not caught here.
         command @ (Command::Host(_) | Command::Worker) => execute(command, models),

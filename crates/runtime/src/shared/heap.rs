@@ -36,6 +36,7 @@ static CURRENT: AtomicPtr<Arena> = AtomicPtr::new(null_mut());
 
 thread_local! {
     static PRIVATE_FREES: Cell<u64> = const { Cell::new(0) };
+    static STAYS_OUT: Cell<bool> = const { Cell::new(false) };
 }
 
 pub(crate) struct SharedHeap {
@@ -78,6 +79,11 @@ impl SharedHeap {
         value
     }
 
+    /// This thread never allocates from the heap, even while its process does.
+    pub fn stay_out() {
+        STAYS_OUT.set(true);
+    }
+
     /// How often this thread has freed memory that lies outside the heap.
     pub fn private_frees() -> u64 {
         PRIVATE_FREES.get()
@@ -103,7 +109,7 @@ impl SharedHeap {
 #[inline]
 fn current_arena() -> Option<&'static Arena> {
     // SAFETY: it is null, or points to an arena, and those are never freed.
-    unsafe { CURRENT.load(Acquire).as_ref() }
+    unsafe { CURRENT.load(Acquire).as_ref() }.filter(|_| !STAYS_OUT.get())
 }
 
 #[inline]

@@ -60,6 +60,13 @@ fn the_check_names_a_handler_that_leaves_a_state_too_deep_to_be_saved() {
 }
 
 #[test]
+fn a_handler_whose_stack_overflows_in_the_allocator_is_named() {
+    for flags in ["--sequential", "--check-handlers", "--workers 2"] {
+        assert_named(&Program::habit("recurses").run(flags), &["the handler of LP", "endless recursion"]);
+    }
+}
+
+#[test]
 fn a_model_that_uses_rayon_gets_the_sequential_result() {
     let game = Program::habit("uses-rayon");
     assert_eq!(game.run("--workers 2").result(), game.run("--sequential").result());
