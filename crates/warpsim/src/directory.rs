@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use warpsim_cluster::{
     Error, LOCK, Publication, RECEIPTS, REPORT, drafted_name, require_outputs, withdraw_output,
-    write_atomically, write_once, write_output,
+    write_atomically, write_once, write_output_after,
 };
 use warpsim_store::{Lock, held, own};
 
@@ -20,7 +20,7 @@ use crate::failure::{Failure, While};
 
 pub(crate) const JOB: &str = warpsim_cluster::JOB;
 pub(crate) const TABLES: &str = "tables";
-pub(crate) const PARTIAL: &str = "partial.json";
+pub(crate) const PARTIAL: &str = warpsim_cluster::PARTIAL;
 pub(crate) const HOSTS: &str = "hosts";
 pub(crate) const LAUNCHER: &str = "launcher";
 /// Lists the runs in a sweep's folder.
@@ -188,8 +188,9 @@ pub(crate) fn start_log(out: &Path) -> Result<fs::File, Failure> {
             let why = format!("{LOG} is not as warpsim wrote it, and is in the way");
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
         }
-        let mut log = own::create(&out.join(LOG))?;
-        log.write_all(LOG_HEADING.as_bytes()).map(|()| log)
+        // A heading that a failure had cut short would make it the user's for good.
+        write_atomically(out, LOG, LOG_HEADING.as_bytes())?;
+        own::append(&out.join(LOG))
     };
     blame_users_file(out, start(), format_args!("opening the log in {}", out.display()))
 }
@@ -224,10 +225,20 @@ pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Resul
 
 /// Likewise for an output, which never replaces a file of the user's.
 pub(crate) fn publish(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
+    publish_after(&[], out, name, contents)
+}
+
+/// Likewise for one that must not outlive these `earlier` ones, should the folder be wiped meanwhile.
+pub(crate) fn publish_after(
+    earlier: &[&str],
+    out: &Path,
+    name: &str,
+    contents: impl AsRef<[u8]>,
+) -> Result<(), Failure> {
     let _slow = warn_if_file_is_slow(out.join(name).display().to_string());
     blame_users_file(
         out,
-        write_output(out, name, contents.as_ref()),
+        write_output_after(earlier, out, name, contents.as_ref()),
         format_args!("writing {name} in {}", out.display()),
     )
 }
