@@ -67,7 +67,9 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
         }
     };
     // A handler whose stack overflows may hold its heap's lock, and a watchdog in the same process must still report it.
-    if !matches!(&command, Command::Verify(_)) && !matches!(&command, Command::Run(run) if run.is_sequential()) {
+    if !matches!(&command, Command::Verify(_))
+        && !matches!(&command, Command::Run(run) if run.is_sequential())
+    {
         warpsim_runtime::use_one_heap();
     }
     match command {
