@@ -236,6 +236,8 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Plan 12 of `faults short` sometimes takes 126 s, which is no bug](bugs/plan-12-waits-two-minutes.md)
 - [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
 - [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
+- [etcd's members grew with every commit](bugs/etcd-grows-with-commits.md)
+- [A sequential run hung when a handler's stack overflowed in the allocator](bugs/overflow-in-the-allocator.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)

@@ -1,9 +1,9 @@
 //! A member of etcd holds only its last few commits. Writes of another key stand in for the commits of a long run.
 
-use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
+use std::{fs, iter, thread};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -77,4 +77,25 @@ fn a_member_can_be_replaced_once_the_first_commits_are_forgotten() {
     site.await_commit();
     assert_eq!(remembered(&site, site.leader())["id"], id);
     site.finish();
+}
+
+/// This is still open. A member's queues have room for thousands of messages, and take memory as each place is first
+/// used. That is slow, unless many messages come at once.
+#[test]
+#[should_panic(expected = "a member grew")]
+fn a_member_of_etcd_stays_within_a_tenth_of_its_first_size() {
+    let mut site = slow_run();
+    let [before, after] = site.wait_until("etcd takes the writes", |site| {
+        let (_, member) = site.etcd_members().pop()?;
+        let before = write(&member, COMMIT).and_then(|()| memory(&member))?;
+        let attempt = || memory(&member).map(|_| write(&member, COMMIT));
+        thread::scope(|scope| {
+            for _ in 0..32 {
+                scope.spawn(|| iter::from_fn(attempt).flatten().take(200).count());
+            }
+        });
+        Some([before, memory(&member)?])
+    });
+    site.finish();
+    assert!(after <= before + before / 10, "a member grew from {before} KiB to {after}");
 }

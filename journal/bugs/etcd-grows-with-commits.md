@@ -1,0 +1,17 @@
+# etcd's members grew with every commit
+
+**How it showed.** On three hosts, each member went from 9 to about 30 MiB in a run's first minute, and seemed to level off. It did not: a lone member that was given 60,000 writes went from 6 to 78 MiB (P88).
+
+**Cause.** Go lets a heap double with garbage. And etcd holds its last 100,000 writes in memory, each about 1 KiB with its share of garbage. `--snapshot-count` lowers that only to 5,000.
+
+**Fix.** A member runs with `GOGC=10` and `GOMAXPROCS=2`, and holds 200 to 400 writes. The second limit has no flag, so its settings are now in a file. Its live heap was 21 MiB after 16,000 commits, as at the start.
+Old revisions were already compacted every five minutes, so its database stops growing then.
+
+**What is left.** Most of that heap is set aside at the start, and takes memory only as it is first used. So in ten minutes and 20,000 commits, members still crept from 10 MiB to between 14 and 16.
+Many writes at once take one to 18. The cause seems to be the queues between peers, whose sizes are constants in etcd. Filling them at the start would only make a member large sooner.
+
+**Test.** `etcd_log`, in the cluster suite. Without the fix, members grow by 9 and then 53 MiB, and with it by 2 and 6. What is left has an expected failure there.
+22 of the harness's runs with faults of etcd also passed with a log of 2 writes.
+
+**Cost.** A member collects garbage more often, on two cores at most. One that is new, or over 200 commits behind, is sent a snapshot. etcd 3.4 does not document `SnapshotCatchUpEntries`, and no other version
+was tried. One that ignores it holds 5,000 writes, about 4 MiB.

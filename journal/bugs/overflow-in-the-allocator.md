@@ -1,0 +1,12 @@
+# A sequential run hung when a handler's stack overflowed in the allocator
+
+**How it showed.** A handler called itself without end, and allocated each time. `--sequential` and `--check-handlers` printed Rust's message about the stack, and then neither named the handler nor ended.
+
+**Cause.** The stack overflowed inside the allocator, with its lock held. The thread is kept there for the watchdog to report it, and the watchdog allocates too. Under `--check-handlers` both used the shared heap.
+Under `--sequential` and `verify` they had had a heap each, until [a process was given one](memory-grows-with-the-time-series.md).
+
+**Fix.** A process that watches its own handlers keeps the C library's heap for each thread. The watchdog's thread stays out of the shared heap.
+
+**Test.** `a_handler_whose_stack_overflows_in_the_allocator_is_named`.
+
+**Cost.** Each allocation from the shared heap reads a flag of its thread.
