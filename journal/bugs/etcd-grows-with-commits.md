@@ -4,7 +4,7 @@
 
 **Cause.** Go lets a heap double with garbage. And etcd holds its last 100,000 writes in memory, each about 1 KiB with its share of garbage. `--snapshot-count` lowers that only to 5,000.
 
-**Fix.** A member runs with `GOGC=10` and `GOMAXPROCS=2`, and holds 200 to 400 writes. The second limit has no flag, so its settings are now in a file. Its live heap was 21 MiB after 16,000 commits, as at the start.
+**Fix.** A member runs with `GOGC=10` and `GOMAXPROCS=2`, and holds 200 to 400 writes. The second limit has no flag, so its settings are now in a file. After 16,000 commits its live heap was about 20 MiB.
 Old revisions were already compacted every five minutes, so its database stops growing then.
 
 **What is left.** Most of that heap is set aside at the start, and takes memory only as it is first used. So in ten minutes and 20,000 commits, members still crept from 10 MiB to between 14 and 16.
