@@ -6,10 +6,14 @@ failed, and the run was `lossy`. With 20,000 all arrived.
 **Cause.** Each flow that waits for a grant sends a request in every timeout, and by [E1](e1-rccc-never-ends.md) backs off only once one is answered. So many flows
 ask faster than the link can carry, and the answers came later than all the retries.
 
-**Fix.** A flow takes its request for answered if any request of its NIC has been answered since. It then backs off, and is not given up.
+**Fix.** A flow takes its request for answered if a request of its NIC has since been answered later than a timeout. It then backs off, and is not given up.
 
 **Test.** `ethernet_nics::so_do_the_messages_of_a_sender_whose_requests_fill_its_own_link`, in the network suite. Without the fix 5,664 of its 10,000 messages fail.
 
-**Cost.** A flow that waits for a grant from a dead receiver is given up later if other flows of its NIC keep waiting for live ones. A lost request may be repeated later too.
-A NIC's state has one more time. Each waiting flow's timer still goes off regularly, so the events of such a burst grow with the square of its messages.
+**Cost.** A flow that is cut off while its NIC's other requests are answered late backs off too, so it may be given up, or go on after a repair, up to 1,024 timeouts later.
+A NIC's state has one more time, and a request for grants carries the time at which it was made. That moves digests, and its path under a routing that does not keep flows together.
+Each waiting flow's timer still goes off regularly, so the events of such a burst grow with the square of its messages.
 Sending no request while the NIC's own link has a timeout's backlog was tried first, and messages still failed, probably since the answers queue at the receiver.
+
+**Checked independently.** Dead and repaired receivers beside live ones, loss, planes and incasts were tried. The first fix, which counted prompt answers too, broke: one such answer made a flow that was cut off
+sleep for 1,024 timeouts, so after a repair at 4 ms it ended at 53 ms and not 4.1 (`a_flow_that_is_cut_off_does_not_back_off_because_others_of_its_nic_wait_their_turn`). The rule above is the reviewer's, and has had no check of its own.

@@ -88,6 +88,11 @@ impl Frame {
         (self.payload_or_offset, self.time_or_map) = (payload as u16, sent.0);
     }
 
+    /// Notes when a request for grants is made, so that its answer shows how long it took.
+    pub fn set_sent(&mut self, sent: Time) {
+        self.time_or_map = sent.0;
+    }
+
     /// A control packet that goes back to its source with its entropy, its flags and its time of sending.
     #[inline]
     pub fn answer(&self, kind: Kind) -> Self {
@@ -181,7 +186,8 @@ impl Frame {
         self.payload_or_offset.into()
     }
 
-    /// When a data packet's first bit left its source. An answer has it too, unless it has a [map](Self::map).
+    /// When a data packet's first bit left its source, or a request for grants was made. An answer has it too, unless it
+    /// has a [map](Self::map).
     #[inline]
     pub fn sent(&self) -> Time {
         Time(self.time_or_map)

@@ -88,6 +88,22 @@ fn so_do_the_messages_of_a_sender_whose_requests_fill_its_own_link() {
 }
 
 #[test]
+fn a_flow_that_is_cut_off_does_not_back_off_because_others_of_its_nic_wait_their_turn() {
+    let crowd = "kind = 'incast', to = [24], arrivals = 'together', size = '12kB', start = '1ms'";
+    let study = fabric().with(RCCC).with(&format!(
+        "traffic = [
+            {{ kind = 'incast', to = [9], endpoints.list = [0], arrivals = 'together', messages = 1, size = '1MiB' }},
+            {{ {crowd}, endpoints = {{ first = 0, count = 8 }}, messages = 100 }},
+            {{ {crowd}, endpoints = {{ first = 32, count = 96 }}, messages = 4 }},
+        ]"
+    ));
+    let fault = "kind = 'router-down', router = 1, at = '10us'";
+    assert_eq!(run_by("6ms", &study.fault(fault)).count("messages/failed"), 1);
+    let mended = run_by("5ms", &study.fault(&format!("{fault}, repair_at = '4ms'")));
+    assert!(mended.delivered_everything());
+}
+
+#[test]
 fn a_flow_whose_grants_are_all_dropped_still_gets_them() {
     let study = fabric_on(
         "kind = 'dragonfly-plus', groups = 3, leaves_per_group = 2, endpoints_per_router = 3, global_links_per_router = 2",

@@ -317,9 +317,9 @@ impl Flow {
         }
     }
 
-    /// Takes its last request for answered if any of its NIC's has been since, at `answered_at`. Its own may be queued
-    /// behind those, and thousands of flows that asked again at once would get each other given up.
-    pub fn note_others_answer(&mut self, answered_at: Time) {
+    /// Takes its last request for answered if one of its NIC's has since been answered late, at `answered_at`. Its own
+    /// may be queued behind, and thousands of flows that asked again at once would get each other given up.
+    pub fn note_late_answer(&mut self, answered_at: Time) {
         if answered_at > self.last_active {
             self.probes = 0;
         }
@@ -363,6 +363,9 @@ impl Flow {
         let mut request = self.frame(Kind::Request, packet, plane, random, nic);
         request.set(Flag::AsksForAck, overdue.bytes > 0);
         request.set(Flag::Probe, true);
+        if request.asks_only_for_grants() {
+            request.set_sent(now);
+        }
         request.set_running_total(if is_modest { self.granted } else { self.target(&view, nic) });
         Ok(Expiry::Request(request))
     }

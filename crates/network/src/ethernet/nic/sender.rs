@@ -43,8 +43,9 @@ pub struct Sender {
     earliest_start: Time,
     /// When it will next be woken, or [`Time::MAX`].
     wake_at: Time,
-    /// When the latest answer came to a request for grants, of any flow.
-    request_answered_at: Time,
+    /// When a request for grants, of any flow, was last answered after more than a timeout. A prompt answer says nothing
+    /// of another flow's silence: that one may be cut off, and must not back off.
+    late_answer_at: Time,
     random: Random,
     next_sequence: u32,
     pub messages_sent: u64,
@@ -76,7 +77,7 @@ impl Sender {
             next_plane: (id.0 % u32::from(planes)) as u16,
             earliest_start: Time::ZERO,
             wake_at: Time::MAX,
-            request_answered_at: Time::ZERO,
+            late_answer_at: Time::ZERO,
             random: Random::new(network.seed, STREAMS + u64::from(id.0)),
             next_sequence: 0,
             messages_sent: 0,
@@ -118,8 +119,11 @@ impl Sender {
         cx: &mut Context,
     ) -> Result<Range<u32>, Impossible> {
         let (nic, sequence) = (self.nic(network, cx), answer.sequence);
-        if answer.kind() == Kind::Grant && answer.has(Flag::Probe) {
-            self.request_answered_at = nic.now;
+        if answer.kind() == Kind::Grant
+            && answer.has(Flag::Probe)
+            && nic.now > answer.sent() + nic.design.timeout
+        {
+            self.late_answer_at = nic.now;
         }
         let covers = |(first, flow): &(u32, &mut Flow)| sequence - first < flow.segments.packets;
         let Some((first, flow)) = self.flows.at_or_before(sequence).filter(covers) else {
@@ -215,7 +219,7 @@ impl Sender {
             false => flow.pinned_plane(planes),
         };
         let is_blocked = flow.waits_for == WaitsFor::Answer;
-        flow.note_others_answer(self.request_answered_at);
+        flow.note_late_answer(self.late_answer_at);
         match flow.expire(plane, &mut self.random, nic)? {
             Expiry::GiveUp => self.close(first, false, network, cx),
             Expiry::Request(request) => self.send_control(&request, PortId(plane as u16), network, cx),
