@@ -148,7 +148,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [W18: Python's `report` drew another sweep](bugs/w18-python-sweeps-share-a-folder.md)
 - [W19: `explain` found congestion in an idle network](bugs/w19-explain-delay-in-an-idle-network.md)
 - [N1: the steady window followed the first endpoint's link](bugs/n1-steady-window-follows-first-endpoint.md)
-- [N2: an idle network was called `saturated`](bugs/n2-idle-network-called-saturated.md)
+- [N2: an idle network was called `saturated`, and a short overload had no warning](bugs/n2-idle-network-called-saturated.md)
 - [N3: `uet` flows waited a timeout for acknowledgements that were never sent](bugs/n3-held-acknowledgements.md)
 - [N4: every Ethernet NIC went by one link of endpoint 0](bugs/n4-one-link-for-all-nics.md)
 - [N5: GOAL sends inside a server ran at the fabric's rate](bugs/n5-goal-sends-in-a-server.md)
@@ -205,7 +205,6 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Q6: `saturate`'s `high` was not the lowest, and a full disk ended a sweep](bugs/q6-bounds-and-full-disks.md)
 - [Q6: `explain --since` could not see a store, and the report hid that it was of a part](bugs/q6-explain-since.md)
 - [Q7: a leader that lost packets kept the lead](bugs/q7-lossy-leader.md)
-- [A leader that was heard, but heard too few, stopped all commits](bugs/deaf-leader.md)
 - [Q8: `--hosts 4000000000` used up memory](bugs/q8-billions-of-hosts.md)
 - [Q8: an endless file, and a graph with gaps, used up memory](bugs/q8-endless-files-and-sparse-graphs.md)
 - [Q8: `ulimit -u` was reported as a lack of memory](bugs/q8-limit-on-processes.md)
@@ -220,37 +219,38 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [T: tests that were skipped counted as passed](bugs/t-skipped-tests.md)
 - [T: a spare that had been silent was in no list of `run.json`](bugs/t-spare-in-no-list.md)
 - [T: tests that starve a host failed on a busy machine](bugs/t-starved-host-on-a-busy-machine.md)
-- [Another run's `result.json` was taken for a run's own](bugs/a-copied-verdict-was-taken-for-the-runs.md)
 - [A copy of a folder took the original's epochs for its own](bugs/a-copied-folder-shares-its-epochs.md)
+- [Another run's `result.json` was taken for a run's own](bugs/a-copied-verdict-was-taken-for-the-runs.md)
 - [`check` forecast too little memory for small runs](bugs/check-forecasts-too-little-for-small-runs.md)
 - [`--check-handlers` showed no progress for minutes](bugs/check-shows-no-progress.md)
+- [`cpu_s` was too low on several hosts](bugs/cpu-time-left-out.md)
 - [D: traces from PyTorch were refused with advice that could not help](bugs/d-advice-for-pytorch-traces.md)
 - [D: statements that were not true](bugs/d-statements-that-were-not-true.md)
 - [A damaged record of an earlier commit was never replaced](bugs/damaged-old-records-stay.md)
 - [Damaged pieces of rows were not copied again](bugs/damaged-pieces-are-found-late.md)
+- [A leader that was heard, but heard too few, stopped all commits](bugs/deaf-leader.md)
 - [Errors at `close` were ignored, and `explain` hid failed writes](bugs/errors-at-close.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
+- [A read that failed was taken for a file that is not there](bugs/failed-reads-taken-for-absence.md)
 - [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
+- [A sweep took its own log for the user's](bugs/log-cut-short-taken-for-the-users.md)
 - [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)
-- [After thousands of epochs, a host that came and went could stop every recovery](bugs/long-recoveries-begin-again.md)
-- [Plan 12 of `faults short` sometimes takes 126 s, which is no bug](bugs/plan-12-waits-two-minutes.md)
 - [Old commit records could fill the disk](bugs/long-records-fill-the-disk.md)
+- [After thousands of epochs, a host that came and went could stop every recovery](bugs/long-recoveries-begin-again.md)
+- [Under `rccc`, 50,000 messages that were sent together failed though nothing was dropped](bugs/many-flows-under-rccc.md)
 - [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
+- [`partial.json` stayed beside a fetched result, and Python gave it as the result](bugs/partial-result-stays-beside-a-fetched-verdict.md)
+- [Plan 12 of `faults short` sometimes takes 126 s, which is no bug](bugs/plan-12-waits-two-minutes.md)
+- [Python's `explain` gave the answer to another question](bugs/python-explain-reads-an-old-file.md)
+- [A run that may lock no file made new ones for ever](bugs/refused-locks-fill-the-folder.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
-- [A fat tree that was given as a graph needed five channels](bugs/trees-given-as-graphs.md)
-- [Under `rccc`, 50,000 messages that were sent together failed though nothing was dropped](bugs/many-flows-under-rccc.md)
 - [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
+- [A fat tree that was given as a graph needed five channels](bugs/trees-given-as-graphs.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
-- [A worker outlived its host](bugs/worker-outlives-its-host.md)
 - [A disk that was wiped as the run published left a result without its tables](bugs/wipe-while-publishing.md)
-- [A run that may lock no file made new ones for ever](bugs/refused-locks-fill-the-folder.md)
-- [Python's `explain` gave the answer to another question](bugs/python-explain-reads-an-old-file.md)
-- [`partial.json` stayed beside a fetched result, and Python gave it as the result](bugs/partial-result-stays-beside-a-fetched-verdict.md)
-- [A sweep took its own log for the user's](bugs/log-cut-short-taken-for-the-users.md)
-- [A read that failed was taken for a file that is not there](bugs/failed-reads-taken-for-absence.md)
+- [A worker outlived its host](bugs/worker-outlives-its-host.md)
 - [`cpu_s` counted some workers twice](bugs/workers-time-counted-twice.md)
-- [`cpu_s` was too low on several hosts](bugs/cpu-time-left-out.md)
