@@ -3,6 +3,7 @@
 //! Those have their own hash maps and process ids. A call is made there on the model as it was built, and on the model as
 //! other calls leave it. So it is named if it depends on anything that changes outside its LP.
 
+use std::cell::RefCell;
 use std::io;
 
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,37 @@ pub enum Finding {
         /// The call that made it so, unless it differs on the model as it was built.
         after: Option<usize>,
     },
+    /// None was seen to differ, but not all could be tried.
+    Unchecked {
+        /// One of those that stood in the way.
+        call: usize,
+        /// How it did.
+        obstacle: Obstacle,
+    },
+}
+
+/// What calls do that keeps a [`Witness`] from vouching for a model.
+#[derive(Serialize, Deserialize)]
+pub enum Obstacle {
+    /// They fill a cache that is too large to fill anew for each.
+    LargeCache,
+    /// Too many can't be undone.
+    NoUndoing,
+}
+
+impl Obstacle {
+    fn explain(&self) -> &'static str {
+        match self {
+            Self::LargeCache => {
+                "can't be checked: it fills a large table outside its LP. So many calls would do that in a new process \
+                 that they can't all be tried without it. Fill the table in `build`"
+            }
+            Self::NoUndoing => {
+                "can't be checked: like many other calls, it starts a thread, reads a file into the model or takes more \
+                 memory than the check has, so what it leaves outside its LP can't be undone. Do such work in `build`"
+            }
+        }
+    }
 }
 
 /// A call of the model's code, with a hash of what it did.
@@ -73,7 +105,8 @@ pub struct Repeater<'m, M: Model> {
     model: &'m M,
     lookaheads: Lookaheads,
     tables: Vec<Table>,
-    lps: u32,
+    /// To make one takes longer than most calls.
+    effects: RefCell<Effects<M>>,
 }
 
 impl<'m, M: Model> Repeater<'m, M> {
@@ -81,7 +114,15 @@ impl<'m, M: Model> Repeater<'m, M> {
     pub fn new(model: &'m M) -> Self {
         let layout = model.layout();
         let lps = count_lps(&layout);
-        Self { model, lookaheads: Lookaheads::new(&layout, 0..lps), tables: model.tables(), lps }
+        let mut effects = Effects::new(lps);
+        effects.keeps_observations = true;
+        effects.wipe();
+        Self {
+            model,
+            lookaheads: Lookaheads::new(&layout, 0..lps),
+            tables: model.tables(),
+            effects: effects.into(),
+        }
     }
 
     /// Whether a call does here what it did when it was recorded. All that it allocates for itself is freed.
@@ -91,9 +132,8 @@ impl<'m, M: Model> Repeater<'m, M> {
 
     /// There is none if the call can't be made.
     fn outcome(&self, occasion: &Occasion, input: &[u8]) -> Option<u64> {
-        let (model, effects, output) = (self.model, &mut Effects::new(self.lps), &mut Output::default());
-        effects.keeps_observations = true;
-        attempt(|| {
+        let (model, effects, output) = (self.model, &mut *self.effects.borrow_mut(), &mut Output::default());
+        let outcome = attempt(|| {
             let call = &mut Call { model, effects, output };
             let behaviour = match *occasion {
                 Occasion::Design => {
@@ -125,7 +165,10 @@ impl<'m, M: Model> Repeater<'m, M> {
                 Occasion::Conclude(end) => return hash_conclusion(model, input, end, &self.tables),
             };
             self.hash(&behaviour.ok()?, call.effects)
-        })
+        });
+        // A witness would take whatever is left there for a write of the model's.
+        effects.wipe();
+        outcome
     }
 
     /// Of what a handler did, and what `tally` makes of its observations.
@@ -218,8 +261,10 @@ impl<'m, M: Model> Isolation<'m, M> {
                     None => "where no other call has been made".into(),
                     Some(writer) => format!("if it comes after {}", batch[writer].describe(model)),
                 };
-                return Err(batch[call].blame(model, &when));
+                let fault = format!("does something else in a new process, {when}. {ADVICE}");
+                return Err(batch[call].blame(model, &fault));
             }
+            Finding::Unchecked { call, obstacle } => return Err(batch[call].blame(model, obstacle.explain())),
         };
         self.has_late_writers |=
             self.batches > 0 && writers.last().is_some_and(|&last| last >= self.old_writers);
@@ -304,8 +349,8 @@ impl PastCall {
         }
     }
 
-    fn blame<M: Model>(&self, model: &M, when: &str) -> Failure {
-        let reason = |what| impossible!("{what} does something else in a new process, {when}. {ADVICE}");
+    fn blame<M: Model>(&self, model: &M, fault: &str) -> Failure {
+        let reason = |what| impossible!("{what} {fault}");
         let state = || reload::<M>(&self.input).expect("it has been loaded before").state;
         let diagnostic = match self.occasion {
             Occasion::Design => Diagnostic::of_start(model, LpId(0), &reason("`build`")),
