@@ -30,6 +30,8 @@ These are the means that moved by half a percent or more, as differences from th
 in both versions. The two cases whose timeout is over 100 µs do not: under E2 their timers go off more often, and each time draws a random number, which acts like another seed.
 That E1 moves `poisson_rccc` is from reading the fix, and was not isolated.
 
+With [version 24's fix of `rccc`](bugs/many-flows-under-rccc.md) all 20 cases were run once more. All 134 figures are still within tolerance, the means above are the same, and so are the 54 means of the variants that run `rccc`.
+
 ### The variants
 
 Of [the variants'](ethernet.md#cases-that-it-was-not-written-against) 247 means, 237 are within the tolerance of the unchanged case, in both versions. Nine of the ten misses are the same. The tenth is of

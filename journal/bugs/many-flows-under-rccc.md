@@ -17,3 +17,5 @@ Sending no request while the NIC's own link has a timeout's backlog was tried fi
 
 **Checked independently.** Dead and repaired receivers beside live ones, loss, planes and incasts were tried. The first fix, which counted prompt answers too, broke: one such answer made a flow that was cut off
 sleep for 1,024 timeouts, so after a repair at 4 ms it ended at 53 ms and not 4.1 (`a_flow_that_is_cut_off_does_not_back_off_because_others_of_its_nic_wait_their_turn`). The rule above is the reviewer's, and has had no check of its own.
+Bursts of 50,000 messages all arrive under `nscc`, RoCE and credits. But of a RoCE incast of 50,800 under PFC, 8 fail with nothing dropped, since a packet waits out its eight retries.
+That is [the documented rule](../../docs/ethernet.md) of `max_retries`, and was left.
