@@ -22,5 +22,5 @@ They now demand at least three copies if an epoch has lacked a host that was not
 The least counts were 1,194 stolen tasks and one block cut afresh (`stealing.rs`), 65 stalls (`storms.rs`) and 5 suspensions (`suspension.rs`). That is no proof.
 
 **Checked independently.** The block's margin is wide, and its test stays. One is the whole count, since the hot group is split once, so the margin is in how soon that is. The test sends 4,000 messages from each endpoint.
-With 100 or 400 the group was split in all of 120 runs on two cores, at a load of over 600, and with 40 in 108 of 120 runs on one to four. The scheduler can put the split off a little, but no more: a review falls due
+With 100 or 400 the group was split in all of 120 runs on two cores, at a load of over 600, and with 40 in 108 of 120 runs on one to four. By reading, the scheduler can put the split off only a little: a review falls due
 by counts of events, two hot groups never make four workers' rounds even, and measured times only move cost from one block to another.
