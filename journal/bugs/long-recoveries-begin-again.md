@@ -12,3 +12,6 @@ A host that has seen so many view changes counts as experienced, and leads in th
 **Test.** `hosts_that_come_and_go_do_not_stop_a_recovery_after_thousands_of_epochs`.
 
 **Cost.** That takes 14 view changes, which were up to 11 simulated minutes there. A view change still moves some bytes for each range and host, in parts.
+
+**Checked independently.** It broke: two hosts that had each led since they started, through many view changes and with no term, passed each other over for ever, and never committed.
+A leader now becomes experienced while it leads (`two_hosts_that_have_each_led_in_vain_from_the_start_commit_once_they_meet`).

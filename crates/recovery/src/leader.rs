@@ -147,6 +147,8 @@ impl Leader {
 
     /// Does whatever is now possible. It fails with the run's ending.
     pub fn advance(&mut self, cx: &mut Context) -> Result<(), Ending> {
+        // Such a host follows no leader that lacks experience, so two that lacked it would never agree.
+        self.is_experienced |= cx.me.is_most_stretched();
         let suspicion = cx.me.suspicion(cx.config);
         self.followers.retain(|_, follower| cx.now - follower.heard < suspicion);
         self.evictions.expire(cx.out.age, |host| Some(self.followers.get(&host)?.incarnation));

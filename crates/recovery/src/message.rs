@@ -91,7 +91,7 @@ pub(crate) enum Reach {
 pub(crate) struct Claim {
     /// What etcd last granted to this leader, unless it has refused it since.
     pub term: Option<Term>,
-    /// Whether it had taken part in an epoch, or in many view changes, before it began to lead. A host that keeps
+    /// Whether it had taken part in an epoch before it began to lead, or has in many view changes. A host that keeps
     /// restarting never has.
     pub is_experienced: bool,
 }

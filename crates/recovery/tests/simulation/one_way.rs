@@ -74,3 +74,20 @@ fn no_lasting_loss_on_the_leaders_links_stops_the_commits_of_the_others() {
         }
     });
 }
+
+/// Each has seen so many view changes that it would lead in the place of a host that has only just started.
+#[test]
+fn two_hosts_that_have_each_led_in_vain_from_the_start_commit_once_they_meet() {
+    let mut world = under_way(Setup { end: Time::MAX, ..Setup::of(2) });
+    world.cut_power();
+    world.cut_off(&[HostId(0)]);
+    world.run_for(3 * SECOND);
+    world.boot_all();
+    world.run_for(30 * SECOND);
+    for _ in 0..40 {
+        world.run_for(4 * SECOND);
+        world.hosts().for_each(|host| world.kill_worker(host));
+    }
+    world.heal();
+    assert!(world.commits_go_on(), "{:?}", world.failures);
+}
