@@ -27,4 +27,9 @@ Now a run waits for as long as other programs use the places up, and says so (`p
 A limit that the run's own processes would exceed is bad input, with status 2. Tests: `process_limit.rs` in the kernel suite, under real limits, and `a_long_shortage_of_processes_ends_no_run_…`.
 
 **Cost.** A new kind of failure in the protocol. If the other programs never end, neither does the wait. Room is looked for just before a run starts its first threads,
-so a shortage that begins in that instant ends it with status 1. A sweep counts a run that it can't start as failed.
+so a shortage that begins in that instant ends it with status 1. That is still open: some of those threads are a library's, which can't be made to try again
+(`nor_does_one_that_begins_just_after_a_lone_run_has_looked_for_room`). A sweep that has no room for a thread on each core shares no beginnings.
+
+**Checked independently.** Under real limits and passing shortages, plain, sequential and launched runs, `verify` and `report` held, and so did `ulimit -v`. Three things broke, each now with a test.
+The runs of a sweep each took some places and waited for the rest for ever: one that is short of them now gives way to the others, and is started again later, as is one that can't be forked.
+`--check-handlers` ended if its witness could not fork, and `explain` wanted a thread for each core.

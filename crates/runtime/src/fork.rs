@@ -24,7 +24,7 @@ use rustix::net::{
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::control::{self, WorkerConfig};
-use crate::process_limit::PROCESS_ADVICE;
+use crate::process_limit::{PROCESS_ADVICE, explain_refusal};
 use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
 use crate::{
     MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits,
@@ -98,7 +98,8 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
         let built = built;
         thread::Builder::new()
             .stack_size(256 << 10)
-            .spawn_scoped(scope, move || kill_if_stuck(pid, &news, LONGEST_WAIT, was_blocked))?;
+            .spawn_scoped(scope, move || kill_if_stuck(pid, &news, LONGEST_WAIT, was_blocked))
+            .map_err(explain_refusal)?;
         control::write(&socket, config)?;
         // If the template has ended instead, its status will say why.
         _ = (&socket).read_exact(&mut [0]);
@@ -151,7 +152,8 @@ pub(crate) fn spawn_copy(command: &str, variable: Option<(&str, String)>) -> io:
         .envs(variable)
         .stdin(OwnedFd::from(theirs))
         .stdout(io::stderr())
-        .spawn()?;
+        .spawn()
+        .map_err(explain_refusal)?;
     Ok((child, ours))
 }
 

@@ -17,6 +17,7 @@ use crate::control::WorkerConfig;
 use crate::crew::{self, Crew};
 use crate::fork::{self, WorkerProcess};
 use crate::gateway::Gateway;
+use crate::process_limit::explain_refusal;
 use crate::shared::Region;
 use crate::waiting::CorePolicy;
 use crate::{
@@ -165,7 +166,7 @@ impl WorkerPool {
                 send_frame(peer, &frame);
             };
             let serve = move || shared.gateway.serve(&shared.region, send_by_channel);
-            thread::Builder::new().name("gateway".into()).spawn(serve)?;
+            thread::Builder::new().name("gateway".into()).spawn(serve).map_err(explain_refusal)?;
         }
         Ok(pool)
     }
@@ -188,7 +189,7 @@ impl WorkerPool {
                 });
             }
         };
-        thread::Builder::new().stack_size(256 << 10).spawn(listen).map(drop)
+        thread::Builder::new().stack_size(256 << 10).spawn(listen).map(drop).map_err(explain_refusal)
     }
 
     fn start_starvation_monitor(&self) -> io::Result<()> {
@@ -199,7 +200,7 @@ impl WorkerPool {
                 aggregator.emit(PoolEvent::Starved(state))
             });
         };
-        thread::Builder::new().name("monitor".into()).spawn(monitor).map(drop)
+        thread::Builder::new().name("monitor".into()).spawn(monitor).map(drop).map_err(explain_refusal)
     }
 
     /// How many of the workers run at once.

@@ -13,7 +13,7 @@ use std::{fs, iter, panic, thread};
 
 use rustix::process::{Resource, getrlimit, getuid};
 
-use crate::memory::exit_out_of_memory;
+use crate::memory::{MEMORY_ADVICE, exit_out_of_memory};
 use crate::procfs;
 
 /// What a user is told to do when no more threads or processes can be started.
@@ -94,9 +94,44 @@ fn exit_out_of_threads() -> ! {
 
 /// Likewise, if that is what a library's error means.
 pub fn exit_if_out_of_threads(error: &io::Error) {
-    if error.kind() == io::ErrorKind::WouldBlock && Shortage::behind_refusal() == Shortage::Processes {
+    if is_out_of_threads(error) {
         exit_out_of_threads();
     }
+}
+
+/// Whether it was the limit on processes that kept a thread or a process from starting.
+pub fn is_out_of_threads(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::WouldBlock && Shortage::behind_refusal() == Shortage::Processes
+}
+
+/// Says what a thread or a process could not start for want of. Only a shortage of processes keeps the kind `WouldBlock`.
+pub(crate) fn explain_refusal(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::WouldBlock if is_out_of_threads(&error) => {
+            io::Error::new(error.kind(), PROCESS_ADVICE)
+        }
+        io::ErrorKind::WouldBlock => {
+            io::Error::new(io::ErrorKind::OutOfMemory, format!("the run ran out of memory. {MEMORY_ADVICE}"))
+        }
+        _ => error,
+    }
+}
+
+/// Starts a process as soon as other programs leave room for it.
+pub(crate) fn once_there_is_room<T>(start: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let notice = Once::new();
+    loop {
+        match start() {
+            Err(error) if is_out_of_threads(&error) => check_process_limit(1).map_err(io::Error::other)?,
+            outcome => return outcome,
+        }
+        pause(&notice);
+    }
+}
+
+fn pause(notice: &Once) {
+    notice.call_once(|| _ = writeln!(io::stderr(), "waiting to be able to start threads. {PROCESS_ADVICE}"));
+    thread::sleep(RETRY);
 }
 
 /// Fails, with what to tell the user, if the limit has no room for this many more whatever other programs end.
@@ -123,6 +158,7 @@ fn limit_of_groups(groups: &str, root: &Path) -> Option<u64> {
 }
 
 /// The places that no wait will free: all that the run has on this machine, and one for each process that waits for it.
+/// A sweep that waits for it keeps its threads too.
 fn own_places() -> u64 {
     let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
     let pids = pids.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok());
@@ -136,7 +172,8 @@ fn own_places() -> u64 {
     let launcher = parent_of(&me).filter(|&it| IS_LAUNCHED.load(Relaxed) && program_of(it) == program_of(me));
     let root = launcher.unwrap_or(me);
     let of_run = stats.values().filter(|stat| lineage(stat.pid).any(|pid| pid == root));
-    of_run.map(|stat| stat.num_threads as u64).sum::<u64>() + lineage(root).skip(1).count() as u64
+    let of_waiter = |pid| if program_of(pid) == program_of(me) { stats[&pid].num_threads as u64 } else { 1 };
+    of_run.map(|stat| stat.num_threads as u64).chain(lineage(root).skip(1).map(of_waiter)).sum()
 }
 
 /// Waits until this many more threads can be started, or until `should_stop`, and returns whether they can.
@@ -148,10 +185,7 @@ pub fn await_threads(count: usize, should_stop: impl Fn() -> bool) -> Result<boo
         if should_stop() {
             return Ok(false);
         }
-        notice.call_once(|| {
-            _ = writeln!(io::stderr(), "waiting to be able to start threads. {PROCESS_ADVICE}")
-        });
-        thread::sleep(RETRY);
+        pause(&notice);
     }
     Ok(true)
 }

@@ -54,7 +54,11 @@ pub fn watch_this_thread(
             }
         }
     };
-    thread::Builder::new().name("watchdog".into()).spawn(watch).map(drop)
+    thread::Builder::new()
+        .name("watchdog".into())
+        .spawn(watch)
+        .inspect_err(crate::exit_if_out_of_threads)
+        .map(drop)
 }
 
 fn is_nearly_out_of_memory() -> bool {

@@ -127,7 +127,8 @@ pub(crate) fn ignore_interrupt() -> Result<(), Failure> {
 fn on_interrupt(action: impl Fn() + Send + 'static) -> Result<(), Failure> {
     let mut signals = Signals::new([SIGINT]).while_("catching signals")?;
     let listener = thread::Builder::new().stack_size(64 << 10);
-    listener.spawn(move || signals.forever().for_each(|_| action())).while_("catching signals").map(drop)
+    let started = listener.spawn(move || signals.forever().for_each(|_| action()));
+    started.inspect_err(warpsim_runtime::exit_if_out_of_threads).while_("catching signals").map(drop)
 }
 
 /// Follows a run from a signal to the commit that it can stop at.

@@ -61,7 +61,9 @@ fn run_in_folder(
     let scenario = Scenario::load(&common.source, models)?;
     let (fleet, cores) = find_hosts(arguments)?;
     scenario.require_memory(fleet.as_ref().map_or(1, Fleet::machines))?;
-    await_threads(if arguments.is_sequential() { SEQUENTIAL_THREADS } else { host::HOST_THREADS }, &signals)?;
+    let threads = if arguments.is_sequential() { SEQUENTIAL_THREADS } else { host::HOST_THREADS };
+    // The check mode has a witness too.
+    await_threads(threads + usize::from(arguments.check_handlers), &signals)?;
 
     // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
     let (out, exclusive) = (common.out(), fleet.as_ref().is_none_or(Fleet::is_local));

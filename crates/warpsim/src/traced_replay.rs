@@ -30,6 +30,7 @@ pub(crate) fn find_causes(
         end: Time(result["end_time_ps"].as_u64()?),
         checkpoint: checkpoint.as_ref(),
     };
+    warpsim_runtime::start_rayon();
     let watcher_of = |lps| Watching(Tracer::new(network, lps, slowest));
     let (tracers, totals) = watching::replay(network, original, watcher_of, progress)
         .filter(|(_, totals)| result["digest"] == totals.digest.to_string())?;

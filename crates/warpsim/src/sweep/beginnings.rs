@@ -60,6 +60,12 @@ impl<'a> Beginnings<'a> {
 
     /// Finds those that are of use to the runs that are still `open`.
     pub fn find(plan: &'a Plan, open: &[usize], models: &[ModelKind]) -> Self {
+        // The runs may need the places of these threads, so they are not kept. With too few, nothing is shared.
+        let pool = rayon::ThreadPoolBuilder::new().build();
+        pool.map_or_else(|_| Self::none(plan), |pool| pool.install(|| Self::search(plan, open, models)))
+    }
+
+    fn search(plan: &'a Plan, open: &[usize], models: &[ModelKind]) -> Self {
         let classes = Vec::from_iter((0..plan.keys.len()).map(|axis| classify_values(plan, axis, models)));
         let mut families = BTreeMap::<Vec<usize>, Vec<usize>>::new();
         for (index, point) in plan.points.iter().enumerate() {
@@ -105,7 +111,7 @@ impl<'a> Beginnings<'a> {
                             progress.sharing(beginning.runs.len(), beginning.until());
                             let flags = [flags, &beginning.flags()].concat();
                             let run = ChildRun::start(beginning.trunk, point, folder, resources, &flags);
-                            running.extend(run.map(|run| (run, claim)));
+                            running.extend(run.ok().flatten().map(|run| (run, claim)));
                         }
                     }
                 }

@@ -5,13 +5,15 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use warpsim_model::Time;
+use warpsim_runtime::PROCESS_ADVICE;
 use warpsim_store::{held, own};
 
 use super::point::Point;
@@ -23,6 +25,13 @@ use crate::slurm::Allocation;
 
 /// How often a sweep looks for runs that have ended.
 pub(super) const TICK: Duration = Duration::from_millis(10);
+/// The fewest threads and processes that a run takes, with the thread that listens to it.
+pub(super) const RUN_THREADS: usize = crate::host::HOST_THREADS + 2;
+/// How often it looks whether a run that has yet to start waits for processes.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// How many runs this process has going, less those that have given way.
+static UNDER_WAY: AtomicUsize = AtomicUsize::new(0);
 
 pub(super) struct ChildRun {
     /// Its place in the plan.
@@ -32,6 +41,8 @@ pub(super) struct ChildRun {
     child: Child,
     progress: Arc<Mutex<ChildProgress>>,
     listener: JoinHandle<()>,
+    looked_at: Instant,
+    has_given_way: bool,
 }
 
 /// What a run's JSON lines have said.
@@ -48,13 +59,14 @@ pub(super) struct ChildProgress {
 }
 
 impl ChildRun {
+    /// Returns nothing if the limit on processes has no room for it.
     pub fn start(
         index: usize,
         point: &Point,
         folder: &Path,
         resources: Resources,
         flags: &[OsString],
-    ) -> Result<Self, Failure> {
+    ) -> Result<Option<Self>, Failure> {
         // The run reads the scenario again, and is so refused if that has been edited meanwhile.
         Claim::new(folder, &point.job)?;
         // Not the program's path, at which another build may have been installed since.
@@ -66,13 +78,29 @@ impl ChildRun {
         Allocation::hide_from(&mut command);
         let log = directory::start_log(folder)?;
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
-        let mut child = warpsim_cluster::die_with_parent(&mut command).spawn().while_("starting it")?;
 
-        let (lines, progress) =
-            (child.stdout.take().expect("it was just asked for"), Arc::<Mutex<ChildProgress>>::default());
+        let ((give_lines, lines), progress) = (mpsc::channel(), Arc::<Mutex<ChildProgress>>::default());
         let shared = progress.clone();
-        let listener = thread::spawn(move || listen(lines, &shared));
-        Ok(Self { index, resources, folder: folder.into(), child, progress, listener })
+        let started = thread::Builder::new()
+            .spawn(move || _ = lines.recv().map(|lines| listen(lines, &shared)))
+            .and_then(|listener| Ok((listener, warpsim_cluster::die_with_parent(&mut command).spawn()?)));
+        let (listener, mut child) = match started {
+            Err(error) if warpsim_runtime::is_out_of_threads(&error) => return Ok(None),
+            started => started.while_("starting it")?,
+        };
+        _ = give_lines.send(child.stdout.take().expect("it was just asked for"));
+        UNDER_WAY.fetch_add(1, Relaxed);
+        let (folder, looked_at) = (folder.into(), Instant::now());
+        Ok(Some(Self {
+            index,
+            resources,
+            folder,
+            child,
+            progress,
+            listener,
+            looked_at,
+            has_given_way: false,
+        }))
     }
 
     pub fn progress(&self) -> ChildProgress {
@@ -88,7 +116,37 @@ impl ChildRun {
 
     /// Whether it has exited, and all its lines have been read.
     pub fn has_ended(&mut self) -> bool {
+        self.give_way_if_waiting();
         self.listener.is_finished() && !matches!(self.child.try_wait(), Ok(None))
+    }
+
+    /// Ends it if it waits for processes, and is not the only run. Otherwise each might hold what the others wait for.
+    fn give_way_if_waiting(&mut self) {
+        if self.has_given_way || self.progress().has_started || self.looked_at.elapsed() < LOOK_EVERY {
+            return;
+        }
+        self.looked_at = Instant::now();
+        let leave = |count: usize| (count > 1).then(|| count - 1);
+        if self.has_lacked_processes() && UNDER_WAY.fetch_update(Relaxed, Relaxed, leave).is_ok() {
+            self.has_given_way = true;
+            _ = self.child.kill();
+        }
+    }
+
+    fn has_lacked_processes(&self) -> bool {
+        on_one_line(&self.log()).contains(PROCESS_ADVICE)
+    }
+
+    fn log(&self) -> String {
+        own::read_to_string(&self.folder.join(LOG)).unwrap_or_default()
+    }
+
+    /// Whether it has ended for want of processes, which another try may find. Only one that `was_alone` can tell
+    /// that the limit will never be enough.
+    pub fn was_crowded_out(&mut self, was_alone: bool) -> bool {
+        let status = self.child.wait().ok().and_then(|status| status.code());
+        self.has_given_way
+            || (status == Some(1) || status == Some(2) && !was_alone) && self.has_lacked_processes()
     }
 
     /// Why it has failed, unless it has ended well or was asked to stop.
@@ -98,8 +156,7 @@ impl ChildRun {
         let is_expected =
             |status: &ExitStatus| status.success() || is_preempted || requests.contains(&status.signal());
         let status = self.child.wait().ok().filter(|status| !is_expected(status))?;
-        let log = own::read_to_string(&self.folder.join(LOG)).unwrap_or_default();
-        Some(status.code().and_then(|_| last_error(&log)).unwrap_or_else(|| status.to_string()))
+        Some(status.code().and_then(|_| last_error(&self.log())).unwrap_or_else(|| status.to_string()))
     }
 }
 
@@ -107,14 +164,18 @@ impl Drop for ChildRun {
     fn drop(&mut self) {
         _ = self.child.kill();
         _ = self.child.wait();
+        UNDER_WAY.fetch_sub((!self.has_given_way).into(), Relaxed);
     }
 }
 
 /// The last error in a run's log, on one line. Its report starts with a cross, and warnings may come before it.
 fn last_error(log: &str) -> Option<String> {
     let start = ["  × ", "  x "].iter().filter_map(|cross| Some(log.rfind(cross)? + cross.len())).max()?;
-    let words = log[start..].split_whitespace().filter(|word| !["│", "|"].contains(word));
-    Some(Vec::from_iter(words).join(" "))
+    Some(on_one_line(&log[start..]))
+}
+
+fn on_one_line(report: &str) -> String {
+    Vec::from_iter(report.split_whitespace().filter(|word| !["│", "|"].contains(word))).join(" ")
 }
 
 fn listen(lines: ChildStdout, progress: &Mutex<ChildProgress>) {

@@ -30,7 +30,7 @@ use std::ffi::OsString;
 use std::thread;
 
 use beginnings::Beginnings;
-use child::{ChildRun, TICK};
+use child::{ChildRun, RUN_THREADS, TICK};
 pub(crate) use flags::Flags;
 use miette::miette;
 use plan::Plan;
@@ -42,7 +42,7 @@ use table::Table;
 use warpsim_store::{Lock, held};
 
 use crate::failure::{Failure, While};
-use crate::preemption::StopSignals;
+use crate::preemption::{StopSignals, await_threads};
 use crate::scenario::ModelKind;
 use crate::{display, slurm};
 
@@ -56,6 +56,8 @@ struct Sweep<'a> {
     waiting: VecDeque<usize>,
     /// Each run under way, with the locked file that keeps other processes from starting it.
     running: Vec<(ChildRun, Lock)>,
+    /// How many may be under way at once. It falls when they are short of processes, and grows with each that ends.
+    most_running: usize,
     /// How many runs this process has given up, because of a signal.
     abandoned: usize,
     is_preempted: bool,
@@ -64,6 +66,7 @@ struct Sweep<'a> {
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let ((run_flags, may_share), plan) = (flags.run_flags()?, Plan::new(flags, models)?.claim()?);
     let signals = StopSignals::catch()?;
+    await_threads(RUN_THREADS, &signals)?;
     signals.catch_interrupt()?;
 
     let all = Resources {
@@ -90,11 +93,12 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
         progress: Progress::new(&plan, flags.json, plan.points.len() - waiting.len(), all.cores),
         waiting: waiting.into(),
         running: Vec::new(),
+        most_running: usize::MAX,
         abandoned: 0,
         is_preempted: false,
     };
     sweep.beginnings.compute(&sweep.scheduler, &sweep.run_flags, &signals, &sweep.progress);
-    while !signals.is_urgent() && sweep.step(&signals) {
+    while !signals.is_urgent() && sweep.step(&signals)? {
         thread::sleep(TICK);
     }
     let left = sweep.abandoned + sweep.waiting.len() + sweep.running.drain(..).count();
@@ -106,26 +110,47 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
 }
 
 impl Sweep<'_> {
-    /// Returns whether any run goes on.
-    fn step(&mut self, signals: &StopSignals) -> bool {
+    /// Returns whether any run goes on, or is still to start.
+    fn step(&mut self, signals: &StopSignals) -> Result<bool, Failure> {
         if signals.strongest().is_some() {
             self.preempt();
         }
         self.reap();
+        if self.most_running == 0 {
+            match await_threads(RUN_THREADS, signals) {
+                Err(_) if signals.strongest().is_some() => self.preempt(),
+                outcome => outcome?,
+            }
+            self.most_running = 1;
+        }
         self.fill();
         self.progress.update(&Vec::from_iter(self.running.iter().map(|(run, _)| run)), self.waiting.len());
-        !self.running.is_empty()
+        Ok(!self.running.is_empty() || !self.waiting.is_empty())
     }
 
     fn reap(&mut self) {
+        let was_alone = self.most_running == 1 && self.running.len() == 1;
         for (mut run, _claim) in Vec::from_iter(self.running.extract_if(.., |(run, _)| run.has_ended())) {
-            self.close(&self.plan.points[run.index], run.failure());
+            if !run.was_crowded_out(was_alone) {
+                self.most_running = self.most_running.saturating_add(1);
+                self.close(&self.plan.points[run.index], run.failure());
+            } else if self.is_preempted {
+                self.close(&self.plan.points[run.index], None);
+            } else {
+                self.put_back(run.index);
+            }
         }
+    }
+
+    /// Has a run that was short of processes wait until another has ended, or, if there is none, until there is room.
+    fn put_back(&mut self, index: usize) {
+        self.waiting.push_front(index);
+        self.most_running = self.running.len();
     }
 
     /// Starts runs for as long as there is room.
     fn fill(&mut self) {
-        while let Some(&index) = self.waiting.front() {
+        while let Some(&index) = self.waiting.front().filter(|_| self.running.len() < self.most_running) {
             let (point, taken) =
                 (&self.plan.points[index], self.running.iter().map(|(run, _)| run.resources));
             let resources = self.scheduler.fit(
@@ -145,7 +170,8 @@ impl Sweep<'_> {
                 self.beginnings.of_run(index).map(|parent| ["--from".into(), held::name_of(parent).into()]);
             let flags = Vec::from_iter(self.run_flags.iter().cloned().chain(from.into_iter().flatten()));
             match ChildRun::start(index, point, &folder, resources, &flags) {
-                Ok(run) => self.running.push((run, claim)),
+                Ok(Some(run)) => self.running.push((run, claim)),
+                Ok(None) => self.put_back(index),
                 Err(failure) => self.close(point, Some(failure.to_string())),
             }
         }

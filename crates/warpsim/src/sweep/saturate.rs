@@ -125,7 +125,8 @@ impl Search<'_> {
         thread::scope(|scope| {
             for (load, point) in &points {
                 // A run that fails is tried again if the search comes to it, and is reported then.
-                scope.spawn(|| _ = self.stream.probe(*load, point, &self.plan.path(point), each));
+                let probe = || _ = self.stream.probe(*load, point, &self.plan.path(point), each);
+                _ = thread::Builder::new().spawn_scoped(scope, probe);
             }
         });
         Ok(())

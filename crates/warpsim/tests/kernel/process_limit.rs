@@ -58,16 +58,26 @@ impl User {
     }
 
     fn start(&self, limit: usize, flags: &str) -> Running {
+        self.call("run", limit, flags)
+    }
+
+    fn call(&self, verb: &str, limit: usize, flags: &str) -> Running {
         let [program, scenario] = ["warpsim", "phold-remote.toml"].map(|name| self.home.path().join(name));
         let values = String::from_iter(PHOLD.split(' ').map(|value| format!("--set phold.{value} ")));
         let (inner, out) = Program::at(&program, &scenario).command(&(values + flags));
         std::os::unix::fs::chown(out.path(), Some(self.id), None).unwrap();
+        let mut command = self.command(limit);
+        command.arg(verb).args(inner.get_args().skip(1));
+        Running::new((command, out))
+    }
+
+    fn command(&self, limit: usize) -> Command {
         let mut command = Command::new("prlimit");
-        command.arg(format!("--nproc={limit}")).arg(inner.get_program()).args(inner.get_args());
+        command.arg(format!("--nproc={limit}")).arg(self.home.path().join("warpsim"));
         command.uid(self.id).current_dir(self.home.path()).env("HOME", self.home.path());
         command.env("RUST_BACKTRACE", "0").env("RAYON_NUM_THREADS", "100");
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
-        Running::new((command, out))
+        command
     }
 }
 
@@ -103,6 +113,7 @@ fn a_limit_that_can_never_be_enough_is_bad_input() {
     let (lone, launched) = ("--workers 30", "--hosts 1 --workers 30");
     let cases = [
         ("--sequential", 1),
+        ("--check-handlers", 4),
         (lone, 3),
         (lone, 25),
         (launched, 3),
@@ -125,6 +136,46 @@ fn a_limit_that_can_never_be_enough_is_bad_input() {
 fn a_result_is_added_up_with_the_threads_that_can_be_had() {
     if has_root() {
         assert_is_right(&User::new().start(LIMIT, "--workers 2").finish());
+    }
+}
+
+/// Each run would get some of the processes that it needs, and wait for the rest.
+#[test]
+fn a_sweep_has_as_many_runs_side_by_side_as_there_are_processes_for() {
+    thread::scope(|scope| {
+        for limit in [40, 50, 60].into_iter().filter(|_| has_root()) {
+            scope.spawn(move || {
+                crate::deadline::arm();
+                let user = User::new();
+                let sweep = user.call("sweep", limit, "--seeds 6 --workers 12 --workers-per-run 2").finish();
+                assert_eq!(sweep.status, Some(0), "under {limit}: {}", sweep.stderr);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_sweep_waits_out_a_shortage() {
+    if has_root() {
+        let mut user = User::new();
+        user.use_places_up(LIMIT - 2);
+        let mut sweep = user.call("sweep", LIMIT, "--seeds 2 --workers 1");
+        sweep.child.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        user.free_places();
+        let sweep = sweep.finish();
+        assert_eq!(sweep.status, Some(0), "{}", sweep.stderr);
+    }
+}
+
+#[test]
+fn a_run_is_explained_with_the_threads_that_can_be_had() {
+    if has_root() {
+        let user = User::new();
+        fs::copy("../../examples/torus.toml", user.home.path().join("torus.toml")).unwrap();
+        for words in ["run torus.toml --sequential --out out", "explain out"] {
+            let output = user.command(LIMIT).args(words.split(' ')).output().unwrap();
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 // refused. SHORT_OF says which:
 //   host:    all but a host's first two threads. It has time to greet its launcher before the next fails.
 //   pipes:   the threads with small stacks, which a launcher starts for the pipes of a host's command.
+//   real:    all threads but those with the smallest stacks, with which a run looks whether there is room.
 //   threads: all threads.
 //   workers: all that are forked.
 
@@ -36,6 +37,7 @@ int pthread_create(pthread_t *thread, const pthread_attr_t *options, void *(*wor
     if (options) pthread_attr_getstacksize(options, &stack);
     if (!strcmp(command, "host") && ++threads > 2 && refuses("host")) return usleep(300000), EAGAIN;
     if (!strcmp(command, "run") && stack == 256 << 10 && refuses("pipes")) return EAGAIN;
+    if (stack != 64 << 10 && refuses("real")) return EAGAIN;
     return refuses("threads") ? EAGAIN : NEXT(pthread_create)(thread, options, work, argument);
 }
 

@@ -93,6 +93,26 @@ fn a_passing_shortage_of_processes_for_workers_does_not_end_a_run() {
 }
 
 #[test]
+fn nor_does_one_for_the_processes_that_check_handlers() {
+    let folder = TempDir::new().unwrap();
+    begin_shortage(&folder);
+    let run = start(&scenario(), "--check-handlers", "workers", &folder);
+    outlast_shortage(&folder);
+    assert_eq!(run.finish().result(), scenario().run("--sequential").result());
+}
+
+#[test]
+#[should_panic(expected = "it has ended")]
+fn nor_does_one_that_begins_just_after_a_lone_run_has_looked_for_room() {
+    let folder = TempDir::new().unwrap();
+    begin_shortage(&folder);
+    let run = start(&scenario(), "--workers 1", "real", &folder);
+    outlast_shortage(&folder);
+    let run = run.finish();
+    assert_eq!(run.status, Some(0), "it has ended: {}", run.stderr);
+}
+
+#[test]
 fn a_passing_shortage_of_threads_for_checkpoints_does_not_end_a_run() {
     let (folder, endless) = (TempDir::new().unwrap(), Program::phold("lps=1000 end=1000s"));
     let mut run = start(&endless, "--workers 1 --checkpoint-every 200ms", "threads", &folder);
