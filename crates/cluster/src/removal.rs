@@ -8,7 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use warpsim_model::Time;
-use warpsim_store::{Store, entries_of, held, own};
+use warpsim_store::{Store, entries_of, held, is_absent, own};
 
 use crate::{Error, FINAL_FILES, write_atomically};
 
@@ -38,7 +38,7 @@ pub fn note_unmarked_removal(out: &Path, job: &str, launchers_secret: PathBuf) -
     // Each of these files is made when its folder is opened.
     let is_remade = |opened: PathBuf| {
         let store = opened.with_file_name(job);
-        matches!(opened.try_exists(), Ok(false))
+        is_absent(&opened)
             && Store::lacks_a_part(&store)
             && Store::last_recorded(&store).is_ok_and(|last| last > Time::ZERO)
     };

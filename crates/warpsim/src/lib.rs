@@ -75,6 +75,7 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
 }
 
 fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
+    warpsim_runtime::Usage::disown_past_children();
     // A run's status says whether its folder has what was asked for, even if its terminal has long been closed.
     let is_run = matches!(command, Command::Run(_) | Command::Host(_));
     let outcome = match command {
@@ -122,7 +123,7 @@ pub fn load<'a>(
 
 fn witness(models: &[ModelKind]) -> Result<(), Failure> {
     let witness = Witness::receive().while_("waiting for a run's orders")?;
-    scenario::rebuild(witness.job(), models)?.witness(witness).while_("repeating a run's calls")
+    scenario::rebuild_for_witness(witness.job(), models)?.witness(witness).while_("repeating a run's calls")
 }
 
 fn work(models: &[ModelKind]) -> Result<(), Failure> {
