@@ -12,3 +12,6 @@ for 2 s is left by the hosts that it does not hear, and by all once another has 
 On real hosts: `commits_go_on_without_a_leader_that_is_cut_off_from_half_of_the_hosts`.
 
 **Cost.** A new message, and two more fields in a heartbeat. While several hosts lead, each heartbeat gets an answer. Commits stop for some seconds, which stretch with the other timeouts.
+
+**Checked independently.** It held in the simulation on new seeds, and with any links cut one way, spares, power cuts and killed workers. So it did on six real hosts
+whose leader was deaf, and then mute, to half of them, and on two.

@@ -24,3 +24,4 @@ logged every range at every commit. It no longer does (`a_log_does_not_list_all_
 The last two messages were mended after that check, and then attacked. After launched runs with tables, on shared and separate disks and with a store, no later run, `verify`,
 `report`, `explain` or `--from` took a launcher's record for a whole one. It is now marked as abridged all the same. What still grows broke twice:
 [old records](long-records-fill-the-disk.md), and [long reports and plans](long-plans-stall-recovery.md).
+The record in parts was only read: one that is cut short is never used. A frozen sender holds up the receiver's scrub, as it did before, but no commit.
