@@ -18,7 +18,8 @@ use crate::{own, unless_absent};
 /// A range's length, for all from its start on.
 const TO_THE_END: off_t = 0;
 
-/// No reader can be in the way of so many files. It is then the system that refuses every lock, as AppArmor may.
+/// `EACCES` may mean that another process is in the way. For so many files it is the system that refuses every lock, as
+/// AppArmor may.
 const LAST_NUMBER: u32 = 8;
 
 /// A lock, which lasts until it is dropped.
@@ -69,7 +70,9 @@ impl Lock {
                 {
                     break file;
                 }
-                Err(Errno::EAGAIN | Errno::EACCES) if number < LAST_NUMBER => number += 1,
+                // A reader may have gathered any number of files, and must not get a second run let in.
+                Err(Errno::EAGAIN) => number += 1,
+                Err(Errno::EACCES) if number < LAST_NUMBER => number += 1,
                 Err(_) => return Ok(Some(Self { _file: file, is_enforced: false })),
             }
         };

@@ -1,6 +1,9 @@
 //! A system that refuses locks is no reason to refuse a run.
 
+use std::fs::File;
 use std::process::Command;
+
+use rustix::fs::{FlockOperation, fcntl_lock};
 
 use crate::desk::{Desk, WARPSIM};
 
@@ -13,4 +16,25 @@ fn a_run_that_may_lock_no_file_does_not_make_new_ones_for_ever() {
     command.env("LD_PRELOAD", desk.path("refused-locks.so"));
     desk.spawn(command, "run design.toml --workers 1 --out out").finish().ends_with(0, "");
     assert!(desk.path("out/.lock.1").exists(), "no lock was refused");
+}
+
+#[test]
+fn a_reader_who_is_in_the_way_of_many_locks_lets_no_second_run_in() {
+    let (desk, run) = (Desk::new(), "run design.toml --json --workers 1 --out out");
+    desk.run("--workers 1 --out out --until 5us");
+    let read_lock = |path: String| {
+        desk.write(&path, "");
+        let file = File::open(desk.path(&path)).unwrap();
+        fcntl_lock(&file, FlockOperation::NonBlockingLockShared).map(|()| file).unwrap()
+    };
+    let ends = || (0..20).map(|number| if number == 0 { String::new() } else { format!(".{number}") });
+    let paths = ["out", "out/hosts/0"].map(|folder| ends().map(move |end| format!("{folder}/.lock{end}")));
+    let _read = Vec::from_iter(paths.into_iter().flatten().map(read_lock));
+    desk.write("leash", "10us");
+    let first = desk.start(&format!("{run} --leash leash"));
+    first.await_line("started");
+    let second = desk.call(&format!("{run} --until 6us"));
+    assert!(second.stderr.contains("another warpsim is running"), "{}", second.stderr);
+    desk.shell("rm leash");
+    first.finish().ends_with(0, "");
 }
