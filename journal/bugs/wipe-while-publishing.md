@@ -12,4 +12,7 @@ The run or the host then fails, and computes the files again when it is started 
 **Test.** `folders/failing_writes.rs`: `a_folder_that_is_wiped_as_it_gets_its_files_is_neither_left_without_some_nor_refused`, and
 `publication_writer::tests::no_verdict_is_copied_to_a_folder_that_has_just_lost_its_job_or_its_tables`. The check of what is sent has no test.
 
-**Cost.** None. A removal is not one step, so one that takes the tables after the look and the draft only after its rename is not noticed.
+**Cost.** None. A removal that listed the folder before the verdict had its name, and takes its first file only after the last look, leaves the verdict behind and itself fails. The run was whole by then.
+
+**Checked independently.** A removal is not one step. One that took a single table, or took the tables after the look, still left a result and status 0. Now each table is looked for,
+and again after the rename, which is undone if any file has gone: `a_folder_that_loses_a_table_at_the_last_moment_is_not_left_with_a_result`.

@@ -124,17 +124,27 @@ pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
 }
 
 /// The same, unless any of the `earlier` files or folders is gone. They are looked for once there is a draft, which a wiped
-/// disk would lose too. So no output appears without its job, and no verdict without its tables.
+/// disk would lose too. So no output appears without its job, and no verdict without its tables. A removal takes one file
+/// after another, and may miss the draft, so they are looked for again once the output has its name.
 pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
-    let place = |draft: &Path, file: &Path| {
+    let require_earlier = || {
         for name in earlier {
             if !out.join(name).try_exists()? {
                 return Err(io::Error::new(io::ErrorKind::NotFound, format!("{name} has been removed")));
             }
         }
+        Ok(())
+    };
+    let place = |draft: &Path, file: &Path| {
+        require_earlier()?;
         receipts::issue(out, [(name.into(), Cursor::new(contents))])?;
         receipts::require_outputs(out, &[name])?;
-        fs::rename(draft, file)
+        fs::rename(draft, file)?;
+        match require_earlier() {
+            Err(gone) if gone.kind() == io::ErrorKind::NotFound => fs::remove_file(file).and(Err(gone)),
+            // The first look has seen them, and one that fails does not show that they have gone.
+            _ => Ok(()),
+        }
     };
     write_and_place(out, name, |file| file.write_all(contents), place)
 }

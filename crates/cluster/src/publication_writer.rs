@@ -119,8 +119,9 @@ impl PublicationWriter {
         // Nothing would remove it after a crash, once the verdict is here.
         withdraw_output(&self.out, PARTIAL)?;
         Publication::withdraw_report(&self.out);
-        let mut earlier =
-            Vec::from_iter([JOB].into_iter().chain(self.publication.tables.first().map(|_| TABLES)));
+        let tables = self.publication.tables.iter().map(|(name, _)| format!("{TABLES}/{}", name.as_str()));
+        let tables = Vec::from_iter(tables);
+        let mut earlier = Vec::from_iter([JOB].into_iter().chain(tables.iter().map(String::as_str)));
         for (name, contents) in &self.publication.files {
             write_output_after(&earlier, &self.out, name.as_str(), contents)?;
             earlier.push(name.as_str());

@@ -143,7 +143,8 @@ pub(crate) fn result(
     let out = &claim.out;
     let doing = format!("writing tables in {}", out.display());
     claim.confirm()?;
-    let draft = tables::write_draft(out, conclusion, rows).while_(&doing)?;
+    let (draft, tables) = tables::write_draft(out, conclusion, rows).while_(&doing)?.unzip();
+    let tables = Vec::from_iter(tables.into_iter().flatten().map(|name| format!("{TABLES}/{name}")));
     // Large tables take long to write.
     claim.confirm().inspect_err(|_| _ = draft.as_ref().map(fs::remove_dir_all))?;
     withdraw(out, &["diagnostic.json", PARTIAL])?;
@@ -151,8 +152,8 @@ pub(crate) fn result(
     publish_after(&[JOB], out, "summary.txt", &conclusion.summary.text)?;
     self::metrics(claim, metrics, launch)?;
     Publication::withdraw_report(out);
-    let earlier = Vec::from_iter([JOB, "summary.txt", "run.json"].into_iter().chain(draft.map(|_| TABLES)));
-    publish_after(&earlier, out, "result.json", result_json(conclusion))
+    let earlier = [JOB, "summary.txt", "run.json"].into_iter().chain(tables.iter().map(String::as_str));
+    publish_after(&Vec::from_iter(earlier), out, "result.json", result_json(conclusion))
 }
 
 /// Publishes `diagnostic.json`. Running out of virtual time is no bug in the design, so it fails with advice and

@@ -24,27 +24,33 @@ use crate::directory::{TABLES, warn_if_file_is_slow};
 
 const ROWS_IN_A_GROUP: usize = 1 << 17;
 
-/// Writes a draft of `out/tables`, so that they can appear all at once, unless the model has none.
-pub(crate) fn write_draft(out: &Path, conclusion: &Conclusion, rows: Sorter) -> Result<Option<PathBuf>> {
+/// Writes a draft of `out/tables`, so that they can appear all at once, unless the model has none. It returns the draft and
+/// the names of its files.
+pub(crate) fn write_draft(
+    out: &Path,
+    conclusion: &Conclusion,
+    rows: Sorter,
+) -> Result<Option<(PathBuf, Vec<String>)>> {
     if conclusion.table_sizes.is_empty() {
         return Ok(None);
     }
     let draft = draft_of(out, TABLES);
     fs::create_dir_all(&draft)?;
-    write_into(&draft, conclusion, rows).inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
+    let names = write_into(&draft, conclusion, rows).inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
     File::open(&draft)?.sync_all()?;
-    Ok(Some(draft))
+    Ok(Some((draft, names)))
 }
 
-/// Writes each table into a folder. `rows` has those that were taken out of the run before its conclusion.
-pub(crate) fn write_into(folder: &Path, conclusion: &Conclusion, mut rows: Sorter) -> Result<()> {
+/// Writes each table into a folder, and names the files. `rows` has those that were taken out of the run before its
+/// conclusion.
+pub(crate) fn write_into(folder: &Path, conclusion: &Conclusion, mut rows: Sorter) -> Result<Vec<String>> {
     warpsim_runtime::start_rayon();
     rows.add_rows(&conclusion.last_rows)?;
     let tables = rows.finish()?.into_par_iter().enumerate();
-    tables.try_for_each(|(id, rows)| write_table(folder, TableId(id), rows, conclusion))
+    tables.map(|(id, rows)| write_table(folder, TableId(id), rows, conclusion)).collect()
 }
 
-fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Conclusion) -> Result<()> {
+fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Conclusion) -> Result<String> {
     let (table, size) = (rows.table.clone(), conclusion.table_sizes[id.0]);
     let (name, columns) = (table.name, table.columns.len());
     if let Some(width) = size.wrong_width(columns) {
@@ -70,9 +76,9 @@ fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Concl
             properties = properties.set_column_encoding(column.name.into(), Encoding::DELTA_BINARY_PACKED);
         }
     }
-    let path = folder.join(table.name).with_extension("parquet");
+    let file_name = Path::new(name).with_extension("parquet");
     let _slow = warn_if_file_is_slow(format!("the table `{name}` to be written"));
-    let file = warpsim_store::own::create(&path)?;
+    let file = warpsim_store::own::create(&folder.join(&file_name))?;
     let mut writer =
         SerializedFileWriter::new(BufWriter::new(&file), schema.into(), properties.build().into())?;
     let (descriptions, properties) = (writer.schema_descr().columns().to_vec(), writer.properties().clone());
@@ -105,7 +111,8 @@ fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Concl
             "`{name}` has {written} rows, but the run recorded {recorded}"
         )));
     }
-    Ok(warpsim_store::sync_and_close(file)?)
+    warpsim_store::sync_and_close(file)?;
+    Ok(file_name.display().to_string())
 }
 
 fn physical(kind: ColumnKind) -> Physical {

@@ -3,6 +3,7 @@
 // A write stores half of its bytes, and the next one to that file fails. A sync or a close loses half of the file.
 // The call "crash" is a rename that is done, after which the process is killed.
 // The call "wipe" is a sync of a file or a folder, just before which the folder `out` is emptied.
+// The call "lose" is one before which it loses only the table of links, unless it has its result.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -60,6 +61,9 @@ ssize_t write(int file, const void *bytes, size_t count) {
 
 int fsync(int file) {
     if (is_chosen(file) && is_turn("wipe") && system("unset LD_PRELOAD; find out -mindepth 1 -delete")) abort();
+    if (is_chosen(file) && is_turn("lose") &&
+        system("unset LD_PRELOAD; test -e out/result.json || find out -name links.parquet -delete"))
+        abort();
     return fails("sync", file) ? lose_half(file) : 0;
 }
 

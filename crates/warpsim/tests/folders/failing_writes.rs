@@ -140,3 +140,17 @@ fn a_folder_that_is_wiped_as_it_gets_its_files_is_neither_left_without_some_nor_
         }
     }
 }
+
+#[test]
+fn a_folder_that_loses_a_table_at_the_last_moment_is_not_left_with_a_result() {
+    let (desk, run) = (desk(), "run design.toml --sequential --out out");
+    desk.call(run).ends_with(0, "");
+    let sound = outputs(&desk);
+    for turn in 1.. {
+        desk.shell("rm -r out");
+        let Some(finished) = call_with_fault(&desk, run, ("lose", "/out"), turn) else { break };
+        let is_over = finished.status == Some(0) || desk.path("out/result.json").exists();
+        assert!(!is_over || outputs(&desk) == sound, "{turn}: {}", finished.stderr);
+        desk.call(run).ends_with(0, "");
+    }
+}
