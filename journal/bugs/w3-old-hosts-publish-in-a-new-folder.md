@@ -34,4 +34,5 @@ status 2: `folders/removal.rs`. That costs a run whose disk really was wiped und
 
 **Checked independently.** A run left no mark if the removal fell between its look and a record, and it was then killed. The next command now knows such a record by the
 half-made store around it, and marks the folder: `nor_does_a_record_that_came_just_after_the_removal_and_was_the_runs_last`.
-A copy that has lost both its empty folders and its hosts' locks looks the same, so it too refuses an `--until` before its last commit. It resumes as usual.
+A copy that had lost its empty folders and its hosts' locks looked the same, and was refused too. Now every host's folder is made with its note `inode`, which such a record lacks:
+`a_copy_that_has_lost_its_empty_folders_and_its_locks_is_not_taken_for_one_that_was_removed`. A launcher's folder is told by its `secret`, so a copy that lacks that too is still refused an earlier `--until`.

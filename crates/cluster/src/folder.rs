@@ -25,15 +25,14 @@ use tracing_appender::non_blocking::NonBlockingBuilder;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
-use warpsim_store::{Lock, Store, entries_of, own};
+use warpsim_store::{Lock, Store, entries_of, is_absent, own};
 use warpsim_transport::Hosts;
 
-use crate::removal::LOCK;
+use crate::removal::{INODE, LOCK};
 use crate::{Completion, Error, Place, Tenancy, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
-const INODE: &str = "inode";
 const PEERS: &str = "peers";
 const LOG: &str = "log";
 const COMPLETION: &str = "completion";
@@ -105,7 +104,11 @@ impl Folder {
             own::make(&out.join("hosts"))?;
             own::require(&path, 0)?;
             own::make(&path)?;
-            own::require(&path, STORE_LEVELS)
+            own::require(&path, STORE_LEVELS)?;
+            if is_absent(&path.join(INODE)) {
+                _ = write_atomically(&path, INODE, inode_of(&path)?.as_bytes());
+            }
+            io::Result::Ok(())
         };
         match make() {
             Ok(()) => Ok(path),
@@ -248,10 +251,14 @@ impl Folder {
     }
 }
 
+fn inode_of(folder: &Path) -> io::Result<String> {
+    Ok(fs::metadata(folder)?.ino().to_string())
+}
+
 /// The epochs that a copy of a host's folder has [claimed](Store::claim) are the original's, which may still be working in
 /// them, and still needs their checkpoints.
 fn forget_claims_if_copied(folder: &Path, job: &str) -> io::Result<()> {
-    let inode = fs::metadata(folder)?.ino().to_string();
+    let inode = inode_of(folder)?;
     match own::read_to_string(&folder.join(INODE)) {
         Ok(noted) if noted == inode => return Ok(()),
         Ok(_) => Store::forget_claims(&folder.join(job))?,

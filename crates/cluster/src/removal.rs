@@ -15,6 +15,9 @@ use crate::{Error, FINAL_FILES, write_atomically};
 /// The file that is locked, in a run's folder and in a host's.
 pub const LOCK: &str = ".lock";
 
+/// A host's folder is made with this note of its inode. Unlike a lock or an empty folder, it is in any copy.
+pub(crate) const INODE: &str = "inode";
+
 /// It is among the hosts' folders, so that it goes when their commits do.
 const MARK: &str = "remade";
 
@@ -33,8 +36,8 @@ pub fn note_removal(out: &Path) -> io::Result<()> {
 /// Marks it if a record has made it anew, because the removal came just after its run had looked. That run may have been
 /// killed before it looked again. The record is then in a folder that nobody has opened, among only a part of a store.
 pub fn note_unmarked_removal(out: &Path, job: &str, launchers_secret: PathBuf) -> io::Result<()> {
-    let hosts =
-        entries_of(&out.join("hosts")).unwrap_or_default().into_iter().map(|host| host.path().join(LOCK));
+    let hosts = entries_of(&out.join("hosts")).unwrap_or_default().into_iter().map(|host| host.path());
+    let hosts = hosts.filter(|host| is_absent(&host.join(INODE))).map(|host| host.join(LOCK));
     // Each of these files is made when its folder is opened.
     let is_remade = |opened: PathBuf| {
         let store = opened.with_file_name(job);

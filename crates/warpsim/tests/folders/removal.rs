@@ -72,3 +72,18 @@ fn nor_does_a_record_that_came_just_after_the_removal_and_was_the_runs_last() {
         assert_eq!(new.times("commit"), [0; 0]);
     }
 }
+
+#[test]
+fn a_copy_that_has_lost_its_empty_folders_and_its_locks_is_not_taken_for_one_that_was_removed() {
+    let ways =
+        ["--workers 1", "--sequential --keep-checkpoints", "--hosts hosts.txt --launch env --workers 1"];
+    for way in ways {
+        let desk = Desk::new();
+        desk.write("hosts.txt", "127.0.0.1\n");
+        desk.run(&format!("{way} --out first --until 30us"));
+        desk.shell("cp -r first out; find out -name '.*' -delete; find out -type d -empty -delete");
+        desk.run(&format!("{way} --out out --until 5us"));
+        assert!(!desk.path("out/hosts/remade").exists(), "{way}");
+        assert_eq!(desk.run("--workers 1 --out out --until 40us").times("resumed"), [30], "{way}");
+    }
+}
