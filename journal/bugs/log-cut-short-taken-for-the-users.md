@@ -9,3 +9,6 @@
 **Test.** `folders/failing_writes.rs`: `a_sweep_does_not_take_a_log_that_was_cut_short_for_the_users`.
 
 **Cost.** Two syncs each time that a sweep or a search starts a run.
+
+**Checked independently.** Two processes shared a sweep as before. A user's own `log.txt` was written over if one read of it failed, also before this fix.
+That run now fails: `a_log_of_the_users_is_not_written_over_for_a_read_that_fails`.

@@ -14,18 +14,30 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
 /// Likewise, with these folders inside it. A folder that is only read may lack them.
 pub(crate) fn make_folder_with(folder: &Path, parts: &[&str]) -> io::Result<()> {
     for part in parts {
-        fs::create_dir_all(folder.join(part)).or_else(excuse)?;
+        make_all(&folder.join(part)).or_else(excuse)?;
     }
     make_folder(folder)
 }
 
 fn make_and_sync(folder: &Path, mut sync: impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
-    fs::create_dir_all(folder)?;
+    make_all(folder)?;
     // Folders that existed already are synced too, since another host may have made them a moment ago.
     for step in folder.canonicalize()?.ancestors() {
         sync(step).or_else(excuse)?;
     }
     Ok(())
+}
+
+/// `fs::create_dir_all` would say that a file is in the way, if its look at a folder that is there failed.
+fn make_all(folder: &Path) -> io::Result<()> {
+    let made = match (fs::create_dir(folder), folder.parent()) {
+        (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => {
+            make_all(parent).and_then(|()| fs::create_dir(folder))
+        }
+        (made, _) => made,
+    };
+    let is_there = || unless_absent(fs::metadata(folder)).map(|found| found.is_some_and(|it| it.is_dir()));
+    if made.is_err() && is_there()? { Ok(()) } else { made }
 }
 
 /// Ignores the failure to sync a folder that no run could have changed, such as an automounter's.

@@ -168,7 +168,7 @@ pub(crate) fn remove_run(out: &Path) {
         _ = withdraw_output(out, name);
     }
     remove_where(out, |name| match name {
-        LOG => !has_users_log(out),
+        LOG => matches!(has_users_log(out), Ok(false)),
         REPORT => Publication::has_report(out),
         _ => [HOSTS, LAUNCHER].contains(&name) || LOCKS.contains(&Lock::name_of(name)) || is_draft(name),
     });
@@ -177,14 +177,18 @@ pub(crate) fn remove_run(out: &Path) {
     _ = fs::remove_dir(out);
 }
 
-fn has_users_log(out: &Path) -> bool {
-    own::read(&out.join(LOG)).is_ok_and(|log| !log.is_empty() && !log.starts_with(LOG_HEADING.as_bytes()))
+fn has_users_log(out: &Path) -> io::Result<bool> {
+    match own::read(&out.join(LOG)) {
+        Ok(log) => Ok(!log.is_empty() && !log.starts_with(LOG_HEADING.as_bytes())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound || own::is_refusal(&error) => Ok(false),
+        Err(error) => Err(error),
+    }
 }
 
 /// Begins the log of one of a sweep's runs afresh, unless a file of the user's has its name.
 pub(crate) fn start_log(out: &Path) -> Result<fs::File, Failure> {
     let start = || {
-        if has_users_log(out) {
+        if has_users_log(out)? {
             let why = format!("{LOG} is not as warpsim wrote it, and is in the way");
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
         }

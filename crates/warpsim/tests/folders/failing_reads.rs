@@ -83,3 +83,23 @@ fn nor_is_a_file_of_the_runs_own_said_to_be_in_the_way() {
         });
     }
 }
+
+#[test]
+fn nor_is_a_folder_that_is_there_already_said_to_be_no_folder() {
+    let (desk, run) = (desk(), "run design.toml --sequential --keep-checkpoints --until 1us --out out");
+    desk.call(run).ends_with(0, "");
+    with_each_fault(&desk, ("", run), ("stat", "out"), |finished| {
+        assert!(matches!(finished.status, Some(0 | 1)), "{}", finished.stderr);
+        assert!(!finished.stderr.contains("File exists"), "{}", finished.stderr);
+    });
+}
+
+#[test]
+fn a_log_of_the_users_is_not_written_over_for_a_read_that_fails() {
+    let (desk, sweep) = (desk(), "sweep design.toml --seeds 1 --workers 1 --out out");
+    desk.call(sweep).ends_with(0, "");
+    let reset = "cd out/runs/*; rm -f result.json; echo mine > log.txt";
+    with_each_fault(&desk, (reset, sweep), ("read", "log.txt"), |_| {
+        desk.shell("grep -q mine out/runs/*/log.txt");
+    });
+}
