@@ -12,3 +12,5 @@ Python looked for `partial.json` before `result.json`.
 `test_a_partial_result_is_never_taken_for_a_finished_runs`.
 
 **Cost.** None.
+
+**Checked independently.** Only a file with a receipt is removed, and a user's own `partial.json` beside a result was kept.

@@ -9,3 +9,5 @@
 **Test.** `test_an_explanation_answers_its_own_call_whatever_the_folder_holds`.
 
 **Cost.** None.
+
+**Checked independently.** A folder that can only be read gave the right answer and a warning, and a run that is not over gave `BadInput`.
