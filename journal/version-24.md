@@ -8,6 +8,7 @@ These fixes change some results, and so raised the version from 23. Only the las
 | N2, full wires | A stream as short, whose first messages are still on the wires, has `not_steady` in place of `saturated`, unless it overloads a link beyond chance or waits at its sources. |
 | N2, several streams | A short stream beside a longer one, or one with larger messages, may have `not_steady` in place of `saturated`. Streams that overload hosts together, or a link that the window mostly does not measure, gain `not_steady`. |
 | N2, no trend | Under `minimal`, `spray` and `valiant`, a stream of any length gains `not_steady` if a link was offered more than it can carry. |
+| N14, a fixed window | Under `uet` with no congestion control, a run loses `window_limited` if its windows were not full. |
 | N14, one packet's wait | A run gains `window_limited` if its round trips were late by up to a packet on each link, and loses it if the window covers a slower link that its flows can't avoid. The text gains a sentence. |
 | [N14](bugs/n14-ethernet-windows.md), a slower link | A lone job loses `window_limited` if its busiest link would not let it end 5% sooner. |
 | [Trees that are given as graphs](bugs/trees-given-as-graphs.md) | A graph whose shortest paths have no valleys has one class of virtual channel. Its inventory falls, its congested runs change, and it loses the warning that it may deadlock. |

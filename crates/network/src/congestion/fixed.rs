@@ -9,11 +9,15 @@ use crate::key_set::NoKeys;
 pub const ABOUT: &str =
     "Nothing reacts to congestion. Under `uet` a flow's window is fixed, and under `roce` it has none.";
 
-pub struct FixedWindow(u64);
+pub struct FixedWindow {
+    window: u64,
+    packet: u64,
+}
 
 impl FixedWindow {
     pub fn new(_: NoKeys, blueprint: &Blueprint) -> Result<Self, Invalid> {
-        Ok(Self(if blueprint.protocol == Protocol::Uet { blueprint.window.0 } else { u64::MAX }))
+        let window = if blueprint.protocol == Protocol::Uet { blueprint.window.0 } else { u64::MAX };
+        Ok(Self { window, packet: blueprint.packet.into() })
     }
 }
 
@@ -23,15 +27,14 @@ impl Control for FixedWindow {
     fn start(&self, _: Time) {}
 
     fn may_send(&self, (): &(), bytes: u32, flow: &Flow) -> Option<Time> {
-        (flow.in_flight + u64::from(bytes) <= self.0).then_some(flow.now)
+        (flow.in_flight + u64::from(bytes) <= self.window).then_some(flow.now)
     }
 
     fn on_send(&self, (): &mut (), bytes: u32, flow: &Flow) -> bool {
-        flow.in_flight + u64::from(bytes) >= self.0
+        flow.in_flight + u64::from(bytes) >= self.window
     }
 
-    /// It has no other reason to hold a flow back.
-    fn is_at_largest_window(&self, (): &(), _: &Flow) -> bool {
-        true
+    fn is_at_largest_window(&self, (): &(), flow: &Flow) -> bool {
+        flow.in_flight + self.packet > self.window
     }
 }

@@ -83,10 +83,24 @@ fn a_wait_behind_one_packet_is_no_congestion_that_excuses_a_small_window() {
     assert!(gain > 0.25 && is_warned, "{gain}");
 }
 
+#[test]
+fn a_fixed_window_that_no_message_fills_is_not_named() {
+    let study = Study::whole(
+        "seed = 643002
+        topology = { kind = 'hyperx', dimensions = [3, 3], endpoints_per_router = 3 }
+        links = { bandwidth = '100Gbps', latency = { endpoint = '100ns', local = '100ns' } }
+        router = { kind = 'ethernet', delay = '100ns', ecn = true, trimming = true }
+        transport = { kind = 'uet', congestion_control = 'none', retransmit_after = '200us', window = '1MiB' }
+        traffic = [{ kind = 'allreduce', size = '256KiB' }]
+        faults = [{ kind = 'link-down', at = '1ms', random = 1 }]",
+    );
+    assert!(!study.run().warns_of("window_limited"));
+}
+
 /// This is still open. Acknowledgements wait behind the bursts that go the other way, which looks like congestion.
 #[test]
 #[should_panic(expected = "the window is not named")]
-fn nor_is_a_wait_behind_bursts_that_leave_the_link_idle() {
+fn a_wait_behind_bursts_that_leave_the_link_idle_does_not_excuse_a_window() {
     let study = Study::whole(
         "seed = 475441
         topology = { kind = 'mesh', dimensions = [2], endpoints_per_router = 4 }
