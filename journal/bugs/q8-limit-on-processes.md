@@ -33,3 +33,5 @@ so a shortage that begins in that instant ends it with status 1. That is still o
 **Checked independently.** Under real limits and passing shortages, plain, sequential and launched runs, `verify` and `report` held, and so did `ulimit -v`. Three things broke, each now with a test.
 The runs of a sweep each took some places and waited for the rest for ever: one that is short of them now gives way to the others, and is started again later, as is one that can't be forked.
 `--check-handlers` ended if its witness could not fork, and `explain` wanted a thread for each core.
+Giving way was then tried under each limit from 10 to 32, with signals and in `saturate`. Under a limit that was just enough, a run that was left over when the others had given way counted too many places, and was failed.
+Now only one that was started alone can fail so (`a_sweep_fails_a_run_for_want_of_processes_only_once_it_has_been_started_alone`). Under a limit that is too low, each run takes 12 to 24 s to fail.

@@ -58,6 +58,8 @@ struct Sweep<'a> {
     running: Vec<(ChildRun, Lock)>,
     /// How many may be under way at once. It falls when they are short of processes, and grows with each that ends.
     most_running: usize,
+    /// Whether the last run to start has had the processes to itself from its beginning.
+    is_alone: bool,
     /// How many runs this process has given up, because of a signal.
     abandoned: usize,
     is_preempted: bool,
@@ -94,6 +96,7 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
         waiting: waiting.into(),
         running: Vec::new(),
         most_running: usize::MAX,
+        is_alone: false,
         abandoned: 0,
         is_preempted: false,
     };
@@ -129,9 +132,8 @@ impl Sweep<'_> {
     }
 
     fn reap(&mut self) {
-        let was_alone = self.most_running == 1 && self.running.len() == 1;
         for (mut run, _claim) in Vec::from_iter(self.running.extract_if(.., |(run, _)| run.has_ended())) {
-            if !run.was_crowded_out(was_alone) {
+            if !run.was_crowded_out(self.is_alone) {
                 self.most_running = self.most_running.saturating_add(1);
                 self.close(&self.plan.points[run.index], run.failure());
             } else if self.is_preempted {
@@ -169,6 +171,7 @@ impl Sweep<'_> {
             let from =
                 self.beginnings.of_run(index).map(|parent| ["--from".into(), held::name_of(parent).into()]);
             let flags = Vec::from_iter(self.run_flags.iter().cloned().chain(from.into_iter().flatten()));
+            self.is_alone = self.most_running == 1;
             match ChildRun::start(index, point, &folder, resources, &flags) {
                 Ok(Some(run)) => self.running.push((run, claim)),
                 Ok(None) => self.put_back(index),

@@ -154,6 +154,25 @@ fn a_sweep_has_as_many_runs_side_by_side_as_there_are_processes_for() {
     });
 }
 
+/// One that began beside others counts more places than it needs, even if they have all given way since.
+#[test]
+fn a_sweep_fails_a_run_for_want_of_processes_only_once_it_has_been_started_alone() {
+    if has_root() {
+        let user = User::new();
+        let mut sweep = user.call("sweep", 20, "--seeds 2 --workers 16 --workers-per-run 8");
+        let mut started = Vec::new();
+        let end = sweep.lines().find(|line| {
+            started.extend((line["type"] == "run_started").then(|| line["folder"].clone()));
+            line["type"] == "run_ended"
+        });
+        kill_process(Pid::from_child(&sweep.child), Signal::KILL).unwrap();
+        sweep.child.wait().unwrap();
+        let end = end.unwrap();
+        assert_eq!(end["status"], "failed");
+        assert!(started.iter().filter(|&folder| *folder == end["folder"]).count() > 1, "{started:?}");
+    }
+}
+
 #[test]
 fn a_sweep_waits_out_a_shortage() {
     if has_root() {

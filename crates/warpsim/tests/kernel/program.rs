@@ -112,7 +112,7 @@ impl Running {
         Self { stdout: BufReader::new(child.stdout.take().unwrap()), child, out }
     }
 
-    fn lines(&mut self) -> impl Iterator<Item = Value> {
+    pub fn lines(&mut self) -> impl Iterator<Item = Value> {
         (&mut self.stdout).lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap())
     }
 
