@@ -15,5 +15,4 @@ On real hosts: `commits_go_on_without_a_leader_that_is_cut_off_from_half_of_the_
 
 **Checked independently.** It held in the simulation on new seeds, and with any links cut one way, spares, power cuts and killed workers. So it did on six real hosts
 whose leader was deaf, and then mute, to half of them, and on two.
-Of 6,000 new seeds, `no_hosts_that_come_and_go_stop_the_commits_of_enough_sound_ones` fails 203803, with one leader throughout. Three of etcd's five members
-restart there within a second, and hosts that were started by hand [then need every disk](../../docs/cluster.md) for a new etcd, which one that is up for 100 ms never gives.
+One of 6,000 new seeds showed [another bug](founders-never-together.md).

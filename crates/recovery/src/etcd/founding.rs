@@ -12,6 +12,7 @@ use warpsim_model::Time;
 
 use super::former_hosts;
 use super::membership::first_members;
+use super::witnesses::Witnesses;
 use crate::context::Context;
 use crate::followers::{Followers, latest_floor};
 use crate::message::Status;
@@ -84,42 +85,59 @@ pub(crate) fn advance(
     etcd: &mut Option<EtcdCluster>,
     is_stuck: bool,
     followers: &Followers,
+    witnesses: &mut Witnesses,
     cx: &mut Context,
 ) -> Result<(), String> {
-    let Some(last) = etcd.as_mut() else { return propose(etcd, followers, cx) };
+    let Some(last) = etcd.as_mut() else { return propose(etcd, followers, witnesses, cx) };
     let is_lost = is_stuck || !last.has_quorum(followers);
     if last.is_founded() {
-        return if is_lost { propose(etcd, followers, cx) } else { Ok(()) };
+        if !is_lost {
+            *witnesses = Witnesses::default();
+            return Ok(());
+        }
+        return propose(etcd, followers, witnesses, cx);
     }
+    let are_all_needed = last.founders.count == cx.config.host_count();
+    let heard = if are_all_needed { witnesses.hear(followers, cx.config) } else { followers };
     // Any leader may finish what another has proposed. The members are the same, and each starts only once.
     let id_on_disk =
         |status: &Status| status.etcd.remembered.as_ref().map(|known| (known.generation, known.id));
     let has_agreed = |status: &Status| id_on_disk(status) == Some((last.generation, last.id));
-    let agreement = last.founders.check(followers, cx.config, has_agreed).and_then(|()| {
-        former_hosts::check((Some(last), Time::ZERO), followers, cx.config, |_, status| has_agreed(status))
+    let agreement = last.founders.check(heard, cx.config, has_agreed).and_then(|()| {
+        former_hosts::check((Some(last), Time::ZERO), heard, cx.config, |_, status| has_agreed(status))
     });
     if agreement.is_ok() && !is_lost {
-        (last.version, last.floor) = (1, last.floor.max(latest_floor(followers)));
-        last.predecessors = former_hosts::predecessors(followers);
+        (last.version, last.floor) = (1, last.floor.max(latest_floor(heard)));
+        last.predecessors = former_hosts::predecessors(heard);
         tracing::info!(etcd = ?last, "founding etcd");
         return Ok(());
     }
-    let mut remembered = followers.values().filter_map(|follower| id_on_disk(&follower.status));
+    let mut remembered = heard.values().filter_map(|follower| id_on_disk(&follower.status));
     let has_rival = remembered.any(|(generation, id)| generation == last.generation && id != last.id)
-        || former_hosts::generation_after(Some(last), followers).is_some();
-    if is_lost || has_rival { propose(etcd, followers, cx) } else { agreement }
+        || former_hosts::generation_after(Some(last), heard).is_some();
+    if is_lost || has_rival { propose(etcd, followers, witnesses, cx) } else { agreement }
 }
 
-fn propose(etcd: &mut Option<EtcdCluster>, followers: &Followers, cx: &mut Context) -> Result<(), String> {
+fn propose(
+    etcd: &mut Option<EtcdCluster>,
+    followers: &Followers,
+    witnesses: &mut Witnesses,
+    cx: &mut Context,
+) -> Result<(), String> {
     let founders = Founders::succeeding(etcd.as_ref(), followers, cx.config);
-    founders.check(followers, cx.config, |_| true)?;
-    former_hosts::check((etcd.as_ref(), Time::ZERO), followers, cx.config, |_, _| true)?;
+    // A proposal ends the last etcd, and its successor needs every host. So it is made for hosts that have left, perhaps
+    // for good, only if neither costs anything.
+    let heard = witnesses.hear(followers, cx.config);
+    let may_recover = etcd.as_ref().is_some_and(|last| last.is_founded() && last.has_quorum(heard));
+    let heard = if founders.count == cx.config.host_count() && !may_recover { heard } else { followers };
+    founders.check(heard, cx.config, |_| true)?;
+    former_hosts::check((etcd.as_ref(), Time::ZERO), heard, cx.config, |_, _| true)?;
     let voters =
         first_members(followers, cx.config).ok_or("its members keep stopping; their hosts say why")?;
     let (former, last) =
-        (former_hosts::generation_after(etcd.as_ref(), followers), etcd.take().unwrap_or_default());
+        (former_hosts::generation_after(etcd.as_ref(), heard), etcd.take().unwrap_or_default());
     let (id, generation, floor) =
-        (cx.out.unique(), former.unwrap_or(last.generation) + 1, last.floor.max(latest_floor(followers)));
+        (cx.out.unique(), former.unwrap_or(last.generation) + 1, last.floor.max(latest_floor(heard)));
     *etcd =
         Some(EtcdCluster { id, generation, version: 0, founders, floor, voters, ..EtcdCluster::default() });
     Err("it is starting".into())

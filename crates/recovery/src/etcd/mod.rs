@@ -7,6 +7,7 @@ mod local_member;
 mod membership;
 mod session;
 mod succession;
+mod witnesses;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use warpsim_catalog::EpochId;
 use warpsim_model::Time;
 
+use super::witnesses::Witnesses;
 use super::{Membership, Term, former_hosts, founding};
 use crate::context::Context;
 use crate::eviction::Evictions;
@@ -33,6 +34,7 @@ pub(crate) struct Session {
     asked_at: Duration,
     pub outage: Option<Outage>,
     membership: Membership,
+    witnesses: Witnesses,
     /// The proposal that is under way, with the real clock as it was sent; and the time before which no other is.
     proposing: Option<(u64, Duration)>,
     next_proposal: Duration,
@@ -92,7 +94,8 @@ impl Session {
         let is_stuck = silence >= timeouts::ETCD_STUCK * (1 << self.given_up);
         let is_slow = silence >= timeouts::ETCD_NOTICE && self.has_quorum(followers);
         self.slow_at = if is_slow { Some(cx.now) } else { self.slow_at };
-        let obstacle = founding::advance(&mut self.cluster, is_stuck, followers, cx).err();
+        let obstacle =
+            founding::advance(&mut self.cluster, is_stuck, followers, &mut self.witnesses, cx).err();
         if self.cluster.as_ref().map(|etcd| etcd.id) != before {
             let (cluster, outage) = (self.cluster.take(), self.outage.take());
             let (given_up, slow_at) = (self.given_up + u32::from(is_stuck && is_slow), self.slow_at);

@@ -8,7 +8,7 @@ use warpsim_model::Time;
 use warpsim_recovery::{HostId, Location};
 
 use crate::random::for_each_seed;
-use crate::world::{STEP, Setup, World};
+use crate::world::{STEP, Setup, Starter, World};
 use crate::{SECOND, hosts, under_way};
 
 /// A host that is up for the first span, and then is silent for the second, again and again.
@@ -82,6 +82,38 @@ fn a_host_that_keeps_restarting_does_not_keep_the_others_waiting_even_if_it_is_t
         let habit = Habit { host, spans: [2 * SECOND, SECOND], phase: Duration::ZERO, restarts: true };
         assert!(world.keeps_committing(&[habit], 30 * SECOND), "{host}");
     }
+}
+
+#[test]
+fn hosts_that_are_never_up_together_all_agree_to_a_new_etcd() {
+    for restarts in [true, false] {
+        let mut world = under_way(Setup { starter: Starter::Hand, ..endless(7) });
+        world.cut_power();
+        world.boot_all();
+        let habit = |(place, host)| Habit {
+            host,
+            spans: [3 * SECOND, 27 * SECOND],
+            phase: 15 * SECOND * place,
+            restarts,
+        };
+        let habits = Vec::from_iter((0..).zip(hosts([5, 6])).map(habit));
+        assert!(world.keeps_committing(&habits, 200 * SECOND), "{restarts}");
+    }
+}
+
+#[test]
+fn a_host_that_has_left_for_good_without_agreeing_to_a_new_etcd_is_waited_for() {
+    let mut world = under_way(Setup { starter: Starter::Hand, ..endless(7) });
+    world.cut_power();
+    (0..5).for_each(|host| world.boot(HostId(host)));
+    world.run_for(60 * SECOND);
+    world.boot(HostId(6));
+    world.run_for(3 * SECOND);
+    world.crash(HostId(6));
+    world.boot(HostId(5));
+    assert!(!world.commits_within(60 * SECOND));
+    world.boot(HostId(6));
+    assert!(world.commits_within(60 * SECOND));
 }
 
 #[test]

@@ -1,0 +1,16 @@
+# Hosts that were never up together founded no etcd
+
+**How it showed.** Seed 203803 of `no_hosts_that_come_and_go_stop_the_commits_of_enough_sound_ones`. Three of seven hosts, started by hand, kept restarting.
+They had three of etcd's five members, so it was lost, and the four sound hosts never committed again.
+
+**Cause.** A new etcd of such hosts needs every disk, and the leader counted only those that followed it at one instant: once to propose it, and once more to found it.
+
+**Fix.** While etcd is lost, the leader keeps what each host has said (`witnesses.rs`). The word of one that has left counts while most hosts have been followers
+since before it spoke: any commit that it has recorded since, one of those has recorded too, and has not restarted. That holds only where all hosts are needed anyway,
+and nothing is proposed on such a word while the old etcd may get its quorum back, since the host may be gone for good.
+
+**Test.** `hosts_that_are_never_up_together_all_agree_to_a_new_etcd`, and `a_host_that_has_left_for_good_without_agreeing_to_a_new_etcd_is_waited_for`.
+That most hosts must have stayed rests on the argument alone: no test fails without that rule.
+
+**Cost.** The leader has a second copy of each status while etcd is lost. No format changes. Each host must still stay up for long enough to list its disk, and once to sync the new name.
+A new leader begins afresh. Launched hosts that need fewer than all must still be there together.
