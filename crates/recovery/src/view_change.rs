@@ -215,12 +215,13 @@ impl ViewChange {
         let needs_all = !config.can_commit(reports.keys().copied().filter(is_fit));
         // Hosts that keep restarting might end every epoch before its commit. So once many have ended, any that has
         // only just come waits to be admitted. A long plan takes long to send, so the longer this leader has tried in
-        // vain, the longer that is.
+        // vain, the longer that is. One that has only just begun to lead can't tell who is steady.
         let is_steady = |host: &HostId, span| is_fit(host) && now - followers[host].arrived >= span;
         let in_vain = now - me.recorded_at.max(followers[&config.me].arrived);
         let steady_for =
             [me.suspicion(config).max(in_vain / 2), me.suspicion(config)].into_iter().find(|&span| {
                 me.is_most_stretched()
+                    && is_steady(&config.me, span)
                     && config.can_commit(reports.keys().copied().filter(|host| is_steady(host, span)))
             });
         let takes_part =

@@ -84,6 +84,19 @@ fn a_host_that_keeps_restarting_does_not_keep_the_others_waiting_even_if_it_is_t
     }
 }
 
+/// With both a store and the site's etcd, any hosts can commit, however few.
+#[test]
+fn a_new_leader_after_many_view_changes_in_vain_does_not_leave_every_host_out() {
+    let mut world = under_way(Setup { has_site_etcd: true, has_store: true, ..endless(5) });
+    for _ in 0..30 {
+        world.crash(HostId(0));
+        world.boot(HostId(0));
+        world.run_for(STEP);
+    }
+    world.crash(HostId(0));
+    assert!(world.keeps_committing(&[], 60 * SECOND));
+}
+
 #[test]
 fn hosts_that_are_never_up_together_all_agree_to_a_new_etcd() {
     for restarts in [true, false] {
