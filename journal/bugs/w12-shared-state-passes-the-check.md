@@ -45,6 +45,7 @@ The two expected failures of `shared_flags.rs` now pass, with two cousins.
 **Cost of that.** The rules now say that `build` fills large tables, reads files and starts threads. A model that does those in handlers and gives the right result used to pass, and may now be
 named, with that advice; it still runs. A small cache that is slow to fill is filled anew by each call, however long that takes, and the check says so after a minute. The network model's witness fills Zipf's weights and a
 large graph's routes in `build`, and caches no detours. So those three are compared with the run's own cached answers, but not tried in other states; and the witness holds all of a graph's routes.
+A check of the examples now takes no more processor time than with the third fix (`failing-link.toml`: 13 s), and that of W11's unoptimised model 10.8 s against 8.7 s. A graph of 12,000 routers with Zipf's traffic takes 70 s.
 
 **What no finite check can find.** A check sees some runs of the model, and safe Rust may read the clock, a file or the machine's name. For any
 finite set of runs, some model agrees in all of them and differs in the next. Likewise a hash map of two keys has one order in n processes,
