@@ -26,7 +26,7 @@ Of 169 that gain over 5%, 26 have no warning, where 23 had none. Of 149 that gai
 
 **Checked independently.** 400 new jobs. A ring was blamed although its window covered a slower link that its flows could not avoid, which now excuses a wait (`nor_is_a_ring_whose_waiting_senders_do_not_set_its_pace`).
 And a wait behind a single packet counted as congestion, which hid gains of up to a third (`a_wait_behind_one_packet_is_no_congestion_that_excuses_a_small_window`). Of the jobs that gain over 10%, 7 have no warning where 11 had none, and no false one is new.
-With no congestion control, a flow that had sent all its packets counted as filling its window, so a ring of 10 KB messages was blamed on one of 1 MiB (`a_fixed_window_that_no_message_fills_is_not_named`).
+With no congestion control, a flow that had sent all its packets counted as filling its window, so a ring of 10 KB messages was blamed on one of 1 MiB (`a_fixed_window_that_no_message_fills_is_not_named`). These three mends have had no check of their own.
 
 **Still open.** Of 168 warned, 5 gain under 3%, mostly because a larger window brings trims, which a run with the small one can't see. The text now says that only another run can tell. That and a missed warning are expected failures in `warnings_at_the_margin.rs`.
 Asking for 10% to gain lost 16 true warnings to remove one false one. Excusing a window that covers all the ways out of its first router lost two and removed none. Blaming every full window while no link is busy for 75% of the time found three and added a false one.

@@ -24,4 +24,4 @@ Taking a link that was never idle for proof called streams at half the limit `sa
 **Checked independently.** 1,464 runs had up to three streams, with distributions of sizes, durations, planes, PFC and hosts. Of 992 light ones 10 were `saturated`, some of them newly: what a longer stream sent later was put down to a short one.
 Streams that overloaded hosts only together had no warning, nor had an overload by a stream that the window mostly did not measure. Of 345 lone overloads of 20 to 400 messages, 11 showed no trend and had no warning.
 All are mended (`warnings_at_the_margin.rs`): a link that was offered more than it can carry now counts without a trend, unless the routing fills links on purpose (`Rule::is_oblivious`). No light run is `saturated` now, but 38 of 315 short
-mixed overloads have `not_steady` in its place, and 18 more of 1,402 light runs are told to run longer. Four more seemed to be missed, but were no overloads: ECMP's limit depends on the seed, and their own long runs are steady.
+mixed overloads have `not_steady` in its place, and 18 more of 1,402 light runs are told to run longer. Four more seemed to be missed, but were no overloads: ECMP's limit depends on the seed, and their own long runs are steady. These mends have had no check of their own.
