@@ -59,6 +59,11 @@ fn no_cache_hides_a_flag() {
 }
 
 #[test]
+fn nor_do_caches_that_together_take_more_room_than_the_check_has() {
+    assert_reader_is_named("cache=reserves writer=renewer", &["LP 19", "Tick(42) at LP 0"]);
+}
+
+#[test]
 fn a_costly_cache_that_serves_as_a_flag_is_named() {
     assert_reader_is_named("lps=2 ticks=20000 reading=10000 writer=filler", &["LP 1", "no other call"]);
     assert_reader_is_named("lps=2 writer=reading-filler", &["LP 1", "no other call"]);
@@ -92,4 +97,13 @@ fn a_cache_passes_the_check_and_so_does_a_flag_that_nothing_reads() {
         let model = Program::flags(&format!("cache={cache} writer=renewer reading=99"));
         assert_eq!(model.run("--check-handlers").result(), model.run("--workers 2").result(), "{cache}");
     }
+}
+
+#[test]
+fn so_do_handlers_that_allocate_more_in_turn_than_the_check_has_room_for_at_once() {
+    let model = Program::flags("cache=buffers lps=2 ticks=40");
+    assert_eq!(
+        model.run_with_limit("-v 1000000", "--check-handlers").result(),
+        model.run("--sequential").result()
+    );
 }
