@@ -230,6 +230,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Damaged pieces of rows were not copied again](bugs/damaged-pieces-are-found-late.md)
 - [A leader that was heard, but heard too few, stopped all commits](bugs/deaf-leader.md)
 - [Errors at `close` were ignored, and `explain` hid failed writes](bugs/errors-at-close.md)
+- [etcd's members grew with every commit](bugs/etcd-grows-with-commits.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A read that failed was taken for a file that is not there](bugs/failed-reads-taken-for-absence.md)
 - [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
@@ -239,9 +240,8 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [After thousands of epochs, a host that came and went could stop every recovery](bugs/long-recoveries-begin-again.md)
 - [Under `rccc`, 50,000 messages that were sent together failed though nothing was dropped](bugs/many-flows-under-rccc.md)
 - [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
-- [etcd's members grew with every commit](bugs/etcd-grows-with-commits.md)
-- [A sequential run hung when a handler's stack overflowed in the allocator](bugs/overflow-in-the-allocator.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
+- [A sequential run hung when a handler's stack overflowed in the allocator](bugs/overflow-in-the-allocator.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
 - [`partial.json` stayed beside a fetched result, and Python gave it as the result](bugs/partial-result-stays-beside-a-fetched-verdict.md)
