@@ -240,6 +240,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Under `rccc`, 50,000 messages that were sent together failed though nothing was dropped](bugs/many-flows-under-rccc.md)
 - [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
 - [etcd's members grew with every commit](bugs/etcd-grows-with-commits.md)
+- [With many releases of etcd, no run on several hosts committed](bugs/etcd-speaks-only-tls-1-2.md)
 - [A sequential run hung when a handler's stack overflowed in the allocator](bugs/overflow-in-the-allocator.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)

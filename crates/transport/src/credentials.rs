@@ -13,7 +13,7 @@ use rcgen::{
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
 
 use crate::{PassKey, Secret};
 
@@ -80,11 +80,15 @@ impl Credentials {
 
     /// The two sides of a link. Each insists on the other's certificate.
     pub fn tls(&self) -> (ClientConfig, ServerConfig) {
-        self.tls_as(CERTIFICATE_NAME)
+        self.tls_as(CERTIFICATE_NAME, &[&rustls::version::TLS13])
     }
 
-    /// Likewise, for a server that is known by this name.
-    pub(crate) fn tls_as(&self, name: &str) -> (ClientConfig, ServerConfig) {
+    /// Likewise, for a server that is known by this name, and with these versions of TLS.
+    pub(crate) fn tls_as(
+        &self,
+        name: &str,
+        versions: &[&'static SupportedProtocolVersion],
+    ) -> (ClientConfig, ServerConfig) {
         let mut roots = RootCertStore::empty();
         roots.add(self.authority.der().clone()).expect(WELL_FORMED);
         let roots = Arc::new(roots);
@@ -93,13 +97,13 @@ impl Credentials {
         let crypto = Arc::new(aws_lc_rs::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), crypto.clone());
         let client = ClientConfig::builder_with_provider(crypto.clone())
-            .with_safe_default_protocol_versions()
+            .with_protocol_versions(versions)
             .and_then(|client| {
                 client.with_root_certificates(roots).with_client_auth_cert(chain.clone(), key())
             })
             .expect(WELL_FORMED);
         let mut server = ServerConfig::builder_with_provider(crypto)
-            .with_protocol_versions(&[&rustls::version::TLS13])
+            .with_protocol_versions(versions)
             .map(|server| server.with_client_cert_verifier(verifier.build().expect(WELL_FORMED)))
             .and_then(|server| server.with_single_cert(chain, key()))
             .expect(WELL_FORMED);

@@ -34,7 +34,8 @@ impl Relay {
         protocols: &[&str],
         connect: impl FnOnce() -> io::Result<UnixStream> + Clone + Send + 'static,
     ) {
-        let (_, mut config) = credentials.tls_as(name);
+        // Many releases of etcd 3.4 and 3.5 speak nothing later than TLS 1.2.
+        let (_, mut config) = credentials.tls_as(name, rustls::ALL_VERSIONS);
         config.alpn_protocols = protocols.iter().map(|&protocol| protocol.into()).collect();
         let gate = Gate::new(config, credentials.passes, STRANGERS);
         tokio::spawn(gate.serve(self.0, move |outside| relay(outside, connect)));
@@ -51,4 +52,37 @@ async fn relay(
     tokio::io::copy_bidirectional(&mut outside, &mut tokio::net::UnixStream::from_std(inside)?)
         .await
         .map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::sync::Arc;
+
+    use rustls::version::TLS12;
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpStream;
+    use tokio_rustls::TlsConnector;
+
+    use super::*;
+    use crate::Secret;
+
+    #[tokio::test]
+    async fn a_peer_that_speaks_only_tls_1_2_is_let_in_if_it_shows_the_secret() {
+        let [ours, theirs] = [(); 2].map(|()| Credentials::derive(&Secret::generate()));
+        let relay = Relay::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = relay.0.local_addr().unwrap();
+        relay.spawn(&ours, "member", &[], || {
+            let (inside, mut member) = UnixStream::pair()?;
+            member.write_all(&[7]).map(|()| inside)
+        });
+        let greeting = async |shown: &Credentials| {
+            let mut config = ours.tls_as("member", &[&TLS12]).0;
+            config.client_auth_cert_resolver = shown.tls().0.client_auth_cert_resolver;
+            let (name, stream) = ("member".try_into().unwrap(), TcpStream::connect(address).await?);
+            TlsConnector::from(Arc::new(config)).connect(name, stream).await?.read_u8().await
+        };
+        assert_eq!(greeting(&ours).await.unwrap(), 7);
+        assert!(greeting(&theirs).await.is_err());
+    }
 }
