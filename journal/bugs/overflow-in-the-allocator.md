@@ -10,3 +10,6 @@ Under `--sequential` and `verify` they had had a heap each, until [a process was
 **Test.** `a_handler_whose_stack_overflows_in_the_allocator_is_named`.
 
 **Cost.** Each allocation from the shared heap reads a flag of its thread.
+
+**Checked independently.** It held under `--sequential`, `--check-handlers` and `verify`, with workers and on three hosts. Two cousins still hung, and are mended: a user's `MALLOC_ARENA_MAX=1`, which is now overridden,
+and a stack that overflows with standard error's lock held, which the watchdog now does without. Tests: the two after that one in `habits.rs`.

@@ -39,7 +39,8 @@ pub use compiled::{CompiledFiles, Location as CompiledLocation};
 pub use control::WORKER_COMMAND;
 pub use job::Job;
 pub use memory::{
-    Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, on_out_of_memory, release_free_memory, use_one_heap,
+    Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, on_out_of_memory, release_free_memory,
+    use_a_heap_for_each_thread, use_one_heap,
 };
 pub use pause_point::PausePoint;
 pub use pool::{FrameInbox, PoolConfig, Storing, WorkerPool};

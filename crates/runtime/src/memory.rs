@@ -94,10 +94,19 @@ pub(crate) extern "C" fn exit_out_of_memory() -> ! {
 /// Has all of this process's threads allocate from one heap. Call it before any is started. The C library would give
 /// each its own, whose end can't be trimmed, and a host would grow until a checkpoint had passed through every thread.
 pub fn use_one_heap() {
+    limit_heaps(1);
+}
+
+/// The opposite, whatever `MALLOC_ARENA_MAX` says, so that no thread waits for another's lock to allocate.
+pub fn use_a_heap_for_each_thread() {
+    limit_heaps(i32::MAX);
+}
+
+fn limit_heaps(#[cfg_attr(not(target_env = "gnu"), expect(unused))] most: i32) {
     // SAFETY: it changes only a setting, under the allocator's own lock.
     #[cfg(target_env = "gnu")]
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_ARENA_MAX, most);
     }
 }
 

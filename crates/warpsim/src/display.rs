@@ -66,6 +66,14 @@ pub(crate) fn report(failure: Failure) -> u8 {
     status
 }
 
+/// Likewise, but without standard error's lock, which a handler that does not return may hold.
+pub(crate) fn report_past_handler(failure: Failure) -> u8 {
+    let (status, message) = failure.into_exit();
+    let line = held::named(&message) + "\n";
+    _ = rustix::io::retry_on_intr(|| rustix::io::write(io::stderr(), line.as_bytes()));
+    status
+}
+
 /// A host or a worker, as the `started` line lists them.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) struct Process {

@@ -67,10 +67,10 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
         }
     };
     // A handler whose stack overflows may hold its heap's lock, and a watchdog in the same process must still report it.
-    if !matches!(&command, Command::Verify(_))
-        && !matches!(&command, Command::Run(run) if run.is_sequential())
-    {
-        warpsim_runtime::use_one_heap();
+    match &command {
+        Command::Verify(_) => warpsim_runtime::use_a_heap_for_each_thread(),
+        Command::Run(run) if run.is_sequential() => warpsim_runtime::use_a_heap_for_each_thread(),
+        _ => warpsim_runtime::use_one_heap(),
     }
     match command {
         // The parent of a host or a worker recognises a panic by Rust's own exit status, so it is not caught here.

@@ -169,7 +169,8 @@ pub(crate) fn check_prefix(
 /// Has the process exit with status 1 and advice, if a handler does not return or memory runs out.
 pub(crate) fn watch_handlers(simulation: Arc<dyn Simulation>, limit: Duration) -> Result<(), Failure> {
     let report = move |failure: ProcessFailure| {
-        display::report(Failure::Other(miette!("{}", failure.explain(|call| simulation.describe_call(call)))))
+        let why = failure.explain(|call| simulation.describe_call(call));
+        display::report_past_handler(Failure::Other(miette!("{why}")))
     };
     warpsim_runtime::watch_this_thread(limit, report).while_("starting to watch handlers")
 }

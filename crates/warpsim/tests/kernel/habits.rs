@@ -1,7 +1,7 @@
 //! A model in safe Rust gets the sequential result, or is told what it does wrong. It never gets another result,
 //! and never hangs.
 
-use crate::program::{Finished, Program};
+use crate::program::{Finished, Program, Running};
 
 /// Checks that a run has published nothing, and has said all of `phrases`, however its lines are wrapped.
 #[track_caller]
@@ -63,6 +63,21 @@ fn the_check_names_a_handler_that_leaves_a_state_too_deep_to_be_saved() {
 fn a_handler_whose_stack_overflows_in_the_allocator_is_named() {
     for flags in ["--sequential", "--check-handlers", "--workers 2"] {
         assert_named(&Program::habit("recurses").run(flags), &["the handler of LP", "endless recursion"]);
+    }
+}
+
+#[test]
+fn so_is_it_where_the_user_has_asked_the_c_library_for_one_heap() {
+    let (mut command, out) = Program::habit("recurses").command("--sequential");
+    command.env("MALLOC_ARENA_MAX", "1");
+    assert_named(&Running::new((command, out)).finish(), &["the handler of LP", "endless recursion"]);
+}
+
+#[test]
+fn a_handler_whose_stack_overflows_while_it_prints_is_named() {
+    for flags in ["--sequential", "--check-handlers", "--workers 2"] {
+        let run = Program::habit("recurses-and-prints").run(flags);
+        assert_named(&run, &["the handler of LP", "endless recursion"]);
     }
 }
 
