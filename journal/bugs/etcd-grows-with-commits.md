@@ -13,5 +13,8 @@ Many writes at once take one to 18. The cause seems to be the queues between pee
 **Test.** `etcd_log`, in the cluster suite. Without the fix, members grow by 9 and then 53 MiB, and with it by 2 and 6. What is left has an expected failure there.
 22 of the harness's runs with faults of etcd also passed with a log of 2 writes.
 
-**Cost.** A member collects garbage more often, on two cores at most. One that is new, or over 200 commits behind, is sent a snapshot. etcd 3.4 does not document `SnapshotCatchUpEntries`, and no other version
-was tried. One that ignores it holds 5,000 writes, about 4 MiB.
+**Cost.** A member collects garbage more often, on two cores at most. One that is new, or over 200 commits behind, is sent a snapshot. A new one votes at once, but may then serve no clients for 6 s.
+etcd 3.4 does not document `SnapshotCatchUpEntries`, and 3.6 has another name for it. One that ignores it holds 5,000 writes, about 4 MiB.
+
+**Checked independently.** With 3.4.23 and 3.5.1, paused followers and leaders and new members caught up while commits went on, also on an overloaded machine and in a folder with an odd name.
+Both ports still want a certificate. 3.5.1 first needed [another fix](etcd-speaks-only-tls-1-2.md).

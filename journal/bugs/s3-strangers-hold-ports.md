@@ -41,3 +41,6 @@ Tests: `so_does_one_whose_line_names_the_port_that_is_held` and the one after it
 
 Restarts at once, and a stranger who took all of a killed host's ports, held. With two hosts on a firewalled machine, one on a spare port was given work by its neighbour, and was left out within 10 s.
 A run's first start needs every host, so there a held port behind a firewall that leaves no spare one open keeps commits back until it is free, as a dead host does.
+
+**Checked independently.** The refusal of relays and the mark held, with a slow relay on every named port, moves back and forth, restarts at once, and two copies that started together.
+Holding etcd's ports had [shut out many of its releases](etcd-speaks-only-tls-1-2.md).
