@@ -44,3 +44,4 @@ A run's first start needs every host, so there a held port behind a firewall tha
 
 **Checked independently.** The refusal of relays and the mark held, with a slow relay on every named port, moves back and forth, restarts at once, and two copies that started together.
 Holding etcd's ports had [shut out many of its releases](etcd-speaks-only-tls-1-2.md).
+The hand-made hello of `no_port_answers_another_secret_no_certificate_or_plain_text` lacked the new field, so that test failed. It has it now, as has the fuzzer's.

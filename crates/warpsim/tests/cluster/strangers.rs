@@ -28,7 +28,7 @@ const HOSTS: usize = 3;
 const PORTS: usize = 3 * HOSTS;
 /// What a host answers, and what etcd does: a framed greeting, and a request.
 const QUESTIONS: [&[u8]; 2] =
-    [&[5, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 0], b"GET /version HTTP/1.0\r\nHost: warpsim\r\n\r\n"];
+    [&[6, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0], b"GET /version HTTP/1.0\r\nHost: warpsim\r\n\r\n"];
 /// The head of a TLS record of 16 KiB.
 const LONG_RECORD: [u8; 5] = [22, 3, 1, 64, 0];
 
