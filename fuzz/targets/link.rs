@@ -77,8 +77,9 @@ fn seeds() -> [Vec<u8>; 2] {
     let mut client = ClientConnection::new(DOOR.client.clone(), NAME.try_into().unwrap()).unwrap();
     client.write_tls(&mut hello).unwrap();
     let frame = |bytes: &[u8]| [&(bytes.len() as u64).to_le_bytes(), bytes].concat();
+    let ports = (7411u16, DOOR.address.port());
     let greeting =
-        postcard::to_stdvec(&(vec![("job", "a")], HostId(0), HostId(1), Channel::Control, 7411u16)).unwrap();
+        postcard::to_stdvec(&(vec![("job", "a")], HostId(0), HostId(1), Channel::Control, ports)).unwrap();
     let (incarnation, number, age, message) = (1u64, 1u64, Duration::ZERO, GOODBYE);
     let stamp = (Duration::ZERO, (0u64, Duration::ZERO), Duration::ZERO);
     let hail = postcard::to_stdvec(&(incarnation, number, age, stamp, message)).unwrap();
