@@ -16,3 +16,8 @@ The run or the host then fails, and computes the files again when it is started 
 
 **Checked independently.** A removal is not one step. One that took a single table, or took the tables after the look, still left a result and status 0. Now each table is looked for,
 and again after the rename, which is undone if any file has gone: `a_folder_that_loses_a_table_at_the_last_moment_is_not_left_with_a_result`.
+
+**Checked independently.** Five hosts shared a folder, and the one that published was paused at its tables, its summary or its result until the others were done. That held, since no file is ever absent as it is replaced.
+But if the user had removed a table meanwhile, the late host took back the result that the others had announced. It now takes back only a file whose name was free just before its rename:
+`a_late_host_takes_back_no_result_that_another_has_published`. A host that is held up at the rename itself, or just after it, still does, and exits with 1. That is open: `nor_does_one_that_is_held_up_just_as_it_renames_its_own`.
+A rename that replaces nothing would not close it, since others announce a result as soon as they see it, and the second look can't tell who removed the table, or when.

@@ -8,7 +8,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
+use warpsim_store::{entries_of, is_absent, own, sync_and_close, unless_absent};
 
 use crate::receipts;
 
@@ -139,9 +139,13 @@ pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[
         require_earlier()?;
         receipts::issue(out, [(name.into(), Cursor::new(contents))])?;
         receipts::require_outputs(out, &[name])?;
+        // Another host may have published and announced it, and the user may since have removed a table.
+        let is_new = is_absent(file);
         fs::rename(draft, file)?;
         match require_earlier() {
-            Err(gone) if gone.kind() == io::ErrorKind::NotFound => fs::remove_file(file).and(Err(gone)),
+            Err(gone) if is_new && gone.kind() == io::ErrorKind::NotFound => {
+                fs::remove_file(file).and(Err(gone))
+            }
             // The first look has seen them, and one that fails does not show that they have gone.
             _ => Ok(()),
         }

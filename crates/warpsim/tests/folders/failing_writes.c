@@ -4,6 +4,7 @@
 // The call "crash" is a rename that is done, after which the process is killed.
 // The call "wipe" is a sync of a file or a folder, just before which the folder `out` is emptied.
 // The call "lose" is one before which it loses only the table of links, unless it has its result.
+// The calls "late-sync" and "late-rename" wait until another has published the folder `sound` in it, and a table has been removed.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -45,6 +46,10 @@ static int lose_half(int file) {
     return -1;
 }
 
+static void overtake(void) {
+    if (system("unset LD_PRELOAD; cp -r sound/* out && rm out/tables/links.parquet")) abort();
+}
+
 ssize_t write(int file, const void *bytes, size_t count) {
     static __thread int cut_short = -1;
     if (file == cut_short) {
@@ -64,6 +69,7 @@ int fsync(int file) {
     if (is_chosen(file) && is_turn("lose") &&
         system("unset LD_PRELOAD; test -e out/result.json || find out -name links.parquet -delete"))
         abort();
+    if (is_chosen(file) && is_turn("late-sync")) overtake();
     return fails("sync", file) ? lose_half(file) : 0;
 }
 
@@ -77,6 +83,7 @@ int rename(const char *from, const char *to) {
         NEXT(rename)(from, to);
         kill(getpid(), SIGKILL);
     }
+    if (is_turn("late-rename")) overtake();
     if (!is_turn("rename")) return NEXT(rename)(from, to);
     errno = EIO;
     return -1;

@@ -154,3 +154,27 @@ fn a_folder_that_loses_a_table_at_the_last_moment_is_not_left_with_a_result() {
         desk.call(run).ends_with(0, "");
     }
 }
+
+/// Another host publishes while this one is held up at each `call` in turn, and the user then removes a table.
+fn assert_anothers_result_stays(call: &str) {
+    let (desk, run) = (desk(), "run design.toml --sequential --out out");
+    desk.call(run).ends_with(0, "");
+    desk.shell("cp -r out sound");
+    for turn in 1.. {
+        desk.shell("rm -r out");
+        let Some(finished) = call_with_fault(&desk, run, (call, "/out"), turn) else { break };
+        assert!(desk.path("out/result.json").exists(), "the result has gone, {turn}: {}", finished.stderr);
+    }
+}
+
+#[test]
+fn a_late_host_takes_back_no_result_that_another_has_published() {
+    assert_anothers_result_stays("late-sync");
+}
+
+/// This is still open.
+#[test]
+#[should_panic(expected = "the result has gone")]
+fn nor_does_one_that_is_held_up_just_as_it_renames_its_own() {
+    assert_anothers_result_stays("late-rename");
+}
