@@ -87,3 +87,16 @@ fn a_copy_that_has_lost_its_empty_folders_and_its_locks_is_not_taken_for_one_tha
         assert_eq!(desk.run("--workers 1 --out out --until 40us").times("resumed"), [30], "{way}");
     }
 }
+
+/// This is still open. Only its secret shows that a launcher has opened its folder, and others can't copy that.
+#[test]
+#[should_panic(expected = "the copy was refused")]
+fn nor_is_a_copy_of_a_launched_run_that_has_lost_its_secret_too() {
+    let (desk, way) = (Desk::new(), "--hosts hosts.txt --launch env --workers 1");
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.run(&format!("{way} --out first --until 30us"));
+    desk.shell("cp -r first out; rm out/launcher/secret; find out -type d -empty -delete");
+    let copy = desk.call(&format!("{RUN} {way} --until 5us"));
+    assert!(!copy.stderr.contains("was removed"), "the copy was refused: {}", copy.stderr);
+    assert_eq!(copy.ends_with(0, "").times("commit").last(), Some(&30));
+}
