@@ -12,4 +12,4 @@ These fixes change some results, and so raised the version from 23. Only the las
 | N14, one packet's wait | A run gains `window_limited` if its round trips were late by up to a packet on each link, and loses it if the window covers a slower link that its flows can't avoid. The text gains a sentence. |
 | [N14](bugs/n14-ethernet-windows.md), a slower link | A lone job loses `window_limited` if its busiest link would not let it end 5% sooner. |
 | [Trees that are given as graphs](bugs/trees-given-as-graphs.md) | A graph whose shortest paths have no valleys has one class of virtual channel. Its inventory falls, its congested runs change, and it loses the warning that it may deadlock. |
-| [Many flows under `rccc`](bugs/many-flows-under-rccc.md) | A flow whose request is unanswered while others of its NIC are answered asks less often, and is not given up. Large bursts end sooner, and lose nothing. |
+| [Many flows under `rccc`](bugs/many-flows-under-rccc.md) | A flow whose request is unanswered while others of its NIC are answered late asks less often, and is not given up. Large bursts end sooner, and lose nothing. Requests carry their time, which moves digests, and their paths under a routing that does not keep flows together. |

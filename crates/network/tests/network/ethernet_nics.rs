@@ -104,6 +104,18 @@ fn a_flow_that_is_cut_off_does_not_back_off_because_others_of_its_nic_wait_their
 }
 
 #[test]
+fn nor_for_much_longer_than_their_answers_are_late() {
+    let study = fabric().with(RCCC).with("topology.radix = 8").with("transport.ack = '1kB'").with(
+        "traffic = [
+            { kind = 'incast', to = [5], endpoints.list = [0], arrivals = 'together', messages = 1, size = '1MiB' },
+            { kind = 'incast', to = [24], endpoints = { first = 0, count = 4 }, arrivals = 'together', messages = 300, size = '12kB', start = '1ms' },
+        ]",
+    );
+    let mended = study.fault("kind = 'router-down', router = 1, at = '10us', repair_at = '4ms'");
+    assert!(run_by("10ms", &mended).delivered_everything());
+}
+
+#[test]
 fn a_flow_whose_grants_are_all_dropped_still_gets_them() {
     let study = fabric_on(
         "kind = 'dragonfly-plus', groups = 3, leaves_per_group = 2, endpoints_per_router = 3, global_links_per_router = 2",

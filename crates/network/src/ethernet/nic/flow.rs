@@ -321,6 +321,9 @@ impl Flow {
     /// may be queued behind, and thousands of flows that asked again at once would get each other given up.
     pub fn note_late_answer(&mut self, answered_at: Time) {
         if answered_at > self.last_active {
+            // Those before the last don't add to its back-off. If it is cut off, they may be dozens.
+            let unanswered = self.probes.saturating_sub(1).try_into().unwrap_or(u8::MAX);
+            self.requests = self.requests.saturating_sub(unanswered);
             self.probes = 0;
         }
     }
