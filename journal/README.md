@@ -231,6 +231,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A leader that was heard, but heard too few, stopped all commits](bugs/deaf-leader.md)
 - [Errors at `close` were ignored, and `explain` hid failed writes](bugs/errors-at-close.md)
 - [etcd's members grew with every commit](bugs/etcd-grows-with-commits.md)
+- [An etcd that was left running took back the commits of a later hosts file](bugs/etcd-left-running.md)
 - [With many releases of etcd, no run on several hosts committed](bugs/etcd-speaks-only-tls-1-2.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A read that failed was taken for a file that is not there](bugs/failed-reads-taken-for-absence.md)

@@ -10,7 +10,11 @@ since before it spoke: any commit that it has recorded since, one of those has r
 and nothing is proposed on such a word while the old etcd may get its quorum back, since the host may be gone for good.
 
 **Test.** `hosts_that_are_never_up_together_all_agree_to_a_new_etcd`, and `a_host_that_has_left_for_good_without_agreeing_to_a_new_etcd_is_waited_for`.
-That most hosts must have stayed rests on the argument alone: no test fails without that rule.
+`no_etcd_is_founded_on_the_word_of_most_hosts_once_they_have_left` fails without the rule that most hosts must have stayed.
 
 **Cost.** The leader has a second copy of each status while etcd is lost. No format changes. Each host must still stay up for long enough to list its disk, and once to sync the new name.
 A new leader begins afresh. Launched hosts that need fewer than all must still be there together.
+
+**Checked independently.** It held, by argument and in one aimed simulation. A kept word is like a status that was long on its way, which founding always had to allow for:
+a host that has agreed records nothing more for the old etcd, and the members' quorum is still counted among the hosts that are there. Moving most hosts to another hosts file
+showed [an older bug](etcd-left-running.md).

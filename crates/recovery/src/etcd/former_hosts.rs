@@ -37,6 +37,15 @@ pub(super) fn open<'f>(last: Option<&EtcdCluster>, followers: &'f Followers) -> 
     all(followers).filter(may_have_committed).filter(is_open).collect()
 }
 
+/// Whether the run has had a later etcd under another hosts file, of whose commits only its hosts know. This one may still
+/// have a quorum, if the hosts of its members were paused or cut off meanwhile.
+pub(super) fn have_replaced(etcd: &EtcdCluster, followers: &Followers) -> bool {
+    let is_later = |former: &FormerHosts| {
+        former.last.is_after(etcd.founding()) && !former.is_covered && !former.is_in_record
+    };
+    all(followers).any(is_later) && open(Some(etcd), followers).into_iter().any(is_later)
+}
+
 /// Names all that an etcd takes over from, once these followers have passed the [`check`].
 pub(super) fn predecessors(followers: &Followers) -> Predecessors {
     let mut named = Predecessors::default();

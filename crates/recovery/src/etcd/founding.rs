@@ -91,7 +91,7 @@ pub(crate) fn advance(
     let Some(last) = etcd.as_mut() else { return propose(etcd, followers, witnesses, cx) };
     let is_lost = is_stuck || !last.has_quorum(followers);
     if last.is_founded() {
-        if !is_lost {
+        if !is_lost && !former_hosts::have_replaced(last, followers) {
             *witnesses = Witnesses::default();
             return Ok(());
         }

@@ -101,7 +101,7 @@ impl Session {
             let (given_up, slow_at) = (self.given_up + u32::from(is_stuck && is_slow), self.slow_at);
             *self = Self { cluster, outage, given_up, slow_at, adopted_at: cx.now, ..Self::default() };
         }
-        self.obstacle = obstacle.filter(|_| !self.has_quorum(followers));
+        self.obstacle = obstacle.filter(|_| !self.has_quorum(followers) || self.is_replaced(followers));
         match self.obstacle.clone() {
             Some(why) => _ = self.note_outage(why, cx),
             None => {
@@ -115,11 +115,11 @@ impl Session {
         former_hosts::check((self.cluster.as_ref(), Time::ZERO), followers, config, |_, _| true).is_ok()
     }
 
-    /// Whether the etcd that has granted this epoch is known to be the run's latest. Its own is that once it is founded.
-    /// The site's, or a lone host's disk, knows nothing of the commits that were made without it.
+    /// Whether the etcd that has granted this epoch is known to be the run's latest. Its own is that from when it is founded
+    /// until it is replaced. The site's, or a lone host's disk, knows nothing of the commits that were made without it.
     pub fn has_taken_over(&mut self, plan: &Plan, followers: &Followers, cx: &mut Context) -> bool {
         if matches!(cx.config.etcd, EtcdMode::Own(_)) {
-            return true;
+            return !self.is_replaced(followers);
         }
         let before = self.cluster.clone();
         self.adopt_latest(followers);
@@ -131,6 +131,10 @@ impl Session {
         self.outage.take_if(|outage| outage.failed_requests == 0);
         // The epoch has yet to be held against a new floor.
         self.cluster == before
+    }
+
+    fn is_replaced(&self, followers: &Followers) -> bool {
+        self.cluster.as_ref().is_some_and(|etcd| former_hosts::have_replaced(etcd, followers))
     }
 
     fn has_quorum(&self, followers: &Followers) -> bool {

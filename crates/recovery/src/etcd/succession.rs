@@ -22,7 +22,7 @@ pub struct Founding {
 }
 
 impl Founding {
-    fn is_after(self, other: Self) -> bool {
+    pub(super) fn is_after(self, other: Self) -> bool {
         self.generation > other.generation && self.floor >= other.floor
     }
 

@@ -12,6 +12,7 @@ mod floors;
 mod forks;
 mod histories;
 mod late_lines;
+mod leftovers;
 mod long_runs;
 mod machine;
 mod moves;

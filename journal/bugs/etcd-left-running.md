@@ -1,0 +1,14 @@
+# An etcd that was left running took back the commits of a later hosts file
+
+**How it showed.** In the simulation. Four of nine hosts, started by hand, were paused with three of etcd's five members. The other five were started again with the site's etcd,
+and committed. Then the four woke, and two of the five, which had missed the last commits, were started as at first. They printed 140 ps after 15.19 ns.
+
+**Cause.** Other hosts files were looked at only when the run's own etcd was founded. One that still had its quorum was taken for the latest, though a follower knew of a later one.
+
+**Fix.** Such an etcd counts as lost (`former_hosts::have_replaced`). Nothing is announced by it, and the hosts found another, with the usual wait for the former machines.
+That is not needed where the store or a launcher's record stands in for them.
+
+**Test.** `an_etcd_that_was_left_running_takes_no_commit_of_a_later_hosts_file_back`. It has not been tried on real hosts.
+
+**Cost.** The new etcd takes all hosts. So does one after a latecomer has told of an etcd that only looks later: one with a higher generation and as high a floor,
+which no etcd names and no record covers. No format changes.
