@@ -254,6 +254,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
 - [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [A fat tree that was given as a graph needed five channels](bugs/trees-given-as-graphs.md)
+- [Two of the weakened rules tested nothing](bugs/weakened-rules-that-tested-nothing.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A disk that was wiped as the run published left a result without its tables](bugs/wipe-while-publishing.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)
