@@ -17,3 +17,4 @@ A host that has seen so many view changes counts as experienced, and leads in th
 A leader now becomes experienced while it leads (`two_hosts_that_have_each_led_in_vain_from_the_start_commit_once_they_meet`).
 That held, since a claim changes only once, and never outranks a term. But with both a store and the site's etcd any hosts can commit, even none. So a host that began to lead after so many
 view changes found nobody steady, planned an epoch of no hosts, and panicked. It now leaves nobody out until it is steady itself (`a_new_leader_after_many_view_changes_in_vain_does_not_leave_every_host_out`).
+That held when it was read again: no follower has been there for longer than its leader, so only the plans of no hosts change.
