@@ -108,6 +108,16 @@ impl Passes {
         }
     }
 
+    /// Makes some calls, and then tells what they have written. That may be too much to tell, so until it is done the last
+    /// call counts as one that can't be undone.
+    fn make_and_tell<T>(&self, agrees: Agrees, calls: &[usize], tell: impl FnOnce() -> T) -> T {
+        self.make(agrees, calls);
+        let agreed = self.agreed.fetch_sub(calls.len().min(1), Relaxed);
+        let told = tell();
+        self.agreed.store(agreed, Relaxed);
+        told
+    }
+
     fn make_and_undo(
         &self,
         log: &UndoLog,
@@ -124,14 +134,12 @@ impl Passes {
             false
         });
         log.keep_if(&|| {
-            self.make(agrees, first);
-            report(Report::Entered(log.changes(keys.get())));
+            self.make_and_tell(agrees, first, || report(Report::Entered(log.changes(keys.get()))));
             true
         });
         let spent = Cell::new(0);
         for (made, &call) in (1..).zip(others) {
-            log.keep_if(&|| {
-                self.make(agrees, &[call]);
+            let tell = || {
                 let changes = log.changes(keys.get());
                 if changes.bytes.is_empty() {
                     return false;
@@ -140,7 +148,8 @@ impl Passes {
                 report(Report::Wrote(call, changes));
                 let keeps = size >= LARGE_CACHE && spent.replace(spent.get() + size) >= refilling;
                 keeps.then(|| report(Report::Kept(call))).is_some()
-            });
+            };
+            log.keep_if(&|| self.make_and_tell(agrees, &[call], tell));
             if made % CALLS_PER_KEY == 0 {
                 log.keep_if(&|| {
                     _ = RandomState::new();

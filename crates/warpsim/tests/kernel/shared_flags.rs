@@ -64,6 +64,12 @@ fn nor_do_caches_that_together_take_more_room_than_the_check_has() {
 }
 
 #[test]
+fn nor_does_a_call_that_changes_more_than_the_check_has_room_to_list() {
+    let run = Program::flags("cache=scratch writer=renewer").run_with_limit("-v 1000000", "--check-handlers");
+    assert_named(&run, &["LP 19", "Tick(42) at LP 0"]);
+}
+
+#[test]
 fn a_costly_cache_that_serves_as_a_flag_is_named() {
     assert_reader_is_named("lps=2 ticks=20000 reading=10000 writer=filler", &["LP 1", "no other call"]);
     assert_reader_is_named("lps=2 writer=reading-filler", &["LP 1", "no other call"]);
