@@ -55,4 +55,10 @@ Nor can it try each of the 2⁶⁴ values of a shared counter, at any one of whi
 **Checked independently.** The fourth fix, with sound models (caches, locks, channels, printing, files, rayon, threads, deep recursion, large allocations, panics), `ulimit -v`, an
 unprivileged user and signals. It accused none, and left no process. But a state was skipped without a word if its caches together outgrew the check's heap; now it is entered unwatched
 (`nor_do_caches_that_together_take_more_room_than_the_check_has`). And that heap did not reuse freed memory, so the fifth fix named a sound model; now it does
-(`so_do_handlers_that_allocate_more_in_turn_than_the_check_has_room_for_at_once`). The fifth fix came out of this check, and nobody else has tried to break it.
+(`so_do_handlers_that_allocate_more_in_turn_than_the_check_has_room_for_at_once`). The fifth fix came out of this check.
+
+**Checked independently.** The fifth fix and those two mends: the heap's search by reading, 127 random scenarios, traces, a failing link and large graphs. No built-in scenario was named, and
+"can't be checked" is exit 1. But two models with a flag passed. In one, a call changed more than the check had room to list (128 MiB), and its state was dropped; now it counts as a call that can't be undone
+(`nor_does_a_call_that_changes_more_than_the_check_has_room_to_list`). In the other, a large cache was kept in a state other than the built one; now that can't be checked either
+(`so_is_one_that_it_fills_only_while_a_flag_is_up`). Nobody else has tried to break these two mends. Costs that were found: 8 messages on a graph of 30,000 routers take 2.9 GiB and 39 s to check on 4 cores,
+against 0.2 GiB and 5 s before. And calls with threads count again in later batches, so a long run with only 30 was named as one that can't be checked, after two minutes.

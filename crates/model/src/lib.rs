@@ -76,7 +76,8 @@
 //!
 //! A cache is emptied after each call, so one that is slow to fill makes the check slow. A model is named as one that can't be
 //! checked if, among 64 MiB of calls, caches of 64 KiB or more would be filled anew for over 16 GiB in all, or more than 32
-//! calls can't be undone, as when they start a thread or read a file into the model.
+//! calls can't be undone, as when they start a thread or read a file into the model. Such calls stay for the
+//! next 64 MiB and may then count twice, so in a longer run fewer are enough.
 //!
 //! If no call writes, or the states run out, then no order of the run's calls changes what any of them does. For each
 //! 64 MiB of calls it tries from 8 to 256 states, first those that change a byte which none has changed. It can't catch:

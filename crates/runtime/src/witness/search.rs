@@ -133,7 +133,8 @@ impl<'a> Search<'a> {
         // This reaches states that are too far for the search, and all where nothing can be undone.
         let has_more = self.kept.is_some() || self.has_other_allocator || !self.waiting.is_empty();
         let found = if has_more { self.confirm(&backwards.repeat(2), 0)? } else { None };
-        Ok(found.unwrap_or(Finding::Agreement { writers: writers.into_iter().collect() }))
+        let unchecked = self.kept.map(|call| Finding::Unchecked { call, obstacle: Obstacle::LargeCache });
+        Ok(found.or(unchecked).unwrap_or(Finding::Agreement { writers: writers.into_iter().collect() }))
     }
 
     /// A call that was not undone may have raised a flag. Here each LP sees only what its own calls have left, which may show it.

@@ -82,6 +82,12 @@ fn so_is_one_that_the_reader_fills_throughout_a_long_run() {
 }
 
 #[test]
+fn so_is_one_that_it_fills_only_while_a_flag_is_up() {
+    let model = Program::flags("lps=2 ticks=4000 reading=3000 raising=3500 writer=prompted-filler");
+    assert_named(&model.run("--check-handlers"), &["LP 1", "can't be checked", "Fill the table in `build`"]);
+}
+
+#[test]
 fn so_is_a_flag_that_is_raised_by_a_call_with_a_thread() {
     assert_reader_is_named("cache=thread writer=renewer raising=40", &["LP 19", "Tick(40) at LP 0"]);
 }
