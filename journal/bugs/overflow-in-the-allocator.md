@@ -13,3 +13,5 @@ Under `--sequential` and `verify` they had had a heap each, until [a process was
 
 **Checked independently.** It held under `--sequential`, `--check-handlers` and `verify`, with workers and on three hosts. Two cousins still hung, and are mended: a user's `MALLOC_ARENA_MAX=1`, which is now overridden,
 and a stack that overflows with standard error's lock held, which the watchdog now does without. Tests: the two after that one in `habits.rs`.
+
+**Checked independently.** A heap for each thread did no harm to a small sequential run under `ulimit -v` of 600 MB with `MALLOC_ARENA_MAX=1`.
