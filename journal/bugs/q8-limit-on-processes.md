@@ -35,3 +35,6 @@ The runs of a sweep each took some places and waited for the rest for ever: one 
 `--check-handlers` ended if its witness could not fork, and `explain` wanted a thread for each core.
 Giving way was then tried under each limit from 10 to 32, with signals and in `saturate`. Under a limit that was just enough, a run that was left over when the others had given way counted too many places, and was failed.
 Now only one that was started alone can fail so (`a_sweep_fails_a_run_for_want_of_processes_only_once_it_has_been_started_alone`). Under a limit that is too low, each run takes 12 to 24 s to fail.
+
+**A fix that was not kept.** Trying each of a lone run's first threads again until there is room closed that last corner. But no run then dropped out, so [runs that wait for each other](runs-wait-for-each-others-places.md)
+hung under more limits. A hang is worse than status 1 with advice.
