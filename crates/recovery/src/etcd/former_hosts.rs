@@ -38,12 +38,10 @@ pub(super) fn open<'f>(last: Option<&EtcdCluster>, followers: &'f Followers) -> 
 }
 
 /// Whether the run has had a later etcd under another hosts file, of whose commits only its hosts know. This one may still
-/// have a quorum, if the hosts of its members were paused or cut off meanwhile.
+/// have a quorum, if the hosts of its members were paused or cut off meanwhile. It is no help that yet another has taken
+/// over from the later one, since the follower that knows of that may have no part in the epoch.
 pub(super) fn have_replaced(etcd: &EtcdCluster, followers: &Followers) -> bool {
-    let is_later = |former: &FormerHosts| {
-        former.last.is_after(etcd.founding()) && !former.is_covered && !former.is_in_record
-    };
-    all(followers).any(is_later) && open(Some(etcd), followers).into_iter().any(is_later)
+    all(followers).any(|it| it.last.is_after(etcd.founding()) && !it.is_covered && !it.is_in_record)
 }
 
 /// Names all that an etcd takes over from, once these followers have passed the [`check`].

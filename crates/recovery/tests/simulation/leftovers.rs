@@ -1,4 +1,4 @@
-//! Four of nine hosts are left running, while the others commit under another hosts file.
+//! Hosts are left running, mostly four of nine, while the others commit under another hosts file.
 
 use warpsim_model::Time;
 use warpsim_recovery::{EtcdCluster, HostId, RunState};
@@ -22,8 +22,17 @@ fn split(world: &World) -> (Vec<HostId>, Vec<HostId>) {
     world.hosts().partition(|host| left.contains(host))
 }
 
-/// The hosts go on with the site's etcd, where two of them miss the last commits. Those two are returned.
 fn commit_elsewhere<'h>(world: &mut World, hosts: &'h [HostId]) -> &'h [HostId] {
+    commit_elsewhere_and(world, hosts, |_, _| {})
+}
+
+/// The hosts go on with the site's etcd, where two of them miss the last commits. Those two are returned.
+/// `then` is given the others, once they have stopped too.
+fn commit_elsewhere_and<'h>(
+    world: &mut World,
+    hosts: &'h [HostId],
+    then: impl FnOnce(&mut World, &[HostId]),
+) -> &'h [HostId] {
     hosts.iter().for_each(|&host| world.crash(host));
     world.cut_off(hosts);
     (world.setup.has_site_etcd, world.site_etcd) = (true, Some(RunState::default()));
@@ -33,6 +42,7 @@ fn commit_elsewhere<'h>(world: &mut World, hosts: &'h [HostId]) -> &'h [HostId] 
     assert!(world.commits_within(120 * SECOND));
     world.run_for(300 * SECOND);
     hosts.iter().for_each(|&host| world.crash(host));
+    then(world, &hosts[2..]);
     (world.setup.has_site_etcd, world.site_etcd) = (false, None);
     world.cuts.clear();
     &hosts[..2]
@@ -76,4 +86,41 @@ fn an_etcd_that_was_left_running_takes_no_commit_of_a_later_hosts_file_back() {
     assert!(world.has_said("takes the disks of 9 hosts"));
     world.boot_all();
     assert!(world.commits_within(600 * SECOND));
+}
+
+#[test]
+fn nor_once_a_host_outside_its_epoch_tells_that_a_launcher_took_over_from_that_file() {
+    let mut world = under_way(Setup { starter: Starter::Launcher, end: Time::MAX, ..Setup::of(9) });
+    let (left, gone) = split(&world);
+    left.iter().for_each(|&host| world.pause(host, 1000 * SECOND));
+    world.setup.starter = Starter::Hand;
+    let behind = commit_elsewhere_and(&mut world, &gone, |world, ahead| {
+        // It makes no commit, so its record stays old.
+        let interval = world.setup.checkpoint_every.replace(1000 * SECOND);
+        world.setup.starter = Starter::Launcher;
+        ahead.iter().for_each(|&host| world.boot(host));
+        world.run_for(60 * SECOND);
+        ahead.iter().for_each(|&host| world.crash(host));
+        world.setup.checkpoint_every = interval;
+    });
+    left.iter().for_each(|host| world.machines[host.index()].paused_until = world.now);
+    behind.iter().for_each(|&host| world.boot(host));
+    world.run_for(60 * SECOND);
+    world.boot_all();
+    assert!(world.commits_within(600 * SECOND));
+}
+
+/// The store stands in for them, so the others need not meet any. But they read it only when an epoch begins.
+#[test]
+#[should_panic(expected = "printed")]
+fn hosts_that_were_all_left_running_heed_a_later_commit_in_their_store() {
+    let setup = Setup { starter: Starter::Hand, has_store: true, end: Time::MAX, ..Setup::of(5) };
+    let (mut first, mut second) = (under_way(setup.clone()), World::new(2, setup));
+    (second.lines, second.store) = (Vec::from_iter(5..10), first.store.clone());
+    second.boot_all();
+    second.run_for(30 * SECOND);
+    assert!(second.promises.announced > first.promises.announced + Time(1000));
+    (first.store, first.promises.announced) = (second.store, second.promises.announced);
+    first.hosts().for_each(|host| first.pause(host, 30 * SECOND));
+    assert!(first.commits_within(120 * SECOND));
 }
