@@ -4,8 +4,8 @@ use warpsim_model::Time;
 use warpsim_recovery::{EtcdCluster, HostId, RunState};
 
 use crate::machine::Sickness;
-use crate::world::{Setup, Starter, World};
-use crate::{SECOND, under_way};
+use crate::world::{STEP, Setup, Starter, World};
+use crate::{SECOND, hosts, under_way};
 
 fn by_hand() -> World {
     under_way(Setup { starter: Starter::Hand, end: Time::MAX, ..Setup::of(9) })
@@ -123,4 +123,27 @@ fn hosts_that_were_all_left_running_heed_a_later_commit_in_their_store() {
     (first.store, first.promises.announced) = (second.store, second.promises.announced);
     first.hosts().for_each(|host| first.pause(host, 30 * SECOND));
     assert!(first.commits_within(120 * SECOND));
+}
+
+/// Launched hosts hold no leases, and their launcher knows only of the lines that launchers have printed.
+#[test]
+#[should_panic(expected = "is printed late")]
+fn a_launch_that_was_left_running_prints_no_line_below_those_of_hosts_started_by_hand() {
+    let setup = Setup { starter: Starter::Launcher, has_site_etcd: true, end: Time::MAX, ..Setup::of(5) };
+    let (mut world, others) = (under_way(setup), hosts([1, 2, 3, 4]));
+    let in_etcd = |world: &World| world.site_etcd.as_ref().unwrap().commit.as_ref().unwrap().time();
+    assert!(world.run_until(10 * SECOND, |world| in_etcd(world) > world.promises.announced));
+    world.pause(HostId(0), 1000 * SECOND);
+    others.iter().for_each(|&host| world.crash(host));
+    world.cut_off(&others);
+    world.run_for(3 * SECOND);
+    world.setup.starter = Starter::Hand;
+    others.iter().for_each(|&host| world.boot(host));
+    assert!(world.commits_within(120 * SECOND) && world.commits_within(120 * SECOND));
+    others.iter().for_each(|&host| world.crash(host));
+    let (before, announced) = (world.launcher_record, world.promises.announced);
+    (world.setup.starter, world.machines[0].paused_until) = (Starter::Launcher, world.now);
+    world.run_for(STEP);
+    let line = world.launcher_record;
+    assert!(line == before || line >= announced, "{line} is printed late, after {announced}");
 }
