@@ -105,16 +105,21 @@ impl Folder {
             own::require(&path, 0)?;
             own::make(&path)?;
             own::require(&path, STORE_LEVELS)?;
-            if is_absent(&path.join(INODE)) {
-                _ = write_atomically(&path, INODE, inode_of(&path)?.as_bytes());
-            }
-            io::Result::Ok(())
+            Self::note_inode(&path)
         };
         match make() {
             Ok(()) => Ok(path),
             Err(error) if own::is_refusal(&error) => Err(Error::BadInput(error.to_string())),
             Err(error) => Err(Error::Other(format!("can't make {}: {error}", path.display()))),
         }
+    }
+
+    /// Leaves the note which shows that a host's or a launcher's folder was not made by a record alone.
+    pub fn note_inode(path: &Path) -> io::Result<()> {
+        if is_absent(&path.join(INODE)) {
+            _ = write_atomically(path, INODE, inode_of(path)?.as_bytes());
+        }
+        Ok(())
     }
 
     /// Makes and locks a host's folder.

@@ -15,7 +15,7 @@ use crate::{Error, FINAL_FILES, write_atomically};
 /// The file that is locked, in a run's folder and in a host's.
 pub const LOCK: &str = ".lock";
 
-/// A host's folder is made with this note of its inode. Unlike a lock or an empty folder, it is in any copy.
+/// A host's or a launcher's folder is made with this note of its inode. Unlike a lock, a secret or an empty folder, it is in any copy.
 pub(crate) const INODE: &str = "inode";
 
 /// It is among the hosts' folders, so that it goes when their commits do.
@@ -37,11 +37,12 @@ pub fn note_removal(out: &Path) -> io::Result<()> {
 /// killed before it looked again. The record is then in a folder that nobody has opened, among only a part of a store.
 pub fn note_unmarked_removal(out: &Path, job: &str, launchers_secret: PathBuf) -> io::Result<()> {
     let hosts = entries_of(&out.join("hosts")).unwrap_or_default().into_iter().map(|host| host.path());
-    let hosts = hosts.filter(|host| is_absent(&host.join(INODE))).map(|host| host.join(LOCK));
+    let hosts = hosts.map(|host| host.join(LOCK));
     // Each of these files is made when its folder is opened.
     let is_remade = |opened: PathBuf| {
         let store = opened.with_file_name(job);
         is_absent(&opened)
+            && is_absent(&opened.with_file_name(INODE))
             && Store::lacks_a_part(&store)
             && Store::last_recorded(&store).is_ok_and(|last| last > Time::ZERO)
     };

@@ -128,6 +128,8 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     if !is_local {
         let folder = directory::of_launcher(out);
         directory::make(&folder)?;
+        warpsim_cluster::Folder::note_inode(&folder)
+            .while_(format_args!("writing in {}", folder.display()))?;
         secret = Secret::kept_in(&directory::secret(out), secret)
             .while_(format_args!("keeping the secret in {}", folder.display()))?;
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {

@@ -88,9 +88,8 @@ fn a_copy_that_has_lost_its_empty_folders_and_its_locks_is_not_taken_for_one_tha
     }
 }
 
-/// This is still open. Only its secret shows that a launcher has opened its folder, and others can't copy that.
+/// Others can't copy the secret.
 #[test]
-#[should_panic(expected = "the copy was refused")]
 fn nor_is_a_copy_of_a_launched_run_that_has_lost_its_secret_too() {
     let (desk, way) = (Desk::new(), "--hosts hosts.txt --launch env --workers 1");
     desk.write("hosts.txt", "127.0.0.1\n");
