@@ -15,9 +15,14 @@ The run or the host then fails, and computes the files again when it is started 
 **Cost.** None. A removal that listed the folder before the verdict had its name, and takes its first file only after the last look, leaves the verdict behind and itself fails. The run was whole by then.
 
 **Checked independently.** A removal is not one step. One that took a single table, or took the tables after the look, still left a result and status 0. Now each table is looked for,
-and again after the rename, which is undone if any file has gone: `a_folder_that_loses_a_table_at_the_last_moment_is_not_left_with_a_result`.
+and again after the rename, which was then undone if any file had gone: `a_folder_that_loses_a_table_at_the_last_moment_is_not_left_with_a_result`.
 
 **Checked independently.** Five hosts shared a folder, and the one that published was paused at its tables, its summary or its result until the others were done. That held, since no file is ever absent as it is replaced.
-But if the user had removed a table meanwhile, the late host took back the result that the others had announced. It now takes back only a file whose name was free just before its rename:
-`a_late_host_takes_back_no_result_that_another_has_published`. A host that is held up at the rename itself, or just after it, still does, and exits with 1. That is open: `nor_does_one_that_is_held_up_just_as_it_renames_its_own`.
+But if the user had removed a table meanwhile, the late host took back the result that the others had announced. It was made to take back only a file whose name was free just before its rename:
+`a_late_host_takes_back_no_result_that_another_has_published`. A host that is held up at the rename itself, or just after it, still did, and exited with 1: `nor_does_one_that_is_held_up_just_as_it_renames_its_own`.
 A rename that replaces nothing would not close it, since others announce a result as soon as they see it, and the second look can't tell who removed the table, or when.
+
+**The last fix.** So the rename is no longer undone (`cluster/src/output.rs`). The first look opens the earlier files, and any that has gone after the rename is copied back from there, with its receipt.
+A folder that had lost `job.json` is marked as removed. Nothing is put back once the output itself has gone or been replaced, and the run exits with 1. An output is taken back only if `job.json` has become another's.
+Tests: that one, `files_that_are_removed_just_as_the_result_gets_its_name_are_put_back` and `but_not_in_a_folder_that_has_been_emptied_since_or_is_another_jobs`.
+It costs an open file for each table. If the copy fails too (a crash, a full disk, or NFS, where a file that another machine removed can't be read), the run fails, and the folder is as if the table had been removed just after the run.

@@ -22,6 +22,7 @@ mod job_hash;
 mod keepers;
 mod memory;
 mod outcome;
+mod output;
 mod parent_death;
 mod peers;
 mod processor_time;
@@ -48,10 +49,10 @@ pub use folder::{Folder, lock};
 pub use host::{Host, StopHandle};
 pub use memory::last_recorded;
 pub use outcome::{Outcome, Publisher, RunStatistics};
+pub use output::{write_output, write_output_after};
 pub use parent_death::die_with_parent;
 pub use publication::{
     FINAL_FILES, PARTIAL, Publication, REPORT, draft_of, drafted_name, write_atomically, write_once,
-    write_output, write_output_after,
 };
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use receipts::{JOB, RECEIPTS, is_written, require_outputs, withdraw_output};

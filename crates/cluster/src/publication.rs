@@ -1,14 +1,14 @@
 //! The files of a run that is over, on their way from one machine's folder to another's.
 
 use std::fs::{self, File};
-use std::io::{self, Cursor, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_store::{entries_of, is_absent, own, sync_and_close, unless_absent};
+use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
 
 use crate::receipts;
 
@@ -118,42 +118,7 @@ pub fn write_once(
     })
 }
 
-/// Writes an output that appears whole or not at all, unless a user's file has its name.
-pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
-    write_output_after(&[], out, name, contents)
-}
-
-/// The same, unless any of the `earlier` files or folders is gone. They are looked for once there is a draft, which a wiped
-/// disk would lose too. So no output appears without its job, and no verdict without its tables. A removal takes one file
-/// after another, and may miss the draft, so they are looked for again once the output has its name.
-pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
-    let require_earlier = || {
-        for name in earlier {
-            if !out.join(name).try_exists()? {
-                return Err(io::Error::new(io::ErrorKind::NotFound, format!("{name} has been removed")));
-            }
-        }
-        Ok(())
-    };
-    let place = |draft: &Path, file: &Path| {
-        require_earlier()?;
-        receipts::issue(out, [(name.into(), Cursor::new(contents))])?;
-        receipts::require_outputs(out, &[name])?;
-        // Another host may have published and announced it, and the user may since have removed a table.
-        let is_new = is_absent(file);
-        fs::rename(draft, file)?;
-        match require_earlier() {
-            Err(gone) if is_new && gone.kind() == io::ErrorKind::NotFound => {
-                fs::remove_file(file).and(Err(gone))
-            }
-            // The first look has seen them, and one that fails does not show that they have gone.
-            _ => Ok(()),
-        }
-    };
-    write_and_place(out, name, |file| file.write_all(contents), place)
-}
-
-fn write_and_place(
+pub(crate) fn write_and_place(
     folder: &Path,
     name: &str,
     fill: impl FnOnce(&mut File) -> io::Result<()>,

@@ -5,6 +5,7 @@
 // The call "wipe" is a sync of a file or a folder, just before which the folder `out` is emptied.
 // The call "lose" is one before which it loses only the table of links, unless it has its result.
 // The calls "late-sync" and "late-rename" wait until another has published the folder `sound` in it, and a table has been removed.
+// The call "result" is the rename of `result.json`, around which the scripts `before-result` and `after-result` are run, if they exist.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -82,6 +83,11 @@ int rename(const char *from, const char *to) {
     if (is_turn("crash")) {
         NEXT(rename)(from, to);
         kill(getpid(), SIGKILL);
+    }
+    if (strstr(to, "/result.json") && is_turn("result")) {
+        if (system("unset LD_PRELOAD; test ! -e before-result || sh before-result")) abort();
+        if (NEXT(rename)(from, to) || system("unset LD_PRELOAD; test ! -e after-result || sh after-result")) abort();
+        return 0;
     }
     if (is_turn("late-rename")) overtake();
     if (!is_turn("rename")) return NEXT(rename)(from, to);

@@ -172,9 +172,39 @@ fn a_late_host_takes_back_no_result_that_another_has_published() {
     assert_anothers_result_stays("late-sync");
 }
 
-/// This is still open.
 #[test]
-#[should_panic(expected = "the result has gone")]
 fn nor_does_one_that_is_held_up_just_as_it_renames_its_own() {
     assert_anothers_result_stays("late-rename");
+}
+
+#[test]
+fn files_that_are_removed_just_as_the_result_gets_its_name_are_put_back() {
+    let (desk, run) = (desk(), "run design.toml --sequential --out out");
+    desk.call(run).ends_with(0, "");
+    let sound = outputs(&desk);
+    for (removed, is_marked) in
+        [("out/tables/links.parquet", false), ("out/tables out/run.json", false), ("out/*", true)]
+    {
+        desk.shell("rm -r out");
+        desk.write("before-result", &format!("rm -r {removed}"));
+        call_with_fault(&desk, run, ("result", ""), 1).expect("it has a result").ends_with(0, "");
+        assert!(outputs(&desk) == sound, "{removed}");
+        assert_eq!(desk.path("out/hosts/remade").exists(), is_marked, "{removed}");
+        // Each has its receipt.
+        desk.call(run).ends_with(0, "");
+    }
+}
+
+#[test]
+fn but_not_in_a_folder_that_has_been_emptied_since_or_is_another_jobs() {
+    let (desk, run) = (desk(), "run design.toml --sequential --out out");
+    desk.write("after-result", "rm -r out/*");
+    call_with_fault(&desk, run, ("result", ""), 1).expect("it has a result").ends_with(1, "has been removed");
+    assert_eq!(outputs(&desk).len(), 0);
+
+    desk.run(&format!("--sequential --out other --until 5us {RECORDS}"));
+    desk.shell("rm -r out after-result");
+    desk.write("before-result", "rm -r out/*; cp other/job.json out");
+    call_with_fault(&desk, run, ("result", ""), 1).expect("it has a result").ends_with(1, "has been removed");
+    assert_eq!(outputs(&desk).len(), 1);
 }

@@ -1,0 +1,106 @@
+//! Giving an output its name, in a folder that may be losing its files.
+//!
+//! Hosts that share a folder announce a verdict as soon as they see it, so a job's output is never taken back from it. If the
+//! files that it stands on have gone by the time it has its name, they are put back instead.
+
+use std::fs::{self, File};
+use std::io::{self, Cursor, Seek, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use warpsim_store::{is_absent, own, unless_absent};
+
+use crate::job_hash;
+use crate::publication::{TABLES, write_and_place, write_once};
+use crate::receipts::{self, JOB};
+use crate::removal::note_removal;
+
+/// Writes an output that appears whole or not at all, unless a user's file has its name.
+pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    write_output_after(&[], out, name, contents)
+}
+
+/// The same, unless any of the `earlier` files is gone. They are opened once there is a draft, which a wiped disk would lose
+/// too. So no output appears without its job, and no verdict without its tables. A removal takes one file after another, and
+/// may miss the draft, so they are looked for again once the output has its name.
+pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    let place = |draft: &Path, file: &Path| {
+        let open =
+            |&name| Ok((name, unless_absent(own::open(&out.join(name)))?.ok_or_else(|| removed(name))?));
+        let earlier = earlier.iter().map(open).collect::<io::Result<_>>()?;
+        let output = Output { out, name, file: own::open(draft)?, earlier };
+        receipts::issue(out, [(name.into(), Cursor::new(contents))])?;
+        receipts::require_outputs(out, &[name])?;
+        fs::rename(draft, file)?;
+        // They have just been seen, and a look that fails does not show that they have gone.
+        if output.first_missing().is_some() { output.put_back_earlier() } else { Ok(()) }
+    };
+    write_and_place(out, name, |file| file.write_all(contents), place)
+}
+
+fn removed(name: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, format!("{name} has been removed"))
+}
+
+/// An output and the files before it. They are open, so they can be read though they lose their names.
+struct Output<'a> {
+    out: &'a Path,
+    name: &'a str,
+    file: File,
+    earlier: Vec<(&'a str, File)>,
+}
+
+impl Output<'_> {
+    fn first_missing(&self) -> Option<&str> {
+        self.earlier.iter().map(|&(name, _)| name).find(|name| is_absent(&self.out.join(name)))
+    }
+
+    /// Each copy is checked once it has a draft, so none lands in a folder that has been wiped since.
+    fn put_back_earlier(&self) -> io::Result<()> {
+        let (out, job) = (self.out, self.earlier.iter().find(|(name, _)| *name == JOB));
+        let copy = |mut from: &File, to: &mut File| {
+            from.rewind()?;
+            io::copy(&mut from, to)?;
+            self.require_in_place()
+        };
+        self.require_in_place()?;
+        if let Some((_, job)) = job {
+            if is_absent(&out.join(JOB)) {
+                note_removal(out)?;
+                write_once(out, JOB, |to| copy(job, to))?;
+            }
+            if job_hash::of_file(own::open(&out.join(JOB))?)? != job_hash::of_file(rewound(job)?)? {
+                // Its receipt is not that job's, so nobody announces it here.
+                self.require_in_place().and_then(|()| fs::remove_file(out.join(self.name)))?;
+                return Err(removed(JOB));
+            }
+        }
+        // The removal may have taken the receipts too.
+        let outputs = self.earlier.iter().filter(|(name, _)| *name != JOB);
+        let all = outputs.clone().map(|(name, file)| (name.into(), file));
+        receipts::issue(out, all.chain([(self.name.into(), &self.file)]))?;
+        for (name, file) in outputs.filter(|(name, _)| is_absent(&out.join(name))) {
+            let is_table = Path::new(name).starts_with(TABLES);
+            let place = |draft: &Path, first_step: &Path| {
+                let folder = if is_table { first_step } else { out };
+                own::make(folder)?;
+                receipts::require_outputs(out, &[name])?;
+                fs::rename(draft, out.join(name))?;
+                File::open(folder)?.sync_all()
+            };
+            write_and_place(out, if is_table { TABLES } else { name }, |to| copy(file, to), place)?;
+        }
+        self.first_missing().map_or(Ok(()), |name| Err(removed(name)))
+    }
+
+    /// Fails if the output has been removed too, or replaced. The folder is then no longer this writer's to mend.
+    fn require_in_place(&self) -> io::Result<()> {
+        let found = unless_absent(fs::symlink_metadata(self.out.join(self.name)))?;
+        let is_in_place = found.map(|found| found.ino()) == Some(self.file.metadata()?.ino());
+        if is_in_place { Ok(()) } else { Err(removed(self.first_missing().unwrap_or(self.name))) }
+    }
+}
+
+fn rewound(mut file: &File) -> io::Result<File> {
+    file.rewind().and_then(|()| file.try_clone())
+}
