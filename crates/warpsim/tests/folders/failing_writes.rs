@@ -208,3 +208,39 @@ fn but_not_in_a_folder_that_has_been_emptied_since_or_is_another_jobs() {
     call_with_fault(&desk, run, ("result", ""), 1).expect("it has a result").ends_with(1, "has been removed");
     assert_eq!(outputs(&desk).len(), 1);
 }
+
+/// This is still open.
+#[test]
+#[should_panic(expected = "the edit was lost")]
+fn putting_a_file_back_gives_no_receipt_to_one_that_the_user_has_edited() {
+    let (desk, run) = (desk(), "run design.toml --sequential --out out");
+    desk.write("before-result", "echo mine > out/summary.txt; rm out/tables/links.parquet");
+    call_with_fault(&desk, run, ("result", ""), 1).expect("it has a result").ends_with(0, "");
+    desk.shell("rm out/result.json");
+    let again = desk.call(run);
+    assert!(desk.read("out/summary.txt") == "mine\n", "the edit was lost");
+    again.ends_with(2, "in the way");
+}
+
+/// This is still open.
+#[test]
+#[should_panic(expected = "the old run's result")]
+fn nothing_is_put_back_in_a_folder_where_the_same_job_has_been_started_afresh() {
+    let (desk, host) = (desk(), "host design.toml --hosts hosts.txt --index 0 --workers 1 --json --out out");
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.write("before-result", &format!("rm -r out/*; '{WARPSIM}' {host} --until 5us"));
+    call_with_fault(&desk, host, ("result", ""), 1).expect("it has a result").ends_with(1, "");
+    assert!(!desk.path("out/result.json").exists(), "the new folder has the old run's result");
+    assert_eq!(desk.run("--sequential --out out --until 5us").times("commit").last(), Some(&5));
+}
+
+/// This is still open.
+#[test]
+#[should_panic(expected = "the link was followed")]
+fn no_table_is_put_back_through_a_link() {
+    let (desk, run) = (desk(), "run design.toml --sequential --out out");
+    desk.write("before-result", "rm -r out/tables; mkdir elsewhere; ln -s ../elsewhere out/tables");
+    let finished = call_with_fault(&desk, run, ("result", ""), 1).expect("it has a result");
+    assert!(desk.files("elsewhere").is_empty(), "the link was followed");
+    finished.ends_with(1, "is a link");
+}
