@@ -40,3 +40,5 @@ A copy that had lost its empty folders and its hosts' locks looked the same, and
 **Checked independently.** Folders, their contents or their `hosts` were removed under plain and launched runs, and each was marked. A removal takes `inode` with the lock.
 The refusal of that copy was wrong, since a run that is past its `--until` should print its last commit, and a colleague can't copy the secret.
 Now the launcher's folder is made with an `inode` note too: `nor_is_a_copy_of_a_launched_run_that_has_lost_its_secret_too`.
+
+**Checked independently.** Another user copied a launched run from a group's folder, without its secret and its empty folders. The copy answered an earlier `--until`, and ran to its end. The launcher's note held.
