@@ -31,3 +31,4 @@ It costs an open file for each table. If the copy fails too (a crash, a full dis
 A folder that was removed or moved just after the rename stayed away, and no other user's link or folder was written to. Three things broke that had not before: an edited output got a receipt and was later written over (L13),
 a folder that had been emptied and given to the same job afresh got the old run's files (W3), and tables were put back through the user's own link (S2).
 Tests: `putting_a_file_back_gives_no_receipt_to_one_that_the_user_has_edited`, `nothing_is_put_back_in_a_folder_where_the_same_job_has_been_started_afresh` and `no_table_is_put_back_through_a_link`.
+Now only a file that is put back gets a receipt, `tables` may be no link, and an output that has no receipt is taken back from a folder whose `job.json` is a new file. A file that stays while the removal takes its receipt is then taken for the user's, as before.

@@ -65,25 +65,34 @@ impl Output<'_> {
         };
         self.require_in_place()?;
         if let Some((_, job)) = job {
-            if is_absent(&out.join(JOB)) {
+            let is_lost = is_absent(&out.join(JOB));
+            if is_lost {
                 note_removal(out)?;
                 write_once(out, JOB, |to| copy(job, to))?;
             }
-            if job_hash::of_file(own::open(&out.join(JOB))?)? != job_hash::of_file(rewound(job)?)? {
-                // Its receipt is not that job's, so nobody announces it here.
+            // A run of the same job may have begun afresh here, and be meant to stop earlier.
+            let found = own::open(&out.join(JOB))?;
+            let is_claimed_anew = !is_lost && found.metadata()?.ino() != job.metadata()?.ino();
+            if (is_claimed_anew && !receipts::is_written(out, self.name)?)
+                || job_hash::of_file(found)? != job_hash::of_file(rewound(job)?)?
+            {
+                // It has no receipt of that run's, so nobody announces it here.
                 self.require_in_place().and_then(|()| fs::remove_file(out.join(self.name)))?;
                 return Err(removed(JOB));
             }
         }
-        // The removal may have taken the receipts too.
-        let outputs = self.earlier.iter().filter(|(name, _)| *name != JOB);
-        let all = outputs.clone().map(|(name, file)| (name.into(), file));
-        receipts::issue(out, all.chain([(self.name.into(), &self.file)]))?;
-        for (name, file) in outputs.filter(|(name, _)| is_absent(&out.join(name))) {
+        // The removal may have taken the receipts too. A file that is still there gets none, since it may be the user's.
+        receipts::issue(out, [(self.name.into(), &self.file)])?;
+        for (name, file) in self.earlier.iter().filter(|(name, _)| *name != JOB && is_absent(&out.join(name)))
+        {
+            receipts::issue(out, [(name.into(), file)])?;
             let is_table = Path::new(name).starts_with(TABLES);
             let place = |draft: &Path, first_step: &Path| {
                 let folder = if is_table { first_step } else { out };
-                own::make(folder)?;
+                if is_table {
+                    own::require(folder, 0)?;
+                    own::make(folder)?;
+                }
                 receipts::require_outputs(out, &[name])?;
                 fs::rename(draft, out.join(name))?;
                 File::open(folder)?.sync_all()

@@ -209,9 +209,7 @@ fn but_not_in_a_folder_that_has_been_emptied_since_or_is_another_jobs() {
     assert_eq!(outputs(&desk).len(), 1);
 }
 
-/// This is still open.
 #[test]
-#[should_panic(expected = "the edit was lost")]
 fn putting_a_file_back_gives_no_receipt_to_one_that_the_user_has_edited() {
     let (desk, run) = (desk(), "run design.toml --sequential --out out");
     desk.write("before-result", "echo mine > out/summary.txt; rm out/tables/links.parquet");
@@ -222,9 +220,7 @@ fn putting_a_file_back_gives_no_receipt_to_one_that_the_user_has_edited() {
     again.ends_with(2, "in the way");
 }
 
-/// This is still open.
 #[test]
-#[should_panic(expected = "the old run's result")]
 fn nothing_is_put_back_in_a_folder_where_the_same_job_has_been_started_afresh() {
     let (desk, host) = (desk(), "host design.toml --hosts hosts.txt --index 0 --workers 1 --json --out out");
     desk.write("hosts.txt", "127.0.0.1\n");
@@ -234,9 +230,7 @@ fn nothing_is_put_back_in_a_folder_where_the_same_job_has_been_started_afresh() 
     assert_eq!(desk.run("--sequential --out out --until 5us").times("commit").last(), Some(&5));
 }
 
-/// This is still open.
 #[test]
-#[should_panic(expected = "the link was followed")]
 fn no_table_is_put_back_through_a_link() {
     let (desk, run) = (desk(), "run design.toml --sequential --out out");
     desk.write("before-result", "rm -r out/tables; mkdir elsewhere; ln -s ../elsewhere out/tables");
