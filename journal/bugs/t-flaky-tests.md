@@ -24,3 +24,6 @@ The least counts were 1,194 stolen tasks and one block cut afresh (`stealing.rs`
 **Checked independently.** The block's margin is wide, and its test stays. One is the whole count, since the hot group is split once, so the margin is in how soon that is. The test sends 4,000 messages from each endpoint.
 With 100 or 400 the group was split in all of 120 runs on two cores, at a load of over 600, and with 40 in 108 of 120 runs on one to four. By reading, the scheduler can put the split off only a little: a review falls due
 by counts of events, two hot groups never make four workers' rounds even, and measured times only move cost from one block to another.
+
+**The tutorial again.** At a load of about 220, its run on three hosts once also said that it was going on with two. The logs were lost with the folder, and 589 more runs at that load did not do it.
+A host that is 5 s late at the start gives just that output, rightly. The test now passes over that one notice if a host's log has an epoch that lacks a host, and demands what it did otherwise.

@@ -1,6 +1,7 @@
 //! The program does what `docs/tutorial-model.md` says.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use serde_json::Value;
@@ -8,6 +9,14 @@ use tempfile::TempDir;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_queue-lock");
 const TUTORIAL: &str = include_str!("../../../docs/tutorial-model.md");
+const SHORT_HANDED: &str = "going on with 2 of 3 hosts;";
+
+/// Whether some host's log has an epoch without all three.
+fn has_lacked_a_host(out: &Path) -> bool {
+    let log = |host| fs::read_to_string(out.join(format!("hosts/{host}/log"))).unwrap_or_default();
+    let lacks_one = |line: &str| line.contains("starting an epoch") && !line.ends_with("members=[0, 1, 2]");
+    (0..3).any(|host| log(host).lines().any(lacks_one))
+}
 
 struct Run {
     status: Option<i32>,
@@ -25,7 +34,9 @@ impl Run {
         let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
         // A host that looks for one that has yet to start may find another run's on its ports, and rightly says so.
         let is_ours = |line: &&str| !line.contains(", in whose place a stranger answers at 127.0.0.1:");
-        let stderr = stderr.split_inclusive('\n').filter(is_ours).collect();
+        // On a busy machine a host may be too late for an epoch, and the others rightly say that too.
+        let is_excused = |line: &&str| line.starts_with(SHORT_HANDED) && has_lacked_a_host(out.path());
+        let stderr = stderr.split_inclusive('\n').filter(|line| is_ours(line) && !is_excused(line)).collect();
         Self { status: output.status.code(), stdout, stderr, out }
     }
 
