@@ -112,6 +112,26 @@ async fn a_host_does_not_listen_beside_a_copy_of_itself() {
     assert!(matches!(pair.mesh(1, "a").network.bind().await, Err(BindError::Duplicate(_))));
 }
 
+/// This is still open. The other hosts of a run that is starting wait 5 s for one more.
+#[tokio::test]
+#[should_panic(expected = "the host was late")]
+async fn a_stranger_that_hangs_up_slowly_on_a_later_port_does_not_make_a_host_late() {
+    let pair = Pair::new();
+    let host = &pair.hosts[HostId(1)];
+    let stranger = tokio::net::TcpListener::bind(host.name.with_port(host.ports[1])).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok(_caller) = stranger.accept().await {
+            tokio::time::sleep(Duration::from_millis(1300)).await;
+        }
+    });
+    // On a busy machine the stranger may hang up so late that it is taken for a silent one.
+    for _ in 0..8 {
+        let (network, began) = (pair.mesh(1, "a").network, std::time::Instant::now());
+        network.bind().await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(5), "the host was late");
+    }
+}
+
 #[tokio::test]
 async fn strangers_who_say_nothing_or_nonsense_keep_nobody_out() {
     let pair = Pair::new();

@@ -238,3 +238,38 @@ fn no_table_is_put_back_through_a_link() {
     assert!(desk.files("elsewhere").is_empty(), "the link was followed");
     finished.ends_with(1, "is a link");
 }
+
+/// This is still open.
+#[test]
+#[should_panic(expected = "the edit was lost")]
+fn a_result_that_is_edited_as_files_are_put_back_gets_no_receipt() {
+    let (desk, run) = (desk(), "run design.toml --sequential --out out");
+    desk.write("before-result", "rm -r out/tables");
+    desk.write("after-result", "echo mine >> out/result.json");
+    call_with_fault(&desk, run, ("result", ""), 1).expect("it has a result");
+    desk.call(run);
+    assert!(desk.read("out/result.json").ends_with("mine\n"), "the edit was lost");
+}
+
+/// This is still open.
+#[test]
+#[should_panic(expected = "the old run's result")]
+fn a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result() {
+    let (desk, host) = (desk(), "host design.toml --hosts hosts.txt --index 0 --workers 1 --json --out out");
+    desk.write("hosts.txt", "127.0.0.1\n");
+    let removal = "rm -r out/hosts out/tables out/*.json out/*.txt";
+    desk.write("before-result", &format!("{removal}; '{WARPSIM}' {host} --until 5us"));
+    call_with_fault(&desk, host, ("result", ""), 1).expect("it has a result");
+    assert!(!desk.path("out/result.json").exists(), "the new folder has the old run's result");
+}
+
+/// This is still open.
+#[test]
+#[should_panic(expected = "the link was followed")]
+fn no_receipt_is_put_back_through_a_link() {
+    let (desk, run) = (desk(), "run design.toml --sequential --out out");
+    let link = "mkdir elsewhere; ln -s ../elsewhere out/warpsim-receipts";
+    desk.write("before-result", &format!("rm -r out/tables out/warpsim-receipts; {link}"));
+    call_with_fault(&desk, run, ("result", ""), 1).expect("it has a result");
+    assert!(desk.files("elsewhere").is_empty(), "the link was followed");
+}
