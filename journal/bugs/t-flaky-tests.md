@@ -31,3 +31,5 @@ A host that is 5 s late at the start gives just that output, rightly. The test n
 **Checked independently.** The old test was wrong, but the cause was hardly a late start: a host that is held up for 5 s, at its birth or at its ports, adds a line "waiting for", and the failure had none.
 A leader that is paused for 1 s in the first epoch gives just the failure's output, since hosts are suspected after 0.5 s and its successor names no cause. Whether load alone kept it silent can't be told without the logs.
 The new test demands the same status, report and result, and still fails on that notice if every epoch had all three hosts. [Holders of ports](s3-strangers-hold-ports.md) can make a host late, but with that other line.
+
+The same pause of either other host still failed the test, by the true line "recovering, because of host 1: it does not answer". That is now passed over too, if a host's log has a second epoch.

@@ -18,6 +18,13 @@ fn has_lacked_a_host(out: &Path) -> bool {
     (0..3).any(|host| log(host).lines().any(lacks_one))
 }
 
+/// Whether this line says that a host has fallen silent, and some host's log has a second epoch.
+fn tells_of_a_recovery(line: &str, out: &Path) -> bool {
+    let log = |host| fs::read_to_string(out.join(format!("hosts/{host}/log"))).unwrap_or_default();
+    (0..3).any(|host| line == format!("recovering, because of host {host}: it does not answer\n"))
+        && (0..3).any(|host| log(host).matches("starting an epoch").count() > 1)
+}
+
 struct Run {
     status: Option<i32>,
     stdout: String,
@@ -35,7 +42,10 @@ impl Run {
         // A host that looks for one that has yet to start may find another run's on its ports, and rightly says so.
         let is_ours = |line: &&str| !line.contains(", in whose place a stranger answers at 127.0.0.1:");
         // On a busy machine a host may be too late for an epoch, and the others rightly say that too.
-        let is_excused = |line: &&str| line.starts_with(SHORT_HANDED) && has_lacked_a_host(out.path());
+        let is_excused = |line: &&str| {
+            line.starts_with(SHORT_HANDED) && has_lacked_a_host(out.path())
+                || tells_of_a_recovery(line, out.path())
+        };
         let stderr = stderr.split_inclusive('\n').filter(|line| is_ours(line) && !is_excused(line)).collect();
         Self { status: output.status.code(), stdout, stderr, out }
     }
