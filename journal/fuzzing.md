@@ -80,6 +80,15 @@ Then each ran for four minutes on b2edf60, from the corpus of those earlier runs
 | `hosts` | 1,726,692 | `store` | 163,640 |
 | `link` | 76,040 | `traces` | 509,753 |
 
+## After the round of fixes
+
+Ten minutes of each found two things.
+
+- `frames`: [an impossible event that comes twice](bugs/event-that-comes-twice.md), which no sound host sends.
+- `scenario` ran into its limit of 30 s on an Ethernet dragonfly with four groups of 8,192 routers. That is no hang, but 134 million links.
+  `check` ends, and rightly refuses its buffers, after 88 s; d49f008 took 6.6 s. The time goes to [the search for the longest path](bugs/n6-base-round-trip.md), and is recorded as a cost of that fix.
+  The fuzzer's limit stays, so it may find such a network again.
+
 ## What is not reached
 
 - Cuts are no finer than the lookahead. A model whose seams are finite, but longer than its whole run, has no checkpoint.

@@ -11,5 +11,7 @@ but may fall short in a large irregular graph.
 **Test.** `the_base_round_trip_is_that_of_the_longest_path` in `ethernet_nics.rs`.
 
 **Cost.** Default windows, queues and timeouts grow where the path was missed. Building a fabric takes a few searches more.
+Each asks for a router's next hops at many of its links, which is slow where those are thousands of ports. For a dragonfly of four groups, `check` went from 0.03 s to 0.09 s
+with 512 routers in each, from 0.4 s to 2.4 s with 2,048, and from 6.6 s to 88 s with 8,192.
 
 **Checked independently.** Lone flows in six topologies and in small random graphs. Nothing broke. Large irregular graphs were not tried.

@@ -6,7 +6,7 @@ use peer::{Peer, first_entries, frame_of_report};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::gvt::{Grid, Report};
 use warpsim_engine::partition::{ClusterShape, Partition};
-use warpsim_engine::worker::{BadInput, Checkpoint, NoPeers, Options, Pool, Shard, Step, Worker};
+use warpsim_engine::worker::{BadInput, Checkpoint, NoPeers, Optimism, Options, Pool, Shard, Step, Worker};
 use warpsim_engine::{Entry, Malformed};
 use warpsim_model::kernel::{Counters, Envelope, Key, Neighbours};
 use warpsim_model::{
@@ -51,8 +51,8 @@ impl Model for Pair {
         }
     }
 
-    fn handle(&self, (): &mut (), _: &Flag, _: &mut Context<Self>) -> Result<(), Impossible> {
-        Ok(())
+    fn handle(&self, (): &mut (), flag: &Flag, _: &mut Context<Self>) -> Result<(), Impossible> {
+        if flag.0 { Ok(()) } else { Err(Impossible::new(format_args!("the flag is down"))) }
     }
 }
 
@@ -167,4 +167,22 @@ fn shards_whose_statistics_cannot_be_added_up_are_refused() {
         steps.find(|step| !matches!(step, Ok(Step::Worked(_)))).unwrap().is_ok()
     };
     assert!(can_resume(100) && !can_resume(u64::MAX));
+}
+
+/// The first copy fails for good, with no state saved, and the second must not undo that.
+#[test]
+#[should_panic(expected = "state is saved before the first step that can be undone")]
+fn an_impossible_event_that_comes_twice_is_refused() {
+    let options = Options { optimism: Optimism::Unbounded, ..Options::default() };
+    let (pool, mut peer) = (peer::pool(&Pair, 0, &options), Peer::default());
+    let (mut worker, event) = (Worker::new(&Pair, &pool, 0, None), sound_event().map(|_| Flag(false)));
+    let report = |floor| frame_of_report(&Report { floor, last_real: event.key, ..Report::EMPTY });
+    let copies = [(); 2].map(|()| peer.frame_of(&[Entry::Event(event)]));
+    let reports = [Key::ZERO, Key::ZERO, event.key, event.key].map(report);
+    let outcome = copies.into_iter().chain(reports).try_for_each(|frame| {
+        peer.inbox.push_back(frame);
+        // The worker has work for as long as both copies are there.
+        (0..100).try_for_each(|_| worker.step(&mut peer, false).map(drop))
+    });
+    assert!(matches!(outcome, Err(BadInput::Frame(_))), "{outcome:?}");
 }
