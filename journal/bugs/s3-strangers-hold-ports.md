@@ -48,4 +48,4 @@ The hand-made hello of `no_port_answers_another_secret_no_certificate_or_plain_t
 
 **Checked independently.** Asking all 16 ports has a cost, since a holder of any of them now delays a host, and not only one of the first. Three hosts reach their first epoch in 0.1 to 0.3 s, as before, and in 0.4 s beside another run.
 With a holder whose queue is full they take 1.1 s, and with a silent one 2.2 s. One that hangs up after 1.5 s is dialled four times, and the run began without that host in 4 of 4 tries, and in none before.
-That is open, and wants one time limit for the whole probe: `a_stranger_that_hangs_up_slowly_on_a_later_port_does_not_make_a_host_late`.
+The whole probe now has one limit, of 2 s (`a_stranger_that_hangs_up_slowly_on_a_later_port_does_not_make_a_host_late`). That mend has had no check of its own.

@@ -26,7 +26,7 @@ With 100 or 400 the group was split in all of 120 runs on two cores, at a load o
 by counts of events, two hot groups never make four workers' rounds even, and measured times only move cost from one block to another.
 
 **The tutorial again.** At a load of about 220, its run on three hosts once also said that it was going on with two. The logs were lost with the folder, and 589 more runs at that load did not do it.
-A host that is 5 s late at the start gives just that output, rightly. The test now passes over that one notice if a host's log has an epoch that lacks a host, and demands what it did otherwise.
+A host that falls behind rightly causes that notice. The test now passes over that one notice if a host's log has an epoch that lacks a host, and demands what it did otherwise.
 
 **Checked independently.** The old test was wrong, but the cause was hardly a late start: a host that is held up for 5 s, at its birth or at its ports, adds a line "waiting for", and the failure had none.
 A leader that is paused for 1 s in the first epoch gives just the failure's output, since hosts are suspected after 0.5 s and its successor names no cause. Whether load alone kept it silent can't be told without the logs.

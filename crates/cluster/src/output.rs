@@ -33,7 +33,7 @@ pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[
         receipts::require_outputs(out, &[name])?;
         fs::rename(draft, file)?;
         // They have just been seen, and a look that fails does not show that they have gone.
-        if output.first_missing().is_some() { output.put_back_earlier() } else { Ok(()) }
+        if output.first_missing().is_some() { output.put_back_earlier(contents) } else { Ok(()) }
     };
     write_and_place(out, name, |file| file.write_all(contents), place)
 }
@@ -56,7 +56,7 @@ impl Output<'_> {
     }
 
     /// Each copy is checked once it has a draft, so none lands in a folder that has been wiped since.
-    fn put_back_earlier(&self) -> io::Result<()> {
+    fn put_back_earlier(&self, contents: &[u8]) -> io::Result<()> {
         let (out, job) = (self.out, self.earlier.iter().find(|(name, _)| *name == JOB));
         let copy = |mut from: &File, to: &mut File| {
             from.rewind()?;
@@ -82,7 +82,8 @@ impl Output<'_> {
             }
         }
         // The removal may have taken the receipts too. A file that is still there gets none, since it may be the user's.
-        receipts::issue(out, [(self.name.into(), &self.file)])?;
+        own::require(&out.join(receipts::RECEIPTS), 0)?;
+        receipts::issue(out, [(self.name.into(), Cursor::new(contents))])?;
         for (name, file) in self.earlier.iter().filter(|(name, _)| *name != JOB && is_absent(&out.join(name)))
         {
             receipts::issue(out, [(name.into(), file)])?;

@@ -60,9 +60,10 @@ impl Network {
         let (port, listener) = free.ok_or_else(|| BindError::InUse(host.name.with_port(host.ports[0])))?;
         // A copy may be on a later port, if this one was held when that started.
         held.extend(host.ports.iter().skip(held.len() + 1));
-        // The holders are asked together, since each may be silent.
+        // The holders are asked together, since each may be silent. One that keeps hanging up gets no longer than that.
         let find_copy = async |&port: &u16| {
-            self.dial_port(self.me, port, Channel::Control, PROBE_TIMEOUT).await.ok().map(|_| port)
+            let probe = self.dial_port(self.me, port, Channel::Control, PROBE_TIMEOUT);
+            timeout(PROBE_TIMEOUT * 2, probe).await.ok()?.ok().map(|_| port)
         };
         if let Some(port) =
             join_all(held.iter().take(MOST_PROBES).map(find_copy)).await.into_iter().flatten().next()

@@ -112,9 +112,8 @@ async fn a_host_does_not_listen_beside_a_copy_of_itself() {
     assert!(matches!(pair.mesh(1, "a").network.bind().await, Err(BindError::Duplicate(_))));
 }
 
-/// This is still open. The other hosts of a run that is starting wait 5 s for one more.
+/// The other hosts of a run that is starting wait 5 s for one more.
 #[tokio::test]
-#[should_panic(expected = "the host was late")]
 async fn a_stranger_that_hangs_up_slowly_on_a_later_port_does_not_make_a_host_late() {
     let pair = Pair::new();
     let host = &pair.hosts[HostId(1)];

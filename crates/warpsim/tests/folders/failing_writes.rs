@@ -239,9 +239,7 @@ fn no_table_is_put_back_through_a_link() {
     finished.ends_with(1, "is a link");
 }
 
-/// This is still open.
 #[test]
-#[should_panic(expected = "the edit was lost")]
 fn a_result_that_is_edited_as_files_are_put_back_gets_no_receipt() {
     let (desk, run) = (desk(), "run design.toml --sequential --out out");
     desk.write("before-result", "rm -r out/tables");
@@ -263,9 +261,7 @@ fn a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result() {
     assert!(!desk.path("out/result.json").exists(), "the new folder has the old run's result");
 }
 
-/// This is still open.
 #[test]
-#[should_panic(expected = "the link was followed")]
 fn no_receipt_is_put_back_through_a_link() {
     let (desk, run) = (desk(), "run design.toml --sequential --out out");
     let link = "mkdir elsewhere; ln -s ../elsewhere out/warpsim-receipts";
