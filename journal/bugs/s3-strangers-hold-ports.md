@@ -48,4 +48,7 @@ The hand-made hello of `no_port_answers_another_secret_no_certificate_or_plain_t
 
 **Checked independently.** Asking all 16 ports has a cost, since a holder of any of them now delays a host, and not only one of the first. Three hosts reach their first epoch in 0.1 to 0.3 s, as before, and in 0.4 s beside another run.
 With a holder whose queue is full they take 1.1 s, and with a silent one 2.2 s. One that hangs up after 1.5 s is dialled four times, and the run began without that host in 4 of 4 tries, and in none before.
-The whole probe now has one limit, of 2 s (`a_stranger_that_hangs_up_slowly_on_a_later_port_does_not_make_a_host_late`). That mend has had no check of its own.
+The whole probe now has one limit, of 2 s (`a_stranger_that_hangs_up_slowly_on_a_later_port_does_not_make_a_host_late`).
+
+**Checked independently.** On real processes a second copy was kept out by a first that was paused for 1 or 1.7 s, flooded, both, on a later port, or behind a stranger that hangs up slowly.
+Where no port is named, one that is paused for 2.6 s lets it in, as it did before. By the code, the limit also misses a first copy that hangs up on the probe and answers the next try over 2 s after the first began. No trial did that.

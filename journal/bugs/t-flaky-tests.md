@@ -33,3 +33,6 @@ A leader that is paused for 1 s in the first epoch gives just the failure's outp
 The new test demands the same status, report and result, and still fails on that notice if every epoch had all three hosts. [Holders of ports](s3-strangers-hold-ports.md) can make a host late, but with that other line.
 
 The same pause of either other host still failed the test, by the true line "recovering, because of host 1: it does not answer". That is now passed over too, if a host's log has a second epoch.
+
+**Checked independently.** Six undisturbed runs had one epoch in each log, so nothing more is passed over there. A pause of 1 s of host 1 or 2 gives only the two excused lines, and killing either gives lines that still fail the test.
+It is looser in one way: any recovery makes a second epoch, so the test can't tell a host that was silent from one that was wrongly suspected.

@@ -33,8 +33,11 @@ a folder that had been emptied and given to the same job afresh got the old run'
 Tests: `putting_a_file_back_gives_no_receipt_to_one_that_the_user_has_edited`, `nothing_is_put_back_in_a_folder_where_the_same_job_has_been_started_afresh` and `no_table_is_put_back_through_a_link`.
 Now only a file that is put back gets a receipt, `tables` may be no link, and an output that has no receipt is taken back from a folder whose `job.json` is a new file. A file that stays while the removal takes its receipt is then taken for the user's, as before.
 
-**Checked independently.** Twelve removals and swaps at the rename, on real processes. Those three hold, as do a copied `job.json`, a fresh run that has finished, and a file or a dangling link in a table's way. It found three cousins. The first and the last are mended, with no check of their own, and the second is open:
+**Checked independently.** Twelve removals and swaps at the rename, on real processes. Those three hold, as do a copied `job.json`, a fresh run that has finished, and a file or a dangling link in a table's way. It found three cousins. The first and the last are mended, and the second is open:
 
 - A `result.json` that is edited in place got a receipt, since that was made from the open file and not from what was written. The edit was then lost: `a_result_that_is_edited_as_files_are_put_back_gets_no_receipt`.
 - If the removal spares the receipts, a fresh run's folder still keeps the old result, as it always did: `a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result`.
 - Receipts were put back through the user's own link: `no_receipt_is_put_back_through_a_link`.
+
+**Checked independently.** Both mends held in eight removals and swaps, each in a plain folder, a group's folder and one behind the user's link. Files are put back though `warpsim-receipts` has gone or is empty, and an edited result stays.
+With a link in its place nothing is made through it: the run fails and names the link, and leaves `result.json` without the removed tables.
