@@ -2,6 +2,8 @@
 
 These fixes change some results, and so raised the version from 23. Only the last two move figures and digests, and no kept result has a graph or Ethernet.
 
+The four kept results were run again with `--sequential` on `b5d9d73`, and are the same bytes. The model's later fixes concern only Ethernet.
+
 | fix | what moves |
 | --- | --- |
 | [N2](bugs/n2-idle-network-called-saturated.md), short overloads | A stream of up to 100 messages from each source gains `not_steady` if the load on its busiest link is within chance of all that it can carry, or its hosts can't keep up. The text about queues that have not settled changes. |
