@@ -33,11 +33,12 @@ fn large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing() {
     site.unleash();
     (0..5).for_each(|host| site.start(host));
     (0..5).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
-    let account = json_in(&site.disk(0).join("run.json")).unwrap();
-    // The leader does not count on a host that is relieved, so the fourth stands in for it.
+    // The leader does not count on a host that is relieved, so the fourth stands in for it. If that is host 0, it may
+    // still have published by itself, and then only the others' accounts say so.
+    let accounts = (0..3).map(|host| json_in(&site.disk(host).join("run.json")).unwrap());
+    let relieved = Vec::from_iter(accounts.flat_map(|it| it["relieved_hosts"].as_array().unwrap().clone()));
     let is_among_the_first = |host: &Value| host.as_u64().unwrap() < 3;
-    let keepers =
-        3 + usize::from(account["relieved_hosts"].as_array().unwrap().iter().any(is_among_the_first));
+    let keepers = 3 + usize::from(relieved.iter().any(is_among_the_first));
     for host in keepers..5 {
         site.start(host);
         assert_eq!(site.await_exit(host), Some(0));
