@@ -37,5 +37,6 @@ The same pause of either other host still failed the test, by the true line "rec
 **Checked independently.** Six undisturbed runs had one epoch in each log, so nothing more is passed over there. A pause of 1 s of host 1 or 2 gives only the two excused lines, and killing either gives lines that still fail the test.
 It is looser in one way: any recovery makes a second epoch, so the test can't tell a host that was silent from one that was wrongly suspected.
 
-**Large tables.** At a load of over 400, `large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing` found the files on a fourth host. Host 0 was leading, fell silent at the run's end, and published by itself.
-The others relieved it and published too, with host 3 in its place. The test allows for a relieved host, but looked for one only in host 0's `run.json`. It now reads those of the first three.
+**Large tables.** At a load of over 400, `large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing` found the files on a fourth host. Host 0 was leading, stalled at the run's end, gave up its work, and yet finished publishing.
+The others published too, with host 3 in its place. The test allows for a relieved host, but looked for one only in host 0's `run.json`. It now reads those of the first three.
+**Checked independently**, by reading the logs. The run was right, and the test is as strict as it was. It can still fail if one of the first three hosts misses the last epoch and is not relieved.
