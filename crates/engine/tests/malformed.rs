@@ -169,9 +169,8 @@ fn shards_whose_statistics_cannot_be_added_up_are_refused() {
     assert!(can_resume(100) && !can_resume(u64::MAX));
 }
 
-/// The first copy fails for good, with no state saved, and the second must not undo that.
+/// Once they are safe, the first copy would fail with no state saved, and the second would undo that.
 #[test]
-#[should_panic(expected = "state is saved before the first step that can be undone")]
 fn an_impossible_event_that_comes_twice_is_refused() {
     let options = Options { optimism: Optimism::Unbounded, ..Options::default() };
     let (pool, mut peer) = (peer::pool(&Pair, 0, &options), Peer::default());
@@ -184,5 +183,8 @@ fn an_impossible_event_that_comes_twice_is_refused() {
         // The worker has work for as long as both copies are there.
         (0..100).try_for_each(|_| worker.step(&mut peer, false).map(drop))
     });
-    assert!(matches!(outcome, Err(BadInput::Frame(_))), "{outcome:?}");
+    assert!(
+        matches!(outcome, Err(BadInput::Frame(Malformed::Repeated(key))) if key == event.key),
+        "{outcome:?}"
+    );
 }

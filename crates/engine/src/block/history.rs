@@ -112,6 +112,12 @@ impl<M: Model> History<M> {
             .is_none_or(|last| matches!(last.status, Status::Ran | Status::Committed) && is_before(last))
     }
 
+    /// Whether an LP has taken a step at `key`, and not undone it.
+    pub fn has_step_at(&self, lp: &Lp<M>, key: Key) -> bool {
+        let mut steps = std::iter::successors(self.step(self.latest(lp)), |step| self.step(step.previous));
+        steps.find(|step| step.envelope.key <= key).is_some_and(|step| step.envelope.key == key)
+    }
+
     /// The mark of an LP's last step that has not been undone.
     #[inline]
     fn latest(&self, lp: &Lp<M>) -> Mark {

@@ -8,6 +8,7 @@ use warpsim_model::{Event, Impossible, Model};
 
 use super::calendar::Taken;
 use super::{Turn, Workspace};
+use crate::Malformed;
 use crate::fetch::fetch_ahead;
 
 /// Whether an event may have to be undone.
@@ -19,7 +20,7 @@ pub(super) enum Certainty {
 
 impl<M: Model> Turn<'_, M> {
     /// Runs and commits a stretch of the block's safe events. Returns true if there are no more.
-    pub fn run_safe_events(&mut self) -> bool {
+    pub fn run_safe_events(&mut self) -> Result<bool, Malformed> {
         let (enough, horizon) = (self.worker.work + self.setup.tuning.safe_stretch, self.plan.horizon);
         while self.worker.work < enough {
             if self.block.has_history() && self.block.calendar.is_crowded(self.block.quota.memory) {
@@ -30,28 +31,28 @@ impl<M: Model> Turn<'_, M> {
                 && match self.run_quantum(in_run) {
                     Taken::Quantum(limit) => limit < horizon,
                     Taken::Nothing if in_run == horizon => false,
-                    Taken::Nothing | Taken::Open => self.run_next_safe_event(),
+                    Taken::Nothing | Taken::Open => self.run_next_safe_event()?,
                 };
             if !has_more {
-                return true;
+                return Ok(true);
             }
         }
-        false
+        Ok(false)
     }
 
     /// Returns false if there is none, or if it is a maintenance event that is later than every real one: no
     /// straggler can undo that, but the end of the run still can.
-    fn run_next_safe_event(&mut self) -> bool {
+    fn run_next_safe_event(&mut self) -> Result<bool, Malformed> {
         let (calendar, last_real) = (&mut self.block.calendar, &mut self.worker.last_real);
-        let Some(envelope) = calendar.pop_before(self.plan.horizon) else { return false };
+        let Some(envelope) = calendar.pop_before(self.plan.horizon) else { return Ok(false) };
         if envelope.key > *last_real && envelope.event.is_maintenance() {
             calendar.push(&envelope);
-            return false;
+            return Ok(false);
         }
         *last_real = envelope.key.max(*last_real);
         self.worker.work += 1;
-        if self.block.lps[self.block.index(envelope.to)].has_history() && !self.settle(envelope) {
-            return true;
+        if self.block.lps[self.block.index(envelope.to)].has_history() && !self.settle(envelope)? {
+            return Ok(true);
         }
         match self.execute(&envelope, Certainty::Safe) {
             Ok(()) => {
@@ -62,7 +63,7 @@ impl<M: Model> Turn<'_, M> {
             }
             Err(reason) => self.suspend(envelope, None, reason),
         }
-        true
+        Ok(true)
     }
 
     pub(super) fn note_safe(&mut self, events: usize) {

@@ -8,6 +8,7 @@ use super::page::{Before, Mark, Status};
 use super::rollback::Cause;
 use super::safe::Certainty;
 use super::{Block, Spent, Turn, Workspace};
+use crate::Malformed;
 
 /// In a storm, a block does only one part in so many of its quota of work, and that in a whole round of GVT.
 const STORM_RATION: usize = 32;
@@ -139,7 +140,11 @@ impl<M: Model> Turn<'_, M> {
     /// Rids an LP of its history before a safe event: what came later is undone, and the rest is final.
     /// Returns false if the LP is suspended, and has kept the event.
     #[inline(never)]
-    pub(super) fn settle(&mut self, envelope: Envelope<M::Event>) -> bool {
+    pub(super) fn settle(&mut self, envelope: Envelope<M::Event>) -> Result<bool, Malformed> {
+        // A second copy would undo the first, for which no state may have been saved.
+        if self.block.history.has_step_at(&self.block.lps[self.block.index(envelope.to)], envelope.key) {
+            return Err(Malformed::Repeated(envelope.key));
+        }
         let may_run = self.check_straggler(envelope);
         if may_run {
             let (index, block) = (self.block.index(envelope.to), &mut *self.block);
@@ -147,7 +152,7 @@ impl<M: Model> Turn<'_, M> {
             block.history.free_shared_snapshot(lp);
             lp.mark = if lp.was_undone { Mark::BEGINNING } else { Mark::NOWHERE };
         }
-        may_run
+        Ok(may_run)
     }
 
     /// Brings an LP to the state in which `envelope` finds it, rolling it back if the event is a

@@ -41,6 +41,8 @@ pub enum Malformed {
     Time(Key),
     #[error("the anti-message for {0:?} found no event")]
     Unmatched(Key),
+    #[error("the event at {0:?} came twice")]
+    Repeated(Key),
     #[error("a report would take GVT back to {0:?}")]
     Gvt(Key),
 }

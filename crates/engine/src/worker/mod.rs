@@ -261,7 +261,7 @@ impl<'p, M: Model> Worker<'p, M> {
                     self.diagnostic = self.diagnostic.take().or_else(|| turn.block.diagnose(model, trigger));
                     None
                 }
-                (Work::SafeEvents, _) if !turn.run_safe_events() => Some(work),
+                (Work::SafeEvents, _) if !turn.run_safe_events()? => Some(work),
                 (Work::SafeEvents, _) => turn.is_optimistic().then_some(Work::Fossils),
                 (Work::Fossils, _) => {
                     turn.collect_fossils();
