@@ -27,6 +27,8 @@ const NEARBY: Duration = Duration::from_millis(5);
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Likewise if the port is silent, when each try takes a whole timeout.
 const SILENT_SCAN_INTERVAL: Duration = Duration::from_secs(5);
+/// A port that is silent for this long is tried with a second socket too, and then with others, ever more slowly.
+const KNOCK_AGAIN: Duration = Duration::from_millis(10);
 /// The pause before each further try at a port that has hung up in the handshake.
 const REDIAL_PAUSES: [Duration; 3] =
     [Duration::from_millis(5), Duration::from_millis(25), Duration::from_millis(125)];
@@ -175,8 +177,29 @@ impl Network {
         let own = self.interface().address;
         let is_alias = own.is_loopback() && own != IpAddr::from([127, 0, 0, 1]);
         let address = self.resolve(peer).await?;
-        let socket = self.socket((is_alias && address.is_loopback()).then_some(0))?;
-        timeout(limit, socket.connect((address, port).into())).await?
+        let knock = || async move {
+            let socket = self.socket((is_alias && address.is_loopback()).then_some(0))?;
+            socket.connect((address, port).into()).await
+        };
+        // While a flood fills a port's queue most knocks are dropped, and TCP would repeat one only after a second.
+        let knock_again = async {
+            let mut patience = KNOCK_AGAIN;
+            tokio::time::sleep(patience).await;
+            loop {
+                match timeout(patience, knock()).await {
+                    Ok(Ok(stream)) => return stream,
+                    Ok(Err(_)) => tokio::time::sleep(patience).await,
+                    Err(_) => {}
+                }
+                patience += patience / 8;
+            }
+        };
+        let is_expected = port == self.locations[peer.index()].port.load(Relaxed);
+        tokio::select! {
+            biased;
+            outcome = timeout(limit, knock()) => outcome?,
+            stream = knock_again, if is_expected => Ok(stream),
+        }
     }
 
     async fn resolve(&self, peer: HostId) -> io::Result<IpAddr> {

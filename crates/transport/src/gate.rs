@@ -13,14 +13,19 @@ use rustls::ServerConfig;
 use rustls::server::Acceptor;
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use crate::gate_thread;
 use crate::link::buffered;
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How many connections the kernel keeps for a gate. A flood that outruns the gate fills a queue of any length, and peers
+/// would only wait in a longer one until their handshakes timed out.
+pub(crate) const QUEUE_LENGTH: u32 = 256;
 /// Past this many unfinished handshakes the oldest is dropped, so that a flood can't keep peers out.
 const MAX_HANDSHAKES: u64 = 2048;
 /// The rate of answers to hellos without a pass is an average over this time.
@@ -90,14 +95,33 @@ impl Gate {
         self.state.lock().expect("nothing panics with the lock")
     }
 
-    /// Spawns `on_admitted` for every connection that shows the secret. It never returns.
+    /// Spawns `on_admitted` for every connection that shows the secret. Only those reach the caller's threads. It never returns.
     pub async fn serve<F: Future<Output: Send> + Send + 'static>(
         self: Arc<Self>,
         listener: TcpListener,
         on_admitted: impl FnOnce(Admitted) -> F + Clone + Send + 'static,
     ) {
+        let caller = Handle::current();
+        let hand_over = move |mut stream: Admitted| {
+            caller.spawn(async move {
+                gate_thread::take_over(stream.get_mut().0.get_mut());
+                on_admitted(stream).await;
+            });
+        };
+        gate_thread::run(listener, move |listener| self.screen(listener, hand_over)).await
+    }
+
+    async fn screen(
+        self: Arc<Self>,
+        listener: TcpListener,
+        on_admitted: impl FnOnce(Admitted) + Clone + Send + 'static,
+    ) {
         let mut waiting = VecDeque::new();
         loop {
+            if waiting.len() >= self.capacity {
+                // Hellos that have come are read before any connection is dropped to make room.
+                tokio::task::yield_now().await;
+            }
             let accepted = listener.accept().await;
             if let Some(oldest) = make_room(&mut waiting, if accepted.is_ok() { self.capacity } else { 0 }) {
                 // This waits only until its socket is closed. With a sleep, a flood would fill the kernel's
@@ -114,11 +138,7 @@ impl Gate {
     }
 
     /// Reads a hello. If it is to be answered, another task does that, which idle connections can't crowd out.
-    async fn greet<F: Future<Output: Send> + Send + 'static>(
-        self: Arc<Self>,
-        stream: TcpStream,
-        on_admitted: impl FnOnce(Admitted) -> F + Send + 'static,
-    ) {
+    async fn greet(self: Arc<Self>, stream: TcpStream, on_admitted: impl FnOnce(Admitted) + Send + 'static) {
         let Ok(start) = LazyConfigAcceptor::new(Acceptor::default(), buffered(stream)).await else { return };
         // The pass is the last name, so that a long list costs no more than a short one.
         let pass = start.client_hello().alpn().and_then(|names| self.key.check(names.last()?));
@@ -132,7 +152,7 @@ impl Gate {
             _ = start.io.get_ref().set_nodelay(true);
             if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, start.into_stream(gate.config.clone())).await {
                 pass.into_iter().for_each(|pass| _ = gate.state().spent.remove(&pass));
-                tokio::spawn(on_admitted(stream));
+                on_admitted(stream);
             }
         });
         if pass.is_none() {

@@ -12,6 +12,7 @@
 mod credentials;
 mod dial;
 mod gate;
+mod gate_thread;
 mod handshake;
 mod hosts;
 mod interface;

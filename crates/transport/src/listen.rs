@@ -10,7 +10,7 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 use warpsim_engine::HostId;
 
-use crate::gate::{Admitted, HANDSHAKE_TIMEOUT};
+use crate::gate::{Admitted, HANDSHAKE_TIMEOUT, QUEUE_LENGTH};
 use crate::handshake::Hello;
 use crate::{Channel, Link, Network, Secret, round_trip};
 
@@ -75,7 +75,8 @@ impl Network {
     }
 
     pub(crate) fn listen(&self, port: u16) -> io::Result<TcpListener> {
-        self.socket(Some(port))?.listen(4096)
+        // All peers may call at once, with a link for control and one for events or files.
+        self.socket(Some(port))?.listen(QUEUE_LENGTH + 2 * self.hosts.0.len() as u32)
     }
 
     /// Calls `on_link` with every link that another host of this run opens. It never returns.

@@ -9,7 +9,7 @@ use tokio::net::{TcpListener, TcpSocket};
 
 use crate::Credentials;
 use crate::dial::keep_alive;
-use crate::gate::{Admitted, Allowance, Gate};
+use crate::gate::{Admitted, Allowance, Gate, QUEUE_LENGTH};
 
 /// The program's own peers have no passes, so far more hellos are answered than at a host's port.
 const STRANGERS: Allowance = Allowance { files_one_in: 16, answer_every: Duration::from_millis(4) };
@@ -23,7 +23,7 @@ impl Relay {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        socket.listen(4096).map(Self)
+        socket.listen(QUEUE_LENGTH).map(Self)
     }
 
     /// Serves for as long as the runtime lasts, as `name` and offering these protocols (ALPN). `connect` may block.

@@ -1,10 +1,20 @@
-//! What a stranger's connections cost the threads that carry a host's heartbeats.
+//! What a stranger's connections cost the threads that carry a host's heartbeats, and its peers.
 
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
 
-use warpsim_transport::{Credentials, Relay, Secret, random};
+use tokio::net::TcpSocket;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use warpsim_engine::HostId;
+use warpsim_transport::{Channel, Credentials, Network, Relay, Secret, random};
+
+const DEADLINE: Duration = Duration::from_secs(120);
+/// TCP does not knock twice in this time.
+const UNDER_A_SECOND: Duration = Duration::from_millis(900);
 
 /// This thread's processor time, in hundredths of a second.
 fn ticks() -> u64 {
@@ -13,14 +23,32 @@ fn ticks() -> u64 {
     fields.skip(11).take(2).map(|field| field.parse::<u64>().unwrap()).sum()
 }
 
-/// This is still open. Each is accepted and read there, so heartbeats wait once those threads can't keep up.
+/// Two hosts, on an address that no other test has. The second listens at the one that is returned.
+fn pair() -> ([Arc<Network>; 2], SocketAddr) {
+    let ([a, b, ..], credentials) = (random().to_le_bytes(), Credentials::derive(&Secret::generate()));
+    let address = SocketAddr::from(([127, a | 1, b, 251], 7412));
+    let hosts = format!("{}:7411\n{address}", address.ip());
+    let host = |me| Network::new(HostId(me), hosts.parse().unwrap(), &credentials, Vec::new()).unwrap();
+    ([0, 1].map(host), address)
+}
+
 #[tokio::test]
-#[should_panic(expected = "the flood took")]
 async fn connections_that_are_turned_away_take_no_time_from_a_hosts_own_threads() {
     let [a, b, ..] = random().to_le_bytes();
     let mut addresses = (20_000..21_000).map(|port| SocketAddr::from(([127, a | 1, b, 2], port)));
     let (address, relay) = addresses.find_map(|address| Some((address, Relay::bind(address).ok()?))).unwrap();
     relay.spawn(&Credentials::derive(&Secret::generate()), "member", &[], || Err(io::Error::other("unused")));
+    assert_that_a_flood_takes_no_time(address).await;
+}
+
+#[tokio::test]
+async fn nor_do_those_at_its_own_port() {
+    let ([_, host], address) = pair();
+    tokio::spawn(host.clone().serve(host.bind().await.unwrap(), |_, _, _| {}));
+    assert_that_a_flood_takes_no_time(address).await;
+}
+
+async fn assert_that_a_flood_takes_no_time(address: SocketAddr) {
     let before = ticks();
     let flood = move || {
         for _ in 0..10_000 {
@@ -31,4 +59,59 @@ async fn connections_that_are_turned_away_take_no_time_from_a_hosts_own_threads(
     tokio::task::spawn_blocking(flood).await.unwrap();
     let took = ticks() - before;
     assert!(took <= 1, "the flood took {took} hundredths of a second");
+}
+
+/// The gate is closed here, as it is when a host leaves a spare port.
+#[tokio::test]
+async fn a_link_that_was_let_in_does_not_depend_on_the_gates_thread() {
+    let (([peer, host], address), (accepted, mut links)) = (pair(), mpsc::unbounded_channel());
+    let listener = host.bind().await.unwrap();
+    let gate = tokio::spawn(host.serve(listener, move |_, _, link| drop(accepted.send(link))));
+    let mut ours = peer.dial(HostId(1), Channel::Bulk, DEADLINE).await.unwrap();
+    let mut theirs = links.recv().await.unwrap();
+    gate.abort();
+    let exchange = async {
+        while tokio::net::TcpStream::connect(address).await.is_ok() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        for _ in 0..10 {
+            let sending = async {
+                sleep(Duration::from_millis(10)).await;
+                ours.send(b"beat").await
+            };
+            assert_eq!(tokio::try_join!(theirs.receive(), sending).unwrap().0, b"beat");
+        }
+    };
+    timeout(DEADLINE, exchange).await.unwrap();
+}
+
+#[tokio::test]
+async fn few_connections_can_be_queued_ahead_of_a_peers() {
+    let ([_, host], address) = pair();
+    let (_unattended, mut queued) = (host.bind().await.unwrap(), 0);
+    // One that is closed stays in the queue.
+    while TcpStream::connect_timeout(&address, UNDER_A_SECOND).is_ok() {
+        queued += 1;
+    }
+    assert!(queued < 300, "{queued} were queued");
+}
+
+#[tokio::test]
+async fn a_peer_whose_knock_a_full_queue_has_dropped_soon_knocks_again() {
+    let gets_in = async || {
+        let (([peer, _], address), socket) = (pair(), TcpSocket::new_v4().unwrap());
+        socket.bind(address).unwrap();
+        let (port, _filler) = (socket.listen(0).unwrap(), TcpStream::connect(address).unwrap());
+        let make_room = async {
+            sleep(Duration::from_millis(50)).await;
+            port.accept().await.and(port.accept().await).unwrap();
+        };
+        tokio::select! {
+            biased;
+            _ = peer.dial(HostId(1), Channel::Control, UNDER_A_SECOND) => false,
+            () = make_room => true,
+        }
+    };
+    // A crowded machine may take up all the time of one try.
+    timeout(DEADLINE, async { while !gets_in().await {} }).await.expect("it never got in");
 }
