@@ -188,6 +188,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [S2: links in a folder were followed](bugs/s2-links-in-a-foreign-folder.md)
 - [S3: a stranger's hold on ports hid a host, or stopped all commits](bugs/s3-strangers-hold-ports.md)
 - [S4: replayed TLS hellos, or idle connections to etcd, stopped all commits](bugs/s4-strangers-crowd-ports.md)
+- [A flood of connections stopped commits on a crowded machine](bugs/floods-on-a-crowded-machine.md)
 - [S5: anyone who could list a folder could lock it](bugs/s5-stranger-locks-the-folder.md)
 - [Q1: the accepted load was above 1 in short intervals](bugs/q1-accepted-load-above-one.md)
 - [Q1: the inventory counted queues for priority classes that no traffic has](bugs/q1-ethernet-buffers-of-unused-classes.md)

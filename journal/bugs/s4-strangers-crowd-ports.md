@@ -15,5 +15,4 @@ check and is spent once a handshake with it fails. Hellos without one are answer
 
 **Checked independently.** With TLS 1.2 let in, hellos of either version are limited alike. But on a machine with 10 to 20 ready threads for each core, 20,000 to 30,000 a second at etcd's six ports
 cut a run's commits from one a second to between 23 and 57 in 100 s, with gaps of 20 s, and hosts lost each other. Without the flood that load did no harm, and nor did 47,000 a second under a lighter one.
-The likely cause is that the guard accepts and reads every connection on the two threads that carry heartbeats. That is open, and no fix has been tried:
-`connections_that_are_turned_away_take_no_time_from_a_hosts_own_threads` shows that cost, and not the gaps, which depend on the scheduler. The guards could have threads of their own.
+That has [a file of its own](floods-on-a-crowded-machine.md).

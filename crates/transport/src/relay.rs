@@ -85,4 +85,22 @@ mod tests {
         assert_eq!(greeting(&ours).await.unwrap(), 7);
         assert!(greeting(&theirs).await.is_err());
     }
+
+    /// This is still open: its hellos have no pass. The rate is slowed here, so that one hello does what a flood would.
+    #[tokio::test]
+    #[should_panic(expected = "the member was turned away")]
+    async fn a_member_of_etcd_is_let_in_though_strangers_have_used_up_their_rate() {
+        let [ours, theirs] = [(); 2].map(|()| Credentials::derive(&Secret::generate()));
+        let Relay(port) = Relay::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = port.local_addr().unwrap();
+        let strangers = Allowance { answer_every: Duration::from_secs(3600), ..STRANGERS };
+        let gate = Gate::new(ours.tls_as("member", rustls::ALL_VERSIONS).1, ours.passes, strangers);
+        tokio::spawn(gate.serve(port, |mut admitted| async move { admitted.read_u8().await }));
+        let call = async |shown: &Credentials| {
+            let connector = TlsConnector::from(Arc::new(shown.tls().0));
+            connector.connect("member".try_into().unwrap(), TcpStream::connect(address).await?).await
+        };
+        assert!(call(&theirs).await.is_err());
+        call(&ours).await.expect("the member was turned away");
+    }
 }
