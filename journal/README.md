@@ -234,9 +234,11 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [etcd's members grew with every commit](bugs/etcd-grows-with-commits.md)
 - [An etcd that was left running took back the commits of a later hosts file](bugs/etcd-left-running.md)
 - [With many releases of etcd, no run on several hosts committed](bugs/etcd-speaks-only-tls-1-2.md)
+- [An impossible event that comes twice makes a worker panic (open)](bugs/event-that-comes-twice.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A read that failed was taken for a file that is not there](bugs/failed-reads-taken-for-absence.md)
 - [Hosts that were never up together founded no etcd](bugs/founders-never-together.md)
+- [Hosts that were left running print commits below a later start's](bugs/hosts-left-running.md)
 - [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
 - [A sweep took its own log for the user's](bugs/log-cut-short-taken-for-the-users.md)
 - [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)
@@ -254,6 +256,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A run that may lock no file made new ones for ever](bugs/refused-locks-fill-the-folder.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
+- [Runs that were started separately wait for each other's places (open)](bugs/runs-wait-for-each-others-places.md)
 - [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [A fat tree that was given as a graph needed five channels](bugs/trees-given-as-graphs.md)
 - [Two of the weakened rules tested nothing](bugs/weakened-rules-that-tested-nothing.md)

@@ -15,9 +15,26 @@ The run or the host then fails, and computes the files again when it is started 
 **Cost.** None. A removal that listed the folder before the verdict had its name, and takes its first file only after the last look, leaves the verdict behind and itself fails. The run was whole by then.
 
 **Checked independently.** A removal is not one step. One that took a single table, or took the tables after the look, still left a result and status 0. Now each table is looked for,
-and again after the rename, which is undone if any file has gone: `a_folder_that_loses_a_table_at_the_last_moment_is_not_left_with_a_result`.
+and again after the rename, which was then undone if any file had gone: `a_folder_that_loses_a_table_at_the_last_moment_is_not_left_with_a_result`.
 
 **Checked independently.** Five hosts shared a folder, and the one that published was paused at its tables, its summary or its result until the others were done. That held, since no file is ever absent as it is replaced.
-But if the user had removed a table meanwhile, the late host took back the result that the others had announced. It now takes back only a file whose name was free just before its rename:
-`a_late_host_takes_back_no_result_that_another_has_published`. A host that is held up at the rename itself, or just after it, still does, and exits with 1. That is open: `nor_does_one_that_is_held_up_just_as_it_renames_its_own`.
+But if the user had removed a table meanwhile, the late host took back the result that the others had announced. It was made to take back only a file whose name was free just before its rename:
+`a_late_host_takes_back_no_result_that_another_has_published`. A host that is held up at the rename itself, or just after it, still did, and exited with 1: `nor_does_one_that_is_held_up_just_as_it_renames_its_own`.
 A rename that replaces nothing would not close it, since others announce a result as soon as they see it, and the second look can't tell who removed the table, or when.
+
+**The last fix.** So the rename is no longer undone (`cluster/src/output.rs`). The first look opens the earlier files, and any that has gone after the rename is copied back from there, with its receipt.
+A folder that had lost `job.json` is marked as removed. Nothing is put back once the output itself has gone or been replaced, and the run exits with 1. An output is taken back only if `job.json` has become another's.
+Tests: that one, `files_that_are_removed_just_as_the_result_gets_its_name_are_put_back` and `but_not_in_a_folder_that_has_been_emptied_since_or_is_another_jobs`.
+It costs an open file for each table. If the copy fails too (a crash, a full disk, or NFS, where a file that another machine removed can't be read), the run fails, and the folder is as if the table had been removed just after the run.
+
+**Checked independently.** Publishing held in a group's folder, a sweep, another user's copy, on bindfs, with three hosts in one folder, and under every umask that worked before. It can need a hard `ulimit -n` that is higher by a few: 19 for a sequential run, and not 18.
+A folder that was removed or moved just after the rename stayed away, and no other user's link or folder was written to. Three things broke that had not before: an edited output got a receipt and was later written over (L13),
+a folder that had been emptied and given to the same job afresh got the old run's files (W3), and tables were put back through the user's own link (S2).
+Tests: `putting_a_file_back_gives_no_receipt_to_one_that_the_user_has_edited`, `nothing_is_put_back_in_a_folder_where_the_same_job_has_been_started_afresh` and `no_table_is_put_back_through_a_link`.
+Now only a file that is put back gets a receipt, `tables` may be no link, and an output that has no receipt is taken back from a folder whose `job.json` is a new file. A file that stays while the removal takes its receipt is then taken for the user's, as before.
+
+**Checked independently.** Twelve removals and swaps at the rename, on real processes. Those three hold, as do a copied `job.json`, a fresh run that has finished, and a file or a dangling link in a table's way. It found three cousins. The first and the last are mended, with no check of their own, and the second is open:
+
+- A `result.json` that is edited in place got a receipt, since that was made from the open file and not from what was written. The edit was then lost: `a_result_that_is_edited_as_files_are_put_back_gets_no_receipt`.
+- If the removal spares the receipts, a fresh run's folder still keeps the old result, as it always did: `a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result`.
+- Receipts were put back through the user's own link: `no_receipt_is_put_back_through_a_link`.
