@@ -26,12 +26,16 @@ A third check found nothing: one host and three outlasted 40 s with no processes
 Now a run waits for as long as other programs use the places up, and says so (`process_limit.rs`). Rayon makes do with the threads that it gets.
 A limit that the run's own processes would exceed is bad input, with status 2. Tests: `process_limit.rs` in the kernel suite, under real limits, and `a_long_shortage_of_processes_ends_no_run_…`.
 
-**Cost.** A new kind of failure in the protocol. If the other programs never end, neither does the wait. Room is looked for just before a run starts its first threads,
-so a shortage that begins in that instant ends it with status 1. That is still open: some of those threads are a library's, which can't be made to try again
-(`nor_does_one_that_begins_just_after_a_lone_run_has_looked_for_room`). A sweep that has no room for a thread on each core shares no beginnings.
+**Cost.** A new kind of failure in the protocol. If the other programs never end, neither does the wait. A sweep that has no room for a thread on each core shares no beginnings.
 
 **Checked independently.** Under real limits and passing shortages, plain, sequential and launched runs, `verify` and `report` held, and so did `ulimit -v`. Three things broke, each now with a test.
 The runs of a sweep each took some places and waited for the rest for ever: one that is short of them now gives way to the others, and is started again later, as is one that can't be forked.
 `--check-handlers` ended if its witness could not fork, and `explain` wanted a thread for each core.
 Giving way was then tried under each limit from 10 to 32, with signals and in `saturate`. Under a limit that was just enough, a run that was left over when the others had given way counted too many places, and was failed.
 Now only one that was started alone can fail so (`a_sweep_fails_a_run_for_want_of_processes_only_once_it_has_been_started_alone`). Under a limit that is too low, each run takes 12 to 24 s to fail.
+
+**Third fix.** Room was looked for just before a run started its first threads, so a shortage that began in that instant ended it with status 1.
+Now each of those starts is tried again until there is room or a signal comes (`start_threads`). Some are a library's, which panics, so that panic is caught.
+Tests, in `thread_limit.rs`: `nor_does_one_that_begins_just_after_a_lone_run_has_looked_for_room`, `nor_does_one_that_begins_at_any_of_a_runs_first_threads` and `a_signal_ends_the_wait_for_a_runs_first_threads`.
+
+**Cost.** A run keeps the threads that it has while it waits, as it does when it waits for workers. So two runs that were started apart, under a limit that fits only one, can wait for each other until one is stopped.

@@ -7,7 +7,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
-use warpsim_runtime::{Simulation, exit_if_out_of_threads};
+use warpsim_runtime::{Simulation, start_threads};
 
 use crate::context::{ConfirmClaim, Context, Event};
 use crate::epoch_task::EpochTask;
@@ -95,8 +95,10 @@ impl Host {
         folder.note_store(self.settings.store.is_some());
         folder.note_peers(&self.place);
         // Two threads carry frames; all that blocks is sent elsewhere.
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
-        let runtime = runtime.inspect_err(exit_if_out_of_threads).map_err(Error::other)?;
+        let build = || tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+        // A runtime that has one thread for that makes do with it if it can start no more.
+        let start = || build().inspect(|runtime| drop(runtime.spawn_blocking(|| {})));
+        let runtime = start_threads(3, start).map_err(Error::other)?;
         let ((events, inbox), (disk_queue, disk_actions)) = (mpsc::channel(), unbounded_channel());
         on_start(StopHandle(events.clone()));
         let inside = runtime.enter();

@@ -108,7 +108,8 @@ impl Error {
         }
     }
 
-    fn other(error: impl ToString) -> Self {
+    /// A failure that is not the input's fault.
+    pub fn other(error: impl ToString) -> Self {
         Self::Other(error.to_string())
     }
 }

@@ -48,7 +48,8 @@ pub use pool_event::{PoolEvent, Progress, RowBatch, WorkerResult};
 pub use process_failure::{ProcessFailure, explain_limit};
 pub use process_limit::{
     LOW_LIMIT_STATUS, OUT_OF_THREADS_STATUS, PROCESS_ADVICE, await_threads, catch_failed_threads,
-    check_process_limit, exit_if_out_of_threads, is_out_of_threads, note_launched, start_rayon,
+    check_process_limit, is_out_of_threads, note_launched, start_rayon, start_thread, start_threads,
+    stop_waiting_if,
 };
 pub use procfs::stolen_percent;
 pub use sequential_watchdog::watch_this_thread;

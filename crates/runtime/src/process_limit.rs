@@ -3,11 +3,12 @@
 //! While other programs use the places up, a run waits for them, for as long as it takes. But a limit that the run
 //! would exceed all by itself is bad input.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Once, RwLock, mpsc};
+use std::sync::{Arc, Mutex, Once, OnceLock, RwLock, mpsc};
 use std::time::Duration;
 use std::{fs, iter, panic, thread};
 
@@ -37,6 +38,18 @@ const RETRY: Duration = Duration::from_millis(200);
 
 static IS_LAUNCHED: AtomicBool = AtomicBool::new(false);
 
+static IS_SIGNALLED: OnceLock<Box<dyn Fn() -> bool + Send + Sync>> = OnceLock::new();
+
+thread_local! {
+    /// Whether [`start_threads`] will catch this thread's panic for want of a place, and try again.
+    static WILL_RETRY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A process that catches signals must say how [`start_threads`] can tell that one has come.
+pub fn stop_waiting_if(is_signalled: impl Fn() -> bool + Send + Sync + 'static) {
+    _ = IS_SIGNALLED.set(Box::new(is_signalled));
+}
+
 /// Takes note that this process is a host which a launcher starts again, and tells by its exit status why it has ended.
 pub fn note_launched() {
     IS_LAUNCHED.store(true, Relaxed);
@@ -47,8 +60,12 @@ pub fn note_launched() {
 pub fn catch_failed_threads() {
     let previous = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
+        let shortage = Shortage::behind(info.payload_as_str().unwrap_or_default());
+        if shortage == Some(Shortage::Processes) && WILL_RETRY.replace(false) {
+            return;
+        }
         previous(info);
-        match Shortage::behind(info.payload_as_str().unwrap_or_default()) {
+        match shortage {
             Some(Shortage::Memory) => exit_out_of_memory(),
             Some(Shortage::Processes) => exit_out_of_threads(),
             None => {}
@@ -92,11 +109,43 @@ fn exit_out_of_threads() -> ! {
     })
 }
 
-/// Likewise, if that is what a library's error means.
-pub fn exit_if_out_of_threads(error: &io::Error) {
-    if is_out_of_threads(error) {
-        exit_out_of_threads();
+/// Calls `start` until other programs leave room for its `count` threads, or a signal comes. It may fail or panic for
+/// want of them, and must then keep none. The process ends if they can never fit, or if a launcher does its waiting.
+pub fn start_threads<T>(count: usize, mut start: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let notice = Once::new();
+    loop {
+        WILL_RETRY.set(true);
+        let outcome = panic::catch_unwind(panic::AssertUnwindSafe(&mut start));
+        let has_panicked_for_room = !WILL_RETRY.replace(false);
+        match outcome {
+            Ok(Err(error)) if is_out_of_threads(&error) => {}
+            Ok(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => exit_out_of_memory(),
+            Ok(outcome) => return outcome,
+            Err(_) if has_panicked_for_room => {}
+            Err(panic) => panic::resume_unwind(panic),
+        }
+        if IS_LAUNCHED.load(Relaxed) || check_process_limit(count).is_err() {
+            exit_out_of_threads();
+        }
+        if IS_SIGNALLED.get().is_some_and(|is_signalled| is_signalled()) {
+            return Err(io::Error::other("it was stopped while it waited to start threads"));
+        }
+        pause(&notice);
     }
+}
+
+/// Likewise for one thread, which is not joined.
+pub fn start_thread(
+    builder: impl Fn() -> thread::Builder,
+    work: impl FnOnce() + Send + 'static,
+) -> io::Result<()> {
+    // A thread that can't be started drops what it was given.
+    let work = Arc::new(Mutex::new(Some(work)));
+    start_threads(1, || {
+        let work = work.clone();
+        let take = move || work.lock().ok()?.take();
+        builder().spawn(move || take().map(|work| work())).map(drop)
+    })
 }
 
 /// Whether it was the limit on processes that kept a thread or a process from starting.

@@ -57,11 +57,7 @@ pub fn watch_this_thread(
             }
         }
     };
-    thread::Builder::new()
-        .name("watchdog".into())
-        .spawn(watch)
-        .inspect_err(crate::exit_if_out_of_threads)
-        .map(drop)
+    crate::start_thread(|| thread::Builder::new().name("watchdog".into()), watch)
 }
 
 fn is_nearly_out_of_memory() -> bool {

@@ -119,9 +119,9 @@ impl Claim {
 
     /// Calls `on_loss`, on another thread, if the folder becomes another's. A host that went on would disturb that run's
     /// hosts, whose folders have the same paths.
-    pub fn watch(&self, on_loss: impl FnOnce() + Send + 'static) {
+    pub fn watch(&self, on_loss: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
         let Self { out, job } = self.clone();
-        thread::spawn(move || {
+        warpsim_runtime::start_thread(thread::Builder::new, move || {
             let mut checked = None;
             loop {
                 thread::sleep(WATCH_EVERY);
@@ -132,7 +132,7 @@ impl Claim {
                     return on_loss();
                 }
             }
-        });
+        })
     }
 
     /// Locks the folder. An `exclusive` lock keeps every other process out, and a shared one only those that want it

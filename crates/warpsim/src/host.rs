@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::mpsc::RecvTimeoutError;
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use miette::miette;
@@ -185,14 +185,16 @@ pub(crate) fn serve(
     let confirm_claim = Arc::new(move || tenancy.confirm().and_then(|()| Ok(to_confirm.confirm()?)));
     let (status_events, to_show) = mpsc::channel();
     let host = Host { settings, place, simulation, publisher, confirm_claim, status_events };
-    let stop_handle = OnceLock::new();
-    let on_start = |stop_handle: StopHandle| {
-        on_start(stop_handle.clone());
-        claim.watch(move || stop_handle.stop());
-    };
+    let stop_handle = Arc::new(OnceLock::<StopHandle>::new());
+    let to_stop = stop_handle.clone();
+    claim.watch(move || to_stop.wait().stop()).map_err(Error::other)?;
+    let run = || host.run(folder, |given| on_start(stop_handle.get_or_init(|| given).clone()));
+    // A thread that can't be started drops what it was given.
+    let run = Mutex::new(Some(run));
+    let take = || run.lock().ok().and_then(|mut run| run.take()).expect("only one thread is started");
     std::thread::scope(|scope| {
-        let running =
-            scope.spawn(|| host.run(folder, |given| on_start(stop_handle.get_or_init(|| given).clone())));
+        let start = || std::thread::Builder::new().spawn_scoped(scope, || take()());
+        let running = warpsim_runtime::start_threads(1, start).map_err(Error::other)?;
         while let heard @ (Ok(_) | Err(RecvTimeoutError::Timeout)) = to_show.recv_timeout(TICK) {
             let Some(stop_handle) = stop_handle.get() else { continue };
             let (event, deadline) = heard.ok().unzip();

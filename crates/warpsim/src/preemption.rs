@@ -53,6 +53,8 @@ impl StopSignals {
             signal_hook::flag::register(number, signals.received[signal as usize].clone())
                 .while_("catching signals")?;
         }
+        let caught = signals.clone();
+        warpsim_runtime::stop_waiting_if(move || caught.strongest().is_some());
         Ok(signals)
     }
 
@@ -125,10 +127,13 @@ pub(crate) fn ignore_interrupt() -> Result<(), Failure> {
 }
 
 fn on_interrupt(action: impl Fn() + Send + 'static) -> Result<(), Failure> {
-    let mut signals = Signals::new([SIGINT]).while_("catching signals")?;
-    let listener = thread::Builder::new().stack_size(64 << 10);
-    let started = listener.spawn(move || signals.forever().for_each(|_| action()));
-    started.inspect_err(warpsim_runtime::exit_if_out_of_threads).while_("catching signals").map(drop)
+    // The signal is caught only once there is a thread to hear it, so that it also ends the wait for one.
+    let (give, given) = std::sync::mpsc::channel::<Signals>();
+    let listen = move || _ = given.recv().map(|mut signals| signals.forever().for_each(|_| action()));
+    warpsim_runtime::start_thread(|| thread::Builder::new().stack_size(64 << 10), listen)
+        .while_("catching signals")?;
+    _ = give.send(Signals::new([SIGINT]).while_("catching signals")?);
+    Ok(())
 }
 
 /// Follows a run from a signal to the commit that it can stop at.

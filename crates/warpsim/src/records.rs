@@ -255,8 +255,9 @@ fn stores(out: &Path, job: &Job) -> Result<Vec<PathBuf>, Failure> {
 }
 
 pub(crate) fn runtime() -> Result<Runtime, Failure> {
-    await_threads(1, &StopSignals::default())?;
-    let runtime = Builder::new_current_thread().enable_all().thread_keep_alive(Duration::MAX).build();
+    let build = || Builder::new_current_thread().enable_all().thread_keep_alive(Duration::MAX).build();
     // Files are read and written on other threads. A runtime that has one makes do with it if it can start no more.
-    runtime.inspect(|runtime| drop(runtime.spawn_blocking(|| {}))).while_("starting")
+    let start = || build().inspect(|runtime| drop(runtime.spawn_blocking(|| {})));
+    await_threads(1, &StopSignals::default())?;
+    warpsim_runtime::start_threads(1, start).while_("starting")
 }

@@ -82,7 +82,9 @@ pub(super) fn stop_other_launches(out: &Path, secret: &Secret) {
     };
     thread::scope(|scope| {
         for (host, _) in Folder::all(out).unwrap_or_default() {
-            scope.spawn(move || stop(host));
+            if thread::Builder::new().spawn_scoped(scope, move || stop(host)).is_err() {
+                stop(host);
+            }
         }
     });
 }

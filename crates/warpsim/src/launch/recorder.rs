@@ -12,6 +12,7 @@ use warpsim_cluster::{Folder, last_recorded, note_removal, saved_name};
 use warpsim_model::Time;
 use warpsim_recovery::timeouts;
 use warpsim_runtime::Job;
+use warpsim_runtime::start_thread;
 use warpsim_store::{Error, Store, is_absent};
 
 use crate::failure::{Failure, While};
@@ -70,7 +71,8 @@ impl Recorder {
         }
         let ((commits, to_record), (answer, answers)) = (mpsc::channel::<Commit>(), mpsc::channel());
         let (runtime, scrubber, scrubbed) = (records::runtime()?, records::runtime()?, store.clone());
-        thread::spawn(move || scrubber.block_on(discard_damaged(&scrubbed)));
+        start_thread(thread::Builder::new, move || scrubber.block_on(discard_damaged(&scrubbed)))
+            .while_("starting")?;
         let out = out.to_owned();
         let record = move |commit: &Commit| {
             // Only a launcher that starts makes the secret, so the folder has been removed since.
@@ -79,7 +81,7 @@ impl Recorder {
             }
             runtime.block_on(store.record(commit)).map_err(|error| error.to_string())
         };
-        thread::spawn(move || {
+        let serve = move || {
             let mut next = to_record.recv().ok();
             while let Some(commit) = next {
                 let written = record(&commit).map(|()| commit.time());
@@ -94,7 +96,8 @@ impl Recorder {
                     to_record.try_iter().last().or(Some(commit))
                 };
             }
-        });
+        };
+        start_thread(thread::Builder::new, serve).while_("starting")?;
         Ok(Self {
             folder,
             next_look: Instant::now(),

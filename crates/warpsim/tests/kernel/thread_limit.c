@@ -1,5 +1,6 @@
 // While the file SHORTAGE is there, some threads or processes can't be started. It grows by a byte for each that is
 // refused. SHORT_OF says which:
+//   after N: all but the first N threads of `warpsim run`.
 //   host:    all but a host's first two threads. It has time to greet its launcher before the next fails.
 //   pipes:   the threads with small stacks, which a launcher starts for the pipes of a host's command.
 //   real:    all threads but those with the smallest stacks, with which a run looks whether there is room.
@@ -11,6 +12,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
@@ -37,6 +39,9 @@ int pthread_create(pthread_t *thread, const pthread_attr_t *options, void *(*wor
     if (options) pthread_attr_getstacksize(options, &stack);
     if (!strcmp(command, "host") && ++threads > 2 && refuses("host")) return usleep(300000), EAGAIN;
     if (!strcmp(command, "run") && stack == 256 << 10 && refuses("pipes")) return EAGAIN;
+    const char *of = getenv("SHORT_OF");
+    int spared;
+    if (!strcmp(command, "run") && sscanf(of, "after %d", &spared) == 1 && ++threads > spared && refuses(of)) return EAGAIN;
     if (stack != 64 << 10 && refuses("real")) return EAGAIN;
     return refuses("threads") ? EAGAIN : NEXT(pthread_create)(thread, options, work, argument);
 }

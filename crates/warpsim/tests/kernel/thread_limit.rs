@@ -6,6 +6,7 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::program::{Program, Running};
@@ -102,7 +103,6 @@ fn nor_does_one_for_the_processes_that_check_handlers() {
 }
 
 #[test]
-#[should_panic(expected = "it has ended")]
 fn nor_does_one_that_begins_just_after_a_lone_run_has_looked_for_room() {
     let folder = TempDir::new().unwrap();
     begin_shortage(&folder);
@@ -110,6 +110,48 @@ fn nor_does_one_that_begins_just_after_a_lone_run_has_looked_for_room() {
     outlast_shortage(&folder);
     let run = run.finish();
     assert_eq!(run.status, Some(0), "it has ended: {}", run.stderr);
+}
+
+/// The look for room takes three threads in a sequential run, four with a witness, and ten in any other.
+#[test]
+fn nor_does_one_that_begins_at_any_of_a_runs_first_threads() {
+    let expected = &scenario().run("--sequential").result();
+    let cases = [
+        ("--sequential", 3..7),
+        ("--check-handlers", 4..9),
+        ("--workers 1", 10..19),
+        ("--hosts 1 --workers 1", 10..15),
+    ];
+    std::thread::scope(|scope| {
+        for (flags, spared) in cases.into_iter().flat_map(|(flags, all)| all.map(move |it| (flags, it))) {
+            scope.spawn(move || {
+                crate::deadline::arm();
+                let folder = TempDir::new().unwrap();
+                begin_shortage(&folder);
+                let run = start(&scenario(), flags, &format!("after {spared}"), &folder);
+                outlast_shortage(&folder);
+                let run = run.finish();
+                assert_eq!(run.status, Some(0), "{flags} after {spared}: {}", run.stderr);
+                assert_eq!(&run.result(), expected);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_signal_ends_the_wait_for_a_runs_first_threads() {
+    // Ctrl-C is caught only once the twelfth thread is there to hear it.
+    let interrupts = (12..19).map(|spared| (spared, Signal::INT));
+    for (spared, signal) in (10..19).map(|spared| (spared, Signal::TERM)).chain(interrupts) {
+        let folder = TempDir::new().unwrap();
+        begin_shortage(&folder);
+        let mut run = start(&scenario(), "--workers 1", &format!("after {spared}"), &folder);
+        await_complaints(&mut run, "waiting to be able to start threads", 1);
+        kill_process(Pid::from_child(&run.child), signal).unwrap();
+        let run = run.finish();
+        assert_eq!(run.status, Some(1), "after {spared}: {}", run.stderr);
+        assert!(run.stderr.contains("stopped"), "after {spared}: {}", run.stderr);
+    }
 }
 
 #[test]
