@@ -1,7 +1,7 @@
 //! The real limit on processes. It counts all of a user's, so each run here has a user of its own.
 
 use std::fs::{self, Permissions};
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
@@ -210,4 +210,25 @@ fn a_signal_ends_the_wait_for_threads() {
         assert_eq!(run.finish().status, Some(1));
         user.free_places();
     }
+}
+
+/// The limit has room for either run, but not beside the threads that the other keeps while it waits.
+#[test]
+#[should_panic(expected = "they have not both finished")]
+fn two_runs_that_fit_only_one_at_a_time_do_not_wait_for_each_other() {
+    assert!(has_root(), "they have not both finished, for they were not started");
+    let mut user = User::new();
+    user.use_places_up(11);
+    let mut runs = [(); 2].map(|()| {
+        let mut run = user.start(37, "--workers 12");
+        let lines = BufReader::new(run.child.stderr.as_mut().unwrap()).lines();
+        lines.map(Result::unwrap).find(|line| line.contains("to be able to start workers"));
+        run
+    });
+    user.free_places();
+    // That is time for three more tries.
+    sleep(Duration::from_secs(40));
+    let statuses = runs.each_mut().map(|run| run.child.try_wait().unwrap().and_then(|status| status.code()));
+    runs.iter_mut().for_each(|run| _ = run.child.kill().and_then(|()| run.child.wait()));
+    assert_eq!(statuses, [Some(0); 2], "they have not both finished");
 }
