@@ -14,7 +14,7 @@ use warpsim_model::Time;
 use warpsim_recovery::{Failure, Input, Pids, Plan, Stored, timeouts};
 use warpsim_runtime::{
     FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult,
-    check_process_limit, explain_limit,
+    check_process_limit, explain_limit, give_way, note_refusal,
 };
 use warpsim_store::{DataFile, FileId};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
@@ -114,6 +114,9 @@ impl Work {
         if let Some(error) = workers.as_ref().err().filter(|it| it.kind() == std::io::ErrorKind::WouldBlock) {
             self.context
                 .notice(format!("waiting for {} to be able to start workers: {error}", self.context.me));
+            if note_refusal() {
+                offload(give_way).await;
+            }
             tokio::time::sleep(timeouts::PROCESS_SHORTAGE).await;
             // By now the last epoch's workers are gone.
             if let Err(why) = offload(move || check_process_limit(places)).await {

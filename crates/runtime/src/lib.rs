@@ -10,11 +10,13 @@ mod control;
 mod crew;
 mod fork;
 mod gateway;
+mod give_way;
 mod job;
 mod load;
 mod memory;
 mod memory_gauge;
 mod pause_point;
+mod places;
 mod pool;
 mod pool_event;
 mod process_failure;
@@ -37,6 +39,10 @@ mod worker_stats;
 
 pub use compiled::{CompiledFiles, Location as CompiledLocation};
 pub use control::WORKER_COMMAND;
+pub use give_way::{
+    allow_giving_way, await_turn, files_read_before, give_way, has_given_way, note_refusal, note_work,
+    read_input,
+};
 pub use job::Job;
 pub use memory::{
     Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, on_out_of_memory, release_free_memory,

@@ -1,21 +1,22 @@
 //! The limit on processes, which counts threads too.
 //!
 //! While other programs use the places up, a run waits for them, for as long as it takes. But a limit that the run
-//! would exceed all by itself is bad input.
+//! would exceed all by itself is bad input. No run may wait for ever for another that waits too: see [`give_way`](mod@crate::give_way).
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::os::fd::OwnedFd;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Once, OnceLock, RwLock, mpsc};
 use std::time::Duration;
-use std::{fs, iter, panic, thread};
+use std::{fs, panic, thread};
 
 use rustix::process::{Resource, getrlimit, getuid};
 
+use crate::give_way::{give_way, may_give_way, note_refusal};
 use crate::memory::{MEMORY_ADVICE, exit_out_of_memory};
-use crate::procfs;
+use crate::places::{Processes, mark_waiting, program_of};
 
 /// What a user is told to do when no more threads or processes can be started.
 pub const PROCESS_ADVICE: &str =
@@ -34,7 +35,17 @@ const ROOM_FOR_STACKS: usize = 64 << 20;
 /// A host that fails to start a thread has also yet to start the template, its watchdog and a worker.
 const STILL_TO_START: usize = 4;
 
-const RETRY: Duration = Duration::from_millis(200);
+pub(crate) const RETRY: Duration = Duration::from_millis(200);
+
+/// After how many pauses a waiter looks at the others.
+const LOOK_EVERY: u32 = 5;
+/// How often in a row it must find no room for any. Each takes all the free places for a moment when it looks for room.
+const LOOKS: u32 = 3;
+
+pub(crate) const STOPPED: &str = "it was stopped while it waited to start threads";
+
+/// What the run held and wanted at the last check that it passed, less this process's own place.
+static KNOWN_NEED: AtomicUsize = AtomicUsize::new(0);
 
 static IS_LAUNCHED: AtomicBool = AtomicBool::new(false);
 
@@ -45,9 +56,17 @@ thread_local! {
     static WILL_RETRY: Cell<bool> = const { Cell::new(false) };
 }
 
-/// A process that catches signals must say how [`start_threads`] can tell that one has come.
+/// A process that catches signals must say how a wait for threads can tell that one has come.
 pub fn stop_waiting_if(is_signalled: impl Fn() -> bool + Send + Sync + 'static) {
     _ = IS_SIGNALLED.set(Box::new(is_signalled));
+}
+
+pub(crate) fn is_signalled() -> bool {
+    IS_SIGNALLED.get().is_some_and(|is_signalled| is_signalled())
+}
+
+pub(crate) fn known_need() -> usize {
+    KNOWN_NEED.load(Relaxed)
 }
 
 /// Takes note that this process is a host which a launcher starts again, and tells by its exit status why it has ended.
@@ -112,7 +131,7 @@ fn exit_out_of_threads() -> ! {
 /// Calls `start` until other programs leave room for its `count` threads, or a signal comes. It may fail or panic for
 /// want of them, and must then keep none. The process ends if they can never fit, or if a launcher does its waiting.
 pub fn start_threads<T>(count: usize, mut start: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    let notice = Once::new();
+    let mut wait = Wait::new(count, !may_give_way());
     loop {
         WILL_RETRY.set(true);
         let outcome = panic::catch_unwind(panic::AssertUnwindSafe(&mut start));
@@ -127,10 +146,10 @@ pub fn start_threads<T>(count: usize, mut start: impl FnMut() -> io::Result<T>) 
         if IS_LAUNCHED.load(Relaxed) || check_process_limit(count).is_err() {
             exit_out_of_threads();
         }
-        if IS_SIGNALLED.get().is_some_and(|is_signalled| is_signalled()) {
-            return Err(io::Error::other("it was stopped while it waited to start threads"));
+        if note_refusal() {
+            give_way();
         }
-        pause(&notice);
+        wait.pause()?;
     }
 }
 
@@ -168,32 +187,85 @@ pub(crate) fn explain_refusal(error: io::Error) -> io::Error {
 
 /// Starts a process as soon as other programs leave room for it.
 pub(crate) fn once_there_is_room<T>(start: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    let notice = Once::new();
+    let mut wait = Wait::new(1, true);
     loop {
         match start() {
             Err(error) if is_out_of_threads(&error) => check_process_limit(1).map_err(io::Error::other)?,
             outcome => return outcome,
         }
-        pause(&notice);
+        wait.pause()?;
     }
 }
 
-fn pause(notice: &Once) {
-    notice.call_once(|| _ = writeln!(io::stderr(), "waiting to be able to start threads. {PROCESS_ADVICE}"));
-    thread::sleep(RETRY);
+/// A wait for places.
+struct Wait {
+    wanted: usize,
+    /// Whether the process keeps what it has however long it takes. That is its last place, if it has given way.
+    is_holding: bool,
+    mark: Option<OwnedFd>,
+    pauses: u32,
+    hopeless_looks: u32,
+}
+
+impl Wait {
+    fn new(wanted: usize, is_holding: bool) -> Self {
+        Self { wanted, is_holding, mark: None, pauses: 0, hopeless_looks: 0 }
+    }
+
+    /// Fails if a signal has come, or if none of those that wait can go on until this process has ended.
+    fn pause(&mut self) -> io::Result<()> {
+        if is_signalled() {
+            return Err(io::Error::other(STOPPED));
+        }
+        if self.pauses == 0 {
+            _ = writeln!(io::stderr(), "waiting to be able to start threads. {PROCESS_ADVICE}");
+        }
+        if self.is_holding
+            && self.pauses.is_multiple_of(LOOK_EVERY)
+            && let Some(limit) = limit()
+        {
+            self.mark = self.mark.take().or_else(|| mark_waiting(limit.saturating_sub(self.wanted as u64)));
+            let shares_limit = |pid| limit_of_user() == Some(limit) || groups_of(pid) == groups_of("self");
+            let is_hopeless = Processes::list().is_one_too_many(shares_limit);
+            self.hopeless_looks = if is_hopeless { self.hopeless_looks + 1 } else { 0 };
+        }
+        if self.hopeless_looks == LOOKS {
+            return Err(io::Error::other(format!(
+                "so many runs wait for room that none can have it, so this one leaves; run it again later. {PROCESS_ADVICE}"
+            )));
+        }
+        self.pauses += 1;
+        thread::sleep(RETRY);
+        Ok(())
+    }
 }
 
 /// Fails, with what to tell the user, if the limit has no room for this many more whatever other programs end.
 pub fn check_process_limit(wanted: usize) -> Result<(), String> {
-    let of_user = getrlimit(Resource::Nproc).current.filter(|_| !getuid().is_root());
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limits = of_user.into_iter().chain(limit_of_groups(&groups, Path::new("/sys/fs/cgroup")));
-    match limits.min().map(|limit| (limit, own_places() + wanted as u64)) {
-        Some((limit, needed)) if needed > limit => Err(format!(
+    let (processes, me) = (Processes::list(), std::process::id() as i32);
+    let launcher =
+        processes.parent_of(me).filter(|&it| IS_LAUNCHED.load(Relaxed) && program_of(it) == program_of(me));
+    let [of_run, above] = processes.places_of(&[launcher.unwrap_or(me)]);
+    let needed = of_run + above + wanted as u64;
+    if let Some(limit) = limit().filter(|&limit| needed > limit) {
+        return Err(format!(
             "the run needs {needed} processes and threads or more, and may have {limit}. {PROCESS_ADVICE}"
-        )),
-        _ => Ok(()),
+        ));
     }
+    KNOWN_NEED.store((of_run as usize + wanted).saturating_sub(1), Relaxed);
+    Ok(())
+}
+
+fn limit() -> Option<u64> {
+    limit_of_user().into_iter().chain(limit_of_groups(&groups_of("self"), Path::new("/sys/fs/cgroup"))).min()
+}
+
+fn limit_of_user() -> Option<u64> {
+    getrlimit(Resource::Nproc).current.filter(|_| !getuid().is_root())
+}
+
+fn groups_of(process: impl std::fmt::Display) -> String {
+    fs::read_to_string(format!("/proc/{process}/cgroup")).unwrap_or_default()
 }
 
 /// The least limit of a process's cgroups and their ancestors.
@@ -206,37 +278,15 @@ fn limit_of_groups(groups: &str, root: &Path) -> Option<u64> {
     groups.lines().filter_map(of_line).min()
 }
 
-/// The places that no wait will free: all that the run has on this machine, and one for each process that waits for it.
-/// A sweep that waits for it keeps its threads too.
-fn own_places() -> u64 {
-    let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
-    let pids = pids.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok());
-    let is_mine =
-        |pid: &i32| procfs::field(format!("/proc/{pid}/status"), "Uid:") == Some(getuid().as_raw().into());
-    let stats = BTreeMap::from_iter(pids.filter(is_mine).filter_map(|pid| Some((pid, procfs::stat(pid)?))));
-    let parent_of = |pid: &i32| Some(stats.get(pid)?.ppid).filter(|parent| stats.contains_key(parent));
-    let lineage = |pid| iter::successors(Some(pid), parent_of).take(stats.len());
-    let program_of = |pid: i32| fs::read_link(format!("/proc/{pid}/exe")).ok();
-    let me = std::process::id() as i32;
-    let launcher = parent_of(&me).filter(|&it| IS_LAUNCHED.load(Relaxed) && program_of(it) == program_of(me));
-    let root = launcher.unwrap_or(me);
-    let of_run = stats.values().filter(|stat| lineage(stat.pid).any(|pid| pid == root));
-    let of_waiter = |pid| if program_of(pid) == program_of(me) { stats[&pid].num_threads as u64 } else { 1 };
-    of_run.map(|stat| stat.num_threads as u64).chain(lineage(root).skip(1).map(of_waiter)).sum()
-}
-
-/// Waits until this many more threads can be started, or until `should_stop`, and returns whether they can.
-/// It fails as [`check_process_limit`] does.
-pub fn await_threads(count: usize, should_stop: impl Fn() -> bool) -> Result<bool, String> {
-    let notice = Once::new();
+/// Waits until this many more threads can be started, unless a signal comes or too many runs wait. The error is of the
+/// kind `InvalidInput` if they can [never fit](check_process_limit).
+pub fn await_threads(count: usize) -> io::Result<()> {
+    let mut wait = Wait::new(count, true);
     while !has_room_for(count) {
-        check_process_limit(count)?;
-        if should_stop() {
-            return Ok(false);
-        }
-        pause(&notice);
+        check_process_limit(count).map_err(|why| io::Error::new(io::ErrorKind::InvalidInput, why))?;
+        wait.pause()?;
     }
-    Ok(true)
+    Ok(())
 }
 
 /// A lack of memory is left for whoever starts the threads to find.
@@ -273,7 +323,7 @@ pub fn start_rayon() {
             if Shortage::behind_refusal() == Shortage::Memory {
                 exit_out_of_memory();
             }
-            await_threads(1, || false).unwrap_or_else(|_| exit_out_of_threads());
+            await_threads(1).unwrap_or_else(|_| exit_out_of_threads());
             threads.extend(start());
         }
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.len());

@@ -87,6 +87,8 @@ pub(crate) struct Display {
     forecast: Forecast,
     /// The first progress since the workers last started, from which rates are measured.
     first_progress: Option<(Instant, Progress)>,
+    /// How many events were committed at the last progress.
+    committed: u64,
     /// When the next `progress` line is due. None is before the `started` line, which scripts expect first.
     next_line: Option<Instant>,
     /// Whether the run was over before this command began.
@@ -96,7 +98,7 @@ pub(crate) struct Display {
 impl Display {
     pub fn new(json: bool, forecast: Forecast) -> Self {
         let bar = (!json).then(|| ProgressBar::new(BAR_STEPS).with_style(bar_style(None)));
-        Self { bar, forecast, first_progress: None, next_line: None, was_finished: false }
+        Self { bar, forecast, first_progress: None, committed: 0, next_line: None, was_finished: false }
     }
 
     /// Notes that an earlier command finished the run, so that its timing is not shown as new.
@@ -177,6 +179,9 @@ impl Display {
     }
 
     pub fn progress(&mut self, progress: Progress) {
+        if std::mem::replace(&mut self.committed, progress.committed) < progress.committed {
+            warpsim_runtime::note_work();
+        }
         let now = Instant::now();
         let (since, first) = *self.first_progress.get_or_insert((now, progress));
         let seconds = (now - since).as_secs_f64().max(1e-9);
@@ -208,6 +213,7 @@ impl Display {
 
     /// Announces the events before `time`.
     pub fn commit(&self, time: Time, totals: Totals) {
+        warpsim_runtime::note_work();
         let (events, digest) = (totals.events(), totals.digest.to_string());
         self.print_json(&json!({ "type": "commit", "time_ps": time.0, "events": events, "digest": digest }));
     }

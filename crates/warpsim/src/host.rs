@@ -20,7 +20,9 @@ use crate::claim::Claim;
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
-use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, await_threads, explain_interrupt};
+use crate::preemption::{
+    Preemption, STOPPING, StopAction, StopSignals, await_threads, await_turn, explain_interrupt,
+};
 use crate::records::Stores;
 use crate::scenario::{ModelKind, Scenario};
 use crate::{arguments, publish};
@@ -32,7 +34,8 @@ pub(crate) const TICK: Duration = Duration::from_millis(20);
 pub(crate) const HOST_THREADS: usize = 10;
 
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
-    let (launch, me, common) = (Instant::now(), HostId(arguments.index), &arguments.common);
+    let (me, common) = (HostId(arguments.index), &arguments.common);
+    let launch = await_turn(&common.out())?;
     let scenario = Scenario::load(&common.source, models)?;
     let hosts = read_hosts(&arguments.hosts)?;
     if me.index() >= hosts.0.len() {
@@ -40,7 +43,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         return Err(Failure::BadInput(miette!("there is no {me}: {file} lists hosts 0 to {last}")));
     }
     scenario.require_memory(count_machines(&hosts))?;
-    await_threads(HOST_THREADS, &StopSignals::default())?;
+    await_threads(HOST_THREADS)?;
     let out = common.out();
     let starting = warn_if_disk_is_slow(&out);
     let claim = Claim::hold(&out, &scenario.job)?;
@@ -67,6 +70,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     explain_interrupt(
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
     )?;
+    warpsim_runtime::allow_giving_way(&scenario.job, launch);
     let ending = supervise(settings, place, (&claim, &folder), &scenario, &mut display, launch, signals)?;
     if let Ending::Published(bytes) = &ending
         && !Publication::is_in(&out)
@@ -81,8 +85,8 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
 }
 
 pub(crate) fn read_hosts(file: &Path) -> Result<Hosts, Failure> {
-    let hosts =
-        crate::scenario::read_text(file).map_err(|error| error.to_string()).and_then(|text| text.parse());
+    let text = warpsim_runtime::read_input("hosts", || crate::scenario::read_text(file));
+    let hosts = text.map_err(|error| error.to_string()).and_then(|text| text.parse());
     let help = "a hosts file has one name, or name:port, on each line, which may end in rack=NAME";
     hosts.map_err(|why| Failure::BadInput(miette!(help = help, "can't use {}: {why}", file.display())))
 }

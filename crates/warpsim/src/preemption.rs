@@ -1,9 +1,10 @@
 //! Stopping at a signal, with a checkpoint. Stopping without one is always safe; this only saves work.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,9 @@ use signal_hook::low_level::emulate_default_handler;
 use warpsim_cluster::Status;
 use warpsim_model::Time;
 use warpsim_recovery::Announcement;
+use warpsim_store::is_absent;
 
+use crate::directory::JOB;
 use crate::display::{self, Display};
 use crate::failure::{Failure, While};
 use crate::slurm;
@@ -104,12 +107,24 @@ impl StopSignals {
 }
 
 /// Waits until this many threads can be started, unless a signal comes first.
-pub(crate) fn await_threads(count: usize, signals: &StopSignals) -> Result<(), Failure> {
-    let is_signalled = || signals.strongest().is_some();
-    match warpsim_runtime::await_threads(count, is_signalled) {
-        Ok(true) => Ok(()),
-        Ok(false) => Err(Failure::Other(miette::miette!("it was stopped while it waited to start threads"))),
-        Err(why) => Err(Failure::BadInput(miette::miette!("{why}"))),
+pub(crate) fn await_threads(count: usize) -> Result<(), Failure> {
+    warpsim_runtime::await_threads(count).map_err(failure_of_wait)
+}
+
+/// Likewise for all that the run needs, if this process has given way to others. Returns when it was launched.
+pub(crate) fn await_turn(out: &Path) -> Result<Instant, Failure> {
+    let launch = warpsim_runtime::await_turn().map_err(failure_of_wait)?;
+    // It would start from zero, and so might announce commits that are behind those that it has announced.
+    if warpsim_runtime::has_given_way() && is_absent(&out.join(JOB)) {
+        return Err(Failure::Other(miette!("{} was removed while the run waited", out.display())));
+    }
+    Ok(launch)
+}
+
+fn failure_of_wait(error: io::Error) -> Failure {
+    match error.kind() {
+        io::ErrorKind::InvalidInput => Failure::BadInput(miette!("{error}")),
+        _ => Failure::Other(miette!("{error}")),
     }
 }
 

@@ -1,7 +1,5 @@
 //! `warpsim run`: it readies the folder, and picks the way to run.
 
-use std::time::Instant;
-
 use warpsim_cluster::{Folder, Place, Publication, Settings, refuse_removed_run};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
@@ -11,7 +9,7 @@ use crate::claim::{self, Claim};
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
-use crate::preemption::{StopSignals, await_threads, explain_interrupt};
+use crate::preemption::{StopSignals, await_threads, await_turn, explain_interrupt};
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
@@ -57,13 +55,13 @@ fn run_in_folder(
     models: &[ModelKind],
     signals: StopSignals,
 ) -> Result<(), Failure> {
-    let (launch, common) = (Instant::now(), &arguments.common);
+    let (launch, common) = (await_turn(&arguments.common.out())?, &arguments.common);
     let scenario = Scenario::load(&common.source, models)?;
     let (fleet, cores) = find_hosts(arguments)?;
     scenario.require_memory(fleet.as_ref().map_or(1, Fleet::machines))?;
     let threads = if arguments.is_sequential() { SEQUENTIAL_THREADS } else { host::HOST_THREADS };
     // The check mode has a witness too.
-    await_threads(threads + usize::from(arguments.check_handlers), &signals)?;
+    await_threads(threads + usize::from(arguments.check_handlers))?;
 
     // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
     let (out, exclusive) = (common.out(), fleet.as_ref().is_none_or(Fleet::is_local));
@@ -117,6 +115,7 @@ fn run_in_folder(
     {
         display.warn(&format!("The run starts from zero after all: {failure}"));
     }
+    warpsim_runtime::allow_giving_way(&scenario.job, launch);
     signals.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => {

@@ -45,7 +45,7 @@ use warpsim_cluster::{
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
-use warpsim_runtime::{PROCESS_ADVICE, Simulation, Usage};
+use warpsim_runtime::{PROCESS_ADVICE, Simulation, Usage, check_process_limit, give_way, note_refusal};
 use warpsim_store::held;
 use warpsim_transport::Secret;
 
@@ -89,6 +89,8 @@ struct Launcher<'a> {
     worked_at: Option<Instant>,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
+    /// Whether the run has been short of processes for so long that it is to give up all that it has.
+    must_give_way: bool,
 }
 
 /// Launches the hosts, and returns when the run has ended and they have too.
@@ -183,6 +185,7 @@ impl<'a> Launcher<'a> {
             waits: Waits::default(),
             worked_at: None,
             is_taken_over: false,
+            must_give_way: false,
         }
     }
 
@@ -219,6 +222,12 @@ impl<'a> Launcher<'a> {
             if self.should_stop_for_signal() {
                 return Err(self.preemption.conclude(self.display));
             }
+            if self.must_give_way {
+                // This notes that it needs more than it has.
+                _ = check_process_limit(1);
+                self.shut_down();
+                return Err(give_way()).while_("giving way to other runs");
+            }
         }
     }
 
@@ -232,6 +241,7 @@ impl<'a> Launcher<'a> {
             }
             if let Some(warning) = supervisor.reap() {
                 self.display.warn(&warning);
+                self.must_give_way |= supervisor.is_short_of_processes && note_refusal();
             }
             if self.preemption.wants_checkpoint() {
                 supervisor.hurry();
@@ -249,6 +259,7 @@ impl<'a> Launcher<'a> {
                             supervisor.host
                         ));
                         supervisor.wait_for_processes();
+                        self.must_give_way |= note_refusal();
                     } else {
                         self.display.warn(&format!("{}: {error}", supervisor.host));
                         supervisor.fail_to_start(error);
@@ -414,6 +425,10 @@ impl<'a> Launcher<'a> {
 
     fn show_status(&mut self, host: HostId, StatusEvent { source, status }: StatusEvent) {
         self.waits.note_news();
+        if let Status::Announcement(Announcement::Notice(text)) = &status {
+            self.must_give_way |=
+                text.starts_with("waiting") && text.contains(PROCESS_ADVICE) && note_refusal();
+        }
         if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());
         }

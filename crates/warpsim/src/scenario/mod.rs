@@ -152,7 +152,8 @@ impl Scenario {
         let kind = choose(table.remove("model"), models).map_err(|invalid| document.refuse(&invalid))?;
         let mut ignored = kind.remove_other_models(&mut table, models);
         let scenario = table.to_string();
-        let mut inputs = Files { folder: source.scenario.parent().map(Path::to_owned), ..Files::default() };
+        let folder = source.scenario.parent().map(Path::to_owned);
+        let mut inputs = Files { folder, read: warpsim_runtime::files_read_before(), ..Files::default() };
         let schema = (kind.schema)();
         let Built { simulation, overview, model_warnings, memory } =
             table_check::refuse_lists_for_tables(&table, &schema, "")

@@ -68,7 +68,7 @@ struct Sweep<'a> {
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let ((run_flags, may_share), plan) = (flags.run_flags()?, Plan::new(flags, models)?.claim()?);
     let signals = StopSignals::catch()?;
-    await_threads(RUN_THREADS, &signals)?;
+    await_threads(RUN_THREADS)?;
     signals.catch_interrupt()?;
 
     let all = Resources {
@@ -120,7 +120,7 @@ impl Sweep<'_> {
         }
         self.reap();
         if self.most_running == 0 {
-            match await_threads(RUN_THREADS, signals) {
+            match await_threads(RUN_THREADS) {
                 Err(_) if signals.strongest().is_some() => self.preempt(),
                 outcome => outcome?,
             }
