@@ -208,7 +208,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Q8: `--hosts 4000000000` used up memory](bugs/q8-billions-of-hosts.md)
 - [Q8: an endless file, and a graph with gaps, used up memory](bugs/q8-endless-files-and-sparse-graphs.md)
 - [Q8: `ulimit -u` was reported as a lack of memory](bugs/q8-limit-on-processes.md)
-- [Runs that were started separately wait for each other's places (open)](bugs/runs-wait-for-each-others-places.md)
+- [Runs that were started separately wait for each other's places](bugs/runs-wait-for-each-others-places.md)
 - [Q9: a deep state aborted the check, and a poisoned lock gave a false verdict](bugs/q9-deep-states-and-poisoned-locks.md)
 - [Q10: names as formulas or gaps, and a damaged table](bugs/q10-others-data.md)
 - [Q10: `SLURM_EXACT` or `SLURM_DEBUG` made every `srun` fail](bugs/q10-slurm-variables.md)

@@ -38,4 +38,4 @@ Now only one that was started alone can fail so (`a_sweep_fails_a_run_for_want_o
 Now each of those starts is tried again until there is room or a signal comes (`start_threads`). Some are a library's, which panics, so that panic is caught.
 Tests, in `thread_limit.rs`: `nor_does_one_that_begins_just_after_a_lone_run_has_looked_for_room`, `nor_does_one_that_begins_at_any_of_a_runs_first_threads` and `a_signal_ends_the_wait_for_a_runs_first_threads`.
 
-**Cost.** A run keeps the threads that it has while it waits, as it does when it waits for workers. That makes [runs that wait for each other](runs-wait-for-each-others-places.md) likelier, since none now drops out with status 1.
+**Cost.** A run keeps the threads that it has while it waits, as it does when it waits for workers. That made [runs wait for each other](runs-wait-for-each-others-places.md), so now it keeps them for seconds only.

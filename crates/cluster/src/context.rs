@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 
 use futures_util::FutureExt;
@@ -176,6 +177,15 @@ impl Context {
     pub fn network(&self) -> &Arc<Network> {
         self.network.as_ref().expect("a plan names other hosts only in a cluster")
     }
+}
+
+/// How many threads the host's runtime has.
+pub(crate) static THREADS: AtomicUsize = AtomicUsize::new(0);
+
+/// How many more that is than usual. It gets one whenever all are busy, and the probe of the disk keeps them all alive.
+pub(crate) fn spare_threads() -> usize {
+    const USUAL: usize = 5;
+    THREADS.load(Relaxed).saturating_sub(USUAL)
 }
 
 /// Runs work that blocks, off the threads that carry frames.

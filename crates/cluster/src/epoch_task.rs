@@ -14,12 +14,12 @@ use warpsim_model::Time;
 use warpsim_recovery::{Failure, Input, Pids, Plan, Stored, timeouts};
 use warpsim_runtime::{
     FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult,
-    check_process_limit, explain_limit, give_way, note_refusal,
+    check_process_limit, explain_limit, give_way, has_tries_left, note_refusal,
 };
 use warpsim_store::{DataFile, FileId};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
-use crate::context::{Context, Event, offload};
+use crate::context::{Context, Event, offload, spare_threads};
 use crate::rows::{self, Entry};
 use crate::{Error, Status, hangs, replication, results, scrub};
 
@@ -119,7 +119,8 @@ impl Work {
             }
             tokio::time::sleep(timeouts::PROCESS_SHORTAGE).await;
             // By now the last epoch's workers are gone.
-            if let Err(why) = offload(move || check_process_limit(places)).await {
+            let wanted = places.saturating_sub(if has_tries_left() { spare_threads() } else { 0 });
+            if let Err(why) = offload(move || check_process_limit(wanted)).await {
                 self.context.raise(Event::Fatal(Error::BadInput(why)));
             }
         }

@@ -1,5 +1,6 @@
 //! The protocol's thread: it feeds the node, and hands each action to whoever carries it out.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -9,7 +10,7 @@ use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
 use warpsim_runtime::{Simulation, start_threads};
 
-use crate::context::{ConfirmClaim, Context, Event};
+use crate::context::{ConfirmClaim, Context, Event, THREADS};
 use crate::epoch_task::EpochTask;
 use crate::etcd::Etcd;
 use crate::memory::Memory;
@@ -95,7 +96,12 @@ impl Host {
         folder.note_store(self.settings.store.is_some());
         folder.note_peers(&self.place);
         // Two threads carry frames; all that blocks is sent elsewhere.
-        let build = || tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+        let build = || {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder.on_thread_start(|| _ = THREADS.fetch_add(1, Relaxed));
+            builder.on_thread_stop(|| _ = THREADS.fetch_sub(1, Relaxed));
+            builder.worker_threads(2).enable_all().build()
+        };
         // A runtime that has one thread for that makes do with it if it can start no more.
         let start = || build().inspect(|runtime| drop(runtime.spawn_blocking(|| {})));
         let runtime = start_threads(3, start).map_err(Error::other)?;

@@ -222,25 +222,34 @@ pub(crate) fn fork_workers(
         return fork_each(&host, 0..workers);
     }
     let template = std::process::id();
+    let mut helpers = 0;
     for seat in 0..seats {
-        if fork_or_exit()?.is_none() {
-            die_with(template)?;
-            return match fork_each(&host, crew::members(seat, seats, workers))? {
-                None => signal_hook::low_level::exit(0),
-                worker => Ok(worker),
-            };
+        match fork() {
+            Ok(Some(_)) => helpers += 1,
+            Ok(None) => {
+                die_with(template)?;
+                return match fork_each(&host, crew::members(seat, seats, workers))? {
+                    None => signal_hook::low_level::exit(0),
+                    worker => Ok(worker),
+                };
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+            Err(error) => return Err(error),
         }
     }
-    for _ in 0..seats {
+    // Even in a shortage each is waited for, or the host would adopt it, and it would keep its place for good.
+    let mut is_short = helpers < seats;
+    for _ in 0..helpers {
         // A helper that is stopped would hold the start up for ever. It dies with the template.
         let helper = rustix::io::retry_on_intr(|| process::wait(WaitOptions::UNTRACED))?;
         match helper.and_then(|(_, status)| status.exit_status()) {
             Some(0) => {}
-            Some(status) if status == i32::from(OUT_OF_THREADS_STATUS) => {
-                signal_hook::low_level::exit(status)
-            }
+            Some(status) if status == i32::from(OUT_OF_THREADS_STATUS) => is_short = true,
             _ => return Err(io::Error::other("a process that forks workers has failed")),
         }
+    }
+    if is_short {
+        signal_hook::low_level::exit(OUT_OF_THREADS_STATUS.into());
     }
     Ok(None)
 }

@@ -21,6 +21,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{self, Signal, WaitOptions};
 use serde::{Deserialize, Serialize};
 
+use crate::places::Processes;
 use crate::process_limit::{self, RETRY, is_signalled};
 use crate::{Job, PROCESS_ADVICE};
 
@@ -29,10 +30,13 @@ const VARIABLE: &str = "WARPSIM_HANDOVER";
 const GIVING_WAY: &str = "waiting for room for the whole run, with all its threads given up";
 const STOP_SIGNALS: [libc::c_int; 3] = [SIGINT, SIGTERM, SIGUSR1];
 
-/// The longest that a run is short before it first gives way. It doubles each time, in case the run is only slow to start.
+/// The longest that a run is short before it gives way. With several hosts it doubles each time, since the others may
+/// be enough, and only slow to start.
 const PATIENCE: Duration = Duration::from_secs(12);
 /// Runs that give way together must not come back together.
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+/// How many threads a start takes is partly luck, so a run tries this often before it concludes that it can't fit.
+const TRIES: u32 = 4;
 
 /// What a process keeps when it starts afresh.
 #[derive(Default, Serialize, Deserialize)]
@@ -48,9 +52,16 @@ struct Handover {
     room: usize,
 }
 
+/// What is known of a process once it may give way.
+struct Allowance {
+    launch: Instant,
+    hosts: usize,
+    /// What it is to get if its parent dies.
+    death_signal: Option<Signal>,
+}
+
 static HANDOVER: LazyLock<Mutex<Handover>> = LazyLock::new(|| Mutex::new(receive().unwrap_or_default()));
-/// Set once the process may give way: when it was launched, and the signal that it is to get if its parent dies.
-static ALLOWED: OnceLock<(Instant, Option<Signal>)> = OnceLock::new();
+static ALLOWED: OnceLock<Allowance> = OnceLock::new();
 /// When it is to give way, unless it gets work done first.
 static DEADLINE: Mutex<Option<Instant>> = Mutex::new(None);
 
@@ -110,14 +121,28 @@ pub fn await_turn() -> io::Result<Instant> {
 }
 
 /// Call it on the main thread, once the run could be resumed from its folder.
-pub fn allow_giving_way(job: &Job, launch: Instant) {
+pub fn allow_giving_way(job: &Job, hosts: usize, launch: Instant) {
     let mut handover = lock(&HANDOVER);
     (handover.files, handover.name) = (job.files.clone(), rustix::thread::name().unwrap_or_default());
-    _ = ALLOWED.set((launch, process::parent_process_death_signal().ok().flatten()));
+    let death_signal = process::parent_process_death_signal().ok().flatten();
+    _ = ALLOWED.set(Allowance { launch, hosts, death_signal });
 }
 
 pub(crate) fn may_give_way() -> bool {
     ALLOWED.get().is_some()
+}
+
+/// Whether the process would start afresh a few more times before it took its thread count for a verdict.
+pub fn has_tries_left() -> bool {
+    may_give_way() && lock(&HANDOVER).times < TRIES
+}
+
+/// For a launcher, which can't tell how much its hosts need. Fails if giving way has not helped, and never will.
+pub fn refuse_endless_turns() -> io::Result<()> {
+    match lock(&HANDOVER).times + 1 >= TRIES && Processes::list().are_all_waiting() {
+        true => Err(process_limit::too_many_waiters()),
+        false => Ok(()),
+    }
 }
 
 /// Takes note that the run has got on, so whatever it has been refused is not holding it up.
@@ -127,9 +152,11 @@ pub fn note_work() {
 
 /// Takes note that the run has been refused a place, and returns whether it is time to [give way](give_way).
 pub fn note_refusal() -> bool {
-    let half = PATIENCE / 2 * (1 << lock(&HANDOVER).times.min(16));
+    let Some(allowance) = ALLOWED.get() else { return false };
+    let doublings = if allowance.hosts > 1 { lock(&HANDOVER).times.min(16) } else { 0 };
+    let half = PATIENCE / 2 * (1 << doublings);
     let deadline = *lock(&DEADLINE).get_or_insert_with(|| Instant::now() + half + random_part_of(half));
-    may_give_way() && !is_signalled() && Instant::now() > deadline
+    !is_signalled() && Instant::now() > deadline
 }
 
 /// Starts afresh, unless a signal has come or the system refuses. The process must have no children but those that
@@ -142,11 +169,11 @@ pub fn give_way() -> io::Error {
 }
 
 fn start_afresh() -> io::Result<std::convert::Infallible> {
-    let &(launch, death_signal) = ALLOWED.get().ok_or(io::ErrorKind::Unsupported)?;
+    let &Allowance { launch, death_signal, .. } = ALLOWED.get().ok_or(io::ErrorKind::Unsupported)?;
     // The lock keeps a second thread from doing the same.
     let kept = lock(&HANDOVER);
     let (texts, files, name) = (kept.texts.clone(), kept.files.clone(), kept.name.clone());
-    let (age, times, room) = (launch.elapsed(), kept.times + 1, process_limit::known_need());
+    let (age, times, room) = (launch.elapsed(), kept.times + 1, kept.room.max(process_limit::known_need()));
     let file = File::from(memfd_create("handover", MemfdFlags::empty())?);
     postcard::to_io(&Handover { texts, files, name, age, times, room }, &file).map_err(io::Error::other)?;
     // Only the main thread has it so far.

@@ -63,6 +63,16 @@ impl Processes {
         ]
     }
 
+    /// Whether other processes wait, and there is none that may end while they and this one do.
+    pub fn are_all_waiting(&self) -> bool {
+        let me = std::process::id() as i32;
+        let waiters =
+            Vec::from_iter(self.0.keys().copied().filter(|&pid| pid == me || read_mark(pid).is_some()));
+        let above = BTreeSet::from_iter(waiters.iter().flat_map(|&pid| self.lineage(pid)));
+        let stays = |&pid: &i32| above.contains(&pid) || self.lineage(pid).any(|pid| pid == me);
+        waiters.len() > 1 && self.0.keys().all(stays)
+    }
+
     /// Whether those that wait leave no room for any of them, and this process is the youngest, which has to leave.
     pub fn is_one_too_many(&self, shares_limit: impl Fn(i32) -> bool) -> bool {
         let rivals = self.0.keys().copied().filter(|&pid| shares_limit(pid));

@@ -47,9 +47,11 @@ pub struct PoolConfig {
 }
 
 impl PoolConfig {
-    /// How many the pool needs at once, at least: its workers, and either its threads or the template and its watchdog.
+    /// How many the pool needs at once: its workers, and either its threads or the template, its watchdog and its helpers.
     pub fn processes_and_threads(&self) -> usize {
-        self.workers + (self.plan.workers() + 2 * usize::from(self.plan.has_peers())).max(2)
+        let seats = self.plan.workers();
+        let helpers = if self.workers > seats { seats } else { 0 };
+        self.workers + (seats + 2 * usize::from(self.plan.has_peers())).max(2 + helpers)
     }
 }
 

@@ -44,7 +44,7 @@ const LOOKS: u32 = 3;
 
 pub(crate) const STOPPED: &str = "it was stopped while it waited to start threads";
 
-/// What the run held and wanted at the last check that it passed, less this process's own place.
+/// The most that the run held and wanted at a check that it passed, less this process's own place.
 static KNOWN_NEED: AtomicUsize = AtomicUsize::new(0);
 
 static IS_LAUNCHED: AtomicBool = AtomicBool::new(false);
@@ -230,9 +230,7 @@ impl Wait {
             self.hopeless_looks = if is_hopeless { self.hopeless_looks + 1 } else { 0 };
         }
         if self.hopeless_looks == LOOKS {
-            return Err(io::Error::other(format!(
-                "so many runs wait for room that none can have it, so this one leaves; run it again later. {PROCESS_ADVICE}"
-            )));
+            return Err(too_many_waiters());
         }
         self.pauses += 1;
         thread::sleep(RETRY);
@@ -240,8 +238,18 @@ impl Wait {
     }
 }
 
+pub(crate) fn too_many_waiters() -> io::Error {
+    let why = "so many runs wait for room that none can have it, so this one leaves; run it again later";
+    io::Error::other(format!("{why}. {PROCESS_ADVICE}"))
+}
+
 /// Fails, with what to tell the user, if the limit has no room for this many more whatever other programs end.
 pub fn check_process_limit(wanted: usize) -> Result<(), String> {
+    count_need(wanted).map(|need| _ = KNOWN_NEED.fetch_max(need.saturating_sub(1), Relaxed))
+}
+
+/// Likewise, and returns how many places the run would then have.
+fn count_need(wanted: usize) -> Result<usize, String> {
     let (processes, me) = (Processes::list(), std::process::id() as i32);
     let launcher =
         processes.parent_of(me).filter(|&it| IS_LAUNCHED.load(Relaxed) && program_of(it) == program_of(me));
@@ -252,8 +260,7 @@ pub fn check_process_limit(wanted: usize) -> Result<(), String> {
             "the run needs {needed} processes and threads or more, and may have {limit}. {PROCESS_ADVICE}"
         ));
     }
-    KNOWN_NEED.store((of_run as usize + wanted).saturating_sub(1), Relaxed);
-    Ok(())
+    Ok(of_run as usize + wanted)
 }
 
 fn limit() -> Option<u64> {
@@ -283,7 +290,11 @@ fn limit_of_groups(groups: &str, root: &Path) -> Option<u64> {
 pub fn await_threads(count: usize) -> io::Result<()> {
     let mut wait = Wait::new(count, true);
     while !has_room_for(count) {
-        check_process_limit(count).map_err(|why| io::Error::new(io::ErrorKind::InvalidInput, why))?;
+        // The threads that have looked for room count for a moment after they are joined.
+        if count_need(count).is_err() {
+            thread::sleep(LOOK_EVERY * RETRY);
+            count_need(count).map_err(|why| io::Error::new(io::ErrorKind::InvalidInput, why))?;
+        }
         wait.pause()?;
     }
     Ok(())
@@ -323,7 +334,11 @@ pub fn start_rayon() {
             if Shortage::behind_refusal() == Shortage::Memory {
                 exit_out_of_memory();
             }
-            await_threads(1).unwrap_or_else(|_| exit_out_of_threads());
+            match await_threads(1) {
+                // The last checkpoint may need it.
+                Err(_) if is_signalled() => thread::sleep(RETRY),
+                outcome => outcome.unwrap_or_else(|_| exit_out_of_threads()),
+            }
             threads.extend(start());
         }
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.len());

@@ -70,7 +70,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     explain_interrupt(
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
     )?;
-    warpsim_runtime::allow_giving_way(&scenario.job, launch);
+    warpsim_runtime::allow_giving_way(&scenario.job, hosts.0.len(), launch);
     let ending = supervise(settings, place, (&claim, &folder), &scenario, &mut display, launch, signals)?;
     if let Ending::Published(bytes) = &ending
         && !Publication::is_in(&out)

@@ -115,7 +115,7 @@ fn run_in_folder(
     {
         display.warn(&format!("The run starts from zero after all: {failure}"));
     }
-    warpsim_runtime::allow_giving_way(&scenario.job, launch);
+    warpsim_runtime::allow_giving_way(&scenario.job, hosts, launch);
     signals.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => {

@@ -37,7 +37,7 @@ use outage::OutageTimer;
 use process::ProcessEvent;
 use protocol::{HostConfig, HostMessage};
 use recorder::Recorder;
-use supervisor::Supervisor;
+use supervisor::{COMMAND_PLACES, Supervisor};
 use waits::Waits;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
@@ -45,7 +45,9 @@ use warpsim_cluster::{
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
-use warpsim_runtime::{PROCESS_ADVICE, Simulation, Usage, check_process_limit, give_way, note_refusal};
+use warpsim_runtime::{
+    PROCESS_ADVICE, Simulation, Usage, check_process_limit, give_way, note_refusal, refuse_endless_turns,
+};
 use warpsim_store::held;
 use warpsim_transport::Secret;
 
@@ -123,6 +125,12 @@ pub(crate) fn run(
         launcher.stop_stragglers(config);
     }
     ending
+}
+
+/// Takes note that the run needs at least this many more places, and returns whether it is time to give way.
+fn note_shortage(wanted: usize) -> bool {
+    _ = check_process_limit(wanted);
+    note_refusal()
 }
 
 fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConfig, Failure> {
@@ -223,8 +231,7 @@ impl<'a> Launcher<'a> {
                 return Err(self.preemption.conclude(self.display));
             }
             if self.must_give_way {
-                // This notes that it needs more than it has.
-                _ = check_process_limit(1);
+                refuse_endless_turns().while_("starting the hosts")?;
                 self.shut_down();
                 return Err(give_way()).while_("giving way to other runs");
             }
@@ -234,6 +241,7 @@ impl<'a> Launcher<'a> {
     /// Notes the hosts that have died, and starts those that are due.
     fn restart_hosts(&mut self, config: &HostConfig) {
         let mut encoded = None;
+        let of_host = COMMAND_PLACES + if self.fleet.is_local() { crate::host::HOST_THREADS } else { 0 };
         for supervisor in &mut self.supervisors {
             supervisor.advance(POLL_INTERVAL);
             if let Some(warning) = (!self.fleet.is_local()).then(|| supervisor.kill_if_stuck()).flatten() {
@@ -241,7 +249,7 @@ impl<'a> Launcher<'a> {
             }
             if let Some(warning) = supervisor.reap() {
                 self.display.warn(&warning);
-                self.must_give_way |= supervisor.is_short_of_processes && note_refusal();
+                self.must_give_way |= supervisor.is_short_of_processes && note_shortage(of_host);
             }
             if self.preemption.wants_checkpoint() {
                 supervisor.hurry();
@@ -259,7 +267,7 @@ impl<'a> Launcher<'a> {
                             supervisor.host
                         ));
                         supervisor.wait_for_processes();
-                        self.must_give_way |= note_refusal();
+                        self.must_give_way |= note_shortage(of_host);
                     } else {
                         self.display.warn(&format!("{}: {error}", supervisor.host));
                         supervisor.fail_to_start(error);
@@ -427,7 +435,7 @@ impl<'a> Launcher<'a> {
         self.waits.note_news();
         if let Status::Announcement(Announcement::Notice(text)) = &status {
             self.must_give_way |=
-                text.starts_with("waiting") && text.contains(PROCESS_ADVICE) && note_refusal();
+                text.starts_with("waiting") && text.contains(PROCESS_ADVICE) && note_shortage(1);
         }
         if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());

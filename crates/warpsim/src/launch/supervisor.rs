@@ -33,7 +33,7 @@ const MAX_SILENCE: Duration = Duration::from_secs(40);
 /// Likewise before its first output. This doubles each time, since logging in may rightly take long.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 /// What a command takes of the limit on processes, with the threads for its pipes.
-const COMMAND_PLACES: usize = 4;
+pub(super) const COMMAND_PLACES: usize = 4;
 /// The exit status of a Rust program that has panicked.
 const PANIC_STATUS: i32 = 101;
 

@@ -120,7 +120,8 @@ impl ChildRun {
         self.listener.is_finished() && !matches!(self.child.try_wait(), Ok(None))
     }
 
-    /// Ends it if it waits for processes, and is not the only run. Otherwise each might hold what the others wait for.
+    /// Ends it if it waits for processes, and is not the only run. It would [give way](warpsim_runtime::give_way)
+    /// by itself, but only after seconds, and would keep two places where the sweep's queue needs none.
     fn give_way_if_waiting(&mut self) {
         if self.has_given_way || self.progress().has_started || self.looked_at.elapsed() < LOOK_EVERY {
             return;

@@ -212,23 +212,129 @@ fn a_signal_ends_the_wait_for_threads() {
     }
 }
 
-/// The limit has room for either run, but not beside the threads that the other keeps while it waits.
-#[test]
-#[should_panic(expected = "they have not both finished")]
-fn two_runs_that_fit_only_one_at_a_time_do_not_wait_for_each_other() {
-    assert!(has_root(), "they have not both finished, for they were not started");
+/// Reads standard error until the words come.
+fn await_complaint(run: &mut Running, words: &str) {
+    let mut lines = BufReader::new(run.child.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains(words)), "it has ended without saying {words}");
+}
+
+/// The limit has room for either run, but not beside the threads that the other keeps while it waits. It has `more`
+/// than the workers take, and `free` places until both runs wait for theirs.
+fn start_two_that_fit_only_one_at_a_time(flags: &str, more: usize, free: usize) {
+    const WORKERS: usize = 28;
+    let limit = WORKERS + (thread::available_parallelism().unwrap().get() + 2).min(WORKERS) + more;
     let mut user = User::new();
-    user.use_places_up(11);
-    let mut runs = [(); 2].map(|()| {
-        let mut run = user.start(37, "--workers 12");
-        let lines = BufReader::new(run.child.stderr.as_mut().unwrap()).lines();
-        lines.map(Result::unwrap).find(|line| line.contains("to be able to start workers"));
+    user.use_places_up(limit - free);
+    let runs = [(); 2].map(|()| {
+        let mut run = user.start(limit, &format!("{flags} --workers {WORKERS}"));
+        await_complaint(&mut run, "to be able to start workers");
         run
     });
     user.free_places();
-    // That is time for three more tries.
-    sleep(Duration::from_secs(40));
-    let statuses = runs.each_mut().map(|run| run.child.try_wait().unwrap().and_then(|status| status.code()));
-    runs.iter_mut().for_each(|run| _ = run.child.kill().and_then(|()| run.child.wait()));
-    assert_eq!(statuses, [Some(0); 2], "they have not both finished");
+    // One that has ended keeps its place until it is waited for.
+    thread::scope(|scope| {
+        runs.into_iter().for_each(|run| _ = scope.spawn(|| assert_is_right(&run.finish())))
+    });
+}
+
+#[test]
+fn two_runs_that_fit_only_one_at_a_time_do_not_wait_for_each_other() {
+    if has_root() {
+        start_two_that_fit_only_one_at_a_time("", 15, 28);
+    }
+}
+
+#[test]
+fn nor_do_two_launchers() {
+    if has_root() {
+        start_two_that_fit_only_one_at_a_time("--hosts 1", 30, 46);
+    }
+}
+
+/// With more workers than cores, helpers fork them. One that was not waited for kept its place.
+#[test]
+fn a_failed_start_of_workers_leaves_no_child_behind() {
+    if has_root() {
+        let workers = thread::available_parallelism().unwrap().get().max(28) + 1;
+        let (mut user, limit) = (User::new(), 2 * workers + 28);
+        user.use_places_up(limit - 28);
+        let mut run = user.start(limit, &format!("--workers {workers}"));
+        await_complaint(&mut run, "to be able to start workers");
+        kill_process(Pid::from_child(&run.child), Signal::STOP).unwrap();
+        let parent = format!("\nPPid:\t{}\n", run.child.id());
+        let processes = fs::read_dir("/proc").unwrap().flatten();
+        let statuses = processes.filter_map(|process| fs::read_to_string(process.path().join("status")).ok());
+        let children = statuses.filter(|status| status.contains(&parent)).count();
+        run.child.kill().unwrap();
+        run.finish();
+        user.free_places();
+        assert_eq!(children, 0);
+    }
+}
+
+/// Starts a run that has room for its first threads but not for its workers, and waits until it has started afresh.
+fn start_and_await_giving_way(user: &mut User, flags: &str) -> Running {
+    user.use_places_up(LIMIT - 28);
+    let mut run = user.start(LIMIT, &format!("{flags} --workers 24"));
+    await_complaint(&mut run, "given up");
+    let environment = format!("/proc/{}/environ", run.child.id());
+    while !String::from_utf8_lossy(&fs::read(&environment).unwrap_or_default()).contains("HANDOVER") {
+        sleep(Duration::from_millis(10));
+    }
+    run
+}
+
+#[test]
+fn a_run_that_has_given_way_keeps_its_scenario_its_name_and_its_clock() {
+    if has_root() {
+        let mut user = User::new();
+        let scenario = user.home.path().join("phold-remote.toml");
+        let run = start_and_await_giving_way(&mut user, "");
+        fs::write(scenario, "not a scenario").unwrap();
+        while fs::read_to_string(format!("/proc/{}/comm", run.child.id())).unwrap() != "warpsim\n" {
+            sleep(Duration::from_millis(10));
+        }
+        user.free_places();
+        let run = run.finish();
+        assert_is_right(&run);
+        assert!(run.json("run.json")["wall_s"].as_f64().unwrap() > 12.0);
+    }
+}
+
+#[test]
+fn a_signal_ends_a_run_as_it_gives_way() {
+    thread::scope(|scope| {
+        for flags in ["", "--hosts 1"].into_iter().filter(|_| has_root()) {
+            scope.spawn(move || {
+                crate::deadline::arm();
+                let mut user = User::new();
+                let mut run = start_and_await_giving_way(&mut user, flags);
+                kill_process(Pid::from_child(&run.child), Signal::TERM).unwrap();
+                run.wait_for("preempted");
+                assert_eq!(run.finish().status, Some(1));
+                user.free_places();
+            });
+        }
+    });
+}
+
+/// Each keeps its one place. The limit has room for a run's first ten threads only if it is alone.
+#[test]
+fn of_runs_whose_last_places_leave_no_room_for_any_the_youngest_leaves() {
+    if has_root() {
+        let mut user = User::new();
+        user.use_places_up(2);
+        let [mut older, younger] = [(); 2].map(|()| {
+            let mut run = user.start(11, "--workers 1");
+            await_complaint(&mut run, "waiting");
+            run
+        });
+        let younger = younger.finish();
+        assert_eq!(older.child.try_wait().unwrap(), None);
+        older.child.kill().unwrap();
+        older.finish();
+        user.free_places();
+        assert_eq!(younger.status, Some(1));
+        assert!(younger.stderr.contains("so many runs wait"), "{}", younger.stderr);
+    }
 }
