@@ -1,14 +1,20 @@
-# Runs that were started separately wait for each other's places (open)
+# Runs that were started separately waited for each other's places
 
-**How it showed.** Three runs with six workers were started together under a `ulimit -u` of 25, which has room for one. After 45 s two were still waiting.
-Since [the third fix of Q8](q8-limit-on-processes.md) all three are, and runs wait under limits of 22 and 28 too, where some used to exit with status 1.
-Under 22, which is only just enough, a run may also exit with status 2.
+**How it showed.** Three runs with six workers were started together under a `ulimit -u` of 25, which has room for one. They waited for ever.
 
-**Cause.** A run that waits for room for its workers keeps its first threads, about ten, and takes the other runs for programs that will end.
-Only a sweep has its runs give way.
+**Cause.** Since [the fixes of Q8](q8-limit-on-processes.md), a run that waited for room kept its first threads, about ten, and took the other runs for programs that would end.
 
-**Fix.** None has been tried. A run that has done no work could give up all its threads, and start afresh after a random pause.
+**Fix.** A run, a launcher or a host started by hand that is refused again after 6 to 12 s with no work done gives up all that it holds (`runtime/src/give_way.rs`).
+It starts afresh with `exec`, pauses at random, waits with one place until there is room for what it needed, and resumes. It keeps its input, its clock, its name and its signals.
+A last place can't be given up, so if those alone leave room for none, one run leaves with status 1 (`places.rs`). So may a sequential run, which never starts afresh.
+`start_threads` stays, for short shortages and sequential runs. So does a sweep's own giving way, which takes a second and frees the last place too.
 
-**Test.** `two_runs_that_fit_only_one_at_a_time_do_not_wait_for_each_other`, which is expected to fail.
+Three miscounts made runs exit with status 2 under a limit that was enough. A failed start left unreaped helpers behind, threads that had looked for room were counted
+after they were joined, and so were a host's idle threads. Also, the helpers' own places were not counted.
 
-**Cost.** Availability only. Each run says that it waits, and obeys signals.
+**Test.** In the kernel suite's `process_limit.rs`: `two_runs_that_fit_only_one_at_a_time_do_not_wait_for_each_other` and the five after it.
+Three such runs were started four times under each limit from 20 to 40, and none hung. Under 24 or more all finished, in 6 to 69 s. Under 20 and 21 all had status 2, within 47 s.
+One run needs about 22, so under 22 and 23 one or two left with status 1, in five trials of eight.
+
+**Cost.** Runs that meet lose 12 to 20 s, and a run that gives way builds its model again. Its `cpu_s` leaves out the children that it had before.
+How many threads a start takes varies by about four, so that close to the limit the outcome varies too. Hosts started by hand that wait for their peers are not refused anything, and so don't give way.
