@@ -24,7 +24,8 @@ use rustix::net::{
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::control::{self, WorkerConfig};
-use crate::process_limit::{PROCESS_ADVICE, explain_refusal};
+use crate::places::PROCESS_ADVICE;
+use crate::process_limit::explain_refusal;
 use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
 use crate::{
     MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits,

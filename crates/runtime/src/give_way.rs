@@ -21,9 +21,12 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{self, Signal, WaitOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::places::Processes;
-use crate::process_limit::{self, RETRY, is_signalled};
-use crate::{Job, PROCESS_ADVICE};
+use crate::Job;
+use crate::places::{PROCESS_ADVICE, Processes, too_many_waiters};
+
+pub(crate) const RETRY: Duration = Duration::from_millis(200);
+
+pub(crate) const STOPPED: &str = "it was stopped while it waited to start threads";
 
 /// It has a process's id, since children inherit it, and the descriptor of its [`Handover`].
 const VARIABLE: &str = "WARPSIM_HANDOVER";
@@ -65,6 +68,23 @@ static ALLOWED: OnceLock<Allowance> = OnceLock::new();
 /// When it is to give way, unless it gets work done first.
 static DEADLINE: Mutex<Option<Instant>> = Mutex::new(None);
 
+static IS_SIGNALLED: OnceLock<Box<dyn Fn() -> bool + Send + Sync>> = OnceLock::new();
+
+/// A process that catches signals must say how a wait for threads can tell that one has come.
+pub fn stop_waiting_if(is_signalled: impl Fn() -> bool + Send + Sync + 'static) {
+    _ = IS_SIGNALLED.set(Box::new(is_signalled));
+}
+
+pub(crate) fn is_signalled() -> bool {
+    IS_SIGNALLED.get().is_some_and(|is_signalled| is_signalled())
+}
+
+/// Takes note that the run needs this many places, of which the process itself has one.
+pub(crate) fn note_need(places: usize) {
+    let room = &mut lock(&HANDOVER).room;
+    *room = places.saturating_sub(1).max(*room);
+}
+
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
@@ -98,11 +118,11 @@ pub fn has_given_way() -> bool {
     lock(&HANDOVER).times > 0
 }
 
-/// Call it first, once signals are caught. If the process has given way, it waits for room, and fails as
-/// [`await_threads`](crate::await_threads) does. Returns when the process was launched.
-pub fn await_turn() -> io::Result<Instant> {
+/// Call it first, once signals are caught. If the process has given way, it pauses. Returns when the process was
+/// launched, and how many threads it is to [wait for](crate::await_threads).
+pub fn come_back() -> io::Result<(Instant, usize)> {
     let (age, room, name) = match &*lock(&HANDOVER) {
-        Handover { times: 0, .. } => return Ok(Instant::now()),
+        Handover { times: 0, .. } => return Ok((Instant::now(), 0)),
         Handover { age, room, name, .. } => (*age, *room, name.clone()),
     };
     let now = Instant::now();
@@ -115,9 +135,9 @@ pub fn await_turn() -> io::Result<Instant> {
     // A child that died with its thread keeps its place until it is reaped.
     while let Ok(Some(_)) = process::wait(WaitOptions::NOHANG) {}
     if is_signalled() {
-        return Err(io::Error::other(process_limit::STOPPED));
+        return Err(io::Error::other(STOPPED));
     }
-    crate::await_threads(room).map(|()| now.checked_sub(age).unwrap_or(now))
+    Ok((now.checked_sub(age).unwrap_or(now), room))
 }
 
 /// Call it on the main thread, once the run could be resumed from its folder.
@@ -140,7 +160,7 @@ pub fn has_tries_left() -> bool {
 /// For a launcher, which can't tell how much its hosts need. Fails if giving way has not helped, and never will.
 pub fn refuse_endless_turns() -> io::Result<()> {
     match lock(&HANDOVER).times + 1 >= TRIES && Processes::list().are_all_waiting() {
-        true => Err(process_limit::too_many_waiters()),
+        true => Err(too_many_waiters()),
         false => Ok(()),
     }
 }
@@ -173,7 +193,7 @@ fn start_afresh() -> io::Result<std::convert::Infallible> {
     // The lock keeps a second thread from doing the same.
     let kept = lock(&HANDOVER);
     let (texts, files, name) = (kept.texts.clone(), kept.files.clone(), kept.name.clone());
-    let (age, times, room) = (launch.elapsed(), kept.times + 1, kept.room.max(process_limit::known_need()));
+    let (age, times, room) = (launch.elapsed(), kept.times + 1, kept.room);
     let file = File::from(memfd_create("handover", MemfdFlags::empty())?);
     postcard::to_io(&Handover { texts, files, name, age, times, room }, &file).map_err(io::Error::other)?;
     // Only the main thread has it so far.
@@ -191,7 +211,7 @@ fn start_afresh() -> io::Result<std::convert::Infallible> {
     let handlers = STOP_SIGNALS.map(pass_on);
     let mut arguments = env::args_os();
     let error = match is_signalled() {
-        true => io::Error::other(process_limit::STOPPED),
+        true => io::Error::other(STOPPED),
         // Not the program's path, at which another build may have been installed since.
         false => Command::new("/proc/self/exe")
             .arg0(arguments.next().unwrap_or_default())

@@ -40,8 +40,8 @@ mod worker_stats;
 pub use compiled::{CompiledFiles, Location as CompiledLocation};
 pub use control::WORKER_COMMAND;
 pub use give_way::{
-    allow_giving_way, await_turn, files_read_before, give_way, has_given_way, has_tries_left, note_refusal,
-    note_work, read_input, refuse_endless_turns,
+    allow_giving_way, come_back, files_read_before, give_way, has_given_way, has_tries_left, note_refusal,
+    note_work, read_input, refuse_endless_turns, stop_waiting_if,
 };
 pub use job::Job;
 pub use memory::{
@@ -49,13 +49,13 @@ pub use memory::{
     use_a_heap_for_each_thread, use_one_heap,
 };
 pub use pause_point::PausePoint;
+pub use places::PROCESS_ADVICE;
 pub use pool::{FrameInbox, PoolConfig, Storing, WorkerPool};
 pub use pool_event::{PoolEvent, Progress, RowBatch, WorkerResult};
 pub use process_failure::{ProcessFailure, explain_limit};
 pub use process_limit::{
-    LOW_LIMIT_STATUS, OUT_OF_THREADS_STATUS, PROCESS_ADVICE, await_threads, catch_failed_threads,
-    check_process_limit, is_out_of_threads, note_launched, start_rayon, start_thread, start_threads,
-    stop_waiting_if,
+    LOW_LIMIT_STATUS, OUT_OF_THREADS_STATUS, await_threads, catch_failed_threads, check_process_limit,
+    is_out_of_threads, note_launched, start_rayon, start_thread, start_threads,
 };
 pub use procfs::stolen_percent;
 pub use sequential_watchdog::watch_this_thread;

@@ -3,13 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
-use std::{fs, iter};
+use std::{fs, io, iter};
 
 use procfs_core::process::Stat;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::getuid;
 
 use crate::procfs;
+
+/// What a user is told to do when no more threads or processes can be started.
+pub const PROCESS_ADVICE: &str =
+    "There are too many processes: raise `ulimit -u` or the container's limit on them, or use fewer workers";
 
 /// A process shows that it waits by keeping a file open whose name starts so.
 const MARK: &str = "warpsim waits until no more places are taken than ";
@@ -23,6 +27,11 @@ fn read_mark(pid: i32) -> Option<u64> {
     fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().find_map(|file| {
         fs::read_link(file.path()).ok()?.to_str()?.split_once(MARK)?.1.split(' ').next()?.parse().ok()
     })
+}
+
+pub(crate) fn too_many_waiters() -> io::Error {
+    let why = "so many runs wait for room that none can have it, so this one leaves; run it again later";
+    io::Error::other(format!("{why}. {PROCESS_ADVICE}"))
 }
 
 pub(crate) fn program_of(pid: i32) -> Option<PathBuf> {

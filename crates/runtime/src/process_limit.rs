@@ -7,20 +7,15 @@ use std::cell::Cell;
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, Once, OnceLock, RwLock, mpsc};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Once, RwLock, mpsc};
 use std::{fs, panic, thread};
 
 use rustix::process::{Resource, getrlimit, getuid};
 
-use crate::give_way::{give_way, may_give_way, note_refusal};
+use crate::give_way::{RETRY, STOPPED, give_way, is_signalled, may_give_way, note_need, note_refusal};
 use crate::memory::{MEMORY_ADVICE, exit_out_of_memory};
-use crate::places::{Processes, mark_waiting, program_of};
-
-/// What a user is told to do when no more threads or processes can be started.
-pub const PROCESS_ADVICE: &str =
-    "There are too many processes: raise `ulimit -u` or the container's limit on them, or use fewer workers";
+use crate::places::{PROCESS_ADVICE, Processes, mark_waiting, program_of, too_many_waiters};
 
 /// The exit status of a launched host that can start no more threads, and of a process that can fork no more workers.
 /// It is `EAGAIN`.
@@ -35,38 +30,16 @@ const ROOM_FOR_STACKS: usize = 64 << 20;
 /// A host that fails to start a thread has also yet to start the template, its watchdog and a worker.
 const STILL_TO_START: usize = 4;
 
-pub(crate) const RETRY: Duration = Duration::from_millis(200);
-
 /// After how many pauses a waiter looks at the others.
 const LOOK_EVERY: u32 = 5;
 /// How often in a row it must find no room for any. Each takes all the free places for a moment when it looks for room.
 const LOOKS: u32 = 3;
 
-pub(crate) const STOPPED: &str = "it was stopped while it waited to start threads";
-
-/// The most that the run held and wanted at a check that it passed, less this process's own place.
-static KNOWN_NEED: AtomicUsize = AtomicUsize::new(0);
-
 static IS_LAUNCHED: AtomicBool = AtomicBool::new(false);
-
-static IS_SIGNALLED: OnceLock<Box<dyn Fn() -> bool + Send + Sync>> = OnceLock::new();
 
 thread_local! {
     /// Whether [`start_threads`] will catch this thread's panic for want of a place, and try again.
     static WILL_RETRY: Cell<bool> = const { Cell::new(false) };
-}
-
-/// A process that catches signals must say how a wait for threads can tell that one has come.
-pub fn stop_waiting_if(is_signalled: impl Fn() -> bool + Send + Sync + 'static) {
-    _ = IS_SIGNALLED.set(Box::new(is_signalled));
-}
-
-pub(crate) fn is_signalled() -> bool {
-    IS_SIGNALLED.get().is_some_and(|is_signalled| is_signalled())
-}
-
-pub(crate) fn known_need() -> usize {
-    KNOWN_NEED.load(Relaxed)
 }
 
 /// Takes note that this process is a host which a launcher starts again, and tells by its exit status why it has ended.
@@ -238,14 +211,9 @@ impl Wait {
     }
 }
 
-pub(crate) fn too_many_waiters() -> io::Error {
-    let why = "so many runs wait for room that none can have it, so this one leaves; run it again later";
-    io::Error::other(format!("{why}. {PROCESS_ADVICE}"))
-}
-
 /// Fails, with what to tell the user, if the limit has no room for this many more whatever other programs end.
 pub fn check_process_limit(wanted: usize) -> Result<(), String> {
-    count_need(wanted).map(|need| _ = KNOWN_NEED.fetch_max(need.saturating_sub(1), Relaxed))
+    count_need(wanted).map(note_need)
 }
 
 /// Likewise, and returns how many places the run would then have.

@@ -113,7 +113,8 @@ pub(crate) fn await_threads(count: usize) -> Result<(), Failure> {
 
 /// Likewise for all that the run needs, if this process has given way to others. Returns when it was launched.
 pub(crate) fn await_turn(out: &Path) -> Result<Instant, Failure> {
-    let launch = warpsim_runtime::await_turn().map_err(failure_of_wait)?;
+    let (launch, room) = warpsim_runtime::come_back().map_err(failure_of_wait)?;
+    await_threads(room)?;
     // It would start from zero, and so might announce commits that are behind those that it has announced.
     if warpsim_runtime::has_given_way() && is_absent(&out.join(JOB)) {
         return Err(Failure::Other(miette!("{} was removed while the run waited", out.display())));
