@@ -52,6 +52,12 @@ pub(crate) async fn serve(
                 let listed = persist(context, || shared.inventory(notice)).await;
                 listed.map_err(|error| context.fail(error)).ok().map(|store| Input::StoreListed(epoch, store))
             }
+            (Action::MarkStore(mark), Some(shared)) => {
+                Some(match shared_store::mark(context, shared, mark).await {
+                    Ok(marks) => Input::StoreMarked(mark, marks),
+                    Err(failure) => Input::Failed(mark.epoch, failure),
+                })
+            }
             (Action::Start(started, _), shared) => {
                 if shared.is_some() {
                     context.disk.claim(started.epoch).await.unwrap_or_else(notice);

@@ -279,6 +279,7 @@ impl Supervisor {
         match action {
             Action::ListDisk(_)
             | Action::ListStore(_)
+            | Action::MarkStore(_)
             | Action::Record(_)
             | Action::Prune(_)
             | Action::RememberEtcd(_) => {

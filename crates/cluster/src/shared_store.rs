@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange};
 use warpsim_model::Time;
-use warpsim_recovery::{Failure, Plan, timeouts};
+use warpsim_recovery::{Failure, Mark, Marks, Plan, timeouts};
 use warpsim_runtime::Job;
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
@@ -79,6 +79,24 @@ pub(crate) async fn probe(context: &Context, store: &Store) {
         context.store_health.is_failing.store(false, Relaxed);
     }
     store.probe(warpsim_transport::random()).await;
+}
+
+/// Marks the time of a line that is to be printed, and tells what other leaders have marked.
+pub(crate) async fn mark(
+    context: &Context,
+    store: &Store,
+    Mark { time, author, .. }: Mark,
+) -> Result<Marks, Failure> {
+    let mut all = BTreeSet::new();
+    context
+        .check_write(persist(context, || store.announce(time, author)).await.map(|listed| all = listed))?;
+    // All runs that were given no name have the same one, and hosts that pass this one's `--until` had other flags.
+    let is_unnamed = context.settings.etcd_key.ends_with('/');
+    let limit = context.config.until.filter(|_| is_unnamed).map_or(Time::MAX, |until| until.max(time));
+    Ok(Marks {
+        latest: all.last().map(|&(latest, _)| latest).filter(|&latest| latest <= limit).unwrap_or(time),
+        overtaken: all.range(..(time, 0)).map(|&(_, author)| author).collect(),
+    })
 }
 
 /// Checks, before a commit is recorded, that the store has its checkpoint. That each writer says so is not enough, since

@@ -96,9 +96,14 @@ impl Config {
         self.launcher_floor.is_none() && self.host_count() > 1
     }
 
-    /// Whether two groups of such hosts may both commit, so that only etcd can tell one of the other.
+    /// Whether a leader needs a lease even so: other hosts may go on without it, and without its launcher.
+    pub(crate) fn leader_needs_lease(&self) -> bool {
+        self.etcd != EtcdMode::None || self.shared_store
+    }
+
+    /// Whether two groups of hosts may both commit, so that only etcd can tell one of the other.
     pub(crate) fn needs_etcd_lease(&self) -> bool {
-        self.needs_leases() && self.etcd == EtcdMode::Site
+        self.etcd == EtcdMode::Site
     }
 
     pub(crate) fn is_majority(&self, hosts: usize) -> bool {

@@ -47,6 +47,8 @@ pub(crate) struct Epoch {
     number: Option<u64>,
     /// Whether it may print nothing until the site's etcd has been asked again.
     pub lacks_etcd_lease: bool,
+    /// Likewise for the shared store.
+    pub lacks_store_lease: bool,
     /// The time of the last commit that another epoch has made. Only later commits are announced.
     pub floor: Time,
     /// When a checkpoint was last asked for.
@@ -99,6 +101,7 @@ impl Epoch {
             leases_end: config.needs_leases().then_some(now),
             number: None,
             lacks_etcd_lease: config.needs_etcd_lease(),
+            lacks_store_lease: config.shared_store,
             slowdown: SlowdownMeter::default(),
             slow_hosts: SlowHostDetector::default(),
             balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
@@ -237,10 +240,14 @@ impl Epoch {
         (is_news && self.committed.as_ref() != Some(commit)).then_some(commit)
     }
 
-    /// The epoch that the site's etcd has shut out for this one may be of the absent hosts, and may not know it yet.
-    pub fn note_granted(&mut self, number: u64, cx: &Context) {
-        if self.number.replace(number) != Some(number)
-            && self.plan.members.len() < self.host_count
+    /// The epoch that the site's etcd has shut out for this one may be of the absent hosts, or of another start, and may
+    /// not know it yet. Another start shows by a commit that this host has not heard of, or by having shut this epoch out.
+    pub fn note_granted(&mut self, state: &RunState, cx: &Context) {
+        let before = self.number.replace(state.number);
+        let is_news = state.commit.as_ref().is_some_and(|it| Some(it.checkpoint) != cx.me.last_commit);
+        let lacks_hosts = cx.config.needs_leases() && self.plan.members.len() < self.host_count;
+        if before != self.number
+            && (lacks_hosts || is_news || before.is_some())
             && let Some(leases) = cx.out.lease.after_shutting_out(cx.config)
         {
             (self.leases_end, self.are_lines_out) = (Some(cx.now + leases), false);
@@ -272,6 +279,10 @@ impl Epoch {
         }
         if self.lacks_etcd_lease && !self.have_all_printed {
             return Some(Proposal::Read);
+        }
+        // Or commits might come faster than their leases.
+        if config.shared_store && !self.have_all_printed {
+            return None;
         }
         let holders = |member: &Member| [&[member.host][..], &member.replicas].concat();
         let manifest = self.plan.working().filter(|_| !config.shared_store).map(holders);

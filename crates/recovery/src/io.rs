@@ -7,8 +7,8 @@ use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, Retention};
 use warpsim_engine::Load;
 
 use crate::{
-    Announcement, Ending, EtcdCluster, EtcdMember, Failure, HostId, Message, Pids, Plan, Proposal, RunState,
-    Stored,
+    Announcement, Ending, EtcdCluster, EtcdMember, Failure, HostId, Mark, Marks, Message, Pids, Plan,
+    Proposal, RunState, Stored,
 };
 
 /// Something that happened. One that names a past epoch is ignored.
@@ -28,6 +28,8 @@ pub enum Input {
     DiskListed(EpochId, Inventory),
     /// Answers [`Action::ListStore`].
     StoreListed(EpochId, Inventory),
+    /// Answers [`Action::MarkStore`].
+    StoreMarked(Mark, Marks),
     /// For how long this host's disk, or its way to the shared store, has not answered. It is repeated, and is
     /// zero once all is well again.
     DiskSilent(Duration),
@@ -76,6 +78,8 @@ pub enum Action {
     ListDisk(EpochId),
     /// List the shared store.
     ListStore(EpochId),
+    /// Sync this mark to the shared store, then list the marks there, and remove the earlier ones.
+    MarkStore(Mark),
     /// Load the plan's origin, make up its lost copies, and start the workers, if this host has any.
     /// Give up on a peer after this much silence.
     Start(Arc<Plan>, Duration),

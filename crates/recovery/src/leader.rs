@@ -16,6 +16,7 @@ use crate::lapses::Lapses;
 use crate::message::{Activity, Claim, Heartbeat, Orders, Stage, Status};
 use crate::parts::Assembly;
 use crate::reach::Answers;
+use crate::store_lease::StoreLease;
 use crate::view_change::ViewChange;
 use crate::waiting::WaitNotice;
 use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
@@ -28,6 +29,7 @@ pub(crate) struct Leader {
     lapses: Lapses,
     phase: Phase,
     pub etcd: Session,
+    store_lease: StoreLease,
     policy: FailurePolicy,
     /// How the next epoch is to share the work, unless it is the first.
     sharing: Option<Arc<Sharing>>,
@@ -52,6 +54,7 @@ impl Leader {
             lapses: Lapses::default(),
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             etcd: Session::default(),
+            store_lease: StoreLease::new(cx.out.unique()),
             policy: FailurePolicy::new(cx.me.failure_counts.clone()),
             sharing: cx.me.plan.as_ref().map(|plan| plan.sharing.clone()),
             next_review: cx.now,
@@ -83,7 +86,7 @@ impl Leader {
             Phase::Epoch(epoch) => Orders {
                 epoch: epoch.plan.epoch,
                 stage: if epoch.roster.is_some() { Stage::Running } else { Stage::Starting },
-                is_up_to_date: epoch.is_up_to_date && !epoch.lacks_etcd_lease,
+                is_up_to_date: epoch.is_up_to_date && !epoch.lacks_etcd_lease && !epoch.lacks_store_lease,
                 to_record: epoch.recording.clone(),
                 to_announce: epoch.committed.clone(),
                 ..common
@@ -139,6 +142,7 @@ impl Leader {
             (Input::StoreListed(of, store), Phase::ViewChange(view)) if of == view.epoch => {
                 view.store = Some(store)
             }
+            (Input::StoreMarked(mark, marks), _) => self.store_lease.hear_answer(mark, marks, cx),
             (Input::Proposed(request, answer), _) => self.etcd.hear_answer(request, answer, cx),
             (Input::Reconfigured(request, answer), _) => self.etcd.hear_reconfigured(request, answer.is_ok()),
             _ => {}
@@ -307,8 +311,10 @@ impl Leader {
             }
             Ok(_) => {}
         }
+        let has_new_commit = self.consult_etcd(cx);
+        self.consult_store(cx);
         // A commit is announced before the epoch that made it may be left.
-        let (false, Phase::Epoch(epoch)) = (self.consult_etcd(cx), &mut self.phase) else { return Ok(()) };
+        let (false, Phase::Epoch(epoch)) = (has_new_commit, &mut self.phase) else { return Ok(()) };
         if epoch.roster.is_some() {
             if is_review {
                 epoch.consider_migration(&self.followers, &mut self.evictions, cx);
@@ -351,7 +357,7 @@ impl Leader {
             cx.config.needs_etcd_lease() && !self.etcd.grants_lease(epoch.plan.epoch, cx);
         let granted = self.etcd.state.clone().filter(|state| state.epoch == epoch.plan.epoch);
         if let Some(state) = granted {
-            epoch.note_granted(state.number, cx);
+            epoch.note_granted(&state, cx);
             let (mine, others) = match state.commit {
                 Some(commit) if commit.checkpoint.epoch == epoch.plan.epoch => (Some(commit), Time::ZERO),
                 commit => (None, commit.map_or(Time::ZERO, |commit| commit.time())),
@@ -390,12 +396,35 @@ impl Leader {
         false
     }
 
+    /// Gets the shared store's lease for the epoch's next line, or begins again if others have announced a later one.
+    fn consult_store(&mut self, cx: &mut Context) {
+        let (true, Phase::Epoch(epoch)) = (cx.config.shared_store, &mut self.phase) else { return };
+        let (id, is_commit) = (epoch.plan.epoch, epoch.committed.is_some());
+        let time = epoch.committed.as_ref().map_or(epoch.plan.floor, |commit| commit.time());
+        match self.store_lease.allows(id, time, is_commit, cx) {
+            Ok(is_allowed) => {
+                epoch.lacks_store_lease = !is_allowed;
+                if !is_allowed && epoch.is_up_to_date && !epoch.have_all_printed {
+                    let etcd = self.etcd.cluster.as_ref().filter(|etcd| etcd.is_own());
+                    self.store_lease.ask(id, time, is_commit, etcd.map(|etcd| etcd.id), cx);
+                }
+            }
+            Err(later) => {
+                cx.out.notice(format!(
+                    "other hosts have committed {later} in --store, so these begin again to catch up (if those were \
+                     another run of this scenario, give this one a --run-name)"
+                ));
+                self.change_view(false, cx);
+            }
+        }
+    }
+
     /// Ends the epoch if it has done what it was to do.
     fn consider_leaving(&mut self, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
         let stop = epoch.plan.stop(cx.config.until);
         if let Some(commit) = epoch.committed.clone().filter(|commit| Some(commit.time()) == stop) {
-            return Err(Ending::Reached(commit));
+            return if epoch.lacks_store_lease { Ok(()) } else { Err(Ending::Reached(commit)) };
         }
         let is_at_stop = stop.is_some() && epoch.recorded_time() == stop;
         let [in_one_epoch, in_all] = timeouts::LAST_COMMIT;
@@ -411,7 +440,8 @@ impl Leader {
             )));
         }
         // A checkpoint is announced before its epoch is left, unless etcd is failing.
-        let is_settled = epoch.uncommitted(cx.config).is_none() || self.etcd.outage.is_some();
+        let is_printing = epoch.committed.is_some() && !epoch.have_all_printed && cx.config.shared_store;
+        let is_settled = epoch.uncommitted(cx.config).is_none() && !is_printing || self.etcd.outage.is_some();
         let has_passed_runaway =
             epoch.plan.conservative_until.is_some_and(|until| Some(until) <= epoch.recorded_time());
         if is_settled && has_passed_runaway && !is_at_stop {

@@ -1,5 +1,6 @@
 //! A host that was started by hand prints a `commit` or `resumed` line only while it holds a lease. An epoch that lacks
-//! some hosts makes no commit until their leases have run out.
+//! some hosts makes no commit until their leases have run out. A launched leader holds one too, since its launcher knows
+//! nothing of hosts that are started by hand after it.
 //!
 //! Each message echoes what its receiver's clock read when the sender last heard from it, and so is later than that.
 //! A follower's lease runs from the echo in its leader's heartbeat. A leader's runs from those of most hosts, for as
@@ -63,7 +64,7 @@ impl Lease {
         self.of_follower(config) + timeouts::printing(config.host_count())
     }
 
-    /// The longest time from the site's etcd shutting an epoch out to that epoch's last line, if it prints under leases.
+    /// The longest time from the site's etcd shutting an epoch out to that epoch's last line, if the run has that etcd.
     pub fn after_shutting_out(&self, config: &Config) -> Option<Duration> {
         config.needs_etcd_lease().then(|| timeouts::ETCD_LEASE + self.until_last_line(config))
     }
@@ -76,11 +77,11 @@ impl Lease {
         let is_fresh = |(.., stamp): &(_, _, Stamp)| {
             stamp.echo.0 == config.incarnation && self.clock.saturating_sub(stamp.echo.1) < length(stamp)
         };
-        !config.needs_leases() || by == config.me || self.heard.get(&by).is_some_and(is_fresh)
+        by == config.me || self.heard.get(&by).is_some_and(is_fresh)
     }
 
     pub fn is_granted_by_leader(&self, leader: HostId, config: &Config) -> bool {
-        self.is_granted(leader, config, |_| self.of_follower(config))
+        !config.needs_leases() || self.is_granted(leader, config, |_| self.of_follower(config))
     }
 
     pub fn is_granted_by_follower(&self, follower: HostId, config: &Config) -> bool {

@@ -155,7 +155,10 @@ impl Node {
             (Input::Published(bytes), _) => self.finish(Ending::Published(bytes)),
             (Input::FetchFailed, Role::Fetching(..)) => self.role = Role::Waiting(self.now),
             (
-                input @ (Input::StoreListed(..) | Input::Proposed(..) | Input::Reconfigured(..)),
+                input @ (Input::StoreListed(..)
+                | Input::StoreMarked(..)
+                | Input::Proposed(..)
+                | Input::Reconfigured(..)),
                 Role::Leading(leading),
             ) => {
                 let Self { now, participant, config, out, .. } = self;

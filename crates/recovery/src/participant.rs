@@ -71,7 +71,7 @@ pub(crate) struct Participant {
     /// Counts view changes too, but only a commit lowers it, and only by half. Timeouts stretch with it.
     strain: u32,
     /// The last commit that a heartbeat has told of.
-    last_commit: Option<CheckpointId>,
+    pub last_commit: Option<CheckpointId>,
     /// When a heartbeat last told of an epoch.
     epoch_seen_at: Duration,
     /// When this host first recorded a checkpoint at the time to stop at.
@@ -285,7 +285,8 @@ impl Participant {
 
     /// Prints a line that a later commit, on any host, would make untrue.
     fn print(&mut self, line: Announcement, config: &Config, out: &mut Outbox) {
-        if !config.needs_leases() {
+        let leads = self.plan.as_ref().is_some_and(|plan| plan.leader == config.me);
+        if !(config.needs_leases() || leads && config.leader_needs_lease()) {
             return out.announce(line);
         }
         if self.can_print() {
@@ -307,8 +308,8 @@ impl Participant {
         }
     }
 
-    fn note_announced(&mut self, is_printed: bool) {
-        if is_printed && matches!(self.printing, Some(Announcement::Commit(_))) {
+    fn note_announced(&mut self, is_printed: bool, config: &Config) {
+        if is_printed && config.needs_leases() && matches!(self.printing, Some(Announcement::Commit(_))) {
             self.strain /= 2;
         }
         match self.printing.take() {
@@ -339,7 +340,7 @@ impl Participant {
             (Input::EtcdRemembered(etcd), _) => self.etcd.note_remembered(etcd),
             (Input::EtcdMemberStopped(member), _) => self.etcd.note_stopped(now, member),
             (Input::Proposed(_, answer), _) => self.etcd.status.has_answered = answer.is_ok(),
-            (Input::Announced(is_printed), _) => self.note_announced(is_printed),
+            (Input::Announced(is_printed), _) => self.note_announced(is_printed, config),
             (Input::Used(used), _) => self.used = used,
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {

@@ -55,6 +55,8 @@ pub const STORE_BACKOFF: [Duration; 2] = [millis(100), millis(2_000)];
 pub const STORE_OUTAGE: Duration = millis(900_000);
 /// How long a file that one host has put in the shared store may take to be seen by another.
 pub const STORE_LAG: Duration = millis(2_000);
+/// For this long after it was asked, the shared store's answer lets an epoch print a line.
+pub const STORE_LEASE: Duration = millis(1_000);
 /// The user is told of a step that takes this long.
 pub const WAIT_NOTICE: Duration = millis(5_000);
 /// How long a run that is starting waits for one more host, once most are there.
@@ -98,7 +100,7 @@ pub const ETCD_REQUEST: Duration = millis(700);
 pub const ETCD_RETRY: Duration = millis(40);
 /// The user is told of an etcd that is silent for this long. A leader that it has refused waits as long.
 pub const ETCD_NOTICE: Duration = millis(3_000);
-/// For this long after it was asked, the site's etcd's answer lets an epoch of hosts started by hand print lines.
+/// For this long after it was asked, the site's etcd's answer lets an epoch print lines.
 pub const ETCD_LEASE: Duration = millis(1_000);
 /// An etcd member whose host is away for this long is replaced.
 pub const ETCD_MEMBER_AWAY: Duration = millis(4_000);

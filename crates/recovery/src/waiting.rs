@@ -86,6 +86,10 @@ impl Epoch {
             let step =
                 Step { epoch: self.plan.epoch, after: None, task: "hear from etcd soon enough for a lease" };
             Some(Wait { step, hosts: vec![self.plan.leader] })
+        } else if self.is_up_to_date && self.lacks_store_lease && !self.have_all_printed {
+            let step =
+                Step { epoch: self.plan.epoch, after: None, task: "get a lease from the shared store" };
+            Some(Wait { step, hosts: vec![self.plan.leader] })
         } else {
             let has_stored = |work: &Work, workers| workers == 0 || !work.stored.is_empty();
             cx.me.storing.map(|_| lacking("store the copies of a checkpoint", &has_stored))

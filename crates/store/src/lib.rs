@@ -6,6 +6,7 @@
 //! commits/<time>-<epoch>                                    the record that a checkpoint was stored whole
 //! kept/<epoch>                                              says that this epoch's checkpoints are never pruned
 //! epochs/<epoch>                                            says that this epoch is of the run that has this disk
+//! announced/<time>-<author>                                 in a shared store, says that a line of this time may be printed
 //! joined                                                    says that this disk's host has worked with others
 //! ```
 //!

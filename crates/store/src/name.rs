@@ -11,6 +11,7 @@ pub const COMMITS: &str = "commits";
 pub const ROWS: &str = "rows";
 pub const KEPT: &str = "kept";
 pub const EPOCHS: &str = "epochs";
+pub const ANNOUNCED: &str = "announced";
 /// The folders of a store.
 pub const FOLDERS: [&str; 5] = [KEPT, EPOCHS, CHECKPOINTS, ROWS, COMMITS];
 pub const JOINED: &str = "joined";
@@ -33,6 +34,10 @@ fn of_piece(PieceId { epoch, rank, index }: PieceId) -> Path {
 
 pub fn of_mark(part: &str, epoch: EpochId) -> Path {
     Path::from_iter([part, &epoch.0.to_string()])
+}
+
+pub fn of_announcement((time, author): (Time, u64)) -> Path {
+    Path::from_iter([ANNOUNCED, &format!("{:020}-{author}", time.0)])
 }
 
 pub fn of_file(id: FileId) -> Path {
@@ -60,6 +65,10 @@ pub fn to_checkpoint(path: &Path) -> Option<CheckpointId> {
 
 pub fn to_epoch(path: &Path) -> Option<EpochId> {
     numbers(path).map(|[epoch]| EpochId(epoch))
+}
+
+pub fn to_announcement(path: &Path) -> Option<(Time, u64)> {
+    numbers(path).map(|[time, author]| (Time(time), author))
 }
 
 pub fn to_piece(path: &Path) -> Option<PieceId> {

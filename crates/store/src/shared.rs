@@ -64,7 +64,7 @@ impl SharedStore {
         if let Some(folder) = &part.folder {
             own::make(folder)
                 .and_then(|()| own::require(folder, 1))
-                .and_then(|()| make_folder_with(folder, &name::FOLDERS))
+                .and_then(|()| make_folder_with(folder, &[&name::FOLDERS[..], &[name::ANNOUNCED]].concat()))
                 .map_err(|error| explain(folder.display().to_string(), error.into()))?;
         }
         part.held()

@@ -284,6 +284,17 @@ impl Store {
         }
     }
 
+    /// Notes that a leader is to print a line of this time, and once that is synced, lists all such notes. The earlier
+    /// ones are then removed.
+    pub async fn announce(&self, time: Time, author: u64) -> Result<BTreeSet<(Time, u64)>, Error> {
+        self.write(&name::of_announcement((time, author)), Bytes::new()).await?;
+        let all = self.list(name::ANNOUNCED, name::to_announcement).await?;
+        for &earlier in all.range(..(time, 0)) {
+            _ = self.objects.delete(&name::of_announcement(earlier)).await;
+        }
+        Ok(all)
+    }
+
     async fn mark(&self, path: Path) -> Result<(), Error> {
         // A write that was cut short may have left a mark that can be seen, and is not synced.
         let was_synced = lock(&self.synced_marks).contains(&path);

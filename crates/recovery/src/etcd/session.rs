@@ -30,14 +30,17 @@ pub(crate) struct Session {
     obstacle: Option<String>,
     /// What that etcd held when it last answered.
     pub state: Option<RunState>,
-    /// When it was asked for that answer, by the real clock.
-    asked_at: Duration,
+    /// When the lease of that answer ends, by the real clock.
+    lease_end: Duration,
     pub outage: Option<Outage>,
     membership: Membership,
     witnesses: Witnesses,
-    /// The proposal that is under way, with the real clock as it was sent; and the time before which no other is.
-    proposing: Option<(u64, Duration)>,
+    /// The proposal that is under way, with the real clock and the running time as it was sent; and the time before which
+    /// no other is.
+    proposing: Option<(u64, Duration, Duration)>,
     next_proposal: Duration,
+    /// The last epoch that it has proposed to start.
+    started: Option<EpochId>,
     /// Likewise for a change of members.
     changing: Option<(u64, EtcdCluster)>,
     next_change: Duration,
@@ -68,8 +71,7 @@ impl Session {
 
     /// Whether etcd has said, a moment ago, that no other epoch has been started since this one.
     pub fn grants_lease(&self, epoch: EpochId, cx: &Context) -> bool {
-        self.state.as_ref().is_some_and(|state| state.epoch == epoch)
-            && cx.out.lease.clock - self.asked_at < timeouts::ETCD_LEASE
+        self.state.as_ref().is_some_and(|state| state.epoch == epoch) && cx.out.lease.clock < self.lease_end
     }
 
     fn adopt_latest(&mut self, followers: &Followers) {
@@ -150,7 +152,10 @@ impl Session {
             let timeout = timeouts::ETCD_REQUEST * (1 + failed / 4).min(8);
             let etcd = self.members_to_ask(followers);
             if etcd.is_some() || cx.config.etcd == EtcdMode::Site {
-                let (request, _) = *self.proposing.insert((cx.out.unique(), cx.out.lease.clock));
+                if let Proposal::StartEpoch(epoch, _) = proposal {
+                    self.started = Some(epoch);
+                }
+                let (request, ..) = *self.proposing.insert((cx.out.unique(), cx.out.lease.clock, cx.now));
                 cx.out.act(Action::Propose(request, etcd, proposal, timeout));
             }
         }
@@ -166,15 +171,20 @@ impl Session {
     }
 
     pub fn hear_answer(&mut self, request: u64, answer: Result<RunState, String>, cx: &mut Context) {
-        let Some((_, asked_at)) = self.proposing.take_if(|(sent, _)| *sent == request) else { return };
+        let Some((_, clock, since)) = self.proposing.take_if(|(sent, ..)| *sent == request) else { return };
         match answer {
             Ok(state) => {
-                (self.state, self.asked_at, self.given_up) = (Some(state), asked_at, 0);
+                // Where one process prints all lines, a slow etcd is no reason to hold them back. A pause is.
+                let allowance = if cx.config.needs_leases() { Duration::ZERO } else { cx.now - since };
+                self.lease_end = clock + allowance + timeouts::ETCD_LEASE;
+                // The leader of another start may have the same index.
+                let is_shut_out = Some(state.epoch) != self.started;
+                (self.state, self.given_up) = (Some(state), 0);
                 if self.outage.take().is_some_and(|outage| outage.reported.is_some()) {
                     cx.out.notice("etcd answers again".into());
                 }
                 // Two leaders that reach etcd but not each other should each get some work done.
-                if self.term(cx.config).is_none() {
+                if is_shut_out {
                     let leases = cx.out.lease.after_shutting_out(cx.config).unwrap_or_default();
                     self.next_proposal = cx.now + leases + timeouts::ETCD_NOTICE;
                 }

@@ -1,9 +1,12 @@
 //! Hosts are left running, mostly four of nine, while the others commit under another hosts file.
 
+use std::time::Duration;
+
 use warpsim_model::Time;
 use warpsim_recovery::{EtcdCluster, HostId, RunState};
 
 use crate::machine::Sickness;
+use crate::random::for_each_seed;
 use crate::world::{STEP, Setup, Starter, World};
 use crate::{SECOND, hosts, under_way};
 
@@ -110,9 +113,8 @@ fn nor_once_a_host_outside_its_epoch_tells_that_a_launcher_took_over_from_that_f
     assert!(world.commits_within(600 * SECOND));
 }
 
-/// The store stands in for them, so the others need not meet any. But they read it only when an epoch begins.
+/// The store stands in for them, so the others need not meet any.
 #[test]
-#[should_panic(expected = "printed")]
 fn hosts_that_were_all_left_running_heed_a_later_commit_in_their_store() {
     let setup = Setup { starter: Starter::Hand, has_store: true, end: Time::MAX, ..Setup::of(5) };
     let (mut first, mut second) = (under_way(setup.clone()), World::new(2, setup));
@@ -125,9 +127,8 @@ fn hosts_that_were_all_left_running_heed_a_later_commit_in_their_store() {
     assert!(first.commits_within(120 * SECOND));
 }
 
-/// Launched hosts hold no leases, and their launcher knows only of the lines that launchers have printed.
+/// Their launcher knows only of the lines that launchers have printed.
 #[test]
-#[should_panic(expected = "is printed late")]
 fn a_launch_that_was_left_running_prints_no_line_below_those_of_hosts_started_by_hand() {
     let setup = Setup { starter: Starter::Launcher, has_site_etcd: true, end: Time::MAX, ..Setup::of(5) };
     let (mut world, others) = (under_way(setup), hosts([1, 2, 3, 4]));
@@ -146,4 +147,47 @@ fn a_launch_that_was_left_running_prints_no_line_below_those_of_hosts_started_by
     world.run_for(STEP);
     let line = world.launcher_record;
     assert!(line == before || line >= announced, "{line} is printed late, after {announced}");
+}
+
+/// Runs two starts of one run side by side, and returns the last commit of either.
+fn run_both(worlds: &mut [World; 2], span: Duration) -> Time {
+    for turn in 0..span.div_duration_f64(STEP) as usize * 2 {
+        let [now, next] = worlds.get_disjoint_mut([turn % 2, 1 - turn % 2]).unwrap();
+        now.run_for(STEP);
+        std::mem::swap(&mut now.store, &mut next.store);
+        next.site_etcd.clone_from(&now.site_etcd);
+        next.promises.elsewhere = now.promises.announced;
+    }
+    worlds[0].promises.announced.max(worlds[1].promises.announced)
+}
+
+/// They are on other machines, and have only a store in common, or the site's etcd, or both.
+#[test]
+fn two_starts_keep_their_lines_in_order_however_they_are_paused() {
+    for_each_seed(|world| {
+        let (has_store, has_site_etcd) =
+            [(true, false), (false, true), (true, true)][world.random.below(3) as usize];
+        let mut worlds = [0, 5].map(|first| {
+            let hosts = [1, 1, 2, 3, 5][world.random.below(5) as usize];
+            let starter = if world.random.chance(0.5) { Starter::Hand } else { Starter::Launcher };
+            let (checkpoint_every, end) = (Some(STEP * (1 + world.random.below(40) as u32)), Time::MAX);
+            let setup =
+                Setup { starter, has_store, has_site_etcd, checkpoint_every, end, ..Setup::of(hosts) };
+            let mut start = World::new(world.random.bits(), setup);
+            start.lines = Vec::from_iter(first..first + hosts);
+            start.late_lines = [0.0, 0.2][world.random.below(2) as usize];
+            start
+        });
+        for turn in 0..10 {
+            worlds[turn % 2].boot_all();
+            run_both(&mut worlds, STEP * world.random.below(300) as u32);
+            let (start, span) = (&mut worlds[world.random.below(2) as usize], world.random.below(400));
+            start.hosts().for_each(|host| start.pause(host, STEP * span as u32));
+        }
+        let before = run_both(&mut worlds, 10 * SECOND);
+        assert!(
+            (0..120).any(|_| run_both(&mut worlds, SECOND) > before),
+            "they keep each other from committing"
+        );
+    });
 }

@@ -8,7 +8,7 @@ use warpsim_catalog::{
     CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, PieceId, PieceRange, Retention,
 };
 use warpsim_model::Time;
-use warpsim_recovery::{EtcdCluster, HostId, HostsFiles, Input, Node, Plan};
+use warpsim_recovery::{EtcdCluster, HostId, HostsFiles, Input, Mark, Node, Plan};
 
 use crate::etcd::MemberData;
 
@@ -87,6 +87,7 @@ pub enum DiskTask {
     Write(CheckpointFileId, bool),
     Record(Commit, bool),
     Prune(Retention, bool),
+    Mark(Mark),
     RememberEtcd(EtcdCluster),
 }
 
@@ -99,6 +100,8 @@ pub struct Disk {
     pub commits: BTreeMap<CheckpointId, Option<Commit>>,
     pub pieces: BTreeSet<PieceId>,
     pub has_joined: bool,
+    /// The times that leaders have marked in the store, each with its author.
+    pub marks: BTreeSet<(Time, u64)>,
     /// What this host's folder remembers, and what the machine's other folders did when the hosts file last changed.
     pub memory: HostsFiles,
     pub other_folders: BTreeMap<HostId, HostsFiles>,

@@ -16,6 +16,8 @@ pub struct Promises {
     /// The latest commit that anyone has announced, and when.
     pub announced: Time,
     pub announced_at: Duration,
+    /// The latest that another start of the run has announced, on other machines.
+    pub elsewhere: Time,
     pub plans: Vec<Arc<Plan>>,
     pub notices: Vec<String>,
     /// Who has synced each file, by rank, and each record. The shared store has no host.
@@ -74,6 +76,8 @@ impl Promises {
         let may_repeat = until.is_some_and(|until| time >= until);
         assert!(time > floor || time == floor && may_repeat, "{host} announced {time} after {floor}");
         self.check_commit(commit);
+        let leads = self.plans.iter().any(|plan| plan.epoch == epoch && plan.leader == host);
+        assert!(!leads || time >= self.elsewhere, "{host} printed {time} after {}", self.elsewhere);
         let latest = self.by_epoch.entry(epoch).or_default();
         *latest = time.max(*latest);
         if time > self.announced {
@@ -88,7 +92,8 @@ impl Promises {
             Announcement::Resumed(time) => *time,
             _ => return,
         };
-        assert!(time >= self.announced, "{host} printed {time} after {}", self.announced);
+        let latest = self.announced.max(self.elsewhere);
+        assert!(time >= latest, "{host} printed {time} after {latest}");
     }
 
     /// Takes any other announcement, from a host that may be working in an epoch.

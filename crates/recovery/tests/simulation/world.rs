@@ -9,8 +9,8 @@ use std::time::Duration;
 use warpsim_catalog::EpochId;
 use warpsim_model::{Random, Segment, Time};
 use warpsim_recovery::{
-    Action, Announcement, Config, Ending, EtcdMode, HostId, HostsFile, Input, Location, Node, Plan, Ports,
-    RunState,
+    Action, Announcement, Config, Ending, EtcdMode, HostId, HostsFile, Input, Location, Marks, Node, Plan,
+    Ports, RunState,
 };
 
 use crate::etcd::Request;
@@ -412,6 +412,13 @@ impl World {
                     place.files.retain(|file, _| retention.keeps(file.checkpoint));
                 }
             }
+            DiskTask::Mark(mark) => {
+                let marks = &mut places[1].1.marks;
+                marks.insert((mark.time, mark.author));
+                let overtaken = marks.extract_if(..(mark.time, 0), |_| true).map(|(_, by)| by).collect();
+                let latest = marks.last().unwrap().0;
+                process.inbox.push_back(Input::StoreMarked(mark, Marks { latest, overtaken }));
+            }
             DiskTask::RememberEtcd(etcd) => {
                 places[0].1.memory.remember(process.hosts_file, &etcd);
                 process.inbox.push_back(Input::EtcdRemembered(etcd));
@@ -445,8 +452,8 @@ impl World {
         } else {
             self.tell(host, Input::Announced(true));
         }
+        self.perform(host, Action::Announce(line.clone()));
         self.promises.check_not_late(host, &line);
-        self.perform(host, Action::Announce(line));
     }
 
     fn perform(&mut self, host: HostId, action: Action) {
@@ -473,6 +480,7 @@ impl World {
                 self.queue(host, DiskTask::List(epoch, false));
             }
             Action::ListStore(epoch) => self.queue(host, DiskTask::List(epoch, true)),
+            Action::MarkStore(mark) => self.queue(host, DiskTask::Mark(mark)),
             Action::Start(plan, patience) => self.start_workers(host, plan, patience),
             Action::Stop => self.process(host).unwrap().epoch = None,
             Action::Checkpoint => {

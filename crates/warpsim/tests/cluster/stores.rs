@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::process::Signal;
+use serde_json::Value;
 use warpsim_store::Store;
 
 use crate::files::{checkpoint_files_in, flip_a_bit, json_in, pieces_in, whole};
@@ -21,12 +22,23 @@ fn with_store(hosts: usize) -> Site {
     site
 }
 
-/// Runs a program to its end in the folder of a `machine`, and returns its exit status.
-fn run_program(site: &mut Site, program: &Path, machine: usize, words: &str) -> Option<i32> {
+fn start_program(site: &mut Site, program: &Path, machine: usize, words: &str) {
     let (mut command, mut words) = (Command::new(program), words.split(' '));
     command.args(words.next()).arg(SCENARIO).args(words).current_dir(site.path(""));
     site.spawn(command, site.disk(machine));
+}
+
+/// Runs a program to its end in the folder of a `machine`, and returns its exit status.
+fn run_program(site: &mut Site, program: &Path, machine: usize, words: &str) -> Option<i32> {
+    start_program(site, program, machine, words);
     site.await_exit(machine)
+}
+
+/// Leaves a run on machine 0 stopped by a signal, after its first commit.
+fn start_and_pause(site: &mut Site, words: &str) {
+    start_program(site, WARPSIM.as_ref(), 0, words);
+    site.await_commit();
+    signal(&site.pid(0), Signal::STOP);
 }
 
 fn run(site: &mut Site, machine: usize, words: &str) {
@@ -140,6 +152,33 @@ fn nor_does_it_answer_with_a_commit_that_the_original_has_made_since() {
     site.assert_no_process_is_left();
     let command = format!("run --workers 1 --until {until}ps --run-name first");
     assert_eq!(run_program(&mut site, WARPSIM.as_ref(), 1, &command), Some(2));
+}
+
+#[test]
+fn a_host_that_was_left_running_prints_nothing_below_a_later_start_from_its_store() {
+    for (command, name) in [("run", "--run-name one"), (BY_HAND, "")] {
+        let mut site = with_store(1);
+        let words = format!("{command} --workers 1 {name}");
+        let words = words.trim_end();
+        start_and_pause(&mut site, words);
+        let later = site.committed() + 200 * MICROSECOND;
+        run(&mut site, 1, &format!("{words} --until {later}ps"));
+        signal(&site.pid(0), Signal::CONT);
+        site.await_commit();
+        // It may have been paused between its last check and one line.
+        let woken = site.lines().into_iter().skip_while(|(_, line)| line["time_ps"] != later);
+        let is_low = |line: &Value| line["type"] == "commit" && line["time_ps"].as_u64() < Some(later);
+        assert!(woken.filter(|(_, line)| is_low(line)).count() <= 1, "{words}");
+    }
+}
+
+#[test]
+fn but_one_with_no_name_stops_at_its_own_until_though_another_has_gone_past_that() {
+    let mut site = with_store(1);
+    start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 200us"));
+    run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 250us"));
+    signal(&site.pid(0), Signal::CONT);
+    assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 200));
 }
 
 #[test]

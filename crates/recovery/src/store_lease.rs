@@ -1,0 +1,88 @@
+//! A run may be started again from its shared store, and meet none of its former hosts, though they still run. So before
+//! a line is printed, the leader marks its time in the store, and sees that no later one is marked.
+//!
+//! The answer is a lease. A leader that finds an earlier mark of another start prints no commit until that one's lease is over.
+
+use std::time::Duration;
+
+use warpsim_catalog::EpochId;
+use warpsim_model::Time;
+
+use crate::context::Context;
+use crate::{Action, timeouts};
+
+/// What a leader asks of the shared store.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Mark {
+    /// The epoch that has a line to print.
+    pub epoch: EpochId,
+    /// That line's time.
+    pub time: Time,
+    /// Names the run's own etcd that has granted the epoch, or else its leader.
+    pub author: u64,
+}
+
+/// What the store held once a [`Mark`] was synced.
+#[derive(Clone, Debug)]
+pub struct Marks {
+    /// The latest time that was marked.
+    pub latest: Time,
+    /// The authors of the marks that were earlier than this one, and have now been removed.
+    pub overtaken: Vec<u64>,
+}
+
+pub(crate) struct StoreLease {
+    /// This leader's name.
+    name: u64,
+    /// The request that is under way, with the real clock and the running time as it was sent.
+    asking: Option<(Mark, Duration, Duration)>,
+    /// The last that was answered, with the latest time in the store, and the end of its lease by the real clock.
+    answered: Option<(Mark, Time, Duration)>,
+    /// How long that took.
+    answer_time: Duration,
+    /// The time by which overtaken leaders have lost their leases, and the time before which nothing is marked.
+    others_end: Duration,
+    next_mark: Duration,
+}
+
+impl StoreLease {
+    pub fn new(name: u64) -> Self {
+        let (asking, answered, answer_time, others_end, next_mark) = Default::default();
+        Self { name, asking, answered, answer_time, others_end, next_mark }
+    }
+
+    /// Whether a line of this time may be printed now. It fails with a later time that others have announced.
+    pub fn allows(&self, epoch: EpochId, time: Time, is_commit: bool, cx: &Context) -> Result<bool, Time> {
+        match self.answered.filter(|(mark, ..)| (mark.epoch, mark.time) == (epoch, time)) {
+            Some((_, latest, _)) if latest > time => Err(latest),
+            Some((.., end)) => Ok(cx.out.lease.clock < end && (!is_commit || cx.now >= self.others_end)),
+            None => Ok(false),
+        }
+    }
+
+    /// Asks for a lease, unless that would be in vain for now. Epochs of one `etcd` keep their lines in order without it.
+    pub fn ask(&mut self, epoch: EpochId, time: Time, is_commit: bool, etcd: Option<u64>, cx: &mut Context) {
+        let is_due = cx.now >= self.next_mark && (!is_commit || cx.now >= self.others_end);
+        if is_due && self.asking.is_none_or(|(mark, ..)| mark.epoch != epoch) {
+            let mark = Mark { epoch, time, author: etcd.unwrap_or(self.name) };
+            self.asking = Some((mark, cx.out.lease.clock, cx.now));
+            cx.out.act(Action::MarkStore(mark));
+        }
+    }
+
+    pub fn hear_answer(&mut self, mark: Mark, Marks { latest, overtaken }: Marks, cx: &Context) {
+        let leases = timeouts::STORE_LEASE + cx.out.lease.until_last_line(cx.config);
+        if overtaken.iter().any(|author| ![mark.author, self.name].contains(author)) {
+            self.others_end = cx.now + leases;
+        }
+        let Some((_, clock, since)) = self.asking.take_if(|(asked, ..)| *asked == mark) else { return };
+        // A store that is always slow must not silence the run. But one slow answer may be stale.
+        let took = cx.now - since;
+        let allowance = took.min(std::mem::replace(&mut self.answer_time, took) * 2);
+        self.answered = Some((mark, latest, clock + allowance + timeouts::STORE_LEASE));
+        // Or two leaders that can't reach each other would each keep the other from printing.
+        if latest > mark.time {
+            self.next_mark = cx.now + leases + timeouts::ETCD_NOTICE;
+        }
+    }
+}
