@@ -405,7 +405,7 @@ impl Leader {
             Ok(is_allowed) => {
                 epoch.lacks_store_lease = !is_allowed;
                 if !is_allowed && epoch.is_up_to_date && !epoch.have_all_printed {
-                    let etcd = self.etcd.cluster.as_ref().filter(|etcd| etcd.is_own());
+                    let etcd = self.etcd.cluster.as_ref().filter(|_| cx.config.etcd != EtcdMode::None);
                     self.store_lease.ask(id, time, is_commit, etcd.map(|etcd| etcd.id), cx);
                 }
             }
@@ -423,8 +423,13 @@ impl Leader {
     fn consider_leaving(&mut self, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
         let stop = epoch.plan.stop(cx.config.until);
+        // Ending prints that commit, which another start may have passed. A store is waited for longer than etcd.
         if let Some(commit) = epoch.committed.clone().filter(|commit| Some(commit.time()) == stop) {
-            return if epoch.lacks_store_lease { Ok(()) } else { Err(Ending::Reached(commit)) };
+            if epoch.have_all_printed || !(epoch.lacks_store_lease || epoch.lacks_etcd_lease) {
+                return Err(Ending::Reached(commit));
+            } else if !epoch.lacks_etcd_lease {
+                return Ok(());
+            }
         }
         let is_at_stop = stop.is_some() && epoch.recorded_time() == stop;
         let [in_one_epoch, in_all] = timeouts::LAST_COMMIT;

@@ -18,7 +18,7 @@ pub struct Mark {
     pub epoch: EpochId,
     /// That line's time.
     pub time: Time,
-    /// Names the run's own etcd that has granted the epoch, or else its leader.
+    /// Names the etcd that has granted the epoch, or else its leader. All sites' etcds have one name.
     pub author: u64,
 }
 

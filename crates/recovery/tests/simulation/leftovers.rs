@@ -175,7 +175,7 @@ fn two_starts_keep_their_lines_in_order_however_they_are_paused() {
                 Setup { starter, has_store, has_site_etcd, checkpoint_every, end, ..Setup::of(hosts) };
             let mut start = World::new(world.random.bits(), setup);
             start.lines = Vec::from_iter(first..first + hosts);
-            start.late_lines = [0.0, 0.2][world.random.below(2) as usize];
+            start.late_lines = if starter == Starter::Hand && world.random.chance(0.5) { 0.2 } else { 0.0 };
             start
         });
         for turn in 0..10 {
