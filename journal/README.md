@@ -236,7 +236,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A read that failed was taken for a file that is not there](bugs/failed-reads-taken-for-absence.md)
 - [Hosts that were never up together founded no etcd](bugs/founders-never-together.md)
-- [Hosts that were left running print commits below a later start's](bugs/hosts-left-running.md)
+- [Hosts that were left running printed commits below a later start's](bugs/hosts-left-running.md)
 - [A launched run whose error came late was tried again for ever](bugs/late-errors-tried-for-ever.md)
 - [A sweep took its own log for the user's](bugs/log-cut-short-taken-for-the-users.md)
 - [A recovery with a long report or plan never got through](bugs/long-plans-stall-recovery.md)

@@ -16,5 +16,5 @@ which no etcd names and no record covers. No format changes.
 **Checked independently.** It broke once, in random histories that leave hosts paused or cut off. The old etcd was trusted again as soon as any follower told that a launcher had
 taken over from the later one, and its epoch, which lacked that follower, printed `resumed` too low. Now it stays given up:
 `nor_once_a_host_outside_its_epoch_tells_that_a_launcher_took_over_from_that_file`. Of 10,000 more histories none stalled. 14 printed a low line before any host there had heard of the last start:
-the README's limits, and [an open bug](hosts-left-running.md). They allowed the old etcd to take a commit that is never printed, and a launcher to drop lines.
+the README's limits, and [another bug](hosts-left-running.md). They allowed the old etcd to take a commit that is never printed, and a launcher to drop lines.
 The rule never fired in 1,000 seeds of the tests of old disks, forks and changed hosts files.

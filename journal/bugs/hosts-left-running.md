@@ -1,18 +1,21 @@
-# Hosts that were left running print commits below a later start's
+# Hosts that were left running printed commits below a later start's
 
 **How it showed.** A lone host with `--store` was stopped by a signal at 1.0 µs. The run went on in another folder, with that store and the same `--run-name`, to 4.9 µs.
 Then the first woke, and printed 2.3 µs and 3.3 µs. Five simulated hosts do the same. And in about one simulated history in 1,000, a launched leader that was paused
 with etcd's answer on its way announced that commit when it woke, after hosts that were started by hand had printed later ones.
 
-**Cause.** A store stands in for the former machines, so the later start meets none, and they read the store only when an epoch begins.
-Launched hosts hold no leases, and a launcher holds its lines only against those in `DIR/launcher`.
+**Cause.** A store stands in for the former machines, so the later start meets none, and they read the store only when an epoch began.
+Launched hosts held no leases, and a launcher holds its lines only against those in `DIR/launcher`.
 
-**Fix.** None yet, and none has been tried. Neither is a limit that no program can remove.
-For the first, a leader could list the store's records before each commit, and begin again if another epoch's is later, as it does with the site's etcd.
-That costs a listing for each commit, and two runs whose names only collide would keep [taking each other's checkpoints](l8-runs-delete-each-others-checkpoints.md).
-For the second, launched hosts could print under [leases](l17-late-lines.md) too, which would slow their recoveries.
+**Fix.** A leader marks each line's time in the store, and prints under [a lease](../../docs/recovery.md#late-lines) from its answer. If a later time is marked, it begins again.
+Records would not do for marks: a minority writes those too, and would silence the majority. Launched and lone leaders now hold the leases of their followers and of the site's etcd.
+Two starts on one site etcd did not back off when their leaders had the same index, nor wait for each other's leases. Now they do.
 
-**Test.** Both are expected to fail: `hosts_that_were_all_left_running_heed_a_later_commit_in_their_store` and
-`a_launch_that_was_left_running_prints_no_line_below_those_of_hosts_started_by_hand`.
+**Test.** In the simulation, `hosts_that_were_all_left_running_heed_a_later_commit_in_their_store`, `a_launch_that_was_left_running_prints_no_line_below_those_of_hosts_started_by_hand`
+and the random `two_starts_keep_their_lines_in_order_however_they_are_paused`. On real processes, `stores::a_host_that_was_left_running_prints_nothing_below_a_later_start_from_its_store`
+and `but_one_with_no_name_stops_at_its_own_until_though_another_has_gone_past_that`.
 
-**Cost.** None so far. Each line still agrees with the sequential run.
+**Cost.** A store gets a folder `announced`, and a synced write, a listing and a removal for each line. A restart's first commit line comes 1.7 s later with a store or the site's etcd.
+Of two runs whose names only collide, the one that is behind takes the other's checkpoints and prints no commits meanwhile; if it has a name and the other passes its `--until`, it is refused.
+A first try waited at every change of leader, and failed `promptness`. With the site's etcd as well, the two waits then added up, and two starts silenced each other.
+The windows that are left are listed with the leases.
