@@ -33,7 +33,7 @@ pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[
         receipts::require_outputs(out, &[name])?;
         fs::rename(draft, file)?;
         // They have just been seen, and a look that fails does not show that they have gone.
-        if output.first_missing().is_some() { output.put_back_earlier() } else { Ok(()) }
+        if output.first_missing().is_some() { output.put_back_earlier(contents) } else { Ok(()) }
     };
     write_and_place(out, name, |file| file.write_all(contents), place)
 }
@@ -56,7 +56,7 @@ impl Output<'_> {
     }
 
     /// Each copy is checked once it has a draft, so none lands in a folder that has been wiped since.
-    fn put_back_earlier(&self) -> io::Result<()> {
+    fn put_back_earlier(&self, contents: &[u8]) -> io::Result<()> {
         let (out, job) = (self.out, self.earlier.iter().find(|(name, _)| *name == JOB));
         let copy = |mut from: &File, to: &mut File| {
             from.rewind()?;
@@ -65,25 +65,35 @@ impl Output<'_> {
         };
         self.require_in_place()?;
         if let Some((_, job)) = job {
-            if is_absent(&out.join(JOB)) {
+            let is_lost = is_absent(&out.join(JOB));
+            if is_lost {
                 note_removal(out)?;
                 write_once(out, JOB, |to| copy(job, to))?;
             }
-            if job_hash::of_file(own::open(&out.join(JOB))?)? != job_hash::of_file(rewound(job)?)? {
-                // Its receipt is not that job's, so nobody announces it here.
+            // A run of the same job may have begun afresh here, and be meant to stop earlier.
+            let found = own::open(&out.join(JOB))?;
+            let is_claimed_anew = !is_lost && found.metadata()?.ino() != job.metadata()?.ino();
+            if (is_claimed_anew && !receipts::is_written(out, self.name)?)
+                || job_hash::of_file(found)? != job_hash::of_file(rewound(job)?)?
+            {
+                // It has no receipt of that run's, so nobody announces it here.
                 self.require_in_place().and_then(|()| fs::remove_file(out.join(self.name)))?;
                 return Err(removed(JOB));
             }
         }
-        // The removal may have taken the receipts too.
-        let outputs = self.earlier.iter().filter(|(name, _)| *name != JOB);
-        let all = outputs.clone().map(|(name, file)| (name.into(), file));
-        receipts::issue(out, all.chain([(self.name.into(), &self.file)]))?;
-        for (name, file) in outputs.filter(|(name, _)| is_absent(&out.join(name))) {
+        // The removal may have taken the receipts too. A file that is still there gets none, since it may be the user's.
+        own::require(&out.join(receipts::RECEIPTS), 0)?;
+        receipts::issue(out, [(self.name.into(), Cursor::new(contents))])?;
+        for (name, file) in self.earlier.iter().filter(|(name, _)| *name != JOB && is_absent(&out.join(name)))
+        {
+            receipts::issue(out, [(name.into(), file)])?;
             let is_table = Path::new(name).starts_with(TABLES);
             let place = |draft: &Path, first_step: &Path| {
                 let folder = if is_table { first_step } else { out };
-                own::make(folder)?;
+                if is_table {
+                    own::require(folder, 0)?;
+                    own::make(folder)?;
+                }
                 receipts::require_outputs(out, &[name])?;
                 fs::rename(draft, out.join(name))?;
                 File::open(folder)?.sync_all()
