@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, Retention};
 use warpsim_engine::Load;
+use warpsim_model::Time;
 
 use crate::{
-    Announcement, Ending, EtcdCluster, EtcdMember, Failure, HostId, Mark, Marks, Message, Pids, Plan,
-    Proposal, RunState, Stored,
+    Announcement, Ending, EtcdCluster, EtcdMember, Failure, HostId, Message, Pids, Plan, Proposal, RunState,
+    Stored,
 };
 
 /// Something that happened. One that names a past epoch is ignored.
@@ -110,4 +111,24 @@ pub enum Action {
     End(Ending),
     /// Nothing is left to do.
     Exit,
+}
+
+/// What a leader asks of the shared store.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Mark {
+    /// The epoch that has a line to print.
+    pub epoch: EpochId,
+    /// That line's time.
+    pub time: Time,
+    /// Names the etcd that has granted the epoch, or else its leader. All sites' etcds have one name.
+    pub author: u64,
+}
+
+/// What the store held once a [`Mark`] was synced.
+#[derive(Clone, Debug)]
+pub struct Marks {
+    /// The latest time that was marked.
+    pub latest: Time,
+    /// The authors of the marks that were earlier than this one, and have now been removed.
+    pub overtaken: Vec<u64>,
 }

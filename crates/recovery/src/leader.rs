@@ -19,7 +19,7 @@ use crate::reach::Answers;
 use crate::store_lease::StoreLease;
 use crate::view_change::ViewChange;
 use crate::waiting::WaitNotice;
-use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
+use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, Proposal, timeouts};
 
 pub(crate) struct Leader {
     pub followers: Followers,
@@ -391,6 +391,14 @@ impl Leader {
             self.etcd.repair_members(&self.followers, &self.evictions, cx);
         }
         if let Some(proposal) = epoch.proposal(self.etcd.state.as_ref(), cx.config) {
+            // The store is asked alongside etcd, or an epoch that ends between their answers would never print its commit.
+            if let Proposal::Commit(commit, _) = &proposal
+                && cx.config.shared_store
+                && self.etcd.outage.is_none()
+                && self.etcd.may_propose(cx)
+            {
+                self.store_lease.ask(epoch.plan.epoch, commit.time(), true, self.etcd.name(cx.config), cx);
+            }
             self.etcd.propose(proposal, &self.followers, cx);
         }
         false
@@ -405,8 +413,7 @@ impl Leader {
             Ok(is_allowed) => {
                 epoch.lacks_store_lease = !is_allowed;
                 if !is_allowed && epoch.is_up_to_date && !epoch.have_all_printed {
-                    let etcd = self.etcd.cluster.as_ref().filter(|_| cx.config.etcd != EtcdMode::None);
-                    self.store_lease.ask(id, time, is_commit, etcd.map(|etcd| etcd.id), cx);
+                    self.store_lease.ask(id, time, is_commit, self.etcd.name(cx.config), cx);
                 }
             }
             Err(later) => {

@@ -45,9 +45,8 @@ pub use etcd::{
     Ports, Predecessors, Proposal, RunState, Succession,
 };
 pub use failure_policy::Failure;
-pub use io::{Action, Input};
+pub use io::{Action, Input, Mark, Marks};
 pub use message::{Message, Stored};
 pub use node::Node;
 pub use plan::{Member, Origin, Plan};
-pub use store_lease::{Mark, Marks};
 pub use warpsim_engine::HostId;

@@ -9,27 +9,7 @@ use warpsim_catalog::EpochId;
 use warpsim_model::Time;
 
 use crate::context::Context;
-use crate::{Action, timeouts};
-
-/// What a leader asks of the shared store.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Mark {
-    /// The epoch that has a line to print.
-    pub epoch: EpochId,
-    /// That line's time.
-    pub time: Time,
-    /// Names the etcd that has granted the epoch, or else its leader. All sites' etcds have one name.
-    pub author: u64,
-}
-
-/// What the store held once a [`Mark`] was synced.
-#[derive(Clone, Debug)]
-pub struct Marks {
-    /// The latest time that was marked.
-    pub latest: Time,
-    /// The authors of the marks that were earlier than this one, and have now been removed.
-    pub overtaken: Vec<u64>,
-}
+use crate::{Action, Mark, Marks, timeouts};
 
 pub(crate) struct StoreLease {
     /// This leader's name.

@@ -143,11 +143,20 @@ impl Session {
         self.cluster.as_ref().is_some_and(|etcd| etcd.is_founded() && etcd.has_quorum(followers))
     }
 
+    pub fn may_propose(&self, cx: &Context) -> bool {
+        self.proposing.is_none() && cx.now >= self.next_proposal
+    }
+
+    /// What the epochs that this etcd grants sign their [marks](crate::Mark) with.
+    pub fn name(&self, config: &Config) -> Option<u64> {
+        self.cluster.as_ref().filter(|_| config.etcd != EtcdMode::None).map(|etcd| etcd.id)
+    }
+
     /// Sends the proposal, unless an earlier one is under way. The caller repeats it until the state shows it.
     pub fn propose(&mut self, proposal: Proposal, followers: &Followers, cx: &mut Context) {
         if cx.config.etcd == EtcdMode::None {
             self.state = proposal.apply(&self.state.clone().unwrap_or_default()).or(self.state.take());
-        } else if self.proposing.is_none() && cx.now >= self.next_proposal {
+        } else if self.may_propose(cx) {
             let failed = self.outage.as_ref().map_or(0, |outage| outage.failed_requests);
             let timeout = timeouts::ETCD_REQUEST * (1 + failed / 4).min(8);
             let etcd = self.members_to_ask(followers);
