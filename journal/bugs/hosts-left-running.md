@@ -18,5 +18,5 @@ and `but_one_with_no_name_stops_at_its_own_until_though_another_has_gone_past_th
 **Cost.** A store gets a folder `announced`, and a synced write, a listing and a removal for each line. A restart's first commit line comes 1.7 s later with a store or the site's etcd.
 Of two runs whose names only collide, the one that is behind takes the other's checkpoints and prints no commits meanwhile; if it has a name and the other passes its `--until`, it is refused.
 A first try waited at every change of leader, and failed `promptness`. With the site's etcd as well, the two waits then added up, and two starts silenced each other.
-Asking the store only after etcd lost the lines of short epochs, and failed a seed of `unrest`; now both are asked at once.
+A launched leader at first shortened its timeouts at a commit that it had yet to print, and failed a seed of `unrest`.
 The windows that are left are listed with the leases.

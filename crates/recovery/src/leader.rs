@@ -391,7 +391,7 @@ impl Leader {
             self.etcd.repair_members(&self.followers, &self.evictions, cx);
         }
         if let Some(proposal) = epoch.proposal(self.etcd.state.as_ref(), cx.config) {
-            // The store is asked alongside etcd, or an epoch that ends between their answers would never print its commit.
+            // The store is asked alongside etcd, so that the line need not wait for one after the other.
             if let Proposal::Commit(commit, _) = &proposal
                 && cx.config.shared_store
                 && self.etcd.outage.is_none()

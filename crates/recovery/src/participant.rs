@@ -159,7 +159,7 @@ impl Participant {
         // A host that needs a lease has yet to print the commit, which a shorter timeout might keep it from.
         if let Some(commit) = &orders.to_announce
             && self.last_commit.replace(commit.checkpoint) != self.last_commit
-            && !(config.needs_leases() && matches!(self.activity, Activity::Working(..)))
+            && !(self.needs_lease(config) && matches!(self.activity, Activity::Working(..)))
         {
             self.strain /= 2;
         }
@@ -285,14 +285,18 @@ impl Participant {
 
     /// Prints a line that a later commit, on any host, would make untrue.
     fn print(&mut self, line: Announcement, config: &Config, out: &mut Outbox) {
-        let leads = self.plan.as_ref().is_some_and(|plan| plan.leader == config.me);
-        if !(config.needs_leases() || leads && config.leader_needs_lease()) {
+        if !self.needs_lease(config) {
             return out.announce(line);
         }
         if self.can_print() {
             self.printing = Some(line.clone());
             out.act(Action::AnnounceOrDrop(line, timeouts::printing(config.host_count())));
         }
+    }
+
+    fn needs_lease(&self, config: &Config) -> bool {
+        let leads = self.plan.as_ref().is_some_and(|plan| plan.leader == config.me);
+        config.needs_leases() || leads && config.leader_needs_lease()
     }
 
     fn can_print(&self) -> bool {
@@ -308,8 +312,8 @@ impl Participant {
         }
     }
 
-    fn note_announced(&mut self, is_printed: bool, config: &Config) {
-        if is_printed && config.needs_leases() && matches!(self.printing, Some(Announcement::Commit(_))) {
+    fn note_announced(&mut self, is_printed: bool) {
+        if is_printed && matches!(self.printing, Some(Announcement::Commit(_))) {
             self.strain /= 2;
         }
         match self.printing.take() {
@@ -340,7 +344,7 @@ impl Participant {
             (Input::EtcdRemembered(etcd), _) => self.etcd.note_remembered(etcd),
             (Input::EtcdMemberStopped(member), _) => self.etcd.note_stopped(now, member),
             (Input::Proposed(_, answer), _) => self.etcd.status.has_answered = answer.is_ok(),
-            (Input::Announced(is_printed), _) => self.note_announced(is_printed, config),
+            (Input::Announced(is_printed), _) => self.note_announced(is_printed),
             (Input::Used(used), _) => self.used = used,
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
