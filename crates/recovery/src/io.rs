@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, Retention};
 use warpsim_engine::Load;
+use warpsim_model::Time;
 
 use crate::{
     Announcement, Ending, EtcdCluster, EtcdMember, Failure, HostId, Message, Pids, Plan, Proposal, RunState,
@@ -28,6 +29,8 @@ pub enum Input {
     DiskListed(EpochId, Inventory),
     /// Answers [`Action::ListStore`].
     StoreListed(EpochId, Inventory),
+    /// Answers [`Action::MarkStore`].
+    StoreMarked(Mark, Marks),
     /// For how long this host's disk, or its way to the shared store, has not answered. It is repeated, and is
     /// zero once all is well again.
     DiskSilent(Duration),
@@ -76,6 +79,8 @@ pub enum Action {
     ListDisk(EpochId),
     /// List the shared store.
     ListStore(EpochId),
+    /// Sync this mark to the shared store, then list the marks there, and remove the earlier ones.
+    MarkStore(Mark),
     /// Load the plan's origin, make up its lost copies, and start the workers, if this host has any.
     /// Give up on a peer after this much silence.
     Start(Arc<Plan>, Duration),
@@ -106,4 +111,24 @@ pub enum Action {
     End(Ending),
     /// Nothing is left to do.
     Exit,
+}
+
+/// What a leader asks of the shared store.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Mark {
+    /// The epoch that has a line to print.
+    pub epoch: EpochId,
+    /// That line's time.
+    pub time: Time,
+    /// Names the etcd that has granted the epoch, or else its leader. All sites' etcds have one name.
+    pub author: u64,
+}
+
+/// What the store held once a [`Mark`] was synced.
+#[derive(Clone, Debug)]
+pub struct Marks {
+    /// The latest time that was marked.
+    pub latest: Time,
+    /// The authors of the marks that were earlier than this one, and have now been removed.
+    pub overtaken: Vec<u64>,
 }

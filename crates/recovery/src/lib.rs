@@ -33,6 +33,7 @@ mod reach;
 mod shutdown;
 mod slow_hosts;
 mod slowdown;
+mod store_lease;
 pub mod timeouts;
 mod view_change;
 mod waiting;
@@ -44,7 +45,7 @@ pub use etcd::{
     Ports, Predecessors, Proposal, RunState, Succession,
 };
 pub use failure_policy::Failure;
-pub use io::{Action, Input};
+pub use io::{Action, Input, Mark, Marks};
 pub use message::{Message, Stored};
 pub use node::Node;
 pub use plan::{Member, Origin, Plan};

@@ -71,7 +71,7 @@ pub(crate) struct Participant {
     /// Counts view changes too, but only a commit lowers it, and only by half. Timeouts stretch with it.
     strain: u32,
     /// The last commit that a heartbeat has told of.
-    last_commit: Option<CheckpointId>,
+    pub last_commit: Option<CheckpointId>,
     /// When a heartbeat last told of an epoch.
     epoch_seen_at: Duration,
     /// When this host first recorded a checkpoint at the time to stop at.
@@ -159,7 +159,7 @@ impl Participant {
         // A host that needs a lease has yet to print the commit, which a shorter timeout might keep it from.
         if let Some(commit) = &orders.to_announce
             && self.last_commit.replace(commit.checkpoint) != self.last_commit
-            && !(config.needs_leases() && matches!(self.activity, Activity::Working(..)))
+            && !(self.needs_lease(config) && matches!(self.activity, Activity::Working(..)))
         {
             self.strain /= 2;
         }
@@ -285,13 +285,18 @@ impl Participant {
 
     /// Prints a line that a later commit, on any host, would make untrue.
     fn print(&mut self, line: Announcement, config: &Config, out: &mut Outbox) {
-        if !config.needs_leases() {
+        if !self.needs_lease(config) {
             return out.announce(line);
         }
         if self.can_print() {
             self.printing = Some(line.clone());
             out.act(Action::AnnounceOrDrop(line, timeouts::printing(config.host_count())));
         }
+    }
+
+    fn needs_lease(&self, config: &Config) -> bool {
+        let leads = self.plan.as_ref().is_some_and(|plan| plan.leader == config.me);
+        config.needs_leases() || leads && config.leader_needs_lease()
     }
 
     fn can_print(&self) -> bool {
