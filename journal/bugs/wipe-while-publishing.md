@@ -33,7 +33,7 @@ a folder that had been emptied and given to the same job afresh got the old run'
 Tests: `putting_a_file_back_gives_no_receipt_to_one_that_the_user_has_edited`, `nothing_is_put_back_in_a_folder_where_the_same_job_has_been_started_afresh` and `no_table_is_put_back_through_a_link`.
 Now only a file that is put back gets a receipt, `tables` may be no link, and an output that has no receipt is taken back from a folder whose `job.json` is a new file. A file that stays while the removal takes its receipt is then taken for the user's, as before.
 
-**Checked independently.** Twelve removals and swaps at the rename, on real processes. Those three hold, as do a copied `job.json`, a fresh run that has finished, and a file or a dangling link in a table's way. It found three cousins. The first and the last are mended, and the second is open:
+**Checked independently.** Twelve removals and swaps at the rename, on real processes. Those three hold, as do a copied `job.json`, a fresh run that has finished, and a file or a dangling link in a table's way. It found three cousins. The first and the last were mended at once, and the second by the rule below:
 
 - A `result.json` that is edited in place got a receipt, since that was made from the open file and not from what was written. The edit was then lost: `a_result_that_is_edited_as_files_are_put_back_gets_no_receipt`.
 - If the removal spares the receipts, a fresh run's folder still keeps the old result, as it always did: `a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result`.
@@ -41,3 +41,11 @@ Now only a file that is put back gets a receipt, `tables` may be no link, and an
 
 **Checked independently.** Both mends held in eight removals and swaps, each in a plain folder, a group's folder and one behind the user's link. Files are put back though `warpsim-receipts` has gone or is empty, and an edited result stays.
 With a link in its place nothing is made through it: the run fails and names the link, and leaves `result.json` without the removed tables.
+
+**One rule.** The old run looked at the folder and then renamed, and no look can cover a rename that comes later. Nor could it tell its own `job.json` from a fresh run's, so the same happened if it was paused at any other output,
+or was a sequential run that was still computing. Now a claim is known by the very file `job.json`, which the process keeps open (`cluster/src/deed.rs`).
+An output is named only if that file is in place once the output has its draft, and whoever claims a folder that has no `job.json` first removes the drafts in it. So either the look or the rename fails, and nothing has to be taken back.
+Between outputs, a run stops if its lock has become another run's, which now holds for a sequential run too. If its lock has only gone and `job.json` is new, that may be the work of one of its own hosts, so it marks the folder and goes on.
+
+Tests: `a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result` and `nor_any_other_file_wherever_the_old_run_was_paused`. Their hook used to abort if the rename failed, and now passes the error on.
+It costs an open file, and two in a sequential run. A launcher whose `job.json` is replaced by a copy marks its folder as removed. A removal that spares `job.json` starts nothing afresh: the folder is still the old run's, and may get its result.

@@ -9,6 +9,7 @@ mod bulk;
 mod bulk_server;
 mod completion;
 mod context;
+pub mod deed;
 mod disk_probe;
 mod disk_queue;
 mod distribution;

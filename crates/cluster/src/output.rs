@@ -10,10 +10,10 @@ use std::path::Path;
 
 use warpsim_store::{is_absent, own, unless_absent};
 
-use crate::job_hash;
 use crate::publication::{TABLES, write_and_place, write_once};
 use crate::receipts::{self, JOB};
 use crate::removal::note_removal;
+use crate::{deed, job_hash};
 
 /// Writes an output that appears whole or not at all, unless a user's file has its name.
 pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
@@ -22,16 +22,20 @@ pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
 
 /// The same, unless any of the `earlier` files is gone. They are opened once there is a draft, which a wiped disk would lose
 /// too. So no output appears without its job, and no verdict without its tables. A removal takes one file after another, and
-/// may miss the draft, so they are looked for again once the output has its name.
+/// may miss the draft, so they are looked for again once the output has its name. A `job.json` that is not the run's
+/// [deed] counts as gone.
 pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
     let place = |draft: &Path, file: &Path| {
         let open =
             |&name| Ok((name, unless_absent(own::open(&out.join(name)))?.ok_or_else(|| removed(name))?));
         let earlier = earlier.iter().map(open).collect::<io::Result<_>>()?;
         let output = Output { out, name, file: own::open(draft)?, earlier };
+        if output.job().map_or(Ok(false), |job| deed::is_superseded_by(out, job))? {
+            return Err(removed(JOB));
+        }
         receipts::issue(out, [(name.into(), Cursor::new(contents))])?;
         receipts::require_outputs(out, &[name])?;
-        fs::rename(draft, file)?;
+        unless_absent(fs::rename(draft, file))?.ok_or_else(|| removed("its draft"))?;
         // They have just been seen, and a look that fails does not show that they have gone.
         if output.first_missing().is_some() { output.put_back_earlier(contents) } else { Ok(()) }
     };
@@ -51,35 +55,43 @@ struct Output<'a> {
 }
 
 impl Output<'_> {
+    fn job(&self) -> Option<&File> {
+        self.earlier.iter().find(|(name, _)| *name == JOB).map(|(_, job)| job)
+    }
+
     fn first_missing(&self) -> Option<&str> {
         self.earlier.iter().map(|&(name, _)| name).find(|name| is_absent(&self.out.join(name)))
     }
 
     /// Each copy is checked once it has a draft, so none lands in a folder that has been wiped since.
     fn put_back_earlier(&self, contents: &[u8]) -> io::Result<()> {
-        let (out, job) = (self.out, self.earlier.iter().find(|(name, _)| *name == JOB));
+        let out = self.out;
         let copy = |mut from: &File, to: &mut File| {
             from.rewind()?;
             io::copy(&mut from, to)?;
             self.require_in_place()
         };
         self.require_in_place()?;
-        if let Some((_, job)) = job {
+        if let Some(job) = self.job() {
             let is_lost = is_absent(&out.join(JOB));
             if is_lost {
                 note_removal(out)?;
                 write_once(out, JOB, |to| copy(job, to))?;
             }
-            // A run of the same job may have begun afresh here, and be meant to stop earlier.
+            // Another run's files may have been copied here, which leaves the draft. That run may be meant to stop earlier.
             let found = own::open(&out.join(JOB))?;
             let is_claimed_anew = !is_lost && found.metadata()?.ino() != job.metadata()?.ino();
             if (is_claimed_anew && !receipts::is_written(out, self.name)?)
-                || job_hash::of_file(found)? != job_hash::of_file(rewound(job)?)?
+                || job_hash::of_file(rewound(&found)?)? != job_hash::of_file(rewound(job)?)?
             {
                 // It has no receipt of that run's, so nobody announces it here.
                 self.require_in_place().and_then(|()| fs::remove_file(out.join(self.name)))?;
                 return Err(removed(JOB));
             }
+            if is_claimed_anew {
+                note_removal(out)?;
+            }
+            deed::keep(out, found)?;
         }
         // The removal may have taken the receipts too. A file that is still there gets none, since it may be the user's.
         own::require(&out.join(receipts::RECEIPTS), 0)?;

@@ -12,7 +12,7 @@ use warpsim_store::{Lock, held, is_absent, own};
 
 use crate::{Error, LOCK, note_removal};
 
-/// A host's hold on its folder.
+/// A host's hold on its folder, or a sequential run's on the run's.
 pub struct Tenancy {
     out: PathBuf,
     lock: PathBuf,
@@ -25,9 +25,16 @@ pub struct Tenancy {
 }
 
 impl Tenancy {
-    pub(crate) fn new(out: PathBuf, lock: PathBuf) -> Self {
+    /// For a process that holds `lock` exclusively.
+    pub fn new(out: PathBuf, lock: PathBuf) -> Self {
         let inode = own::open(&lock).and_then(|file| Ok((file.metadata()?.ino(), file))).ok();
         Self { out, lock, inode, attendants: 1.into(), new_lock: Mutex::default() }
+    }
+
+    /// Whether the lock's file is seen to be in place, so that the folder has not been removed.
+    pub fn is_intact(&self) -> bool {
+        let found = fs::metadata(&self.lock).ok().zip(self.inode.as_ref());
+        found.is_some_and(|(found, (inode, _))| found.ino() == *inode)
     }
 
     /// Notes that a further launcher has attached.

@@ -6,17 +6,18 @@
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, thread};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
 use warpsim_cluster::{
-    Error, Folder, LOCK, Publication, RECEIPTS, Settings, build_hash, note_removal, note_unmarked_removal,
-    saved_name,
+    Error, Folder, LOCK, Publication, RECEIPTS, Settings, Tenancy, build_hash, deed, note_removal,
+    note_unmarked_removal, saved_name,
 };
 use warpsim_runtime::Job;
-use warpsim_store::{Lock, held, own};
+use warpsim_store::{Lock, held, own, unless_absent};
 
 use crate::directory::{self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, VERDICT, read_json};
 use crate::failure::{Failure, While};
@@ -41,6 +42,7 @@ struct JobFile {
 pub(crate) struct Claim {
     pub out: PathBuf,
     job: Job,
+    tenancy: Option<Arc<Tenancy>>,
 }
 
 /// What a folder is to a job that may have it.
@@ -54,6 +56,15 @@ enum Standing {
 impl Claim {
     /// Makes the folder this job's, unless it is another's.
     pub fn new(out: &Path, job: &Job) -> Result<Self, Failure> {
+        if matches!(examine(out, job)?, Standing::Free) {
+            directory::revoke_drafts(out);
+        }
+        // It is examined again, since a draft may have got its name first.
+        Self::renew(out, job)
+    }
+
+    /// Likewise for a run that has had the folder, whose drafts stay.
+    fn renew(out: &Path, job: &Job) -> Result<Self, Failure> {
         let standing = examine(out, job)?;
         directory::make(out)?;
         match standing {
@@ -72,7 +83,7 @@ impl Claim {
                 return Err(directory::occupied(out, "a sweep"));
             }
         }
-        let claim = Self { out: out.to_owned(), job: job.clone() };
+        let claim = Self { out: out.to_owned(), job: job.clone(), tenancy: None };
         claim.require_room().map(|()| claim)
     }
 
@@ -83,9 +94,30 @@ impl Claim {
         examine(name, job)?;
         let out = directory::hold(name)?;
         let claim = Self::new(&out, job)?;
+        claim.update_deed()?;
         note_unmarked_removal(&out, &saved_name(job), directory::secret(&out))
             .while_(format_args!("writing in {}", out.display()))?;
         Ok(claim)
+    }
+
+    /// The same claim, which also fails if another run has made its own lock in place of this one.
+    pub fn with_tenancy(&self, tenancy: Arc<Tenancy>) -> Self {
+        Self { tenancy: Some(tenancy), ..self.clone() }
+    }
+
+    /// Takes the folder's `job.json` for the run's [deed]. A new one may be a fresh run's, or that of a host which has come
+    /// back to a lost disk. So the run goes on, but marks the folder, unless its lock shows that only that file was replaced.
+    fn update_deed(&self) -> Result<(), Failure> {
+        let update = || {
+            let Some(found) = unless_absent(own::open(&self.out.join(JOB)))? else { return Ok(()) };
+            if deed::is_superseded_by(&self.out, &found)?
+                && !self.tenancy.as_ref().is_some_and(|it| it.is_intact())
+            {
+                note_removal(&self.out)?;
+            }
+            deed::keep(&self.out, found)
+        };
+        update().while_(format_args!("claiming {}", self.out.display()))
     }
 
     /// The settings for this process, which uses the folder by the claim's path.
@@ -105,11 +137,16 @@ impl Claim {
     /// claimed again.
     pub fn confirm(&self) -> Result<(), Failure> {
         held::confirm(&self.out).map_err(Error::of_lost_folder)?;
+        let confirm_tenancy = || self.tenancy.iter().try_for_each(|tenancy| tenancy.confirm());
+        confirm_tenancy()?;
         match examine(&self.out, &self.job)? {
-            Standing::Claimed => self.require_room(),
-            Standing::Damaged => Self::new(&self.out, &self.job).map(drop),
-            Standing::Free => Self::new(&self.out, &self.job)?.note_removal(),
+            Standing::Claimed => self.require_room()?,
+            Standing::Damaged => drop(Self::renew(&self.out, &self.job)?),
+            Standing::Free => Self::renew(&self.out, &self.job)?.note_removal()?,
         }
+        self.update_deed()?;
+        // A fresh run may have begun since the first look, and the deed be its own.
+        Ok(confirm_tenancy()?)
     }
 
     /// Marks the folder as one that was removed or emptied while the job's run was going on.
@@ -120,7 +157,7 @@ impl Claim {
     /// Calls `on_loss`, on another thread, if the folder becomes another's. A host that went on would disturb that run's
     /// hosts, whose folders have the same paths.
     pub fn watch(&self, on_loss: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
-        let Self { out, job } = self.clone();
+        let Self { out, job, .. } = self.clone();
         warpsim_runtime::start_thread(thread::Builder::new, move || {
             let mut checked = None;
             loop {
@@ -152,7 +189,7 @@ impl Claim {
     pub fn unused() -> Self {
         let (files, compiled) = Default::default();
         let job = Job { model: String::new(), version: 0, scenario: String::new(), files, compiled };
-        Self { out: "unused".into(), job }
+        Self { out: "unused".into(), job, tenancy: None }
     }
 }
 

@@ -14,7 +14,7 @@ use warpsim_cluster::{
     Error, LOCK, Publication, RECEIPTS, REPORT, drafted_name, require_outputs, withdraw_output,
     write_atomically, write_once, write_output_after,
 };
-use warpsim_store::{Lock, held, own};
+use warpsim_store::{Lock, held, is_absent, own};
 
 use crate::failure::{Failure, While};
 
@@ -160,6 +160,13 @@ pub(crate) fn unusable(what: impl Display, error: io::Error) -> Failure {
 /// Removes what a crash left half published. Nobody else may be using the folder.
 pub(crate) fn remove_drafts(out: &Path) {
     remove_where(out, is_draft);
+}
+
+/// Removes the drafts of a run that has lost this folder's `job.json`, and may yet rename them.
+pub(crate) fn revoke_drafts(out: &Path) {
+    let is_runs = |name: &str| VERDICT.contains(&name) || BY_PRODUCTS.contains(&name);
+    // Another host may have claimed the folder by now. A draft that is listed before there is a job is none of its run's.
+    remove_where(out, |name| drafted_name(name).is_some_and(is_runs) && is_absent(&out.join(JOB)));
 }
 
 /// Removes the folder of one of a sweep's runs, but for any files that its user has put in it.

@@ -105,7 +105,7 @@ pub(crate) fn supervise(
     launch: Instant,
     signals: StopSignals,
 ) -> Result<Ending, Failure> {
-    let settings = claim.localise(settings);
+    let (settings, claim) = (claim.localise(settings), &claim.with_tenancy(folder.tenancy()));
     let (mut preemption, mut led_last_commit) = (Preemption::new(signals), false);
     let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
         if let Some(StatusEvent { status, source }) = event
@@ -178,15 +178,14 @@ pub(crate) fn serve(
     on_start: impl FnOnce(StopHandle) + Send,
     mut on_status: impl FnMut(Option<StatusEvent>, &StopHandle),
 ) -> Result<Ending, Error> {
+    let claim = claim.with_tenancy(folder.tenancy());
     let (to_publish, to_confirm, model) = (claim.clone(), claim.clone(), simulation.clone());
-    let (publishers_tenancy, tenancy) = (folder.tenancy(), folder.tenancy());
     let publisher = Arc::new(move |outcome, mut statistics: RunStatistics| {
         statistics.worker_result.usage.cpu += launcher_cpu;
-        publishers_tenancy.confirm().map_err(|lost| lost.to_string())?;
         publish::outcome(&to_publish, &*model, outcome, statistics, launch)
             .map_err(|failure| failure.to_string())
     });
-    let confirm_claim = Arc::new(move || tenancy.confirm().and_then(|()| Ok(to_confirm.confirm()?)));
+    let confirm_claim = Arc::new(move || Ok(to_confirm.confirm()?));
     let (status_events, to_show) = mpsc::channel();
     let host = Host { settings, place, simulation, publisher, confirm_claim, status_events };
     let stop_handle = Arc::new(OnceLock::<StopHandle>::new());

@@ -6,6 +6,7 @@
 // The call "lose" is one before which it loses only the table of links, unless it has its result.
 // The calls "late-sync" and "late-rename" wait until another has published the folder `sound` in it, and a table has been removed.
 // The call "result" is the rename of `result.json`, around which the scripts `before-result` and `after-result` are run, if they exist.
+// The call "pause" is a sync or a rename, before which the script `meanwhile` is run.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -51,6 +52,10 @@ static void overtake(void) {
     if (system("unset LD_PRELOAD; cp -r sound/* out && rm out/tables/links.parquet")) abort();
 }
 
+static void pause_if_due(void) {
+    if (is_turn("pause") && system("unset LD_PRELOAD; sh meanwhile")) abort();
+}
+
 ssize_t write(int file, const void *bytes, size_t count) {
     static __thread int cut_short = -1;
     if (file == cut_short) {
@@ -70,6 +75,7 @@ int fsync(int file) {
     if (is_chosen(file) && is_turn("lose") &&
         system("unset LD_PRELOAD; test -e out/result.json || find out -name links.parquet -delete"))
         abort();
+    if (is_chosen(file)) pause_if_due();
     if (is_chosen(file) && is_turn("late-sync")) overtake();
     return fails("sync", file) ? lose_half(file) : 0;
 }
@@ -86,9 +92,11 @@ int rename(const char *from, const char *to) {
     }
     if (strstr(to, "/result.json") && is_turn("result")) {
         if (system("unset LD_PRELOAD; test ! -e before-result || sh before-result")) abort();
-        if (NEXT(rename)(from, to) || system("unset LD_PRELOAD; test ! -e after-result || sh after-result")) abort();
+        if (NEXT(rename)(from, to)) return -1;
+        if (system("unset LD_PRELOAD; test ! -e after-result || sh after-result")) abort();
         return 0;
     }
+    if (strstr(to, getenv("FAILING_PATH"))) pause_if_due();
     if (is_turn("late-rename")) overtake();
     if (!is_turn("rename")) return NEXT(rename)(from, to);
     errno = EIO;

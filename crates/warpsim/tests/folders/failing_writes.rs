@@ -249,9 +249,7 @@ fn a_result_that_is_edited_as_files_are_put_back_gets_no_receipt() {
     assert!(desk.read("out/result.json").ends_with("mine\n"), "the edit was lost");
 }
 
-/// This is still open.
 #[test]
-#[should_panic(expected = "the old run's result")]
 fn a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result() {
     let (desk, host) = (desk(), "host design.toml --hosts hosts.txt --index 0 --workers 1 --json --out out");
     desk.write("hosts.txt", "127.0.0.1\n");
@@ -259,6 +257,29 @@ fn a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result() {
     desk.write("before-result", &format!("{removal}; '{WARPSIM}' {host} --until 5us"));
     call_with_fault(&desk, host, ("result", ""), 1).expect("it has a result");
     assert!(!desk.path("out/result.json").exists(), "the new folder has the old run's result");
+}
+
+#[test]
+fn nor_any_other_file_wherever_the_old_run_was_paused() {
+    let (desk, host) = (desk(), "host design.toml --hosts hosts.txt --index 0 --workers 1 --json --out out");
+    desk.write("hosts.txt", "127.0.0.1\n");
+    // Drafts are hidden, so they stay. Without its lock the old run keeps nobody out.
+    let removal = "rm -rf out/hosts out/tables out/*.json out/*.txt out/.lock";
+    let afresh = format!("{removal}; '{WARPSIM}' {host} --until 5us && cp -r out fresh");
+    desk.write("meanwhile", &format!("if test -e out/.lock; then {afresh}; fi"));
+    for turn in 1.. {
+        desk.shell("rm -rf out fresh");
+        let run = "run design.toml --sequential --out out";
+        let Some(old) = call_with_fault(&desk, run, ("pause", "/out"), turn) else { break };
+        if !desk.path("fresh").exists() {
+            assert!(turn < 10, "the old run never takes its lock");
+            continue;
+        }
+        for name in ["result.json", "summary.txt", "tables"] {
+            assert!(!desk.path("out").join(name).exists(), "{turn}: it has the old {name}: {}", old.stderr);
+        }
+        assert_eq!(desk.read("out/run.json"), desk.read("fresh/run.json"), "{turn}");
+    }
 }
 
 #[test]
