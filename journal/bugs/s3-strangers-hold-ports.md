@@ -51,4 +51,8 @@ With a holder whose queue is full they take 1.1 s, and with a silent one 2.2 s. 
 The whole probe now has one limit, of 2 s (`a_stranger_that_hangs_up_slowly_on_a_later_port_does_not_make_a_host_late`).
 
 **Checked independently.** On real processes a second copy was kept out by a first that was paused for 1 or 1.7 s, flooded, both, on a later port, or behind a stranger that hangs up slowly.
-Where no port is named, one that is paused for 2.6 s lets it in, as it did before (`nor_beside_a_copy_that_is_paused`, expected to fail; the mark could be used there too). By the code, the limit also misses a first copy that hangs up on the probe and answers the next try over 2 s after the first began. No trial did that.
+Where no port is named, one that is paused for 2.6 s let it in, as it did before. By the code, the limit also misses a first copy that hangs up on the probe and answers the next try over 2 s after the first began. No trial did that.
+
+**Every host now holds the mark**, for as long as it listens, so a paused copy keeps a second out whatever its line says: `nor_beside_a_copy_that_is_paused`. A stranger's mark still counts for nothing.
+But the kernel lists 4,000 UDP sockets in 0.03 s and 16,000 in 0.26 s, so a stranger with very many could have held up any host's start. Only the first 16,384 are read:
+`a_stranger_with_many_sockets_does_not_make_a_host_read_them_all`. Among more than that a mark may be missed, and a copy is then found only by dialling, also where a port is named.

@@ -5,9 +5,8 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use tokio::net::TcpListener;
 use warpsim_recovery::{Action, Input, Message, timeouts};
-use warpsim_transport::{BindError, Channel, Credentials, Delivery, DialError, Messenger, Network};
+use warpsim_transport::{BindError, Channel, Credentials, Delivery, DialError, Messenger, Network, Port};
 
 use crate::context::{Context, Event};
 use crate::etcd::Etcd;
@@ -22,7 +21,7 @@ pub(crate) struct Peers {
 pub(crate) struct Listener {
     pub network: Arc<Network>,
     pub etcd: Etcd,
-    port: TcpListener,
+    port: Port,
 }
 
 impl Listener {
@@ -85,7 +84,7 @@ fn wait_for_port(
     network: &Network,
     inbox: &mpsc::Receiver<Event>,
     notify: impl Fn(String),
-) -> Result<TcpListener, Error> {
+) -> Result<Port, Error> {
     let (began, mut notify) = (Instant::now(), Some(notify));
     loop {
         match tokio::runtime::Handle::current().block_on(network.bind()) {

@@ -33,7 +33,7 @@ pub use handshake::{Channel, Identity, Mismatch};
 pub use hosts::{Host, HostName, Hosts};
 pub use interface::Interface;
 pub use link::Link;
-pub use listen::BindError;
+pub use listen::{BindError, Port};
 pub use mesh::{FrameSender, LinkFailure, Mesh, PendingLinks};
 pub use messenger::{Delivery, Messenger};
 pub use network::Network;

@@ -1,6 +1,8 @@
 //! Taking a port, and accepting links from the hosts of this run.
 
 use std::io;
+use std::net::UdpSocket;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -37,11 +39,26 @@ pub enum BindError {
     Other(String, #[source] io::Error),
 }
 
+/// Where a host listens. No second copy of the host can while this lasts.
+pub struct Port {
+    pub(crate) listener: TcpListener,
+    /// See [`Network::mark_as_running`].
+    pub(crate) mark: Option<UdpSocket>,
+}
+
+impl Deref for Port {
+    type Target = TcpListener;
+
+    fn deref(&self) -> &TcpListener {
+        &self.listener
+    }
+}
+
 impl Network {
     /// Listens on the first of this host's ports that is free, or else on a spare one.
-    pub async fn bind(&self) -> Result<TcpListener, BindError> {
+    pub async fn bind(&self) -> Result<Port, BindError> {
         let (host, mut held, mut free) = (&self.hosts[self.me], Vec::new(), None);
-        let mark = host.named_port().map_or(Ok(None), |port| self.mark_as_running(port))?;
+        let mark = self.mark_as_running()?;
         for port in host.ports.iter().copied().chain(self.spare_ports(self.me)) {
             let address = host.name.with_port(port);
             match self.listen(port) {
@@ -58,7 +75,7 @@ impl Network {
             }
         }
         let (port, listener) = free.ok_or_else(|| BindError::InUse(host.name.with_port(host.ports[0])))?;
-        // A copy may be on a later port, if this one was held when that started.
+        // A copy whose mark can't be seen may be on a later port, if this one was held when that started.
         held.extend(host.ports.iter().skip(held.len() + 1));
         // The holders are asked together, since each may be silent. One that keeps hanging up gets no longer than that.
         let find_copy = async |&port: &u16| {
@@ -71,8 +88,7 @@ impl Network {
             return Err(BindError::Duplicate(host.name.with_port(port)));
         }
         self.locations[self.me.index()].port.store(port, Relaxed);
-        mark.into_iter().for_each(|mark| _ = self.mark.set(mark));
-        Ok(listener)
+        Ok(Port { listener, mark })
     }
 
     pub(crate) fn listen(&self, port: u16) -> io::Result<TcpListener> {
@@ -83,7 +99,7 @@ impl Network {
     /// Calls `on_link` with every link that another host of this run opens. It never returns.
     pub async fn serve(
         self: Arc<Self>,
-        listener: TcpListener,
+        Port { listener, mark: _mark }: Port,
         on_link: impl Fn(HostId, Channel, Link) + Send + Sync + 'static,
     ) {
         let (network, on_link) = (self.clone(), Arc::new(on_link));

@@ -1,7 +1,7 @@
 //! What a host needs both to dial (`dial.rs`) and to listen (`listen.rs`).
 
 use std::io;
-use std::net::{IpAddr, UdpSocket};
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -31,8 +31,6 @@ pub struct Network {
     pub(crate) counters: Arc<Counters>,
     /// See [`Self::round_trip`].
     pub(crate) round_trip_us: AtomicU64,
-    /// See [`Self::mark_as_running`].
-    pub(crate) mark: OnceLock<UdpSocket>,
     pub(crate) identity: Identity,
     interface: Interface,
 }
@@ -76,7 +74,6 @@ impl Network {
             gate: Gate::new(server, credentials.passes, STRANGERS),
             counters: Arc::default(),
             round_trip_us: AtomicU64::new(u64::MAX),
-            mark: OnceLock::new(),
             interface,
             identity,
         }))

@@ -6,12 +6,13 @@
 //!
 //! A port that the hosts file names may be the only one that a firewall leaves open, so its host takes it once it is free.
 
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
 use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use std::{fs, io};
 
 use futures_util::future::join_all;
 use rustix::process::geteuid;
@@ -33,8 +34,16 @@ const SEARCHED: u32 = 8;
 /// A host that has moved tries this many at once. It waits little for them, since a stranger's may be silent.
 const WALKED: usize = 32;
 const WALK_TIMEOUT: Duration = Duration::from_millis(500);
+/// The kernel's time to list UDP sockets grows with the square of their number, and a stranger can open any number. This many
+/// take a quarter of a second.
+const MOST_LISTED: usize = 1 << 14;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const CALL_PAUSE: Duration = Duration::from_millis(250);
+
+/// The first lines of the kernel's list of sockets.
+fn first_sockets(list: impl Read) -> io::Result<Vec<String>> {
+    BufReader::new(list).lines().take(MOST_LISTED).collect()
+}
 
 impl Network {
     fn spare_port(&self, host: HostId, number: u32) -> Option<u16> {
@@ -56,29 +65,30 @@ impl Network {
         (!self.hosts[self.me].ports.contains(&port)).then_some(port)
     }
 
-    /// Keeps out a second copy of a host whose line names a port. Asking that port's holder is not enough: the first copy
+    /// Keeps out a second copy of this host. Asking the holders of its ports is not enough: the first copy
     /// may be paused, or on a spare port. The mark is a UDP socket that is aimed at a loopback address of this host's own
     /// and carries nothing. It goes with its process, the kernel lists it with its user, and it has no name or queue
     /// that a stranger could take up.
-    pub(crate) fn mark_as_running(&self, port: u16) -> Result<Option<UdpSocket>, BindError> {
-        let address = self.hosts[self.me].name.with_port(port);
+    pub(crate) fn mark_as_running(&self) -> Result<Option<UdpSocket>, BindError> {
+        // No other host of the run has the same first port on this machine.
+        let address = self.hosts[self.me].name.with_port(self.hosts[self.me].ports[0]);
         let host = format!("{address} {:?}", self.identity);
         let [a, b, c, d, e, ..] = *blake3::keyed_hash(&self.port_key, host.as_bytes()).as_bytes();
         let (aim, aim_port) = ([127, a, b, c & 0xfe], u16::from_le_bytes([d, e]).max(1));
         let make = || -> io::Result<_> {
             let mark = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
             mark.connect((Ipv4Addr::from(aim), aim_port))?;
-            Ok((mark.local_addr()?.port(), fs::read_to_string("/proc/net/udp")?, mark))
+            Ok((mark.local_addr()?.port(), first_sockets(File::open("/proc/net/udp")?)?, mark))
         };
         let Ok((own_port, sockets, mark)) = make() else { return Ok(None) };
         let (own, aim) =
             (format!(":{own_port:04X}"), format!("{:08X}:{aim_port:04X}", u32::from_ne_bytes(aim)));
         let user = geteuid().as_raw().to_string();
-        let is_copy = |line: &str| {
+        let is_copy = |line: &String| {
             matches!(Vec::from_iter(line.split_whitespace())[..],
                 [_, from, to, _, _, _, _, owner, ..] if to == aim && owner == user && !from.ends_with(&own))
         };
-        if sockets.lines().any(is_copy) { Err(BindError::Duplicate(address)) } else { Ok(Some(mark)) }
+        if sockets.iter().any(is_copy) { Err(BindError::Duplicate(address)) } else { Ok(Some(mark)) }
     }
 
     /// Keeps all peers told of this host's spare port. It returns once the host has the port that its line names.
@@ -165,7 +175,7 @@ impl Network {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Credentials, Secret};
+    use crate::{Credentials, Port, Secret};
 
     fn pair(port: &str) -> [Arc<Network>; 2] {
         [0, 1].map(maker(port))
@@ -251,12 +261,20 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_stranger_with_many_sockets_does_not_make_a_host_read_them_all() {
+        let mut list = io::repeat(b'\n').take(1 << 20);
+        first_sockets(&mut list).unwrap();
+        assert!(list.limit() > 1 << 19);
+    }
+
     #[tokio::test]
     async fn nor_does_a_copy_take_a_port_that_was_held_when_the_first_started() {
         let copy = maker("");
         let first = copy(0);
         let held = hold(&first, 1);
-        tokio::spawn(first.clone().serve(first.bind().await.unwrap(), |_, _, _| {}));
+        let unmarked = Port { mark: None, ..first.bind().await.unwrap() };
+        tokio::spawn(first.clone().serve(unmarked, |_, _, _| {}));
         drop(held);
         assert!(matches!(copy(0).bind().await, Err(BindError::Duplicate(_))));
     }

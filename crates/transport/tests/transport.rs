@@ -112,9 +112,8 @@ async fn a_host_does_not_listen_beside_a_copy_of_itself() {
     assert!(matches!(pair.mesh(1, "a").network.bind().await, Err(BindError::Duplicate(_))));
 }
 
-/// This is still open. The first copy does not answer, as if it were paused.
+/// The first copy does not answer, as if it were paused.
 #[tokio::test]
-#[should_panic(expected = "both copies listen")]
 async fn nor_beside_a_copy_that_is_paused() {
     let pair = Pair::new();
     let _paused = pair.mesh(1, "a").network.bind().await.unwrap();
