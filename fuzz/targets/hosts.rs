@@ -22,5 +22,5 @@ fn run(input: &[u8]) {
     assert_eq!(hosts.machines().len(), hosts.0.len());
     let written: String = hosts.0.iter().map(line).collect();
     assert_eq!(written.parse().as_ref(), Ok(&hosts));
-    CREDENTIALS.pem(vec![hosts.0[0].name.to_string()]);
+    CREDENTIALS.certificate(vec![hosts.0[0].name.to_string()]);
 }

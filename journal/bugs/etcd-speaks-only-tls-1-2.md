@@ -9,6 +9,8 @@ Debian's 3.4.23, which the tests use, offers 1.3.
 
 **Test.** `a_peer_that_speaks_only_tls_1_2_is_let_in_if_it_shows_the_secret`. By hand, three hosts with 3.5.1 went on committing while members were paused and killed.
 
+**Since then** members [dial through their hosts](floods-on-a-crowded-machine.md), and speak no TLS themselves.
+
 **Cost.** Under TLS 1.2 the members' certificates, which hold only host names and a public key, travel in the clear. etcd 3.6 has not been run.
 
 **Checked independently.** Under TLS 1.2 both ports turned away no certificate, another authority's, and a session that was resumed without its key. TLS 1.1 was refused, and 1.2 at a host's own port.

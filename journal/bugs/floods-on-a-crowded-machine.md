@@ -18,5 +18,13 @@ for each host. A host whose knock is not answered in 10 ms tries further sockets
 **Cost.** A host with peers has three more threads, and a dozen more files. Where its limits leave no room for one, that port is screened as before. A silent machine gets some 20 knocks in the first second of each dial.
 One thread for all ports was not enough (1 commit in 20 s with all nine flooded), nor one for each with the long queue (6 in 20 s), nor finishing peers' handshakes on the host's threads. Two thirds of a gate's time are the kernel's.
 
-**Still open.** When a host was killed under such a flood at etcd's ports, the next commit came 25 to 29 s later, against 4 s without the flood or without the busy loops. Checkpoints went on. New connections to etcd, from the leader and
-between members, knock only as TCP does, and members' hellos have no pass: `a_member_of_etcd_is_let_in_though_strangers_have_used_up_their_rate`. They could be dialled through their host, which has not been tried.
+**Recovery was still held up.** When a host was killed under such a flood at etcd's ports, the next commit came 25 to 29 s later, against 4 s without the flood or without the busy loops. Checkpoints went on. New connections to etcd, from the leader and
+between members, knocked only as TCP does, and members' hellos had no pass.
+
+Now the host dials them all, with a pass and further knocks (`Network::dial_relay`). A member's peers have `unix://` URLs, and it is given a SOCKS proxy on a socket in its private folder (`cluster/src/etcd/proxy.rs`).
+So members need no keys, and etcd's ports answer as few strangers as a host's own. TRIALS
+
+Tests: `a_member_of_etcd_is_let_in_though_strangers_have_used_up_their_rate`, `so_does_one_that_dials_for_etcd` and `members_of_etcd_reach_each_other_only_through_their_hosts`.
+The first now dials as a member does, since nothing can tell a hello that has no pass from a stranger's. `secrets_and_keys_are_only_in_files_that_no_other_user_can_read` now expects no file of keys.
+
+It costs a host two files for each connection of its member, and a further copy of what that sends. It relies on etcd's use of `HTTP_PROXY` for such URLs, which 3.4.23 and 3.5.1 were seen to do. 3.6 has not been run.

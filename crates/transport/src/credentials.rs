@@ -1,7 +1,7 @@
 //! Turns the secret into TLS credentials.
 //!
 //! Every host derives the same certificate authority from the secret, and signs its own
-//! certificate. So there is nothing else to hand out, and etcd can use the same trust. Certificates
+//! certificate. So there is nothing else to hand out, and etcd's ports use the same trust. Certificates
 //! are valid for two thousand years, so that a wrong clock does not matter.
 
 use std::sync::Arc;
@@ -31,16 +31,6 @@ pub struct Credentials {
     pub(crate) port_key: [u8; 32],
 }
 
-/// Credentials as the text of files, for etcd.
-pub struct Pem {
-    /// The certificate of the authority.
-    pub authority: String,
-    /// The certificate to show.
-    pub certificate: String,
-    /// Its private key.
-    pub key: String,
-}
-
 fn key_pair(secret: &Secret, purpose: &str) -> KeyPair {
     // RFC 8410's wrapping of an Ed25519 seed.
     const PKCS8: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
@@ -64,18 +54,13 @@ impl Credentials {
         }
     }
 
-    fn certificate(&self, names: Vec<String>) -> Certificate {
+    /// For a server that is known by these names.
+    pub fn certificate(&self, names: Vec<String>) -> Certificate {
         let mut params = CertificateParams::new(names).expect("the hosts file has only ASCII names");
         params.distinguished_name.push(DnType::CommonName, CERTIFICATE_NAME);
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.signed_by(&self.key, &self.authority).expect(WELL_FORMED)
-    }
-
-    /// For a server that is known by these names.
-    pub fn pem(&self, names: Vec<String>) -> Pem {
-        let certificate = self.certificate(names).pem();
-        Pem { authority: self.authority.pem(), certificate, key: self.key.serialize_pem() }
     }
 
     /// The two sides of a link. Each insists on the other's certificate.

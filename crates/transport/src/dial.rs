@@ -151,10 +151,12 @@ impl Network {
         channel: Channel,
         limit: Duration,
     ) -> Result<Link, DialError> {
-        let stream = self.connect(peer, port, limit).await.map_err(|error| match error.kind() {
-            io::ErrorKind::ConnectionRefused => DialError::NotRunning,
-            _ => DialError::Unreachable(error),
-        })?;
+        let is_expected = port == self.locations[peer.index()].port.load(Relaxed);
+        let stream =
+            self.connect(peer, port, limit, is_expected).await.map_err(|error| match error.kind() {
+                io::ErrorKind::ConnectionRefused => DialError::NotRunning,
+                _ => DialError::Unreachable(error),
+            })?;
         stream.set_nodelay(true)?;
         if channel == Channel::Bulk {
             keep_alive(&stream);
@@ -172,7 +174,14 @@ impl Network {
         })
     }
 
-    async fn connect(&self, peer: HostId, port: u16, limit: Duration) -> io::Result<TcpStream> {
+    /// It knocks more than once only if the peer `is_expected` at this port.
+    pub(crate) async fn connect(
+        &self,
+        peer: HostId,
+        port: u16,
+        limit: Duration,
+        is_expected: bool,
+    ) -> io::Result<TcpStream> {
         // Each loopback host dials from its own address, so that a firewall can tell them apart.
         let own = self.interface().address;
         let is_alias = own.is_loopback() && own != IpAddr::from([127, 0, 0, 1]);
@@ -194,7 +203,6 @@ impl Network {
                 patience += patience / 8;
             }
         };
-        let is_expected = port == self.locations[peer.index()].port.load(Relaxed);
         tokio::select! {
             biased;
             outcome = timeout(limit, knock()) => outcome?,

@@ -2,7 +2,7 @@
 //!
 //! Answering a TLS hello takes a key exchange and a signature, and sending one takes nothing. So a host's own hellos
 //! carry a *pass*, which is cheap to check, and others are answered only at a fixed rate. They can't all be refused:
-//! etcd's members have no passes, and a host with another secret should learn what is wrong.
+//! a host with another secret should learn what is wrong.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};

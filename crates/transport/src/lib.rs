@@ -26,7 +26,7 @@ mod round_trip;
 mod secret;
 mod spare_ports;
 
-pub use credentials::{Credentials, Pem};
+pub use credentials::Credentials;
 pub use dial::DialError;
 pub use gate::PassKey;
 pub use handshake::{Channel, Identity, Mismatch};

@@ -5,14 +5,22 @@ use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpSocket};
+use rustix::net::sockopt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::client::TlsStream;
+use warpsim_engine::HostId;
 
-use crate::Credentials;
 use crate::dial::keep_alive;
-use crate::gate::{Admitted, Allowance, Gate, QUEUE_LENGTH};
+use crate::gate::{Admitted, Allowance, Gate, HANDSHAKE_TIMEOUT, QUEUE_LENGTH};
+use crate::{Credentials, Network};
 
-/// The program's own peers have no passes, so far more hellos are answered than at a host's port.
-const STRANGERS: Allowance = Allowance { files_one_in: 16, answer_every: Duration::from_millis(4) };
+/// The program's peers have passes, since their hosts dial for them.
+const STRANGERS: Allowance = Allowance { files_one_in: 16, answer_every: Duration::from_millis(50) };
+/// How long a relay's machine gets to answer.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long it may then be silent. etcd allows the same, on connections that it makes itself.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Ends TLS, and passes each connection that has shown the secret on to a Unix socket.
 pub struct Relay(TcpListener);
@@ -34,11 +42,31 @@ impl Relay {
         protocols: &[&str],
         connect: impl FnOnce() -> io::Result<UnixStream> + Clone + Send + 'static,
     ) {
-        // Many releases of etcd 3.4 and 3.5 speak nothing later than TLS 1.2.
+        // Many releases of etcd's tools speak nothing later than TLS 1.2.
         let (_, mut config) = credentials.tls_as(name, rustls::ALL_VERSIONS);
         config.alpn_protocols = protocols.iter().map(|&protocol| protocol.into()).collect();
         let gate = Gate::new(config, credentials.passes, STRANGERS);
         tokio::spawn(gate.serve(self.0, move |outside| relay(outside, connect)));
+    }
+}
+
+impl Network {
+    /// Connects to a peer's [`Relay`], asking for these protocols. Like a link, it gets through a flood.
+    pub async fn dial_relay(
+        &self,
+        peer: HostId,
+        port: u16,
+        protocols: &[&str],
+    ) -> io::Result<TlsStream<TcpStream>> {
+        let host = self.hosts.0.get(peer.index()).ok_or(io::ErrorKind::NotFound)?;
+        let name = host.name.to_string().try_into().map_err(io::Error::other)?;
+        let stream = self.connect(peer, port, CONNECT_TIMEOUT, true).await?;
+        stream.set_nodelay(true)?;
+        keep_alive(&stream);
+        _ = sockopt::set_tcp_user_timeout(&stream, SILENCE_TIMEOUT.as_millis() as u32);
+        let protocols = protocols.iter().map(|&protocol| protocol.into()).chain([self.passes.issue()]);
+        timeout(HANDSHAKE_TIMEOUT, self.connector.with_alpn(protocols.collect()).connect(name, stream))
+            .await?
     }
 }
 
@@ -61,7 +89,6 @@ mod tests {
 
     use rustls::version::TLS12;
     use tokio::io::AsyncReadExt;
-    use tokio::net::TcpStream;
     use tokio_rustls::TlsConnector;
 
     use super::*;
@@ -86,21 +113,22 @@ mod tests {
         assert!(greeting(&theirs).await.is_err());
     }
 
-    /// This is still open: its hellos have no pass. The rate is slowed here, so that one hello does what a flood would.
+    /// The rate is slowed here, so that one hello does what a flood would.
     #[tokio::test]
-    #[should_panic(expected = "the member was turned away")]
     async fn a_member_of_etcd_is_let_in_though_strangers_have_used_up_their_rate() {
         let [ours, theirs] = [(); 2].map(|()| Credentials::derive(&Secret::generate()));
         let Relay(port) = Relay::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = port.local_addr().unwrap();
         let strangers = Allowance { answer_every: Duration::from_secs(3600), ..STRANGERS };
-        let gate = Gate::new(ours.tls_as("member", rustls::ALL_VERSIONS).1, ours.passes, strangers);
+        let gate = Gate::new(ours.tls_as("127.0.0.1", rustls::ALL_VERSIONS).1, ours.passes, strangers);
         tokio::spawn(gate.serve(port, |mut admitted| async move { admitted.read_u8().await }));
         let call = async |shown: &Credentials| {
             let connector = TlsConnector::from(Arc::new(shown.tls().0));
-            connector.connect("member".try_into().unwrap(), TcpStream::connect(address).await?).await
+            connector.connect("127.0.0.1".try_into().unwrap(), TcpStream::connect(address).await?).await
         };
         assert!(call(&theirs).await.is_err());
-        call(&ours).await.expect("the member was turned away");
+        assert!(call(&ours).await.is_err(), "the rate is not used up");
+        let host = Network::new(HostId(0), "127.0.0.1".parse().unwrap(), &ours, Vec::new()).unwrap();
+        host.dial_relay(HostId(0), address.port(), &[]).await.expect("the member was turned away");
     }
 }

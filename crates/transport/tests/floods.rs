@@ -98,6 +98,19 @@ async fn few_connections_can_be_queued_ahead_of_a_peers() {
 
 #[tokio::test]
 async fn a_peer_whose_knock_a_full_queue_has_dropped_soon_knocks_again() {
+    assert_knocks_again(async |peer, _| drop(peer.dial(HostId(1), Channel::Control, UNDER_A_SECOND).await))
+        .await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_dials_for_etcd() {
+    let dial = async |peer: Arc<Network>, port| {
+        drop(timeout(UNDER_A_SECOND, peer.dial_relay(HostId(1), port, &[])).await)
+    };
+    assert_knocks_again(dial).await;
+}
+
+async fn assert_knocks_again(dial: impl AsyncFn(Arc<Network>, u16)) {
     let gets_in = async || {
         let (([peer, _], address), socket) = (pair(), TcpSocket::new_v4().unwrap());
         socket.bind(address).unwrap();
@@ -108,7 +121,7 @@ async fn a_peer_whose_knock_a_full_queue_has_dropped_soon_knocks_again() {
         };
         tokio::select! {
             biased;
-            _ = peer.dial(HostId(1), Channel::Control, UNDER_A_SECOND) => false,
+            () = dial(peer, address.port()) => false,
             () = make_room => true,
         }
     };

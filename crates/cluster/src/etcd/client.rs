@@ -1,16 +1,16 @@
 //! What warpsim asks of etcd. A run has one key, whose value is its [`RunState`] in JSON.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use reqwest::ClientBuilder;
 use warpsim_recovery::{EtcdCluster, EtcdMember, Proposal, RunState};
-use warpsim_transport::{Credentials, Hosts};
+use warpsim_transport::{Hosts, Network};
 
 use super::api::{AddMember, ListMembers, Member, PromoteMember, Range, RemoveMember, Transaction};
 use super::grpc::{Answer, Connection};
-use super::member::{name_of, peer_url, url};
+use super::member::{client_url, name_of};
+use super::proxy::peer_url;
 use super::site::Site;
 use crate::{Error, Settings};
 
@@ -19,7 +19,8 @@ pub struct Client {
     hosts: Hosts,
     /// With none, the run has its own etcd.
     site: Option<Site>,
-    own_http: Box<dyn Fn() -> ClientBuilder + Send + Sync>,
+    /// What dials the members of that.
+    network: Option<Arc<Network>>,
     /// The last connection, unless a request has failed since: it may be dead, or its token may have expired.
     connection: Mutex<Option<Connection>>,
     /// Which of the site's members to ask. It moves on when a request fails.
@@ -27,18 +28,12 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(settings: &Settings, hosts: &Hosts, credentials: &Credentials) -> Result<Self, Error> {
-        let (tls, passes) = (credentials.tls().0, credentials.passes);
-        let own_http = move || {
-            let mut tls = tls.clone();
-            tls.alpn_protocols = vec![b"h2".into(), passes.issue()];
-            reqwest::Client::builder().tls_backend_preconfigured(tls)
-        };
+    pub fn new(settings: &Settings, hosts: &Hosts, network: Option<Arc<Network>>) -> Result<Self, Error> {
         Ok(Self {
             key: settings.etcd_key.clone(),
             hosts: hosts.clone(),
             site: (!settings.etcd.is_empty()).then(|| Site::new(&settings.etcd)).transpose()?,
-            own_http: Box::new(own_http),
+            network,
             connection: Mutex::default(),
             turn: AtomicUsize::new(0),
         })
@@ -87,7 +82,7 @@ impl Client {
         let etcd = self.connect(Some(wanted)).await?;
         let listed = etcd.call(ListMembers {}).await?.members;
         let is = |listed: &Member, member: &EtcdMember| {
-            listed.peer_urls == [peer_url(&self.hosts, member)]
+            listed.peer_urls == [peer_url(member)]
                 && (listed.name.is_empty() || listed.name == name_of(member))
         };
         for stale in listed.iter().filter(|listed| !wanted.members().any(|member| is(listed, member))) {
@@ -95,9 +90,7 @@ impl Client {
         }
         for member in wanted.members() {
             match (listed.iter().find(|listed| is(listed, member)), wanted.learner == Some(*member)) {
-                (None, true) => {
-                    etcd.call(AddMember { peer_url: peer_url(&self.hosts, member), is_learner: true }).await?
-                }
+                (None, true) => etcd.call(AddMember { peer_url: peer_url(member), is_learner: true }).await?,
                 (None, false) => return Err("a voter is not listed".into()),
                 (Some(learner), false) if learner.is_learner => {
                     etcd.call(PromoteMember { id: learner.id }).await?
@@ -111,19 +104,29 @@ impl Client {
 
     /// Connects to the site's etcd, or else to the first voter of this one.
     async fn connect(&self, cluster: Option<&EtcdCluster>) -> Answer<Connection> {
-        let (url, http, login) = match (&self.site, cluster.and_then(|cluster| cluster.voters.first())) {
-            (Some(site), _) => (
-                site.urls[self.turn.load(Relaxed) % site.urls.len()].clone(),
-                site.http(),
-                site.login.clone(),
-            ),
-            (None, Some(member)) => (url(&self.hosts, member, member.ports.client), (self.own_http)(), None),
-            (None, None) => return Err("it has no members".into()),
-        };
-        if let Some(open) = self.last_connection().clone().filter(|open| open.url == url) {
-            return Ok(open);
-        }
-        let connection = Connection::open(http, &url, login).await?;
+        let kept = |url: &str| self.last_connection().clone().filter(|open| open.leads_to(url));
+        let connection =
+            match (&self.site, cluster.and_then(|it| it.voters.first()).zip(self.network.as_ref())) {
+                (Some(site), _) => {
+                    let url = &site.urls[self.turn.load(Relaxed) % site.urls.len()];
+                    if let Some(open) = kept(url) {
+                        return Ok(open);
+                    }
+                    Connection::open(site.http(), url, site.login.clone()).await?
+                }
+                (None, Some((member, network))) => {
+                    let url = client_url(&self.hosts, member);
+                    if let Some(open) = kept(&url) {
+                        return Ok(open);
+                    }
+                    Connection::over(
+                        network.dial_relay(member.host, member.ports.client, &["h2"]).await?,
+                        &url,
+                    )
+                    .await?
+                }
+                (None, None) => return Err("it has no members".into()),
+            };
         Ok(self.last_connection().insert(connection).clone())
     }
 

@@ -1,25 +1,27 @@
 //! The etcd member that this host runs, if it is given one.
 //!
 //! The host itself holds the member's two ports, from start to end, and relays them to sockets in a private folder.
-//! So no stranger can take a port between two members, or crowd one, which etcd does nothing against.
+//! So no stranger can take a port between two members, or crowd one, which etcd does nothing against. It also
+//! [dials for the member](super::proxy).
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::net::IpAddr;
 use std::ops::Range;
-use std::os::unix::fs::{OpenOptionsExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use serde_json::{Value, json};
-use warpsim_recovery::{EtcdCluster, EtcdMember, HostId, Input, Ports, timeouts};
-use warpsim_transport::{Credentials, Hosts, Relay};
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use warpsim_recovery::{EtcdCluster, EtcdMember, Input, Ports, timeouts};
+use warpsim_transport::{Credentials, Hosts, Network, Relay};
 
-use super::sockets::{CLIENT_SOCKET, PEER_SOCKET, Sockets};
+use super::proxy::{self, peer_url};
+use super::sockets::{CLIENT_SOCKET, PEER_SOCKET, PROXY_SOCKET, Sockets};
 use crate::context::Context;
 use crate::{Error, Folder, die_with_parent};
 
@@ -52,12 +54,8 @@ pub fn name_of(member: &EtcdMember) -> String {
     format!("host{}-{:x}", member.host.0, member.id)
 }
 
-pub fn url(hosts: &Hosts, member: &EtcdMember, port: u16) -> String {
-    format!("https://{}", hosts[member.host].name.with_port(port))
-}
-
-pub fn peer_url(hosts: &Hosts, member: &EtcdMember) -> String {
-    url(hosts, member, member.ports.peer)
+pub fn client_url(hosts: &Hosts, member: &EtcdMember) -> String {
+    format!("https://{}", hosts[member.host].name.with_port(member.ports.client))
 }
 
 /// The member to run in place of the last, if any, and whom to tell if it stops.
@@ -74,20 +72,26 @@ pub struct MemberRunner {
 
 struct Launcher {
     hosts: Hosts,
-    credentials: Credentials,
+    network: Arc<Network>,
     folder: PathBuf,
     sockets: Arc<Sockets>,
+}
+
+/// A member's process, and the task that dials for it, which ends when this is dropped.
+struct Process {
+    etcd: Child,
+    _proxy: JoinSet<()>,
 }
 
 impl MemberRunner {
     pub fn new(
         hosts: &Hosts,
-        me: HostId,
-        address: IpAddr,
+        network: Arc<Network>,
         credentials: Credentials,
         folder: PathBuf,
     ) -> Result<Self, Error> {
         require_program()?;
+        let (me, address, runtime) = (network.me(), network.interface().address, Handle::current());
         let first = (warpsim_transport::random() % PORTS.len() as u64) as usize;
         let candidates = PORTS.cycle().skip(first).take(PORTS.len()).chain(PORTS.end..=u16::MAX);
         let unlisted = candidates.filter(|port| hosts.0.iter().all(|host| !host.ports.contains(port)));
@@ -105,9 +109,10 @@ impl MemberRunner {
                 .spawn(&credentials, &hosts[me].name.to_string(), protocols, move || sockets.connect(socket));
         }
         let (launcher, (orders, queue)) =
-            (Launcher { hosts: hosts.clone(), credentials, folder, sockets }, mpsc::channel());
+            (Launcher { hosts: hosts.clone(), network, folder, sockets }, mpsc::channel());
         let (running, has_ended) = mpsc::channel();
         thread::spawn(move || {
+            let _inside = runtime.enter();
             launcher.serve(&queue);
             drop(running);
         });
@@ -127,7 +132,8 @@ impl MemberRunner {
 
 impl Launcher {
     fn serve(&self, orders: &mpsc::Receiver<Order>) {
-        let (mut running, mut last_complaint): (Option<(Child, EtcdMember, Arc<Context>)>, _) = (None, None);
+        let (mut running, mut last_complaint): (Option<(Process, EtcdMember, Arc<Context>)>, _) =
+            (None, None);
         let mut report_stop = |member, why: Option<String>, context: &Context| {
             tracing::warn!(why, "this host's etcd member has stopped");
             context.etcd_pid.store(0, SeqCst);
@@ -143,8 +149,8 @@ impl Launcher {
         loop {
             let order = orders.recv_timeout(STAGGER);
             if let Err(mpsc::RecvTimeoutError::Timeout) = order {
-                if let Some((mut etcd, member, context)) =
-                    running.take_if(|(etcd, ..)| !matches!(etcd.try_wait(), Ok(None)))
+                if let Some((Process { mut etcd, .. }, member, context)) =
+                    running.take_if(|(process, ..)| !matches!(process.etcd.try_wait(), Ok(None)))
                 {
                     // A member that was killed, or removed from its cluster, has not failed, so the user is not warned.
                     let has_failed =
@@ -153,7 +159,7 @@ impl Launcher {
                 }
                 continue;
             }
-            if let Some((mut etcd, _, context)) = running.take() {
+            if let Some((Process { mut etcd, .. }, _, context)) = running.take() {
                 _ = etcd.kill().and(etcd.wait());
                 context.etcd_pid.store(0, SeqCst);
             }
@@ -161,9 +167,9 @@ impl Launcher {
             self.sockets.remove_spare();
             match order {
                 Ok((Some((cluster, member)), context)) => match self.start(&cluster, &member) {
-                    Ok(etcd) => {
-                        context.etcd_pid.store(etcd.id(), SeqCst);
-                        running = Some((etcd, member, context));
+                    Ok(process) => {
+                        context.etcd_pid.store(process.etcd.id(), SeqCst);
+                        running = Some((process, member, context));
                     }
                     Err(error) => report_stop(member, Some(error.to_string()), &context),
                 },
@@ -181,7 +187,7 @@ impl Launcher {
         format!("{} (see {})", line.unwrap_or("it stopped, and could not say why"), path.display())
     }
 
-    fn start(&self, cluster: &EtcdCluster, member: &EtcdMember) -> io::Result<Child> {
+    fn start(&self, cluster: &EtcdCluster, member: &EtcdMember) -> io::Result<Process> {
         tracing::info!(?member, "starting an etcd member");
         Folder::private(&self.folder)?;
         thread::sleep(STAGGER * cluster.voters.iter().position(|voter| voter == member).unwrap_or(0) as u32);
@@ -193,51 +199,33 @@ impl Launcher {
             }
             None => (self.folder.clone(), ""),
         };
-        let pem = self.credentials.pem(vec![self.hosts[member.host].name.to_string()]);
-        for (name, text) in [
-            ("ca.pem", pem.authority),
-            ("cert.pem", pem.certificate),
-            ("key.pem", pem.key),
-            (SETTINGS, self.settings(cluster, member, files).to_string()),
-        ] {
-            let mut options = File::options();
-            options
-                .write(true)
-                .create(true)
-                .truncate(true)
-                .mode(0o600)
-                .open(self.folder.join(name))?
-                .write_all(text.as_bytes())?;
-        }
+        fs::write(self.folder.join(SETTINGS), self.settings(cluster, member, files).to_string())?;
+        let proxy = self.sockets.listen(PROXY_SOCKET)?;
+        proxy.set_nonblocking(true)?;
+        let proxy = tokio::net::UnixListener::from_std(proxy)?;
         let log = warpsim_store::own::create(&self.folder.with_extension("log"))?;
         let mut etcd = Command::new("etcd");
         etcd.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path))).envs(GO_RUNTIME);
         etcd.envs(cfg!(target_arch = "aarch64").then_some(("ETCD_UNSUPPORTED_ARCH", "arm64")));
+        etcd.env("HTTP_PROXY", format!("socks5://{PROXY_SOCKET}"));
         etcd.arg(format!("--config-file={files}{SETTINGS}"));
-        die_with_parent(etcd.current_dir(place).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log))
-            .spawn()
+        etcd.current_dir(place).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+        let _proxy = JoinSet::from_iter([proxy::serve(proxy, self.network.clone())]);
+        Ok(Process { etcd: die_with_parent(&mut etcd).spawn()?, _proxy })
     }
 
     fn settings(&self, cluster: &EtcdCluster, member: &EtcdMember, files: &str) -> Value {
-        let members = Vec::from_iter(
-            cluster.members().map(|it| format!("{}={}", name_of(it), peer_url(&self.hosts, it))),
-        );
+        let members = Vec::from_iter(cluster.members().map(|it| format!("{}={}", name_of(it), peer_url(it))));
         json!({
             "name": name_of(member),
             "initial-cluster": members.join(","),
             "initial-cluster-token": format!("{:x}", cluster.id),
             "initial-cluster-state": if cluster.version == 1 { "new" } else { "existing" },
-            "initial-advertise-peer-urls": peer_url(&self.hosts, member),
-            "advertise-client-urls": url(&self.hosts, member, member.ports.client),
+            "initial-advertise-peer-urls": peer_url(member),
+            "advertise-client-urls": client_url(&self.hosts, member),
             "listen-peer-urls": format!("unix://{PEER_SOCKET}"),
             "listen-client-urls": format!("unix://{CLIENT_SOCKET}"),
             "data-dir": format!("{files}data"),
-            // These are for the connections that it opens.
-            "peer-transport-security": {
-                "trusted-ca-file": format!("{files}ca.pem"),
-                "cert-file": format!("{files}cert.pem"),
-                "key-file": format!("{files}key.pem"),
-            },
             "pre-vote": true,
             "heartbeat-interval": 50,
             "election-timeout": 400,

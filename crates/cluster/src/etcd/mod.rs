@@ -4,6 +4,7 @@ mod api;
 mod client;
 mod grpc;
 mod member;
+mod proxy;
 mod site;
 mod sockets;
 
@@ -15,7 +16,7 @@ use client::Client;
 use member::MemberRunner;
 pub use member::require_program;
 use warpsim_recovery::{Action, EtcdMode, Input, timeouts};
-use warpsim_transport::{Credentials, Hosts, Network, Secret};
+use warpsim_transport::{Credentials, Hosts, Network};
 
 use crate::context::Context;
 use crate::folder::ETCD_DATA;
@@ -31,25 +32,17 @@ impl Etcd {
     pub fn new(
         settings: &Settings,
         hosts: &Hosts,
-        network: &Network,
+        network: &Arc<Network>,
         credentials: Credentials,
         folder: &Path,
     ) -> Result<Self, Error> {
         let site = &settings.etcd;
         // No member starts twice, so the data of one that was killed with its host are of no use.
         _ = fs::remove_dir_all(folder.join(ETCD_DATA));
-        let client = Arc::new(Client::new(settings, hosts, &credentials)?);
+        let client = Arc::new(Client::new(settings, hosts, Some(network.clone()))?);
         let runner = site
             .is_empty()
-            .then(|| {
-                MemberRunner::new(
-                    hosts,
-                    network.me(),
-                    network.interface().address,
-                    credentials,
-                    folder.join(ETCD_DATA),
-                )
-            })
+            .then(|| MemberRunner::new(hosts, network.clone(), credentials, folder.join(ETCD_DATA)))
             .transpose()?;
         let mode = runner.as_ref().map_or(EtcdMode::Site, |runner| EtcdMode::Own(runner.ports));
         Ok(Self { mode, client, runner })
@@ -57,8 +50,8 @@ impl Etcd {
 
     /// The site's, for a host that has no peers.
     pub fn of_site(settings: &Settings) -> Result<Self, Error> {
-        // Hosts and credentials are needed only to reach members that the run starts itself.
-        let client = Client::new(settings, &Hosts(Vec::new()), &Credentials::derive(&Secret::generate()))?;
+        // Hosts and a network are needed only to reach members that the run starts itself.
+        let client = Client::new(settings, &Hosts(Vec::new()), None)?;
         Ok(Self { mode: EtcdMode::Site, client: Arc::new(client), runner: None })
     }
 

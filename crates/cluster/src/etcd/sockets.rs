@@ -13,6 +13,8 @@ use tempfile::TempDir;
 /// etcd wants their names to look like addresses.
 pub const CLIENT_SOCKET: &str = "client:0";
 pub const PEER_SOCKET: &str = "peer:0";
+/// The host listens on this one.
+pub const PROXY_SOCKET: &str = "proxy:1";
 
 pub struct Sockets {
     folder: PathBuf,
@@ -45,10 +47,17 @@ impl Sockets {
     }
 
     pub fn connect(&self, socket: &str) -> io::Result<UnixStream> {
+        UnixStream::connect(short_path(&self.open()?, socket))
+    }
+
+    pub fn listen(&self, socket: &str) -> io::Result<UnixListener> {
+        UnixListener::bind(short_path(&self.open()?, socket))
+    }
+
+    fn open(&self) -> io::Result<File> {
         // It is opened under the lock, since anyone may take its name once it is removed.
         let spare = self.spare().as_ref().map(File::open);
-        let folder = spare.unwrap_or_else(|| File::open(&self.folder))?;
-        UnixStream::connect(short_path(&folder, socket))
+        spare.unwrap_or_else(|| File::open(&self.folder))
     }
 }
 

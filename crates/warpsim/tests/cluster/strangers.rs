@@ -235,7 +235,7 @@ fn secrets_and_keys_are_only_in_files_that_no_other_user_can_read() {
         let holders = files.iter().filter(|(text, _)| marks.iter().any(|mark| text.contains(mark)));
         let modes: Vec<_> =
             holders.map(|(_, path)| (fs::metadata(path).unwrap().permissions().mode(), path)).collect();
-        assert!(modes.len() >= secret_files + HOSTS, "{modes:?}");
+        assert!(modes.len() == secret_files, "{modes:?}");
         assert!(modes.iter().all(|(mode, _)| mode & 0o077 == 0), "{modes:?}");
     }
 }
@@ -251,6 +251,21 @@ fn the_ports_of_etcd_are_held_while_no_member_runs() {
     assert!(ports.len() == 2 && ports.iter().all(|port| std::net::TcpListener::bind(port).is_err()));
     (1..HOSTS).for_each(|host| site.start(host));
     site.await_commit();
+}
+
+/// A connection of a member's own would have no pass, and be turned away in a flood.
+#[test]
+fn members_of_etcd_reach_each_other_only_through_their_hosts() {
+    let mut site = Site::under_way(Wiring::loopback(HOSTS));
+    await_ports(&mut site);
+    let files = |(_, pid)| fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let files = site.etcd_members().into_iter().flat_map(files);
+    let files = BTreeSet::from_iter(files.filter_map(|file| fs::read_link(file.path()).ok()));
+    for row in fs::read_to_string("/proc/net/tcp").unwrap().lines().skip(1) {
+        let socket = format!("socket:[{}]", row.split_whitespace().nth(9).unwrap());
+        assert!(!files.contains(&PathBuf::from(socket)), "a member has dialled for itself: {row}");
+    }
+    site.finish();
 }
 
 #[test]
