@@ -3,6 +3,9 @@
 //! The folder is then used by a path through `/proc`, which leads to the open folder whatever has its name. So libraries and
 //! etcd, which work by paths, are safe too. A process holds only a few, such as its run's and its part of a store, and holds
 //! them until it exits.
+//!
+//! Any other folder is used by its name as the user gave it, and by no second path: that would lead elsewhere once the
+//! working folder was renamed. A relative name that a store [can't use](unresolved) is held too.
 
 use std::cmp::Reverse;
 use std::fs::{self, File};
@@ -15,6 +18,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use rustix::io::{DupFlags, Errno, dup3};
 
 use crate::{own, unless_absent};
+
+const WORKING_FOLDER: &str = "/proc/self/cwd/";
 
 struct Held {
     /// As the user gave it.
@@ -42,13 +47,13 @@ impl Held {
     }
 }
 
-/// Makes the user's folder if need be, and returns the path to use it by. That is its name, if nobody else can change it.
+/// Makes the user's folder if need be, and returns the path to use it by. That is usually its name.
 pub fn hold(name: &Path) -> io::Result<PathBuf> {
     if let Some(held) = find(|held| held.name == name) {
         return follow(&held.path).map(|()| held.path.clone());
     }
     own::make(name)?;
-    if !own::is_exposed(name) {
+    if !own::is_exposed(name) && (name.is_absolute() || unresolved(name).is_some()) {
         return Ok(name.into());
     }
     let folder = OwnedFd::from(own::open_folder(name)?);
@@ -59,6 +64,12 @@ pub fn hold(name: &Path) -> io::Result<PathBuf> {
     all.push(Arc::new(Held { name: name.into(), path: path.clone(), folder: folder.into() }));
     all.sort_by_key(|held| Reverse(held.path.as_os_str().len()));
     Ok(path)
+}
+
+/// A path for `object_store` that always leads where this one does. There is none if a step is `..`, or is not plain text.
+pub(crate) fn unresolved(path: &Path) -> Option<object_store::path::Path> {
+    let steps = PathBuf::from_iter(Path::new(WORKING_FOLDER).join(path).components());
+    object_store::path::Path::parse(steps.to_str()?).ok()
 }
 
 /// Whether a path leads through a folder that is held.
@@ -107,5 +118,5 @@ pub fn named(text: &str) -> String {
     let rename = |text: String, held: &Arc<Held>| {
         text.replace(&*held.path.to_string_lossy(), &held.name.to_string_lossy())
     };
-    all().iter().fold(text.into(), rename)
+    all().iter().fold(text.replace(WORKING_FOLDER, ""), rename)
 }

@@ -88,10 +88,11 @@ impl Store {
     /// A folder that is there, to read from. Nothing is made in it.
     pub fn existing(folder: &std::path::Path) -> Result<Self, Error> {
         let place = folder.display().to_string();
-        // A prefix of its own would be resolved to the folder's name.
-        if held::is_held(folder) {
-            let prefix =
-                Path::from_absolute_path(folder).map_err(|error| explain(place.clone(), error.into()))?;
+        // A prefix of its own would be resolved once, and so part from the folder's path if anything on the way is renamed.
+        if let Some(prefix) = held::unresolved(folder) {
+            if !held::is_held(folder) {
+                fs::metadata(folder).map_err(|error| explain(place.clone(), error.into()))?;
+            }
             let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
             return Ok(Self::new(files, Some(folder.into()), place));
         }

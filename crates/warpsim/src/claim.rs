@@ -122,7 +122,7 @@ impl Claim {
 
     /// The settings for this process, which uses the folder by the claim's path.
     pub fn localise(&self, settings: Settings) -> Settings {
-        if held::is_held(&self.out) { Settings { out: self.out.clone(), ..settings } } else { settings }
+        Settings { out: self.out.clone(), ..settings }
     }
 
     /// Fails if the run has yet to publish, and a file of the user's is in its way.

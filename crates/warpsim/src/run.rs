@@ -119,6 +119,9 @@ fn run_in_folder(
     signals.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => {
+            // Local hosts share the working folder, whatever that is called by the time they start.
+            let settings =
+                if fleet.is_local() { Settings { out: common.out(), ..settings } } else { settings };
             return launch::run(
                 fleet,
                 settings,

@@ -10,6 +10,7 @@ mod other_users;
 mod readers;
 mod refused_locks;
 mod removal;
+mod renaming;
 mod sequential;
 mod stale_files;
 mod swapped_folders;

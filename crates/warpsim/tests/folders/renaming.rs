@@ -1,0 +1,56 @@
+//! All of a run's files go where its `--out` leads, whatever is renamed on the way to it.
+
+use std::process::Command;
+
+use crate::desk::{Desk, Running, WARPSIM};
+
+fn start_in(desk: &Desk, folder: &str, flags: &str) -> Running {
+    let mut command = Command::new("env");
+    command.args(["-C", folder, WARPSIM, "run"]).arg(desk.path("design.toml"));
+    desk.spawn(command, &format!("--json --workers 1 {flags}"))
+}
+
+/// Starts a run in `top/study`, and lets it get past 10 µs only once the script has run.
+fn run_across(desk: &Desk, flags: &str, script: &str) -> Running {
+    desk.shell("mkdir -p top/study");
+    desk.write("leash", "10us");
+    let held = format!("--leash {} --checkpoint-every 1h", desk.path("leash").display());
+    let run = start_in(desk, "top/study", &format!("{flags} {held}"));
+    run.await_line("started");
+    desk.shell(&format!("{script}; rm leash"));
+    run
+}
+
+#[test]
+fn commits_follow_a_working_folder_that_is_renamed() {
+    for flags in ["--out out", "--out ./out/ --hosts 1", "--out ../out", "--out ../out --hosts 1"] {
+        let desk = Desk::new();
+        let run = run_across(&desk, &format!("{flags} --until 30us"), "mv top renamed");
+        assert_eq!(run.finish().ends_with(0, "").times("commit").last(), Some(&30));
+        assert!(!desk.path("top").exists(), "{flags}");
+        let again = start_in(&desk, "renamed/study", &format!("{flags} --until 40us")).finish();
+        assert_eq!(again.ends_with(0, "").times("resumed"), [30], "{flags}");
+    }
+}
+
+#[test]
+fn so_does_the_result_though_another_study_has_taken_the_name() {
+    for flags in ["--out out", "--out out --hosts 1"] {
+        let desk = Desk::new();
+        desk.run("--sequential --out reference");
+        desk.run("--sequential --out other/study/out --set seed=7");
+        let other = desk.files("other");
+        run_across(&desk, flags, "mv top renamed; mv other top").finish().ends_with(0, "");
+        assert_eq!(desk.read("renamed/study/out/result.json"), desk.read("reference/result.json"));
+        assert!(desk.files("top") == other, "{flags}");
+    }
+}
+
+#[test]
+fn commits_follow_a_link_that_is_made_to_lead_elsewhere() {
+    let desk = Desk::new();
+    desk.shell("mkdir first second; ln -s first current");
+    let out = format!("--out {}", desk.path("current/out").display());
+    run_across(&desk, &format!("{out} --until 30us"), "ln -sfn second current").finish().ends_with(0, "");
+    assert_eq!(desk.run(&format!("{out} --workers 1 --until 40us")).times("resumed"), [30]);
+}
