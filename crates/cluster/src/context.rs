@@ -99,6 +99,8 @@ pub(crate) struct Context {
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
     pub confirm_claim: Arc<ConfirmClaim>,
+    /// Whether another host or a launcher may have another folder, and so need a copy of the run's files.
+    pub hands_on_files: bool,
     pub tenancy: Arc<Tenancy>,
     pub disk: Store,
     pub memory: Memory,

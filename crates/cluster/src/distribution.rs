@@ -4,6 +4,8 @@
 //! host to a hundred could take longer than the run. So some hosts fetch all the files, and the rest
 //! [wait for that](crate::keepers), and then only learn who has them.
 
+use std::io;
+use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -14,7 +16,7 @@ use warpsim_recovery::{HostId, Input, Plan, timeouts};
 use crate::bulk::{self, Request};
 use crate::context::{Context, Event, offload};
 use crate::keepers::Verdict;
-use crate::transfer::{self, Failure};
+use crate::transfer::{self, Failure, cannot_hand_on};
 use crate::{Completion, Error, Publication, PublicationWriter, Status, hangs};
 
 /// How many hosts get the files, however large.
@@ -32,8 +34,12 @@ pub(crate) async fn publish(
     write: impl FnOnce() -> Result<(), String> + Send + 'static,
 ) {
     let here = context.clone();
-    let mut publish =
-        pin!(offload(move || write().map_err(Error::Other).and_then(|()| show_published(&here))));
+    let mut publish = pin!(offload(move || {
+        write().map_err(Error::Other)?;
+        let advise =
+            |why| Error::Other(format!("{}; move it away", cannot_hand_on(&here.settings.out, &why)));
+        show_published(&here, read_files(&here, Publication::read).map_err(advise)?)
+    }));
     let task = "write the run's files";
     let in_time = hangs::limit(&context, task, bytes, &mut publish);
     let published = match context.say_if_slow(format!("{} to {task}", context.me), in_time).await {
@@ -58,9 +64,30 @@ pub(crate) async fn publish(
     }
 }
 
+/// Shows the files that were in this host's folder when it started. If they are no longer as they were published, it says so
+/// and goes on as if it had none: another host's copy is used, or they are computed again.
+pub(crate) fn find_published(context: &Context) -> Result<Option<Completion>, Error> {
+    let out = &context.settings.out;
+    if !Publication::is_in(out) {
+        return Ok(None);
+    }
+    let files = read_files(context, Publication::read_checked)
+        .inspect_err(|why| context.notice(cannot_hand_on(out, why)));
+    files.ok().map(|files| show_published(context, files)).transpose()
+}
+
+/// Reads the files in this host's folder with `read`. If nobody else needs them, the verdict is enough, whatever its user
+/// has done to the rest.
+fn read_files(context: &Context, read: fn(&Path) -> io::Result<Publication>) -> io::Result<Publication> {
+    let out = &context.settings.out;
+    if context.hands_on_files {
+        return read(out);
+    }
+    Publication::read(out).or_else(|why| Publication::is_in(out).then(Publication::default).ok_or(why))
+}
+
 /// Shows the files that are published in this host's folder.
-pub(crate) fn show_published(context: &Context) -> Result<Completion, Error> {
-    let files = Publication::read(&context.settings.out).map_err(Error::other)?;
+fn show_published(context: &Context, files: Publication) -> Result<Completion, Error> {
     (context.confirm_claim)()?;
     let (summary, table_bytes) = (files.without_tables(), files.table_bytes());
     context.raise(Event::Show(Status::Files(files)));
@@ -73,7 +100,8 @@ pub(crate) fn show_published(context: &Context) -> Result<Completion, Error> {
 /// files.
 pub(crate) fn look_for_result(context: Arc<Context>, told: Option<Completion>) -> JoinHandle<()> {
     let look = move || {
-        if let Some(found) = show_published(&context).ok().or(told) {
+        let files = read_files(&context, Publication::read_checked).ok();
+        if let Some(found) = files.and_then(|files| show_published(&context, files).ok()).or(told) {
             context.tell(Input::Published(found.to_bytes()));
         }
     };
@@ -106,8 +134,13 @@ impl Completion {
         let (me, all, out) = (context.me, context.config.locations.len(), context.settings.out.clone());
         let others = self.keepers.iter().chain(&self.fetchers).filter(|&&host| host != source && host != me);
         let mut sources = Vec::from_iter([&source].into_iter().chain(others).take(KEEPERS + 1).copied());
-        let has_files = offload(move || Publication::is_in(&out)).await;
+        let found = offload(move || Publication::is_in(&out).then(|| Publication::read(&out))).await;
         transfer::confirm_claim(context).await.map_err(Failure::Disk)?;
+        // The changes may be its user's, so they stay, but this host is no keeper.
+        if let Some(Err(_)) = found {
+            return Ok(());
+        }
+        let has_files = found.is_some();
         let mut is_keeper = me.index() < self.quota() || self.fetchers.contains(&me);
         while !is_keeper {
             if has_files || context.config.is_spread_out(self.keepers.iter().copied()) {

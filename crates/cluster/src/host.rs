@@ -18,8 +18,7 @@ use crate::peers::{Listener, Peers};
 use crate::results::Collector;
 use crate::shared_store::open_store;
 use crate::{
-    Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
-    saved_name,
+    Completion, Error, Folder, Outcome, Place, Publisher, Settings, Source, Status, StatusEvent, saved_name,
 };
 use crate::{disk_probe, disk_queue, distribution, processor_time, refuse_removed_run, scrub};
 
@@ -153,6 +152,10 @@ impl Host {
         refuse_removed_run(&settings.out, until, config.floor)?;
         let context = Arc::new(Context {
             me,
+            hands_on_files: match place.launcher_floor {
+                Some(_) => place.launchers_folder.is_some(),
+                None => config.locations.len() > 1,
+            },
             config,
             settings: settings.clone(),
             simulation: simulation.clone(),
@@ -173,8 +176,7 @@ impl Host {
             etcd_pid: Default::default(),
             events,
         });
-        let published =
-            Publication::is_in(&settings.out).then(|| distribution::show_published(&context)).transpose()?;
+        let published = distribution::find_published(&context)?;
         Ok(Supervisor {
             node: match published.clone() {
                 Some(completion) => Node::finished(context.config.clone(), completion.to_bytes()),

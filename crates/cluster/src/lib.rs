@@ -21,6 +21,7 @@ mod hangs;
 mod host;
 mod job_hash;
 mod keepers;
+mod manifest;
 mod memory;
 mod outcome;
 mod output;
@@ -62,6 +63,7 @@ pub use settings::{Place, Settings};
 pub use shared_store::existing_store;
 pub use slow_start::say_if_slow;
 pub use tenancy::Tenancy;
+pub use transfer::cannot_hand_on;
 use warpsim_store::{held, own};
 
 /// Why a host stopped before its run did.

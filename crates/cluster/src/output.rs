@@ -13,7 +13,7 @@ use warpsim_store::{is_absent, own, unless_absent};
 use crate::publication::{TABLES, write_and_place, write_once};
 use crate::receipts::{self, JOB};
 use crate::removal::note_removal;
-use crate::{deed, job_hash};
+use crate::{FINAL_FILES, deed, job_hash, manifest};
 
 /// Writes an output that appears whole or not at all, unless a user's file has its name.
 pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
@@ -23,7 +23,7 @@ pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
 /// The same, unless any of the `earlier` files is gone. They are opened once there is a draft, which a wiped disk would lose
 /// too. So no output appears without its job, and no verdict without its tables. A removal takes one file after another, and
 /// may miss the draft, so they are looked for again once the output has its name. A `job.json` that is not the run's
-/// [deed] counts as gone.
+/// [deed] counts as gone. A verdict gets a [manifest] of the tables among them.
 pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
     let place = |draft: &Path, file: &Path| {
         let open =
@@ -33,7 +33,7 @@ pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[
         if output.job().map_or(Ok(false), |job| deed::is_superseded_by(out, job))? {
             return Err(removed(JOB));
         }
-        receipts::issue(out, [(name.into(), Cursor::new(contents))])?;
+        output.issue_receipt(contents)?;
         receipts::require_outputs(out, &[name])?;
         unless_absent(fs::rename(draft, file))?.ok_or_else(|| removed("its draft"))?;
         // They have just been seen, and a look that fails does not show that they have gone.
@@ -57,6 +57,14 @@ struct Output<'a> {
 impl Output<'_> {
     fn job(&self) -> Option<&File> {
         self.earlier.iter().find(|(name, _)| *name == JOB).map(|(_, job)| job)
+    }
+
+    fn issue_receipt(&self, contents: &[u8]) -> io::Result<()> {
+        receipts::issue(self.out, [(self.name.into(), Cursor::new(contents))])?;
+        if FINAL_FILES.contains(&self.name) {
+            manifest::write(self.out, (self.name, contents), &self.earlier)?;
+        }
+        Ok(())
     }
 
     fn first_missing(&self) -> Option<&str> {
@@ -95,7 +103,7 @@ impl Output<'_> {
         }
         // The removal may have taken the receipts too. A file that is still there gets none, since it may be the user's.
         own::require(&out.join(receipts::RECEIPTS), 0)?;
-        receipts::issue(out, [(self.name.into(), Cursor::new(contents))])?;
+        self.issue_receipt(contents)?;
         for (name, file) in self.earlier.iter().filter(|(name, _)| *name != JOB && is_absent(&out.join(name)))
         {
             receipts::issue(out, [(name.into(), file)])?;

@@ -1,7 +1,7 @@
 //! The files of a run that is over, on their way from one machine's folder to another's.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Cursor, Write};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -10,10 +10,12 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
 
+use crate::manifest::{self, Table, changed};
 use crate::receipts;
 
 /// A run is over once either of these is in its folder, so they are written last.
 pub const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
+/// A diagnostic has only the first.
 const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
 pub(crate) const TABLES: &str = "tables";
 /// What a run has measured up to `--until`. The verdict takes its place.
@@ -26,8 +28,7 @@ const REPORTS_MARK: &str = r#"<span class="brand">warpsim</span>"#;
 /// The published files. Tables may be large, so their bytes travel apart: see [`PublicationWriter`](crate::PublicationWriter).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Publication {
-    /// Each table's name and size.
-    pub(crate) tables: Vec<(TableName, u64)>,
+    pub(crate) tables: Vec<Table>,
     /// Each other file's name and contents.
     pub(crate) files: Vec<(FileName, ByteBuf)>,
 }
@@ -71,16 +72,6 @@ impl TryFrom<String> for TableName {
         let is_table = name.ends_with(".parquet") && !name.contains(['/', '\0']);
         is_table.then_some(Self(name)).ok_or("it is not the name of a table's file")
     }
-}
-
-/// Calls `read` on each file whose name is a valid `N`, and skips the others, and those of which it finds nothing.
-fn read_files<N: TryFrom<String>, T>(
-    paths: impl Iterator<Item = PathBuf>,
-    read: impl Fn(PathBuf) -> io::Result<Option<T>>,
-) -> io::Result<Vec<(N, T)>> {
-    let named =
-        paths.filter_map(|path| Some((N::try_from(path.file_name()?.to_str()?.to_owned()).ok()?, path)));
-    named.filter_map(|(name, path)| Some(read(path).transpose()?.map(|found| (name, found)))).collect()
 }
 
 /// Where to prepare a file or a folder. Several hosts may be publishing into one folder.
@@ -146,20 +137,37 @@ impl Publication {
         Self::look_in(out).unwrap_or(false) && receipts::require_outputs(out, &FINAL_FILES).is_ok()
     }
 
-    /// Reads what is published. It fails if nothing is, since the files may then be incomplete.
+    /// Reads what is published, to hand it on. It fails if nothing is, or if a file has since been damaged, edited or
+    /// removed. Tables are judged by their receipts here, and by all their bytes as they are sent.
     pub fn read(out: &Path) -> io::Result<Self> {
-        let nothing = || io::Error::other(format!("nothing is published in {}", out.display()));
-        if !Self::look_in(out)? {
-            return Err(nothing());
-        }
-        let tables = entries_of(&out.join(TABLES))?.into_iter().map(|entry| entry.path());
-        let files = EARLIER_FILES.iter().chain(&FINAL_FILES).map(|name| out.join(name));
-        let read = Self {
-            tables: read_files(tables, |path| Ok(Some(fs::metadata(path)?.len())))?,
-            files: read_files(files, |path| Ok(unless_absent(own::read(&path))?.map(Into::into)))?,
+        let read = |name: &str| {
+            let contents = unless_absent(own::read(&out.join(name)))?.ok_or_else(|| changed(name))?;
+            match receipts::covers(out, name, Cursor::new(&contents))? {
+                true => Ok((FileName(name.into()), ByteBuf::from(contents))),
+                false => Err(changed(name)),
+            }
         };
-        // The verdict is read last, so it is missing if the disk was wiped meanwhile.
-        if FINAL_FILES.iter().any(|name| read.file(name).is_some()) { Ok(read) } else { Err(nothing()) }
+        let [result, diagnostic] = FINAL_FILES;
+        let (name, earlier) = match () {
+            () if out.join(result).try_exists()? => (result, &EARLIER_FILES[..]),
+            () if out.join(diagnostic).try_exists()? => (diagnostic, &EARLIER_FILES[..1]),
+            () => return Err(io::Error::other(format!("nothing is published in {}", out.display()))),
+        };
+        let verdict = read(name)?;
+        let tables = manifest::read(out, (name, &verdict.1))?;
+        for path in tables.iter().map(Table::path) {
+            if !receipts::is_written(out, &path)? {
+                return Err(changed(&path));
+            }
+        }
+        let files = earlier.iter().copied().map(read).chain([Ok(verdict)]);
+        Ok(Self { tables, files: files.collect::<io::Result<_>>()? })
+    }
+
+    /// The same, but it checks every byte of the tables now. This is for a copy that may have lain on the disk for long.
+    pub fn read_checked(out: &Path) -> io::Result<Self> {
+        let read = Self::read(out)?;
+        read.tables.iter().try_for_each(|table| table.require_in(out)).map(|()| read)
     }
 
     /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written, or a
@@ -175,7 +183,8 @@ impl Publication {
         own::read_to_string(&out.join(REPORT)).is_ok_and(|text| text.contains(REPORTS_MARK))
     }
 
-    /// Makes a draft folder the run's tables. Any that are there already have the same rows, and are kept.
+    /// Makes a draft folder the run's tables. One that is there already may be damaged where its receipt does not show it,
+    /// so it is replaced, unless it is the user's.
     pub fn reveal_tables(draft: &Path, out: &Path) -> io::Result<()> {
         let tables = out.join(TABLES);
         let open =
@@ -187,7 +196,8 @@ impl Publication {
         }
         for entry in fs::read_dir(draft)? {
             let name = entry?.file_name();
-            if !tables.join(&name).try_exists()? {
+            let path = format!("{TABLES}/{}", name.display());
+            if !tables.join(&name).try_exists()? || receipts::is_written(out, &path)? {
                 fs::rename(draft.join(&name), tables.join(&name))?;
                 File::open(&tables)?.sync_all()?;
             }
@@ -201,7 +211,7 @@ impl Publication {
     }
 
     pub(crate) fn table_bytes(&self) -> u64 {
-        self.tables.iter().map(|(_, size)| size).sum()
+        self.tables.iter().map(|table| table.size).sum()
     }
 
     pub(crate) fn without_tables(&self) -> Self {
@@ -212,13 +222,14 @@ impl Publication {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::publication_writer::tests::published;
 
     #[test]
     fn a_file_or_a_folder_that_cannot_be_read_is_not_left_out() {
         for name in [TABLES, "summary.txt"] {
-            let out = tempfile::tempdir().unwrap();
-            fs::write(out.path().join("result.json"), "{}").unwrap();
+            let out = published();
             assert!(Publication::read(out.path()).is_ok());
+            fs::rename(out.path().join(name), out.path().join("moved")).unwrap();
             // Any call on a link to itself fails.
             std::os::unix::fs::symlink(name, out.path().join(name)).unwrap();
             assert!(Publication::read(out.path()).is_err(), "{name}");
@@ -226,9 +237,28 @@ mod tests {
     }
 
     #[test]
+    fn nor_is_one_that_has_gone_and_none_that_has_changed_is_handed_on() {
+        let spoilers: [fn(PathBuf) -> io::Result<()>; 2] = [fs::remove_file, |file| fs::write(file, "mine")];
+        for name in ["tables/c.parquet", "summary.txt", "run.json", "result.json"] {
+            for spoil in spoilers {
+                let out = published();
+                spoil(out.path().join(name)).unwrap();
+                assert!(Publication::read(out.path()).is_err(), "{name}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_table_that_the_user_has_added_stays_behind() {
+        let out = published();
+        fs::write(out.path().join("tables/mine.parquet"), "mine").unwrap();
+        assert_eq!(Publication::read_checked(out.path()).unwrap().tables.len(), 3);
+    }
+
+    #[test]
     fn a_peer_can_name_no_path_and_no_file_that_a_run_does_not_publish() {
         let is_accepted = |table: &str, file: &str| {
-            let sent = postcard::to_stdvec(&(vec![(table, 4u64)], vec![(file, "text")])).unwrap();
+            let sent = postcard::to_stdvec(&(vec![(table, 4u64, [0u8; 32])], vec![(file, "text")])).unwrap();
             postcard::from_bytes::<Publication>(&sent).is_ok()
         };
         assert!(is_accepted("links.parquet", "result.json"));

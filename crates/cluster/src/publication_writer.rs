@@ -6,17 +6,42 @@ use std::path::{Path, PathBuf};
 
 use warpsim_store::{own, sync_and_close};
 
-use crate::publication::{TABLES, TableName};
+use crate::manifest::Table;
+use crate::publication::TABLES;
 use crate::{JOB, PARTIAL, Publication, draft_of, withdraw_output, write_output_after};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
-/// The bytes of a publication's tables, one table after another. No chunk spans two tables.
+/// The bytes of a publication's tables, one table after another. No chunk spans two tables. The last chunk of a table
+/// that is not as it was published is an error.
 pub struct TableChunks {
-    folder: PathBuf,
+    out: PathBuf,
     /// The tables that have not been opened, the next one last.
-    unopened: Vec<(TableName, u64)>,
-    open: Option<io::Take<File>>,
+    unopened: Vec<Table>,
+    open: Option<OpenTable>,
+}
+
+/// A table that is being read or written.
+struct OpenTable {
+    table: Table,
+    file: File,
+    so_far: blake3::Hasher,
+}
+
+impl OpenTable {
+    fn new(table: Table, file: File) -> Self {
+        Self { table, file, so_far: blake3::Hasher::new() }
+    }
+
+    fn bytes_left(&self) -> u64 {
+        self.table.size - self.so_far.count()
+    }
+
+    /// Counts a chunk. It fails at the last, if they were not the table's.
+    fn pass(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.so_far.update(chunk);
+        if self.bytes_left() == 0 { self.table.require_bytes(&self.so_far) } else { Ok(()) }
+    }
 }
 
 /// Writes a publication into a folder as its chunks arrive. If it is dropped before it is finished, it leaves nothing.
@@ -28,18 +53,14 @@ pub struct PublicationWriter {
     chunks_written: u64,
     /// How many tables have been started.
     started: usize,
-    /// The last of those, and how many bytes it lacks.
-    open: Option<(File, u64)>,
+    /// The last of those.
+    open: Option<OpenTable>,
 }
 
 impl Publication {
     /// Reads the tables from the folder that this was read from.
     pub fn table_chunks(&self, out: &Path) -> TableChunks {
-        TableChunks {
-            folder: out.join(TABLES),
-            unopened: self.tables.iter().rev().cloned().collect(),
-            open: None,
-        }
+        TableChunks { out: out.to_owned(), unopened: self.tables.iter().rev().cloned().collect(), open: None }
     }
 }
 
@@ -47,12 +68,14 @@ impl TableChunks {
     /// The next chunk, or nothing after the last.
     pub fn read(&mut self) -> io::Result<Option<Vec<u8>>> {
         loop {
-            if let Some(file) = self.open.as_mut().filter(|file| file.limit() > 0) {
-                let mut chunk = vec![0; file.limit().min(CHUNK_BYTES) as usize];
-                return file.read_exact(&mut chunk).map(|()| Some(chunk));
+            if let Some(open) = self.open.as_mut().filter(|open| open.bytes_left() > 0) {
+                let mut chunk = vec![0; open.bytes_left().min(CHUNK_BYTES) as usize];
+                open.file.read_exact(&mut chunk)?;
+                return open.pass(&chunk).map(|()| Some(chunk));
             }
-            let Some((name, size)) = self.unopened.pop() else { return Ok(None) };
-            self.open = Some(own::open(&self.folder.join(name.as_str()))?.take(size));
+            let Some(table) = self.unopened.pop() else { return Ok(None) };
+            let file = own::open(&self.out.join(table.path()))?;
+            self.open = Some(OpenTable::new(table, file));
         }
     }
 }
@@ -61,8 +84,13 @@ impl PublicationWriter {
     /// Begins to publish in another folder.
     pub fn begin(publication: Publication, out: &Path) -> io::Result<Self> {
         warpsim_store::make_folder(out)?;
-        let is_missing = |name: &str| !out.join(TABLES).join(name).exists();
-        let needs_tables = publication.tables.iter().any(|(name, _)| is_missing(name.as_str()));
+        // What is in a folder that has its verdict is for its user to change.
+        let is_over = Publication::is_in(out);
+        let has = |table: &Table| match is_over {
+            true => out.join(table.path()).exists(),
+            false => table.require_in(out).is_ok(),
+        };
+        let needs_tables = !publication.tables.iter().all(has);
         let draft = needs_tables.then(|| draft_of(out, TABLES));
         draft.as_ref().map_or(Ok(()), fs::create_dir)?;
         let mut writer =
@@ -81,13 +109,12 @@ impl PublicationWriter {
         self.chunks_written
     }
 
-    /// Writes the next chunk.
+    /// Writes the next chunk. It fails with [`io::ErrorKind::InvalidData`] if that ends a table which is not the one listed.
     pub fn write(&mut self, chunk: &[u8]) -> io::Result<()> {
-        let open = self.open.as_mut().filter(|(_, missing)| chunk.len() as u64 <= *missing);
-        let (file, missing) =
-            open.ok_or_else(|| io::Error::other("a table is longer than it was said to be"))?;
-        file.write_all(chunk)?;
-        *missing -= chunk.len() as u64;
+        let open = self.open.as_mut().filter(|open| chunk.len() as u64 <= open.bytes_left());
+        let open = open.ok_or_else(|| io::Error::other("a table is longer than it was said to be"))?;
+        open.file.write_all(chunk)?;
+        open.pass(chunk)?;
         self.chunks_written += 1;
         self.open_next_table()
     }
@@ -95,16 +122,16 @@ impl PublicationWriter {
     /// Syncs each table that is complete, and goes on to the first that is not.
     fn open_next_table(&mut self) -> io::Result<()> {
         let Some(draft) = &self.draft else { return Ok(()) };
-        while self.open.as_ref().is_none_or(|&(_, missing)| missing == 0) {
-            self.open.take().map_or(Ok(()), |(file, _)| sync_and_close(file))?;
-            let Some((name, size)) = self.publication.tables.get(self.started) else { break };
-            self.open = Some((own::create(&draft.join(name.as_str()))?, *size));
+        while self.open.as_ref().is_none_or(|open| open.bytes_left() == 0) {
+            self.open.take().map_or(Ok(()), |open| sync_and_close(open.file))?;
+            let Some(table) = self.publication.tables.get(self.started) else { break };
+            self.open = Some(OpenTable::new(table.clone(), own::create(&draft.join(table.name.as_str()))?));
             self.started += 1;
         }
         Ok(())
     }
 
-    /// Renames the tables into place, and then writes the other files. Files that the folder has already are kept.
+    /// Renames the tables into place, and then writes the other files. A verdict that the folder has already is kept.
     pub fn finish(self) -> io::Result<()> {
         if self.needs_chunk() {
             return Err(io::Error::other("the tables have not all arrived"));
@@ -119,8 +146,7 @@ impl PublicationWriter {
         // Nothing would remove it after a crash, once the verdict is here.
         withdraw_output(&self.out, PARTIAL)?;
         Publication::withdraw_report(&self.out);
-        let tables = self.publication.tables.iter().map(|(name, _)| format!("{TABLES}/{}", name.as_str()));
-        let tables = Vec::from_iter(tables);
+        let tables = Vec::from_iter(self.publication.tables.iter().map(Table::path));
         let mut earlier = Vec::from_iter([JOB].into_iter().chain(tables.iter().map(String::as_str)));
         for (name, contents) in &self.publication.files {
             write_output_after(&earlier, &self.out, name.as_str(), contents)?;
@@ -137,7 +163,7 @@ impl Drop for PublicationWriter {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use tempfile::TempDir;
 
     use super::*;
@@ -145,14 +171,24 @@ mod tests {
 
     const SIZES: [(&str, u64); 3] = [("a.parquet", 2 * CHUNK_BYTES + 1), ("b.parquet", 0), ("c.parquet", 9)];
 
-    fn published() -> TempDir {
-        let out = TempDir::new().unwrap();
-        fs::create_dir(out.path().join(TABLES)).unwrap();
-        for (name, size) in SIZES {
+    pub fn published() -> TempDir {
+        published_with(&SIZES)
+    }
+
+    fn published_with(sizes: &[(&str, u64)]) -> TempDir {
+        let out = claimed();
+        let draft = draft_of(out.path(), TABLES);
+        fs::create_dir(&draft).unwrap();
+        for &(name, size) in sizes {
             let contents = Vec::from_iter((0..size).map(|place| (place % 251) as u8));
-            fs::write(out.path().join(TABLES).join(name), contents).unwrap();
+            fs::write(draft.join(name), contents).unwrap();
         }
-        fs::write(out.path().join("result.json"), "{}").unwrap();
+        Publication::reveal_tables(&draft, out.path()).unwrap();
+        let tables = Vec::from_iter(sizes.iter().map(|(name, _)| format!("{TABLES}/{name}")));
+        let tables = Vec::from_iter(tables.iter().map(String::as_str));
+        for name in ["summary.txt", "run.json", "result.json"] {
+            write_output_after(&tables, out.path(), name, b"{}").unwrap();
+        }
         out
     }
 
@@ -212,6 +248,28 @@ mod tests {
             fs::rename(to.path().join(lost), from.path().join("lost")).unwrap();
             assert!(writer.finish().is_err() && !to.path().join("result.json").exists(), "{lost}");
         }
+    }
+
+    #[test]
+    fn damage_that_no_receipt_shows_is_neither_sent_nor_taken_nor_kept() {
+        let sizes = [("a.parquet", 17 * CHUNK_BYTES)];
+        let (sound, damaged, to) = (published_with(&sizes), published_with(&sizes), claimed());
+        own::overwrite(&damaged.path().join("tables/a.parquet")).unwrap().write_all(b"rot").unwrap();
+        assert!(Publication::read_checked(damaged.path()).is_err());
+
+        let publication = Publication::read(damaged.path()).unwrap();
+        let mut chunks = publication.table_chunks(damaged.path());
+        assert!((0..17).any(|_| chunks.read().is_err()));
+        let mut writer = PublicationWriter::begin(publication, to.path()).unwrap();
+        let bytes = fs::read(damaged.path().join("tables/a.parquet")).unwrap();
+        assert!(bytes.chunks(CHUNK_BYTES as usize).any(|chunk| writer.write(chunk).is_err()));
+        assert!(writer.finish().is_err());
+
+        fs::remove_file(damaged.path().join("result.json")).unwrap();
+        copy(sound.path(), damaged.path(), usize::MAX).unwrap();
+        let [sound, mended] =
+            [sound, damaged].map(|out| fs::read(out.path().join("tables/a.parquet")).unwrap());
+        assert!(sound == mended);
     }
 
     #[test]

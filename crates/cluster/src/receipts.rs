@@ -19,7 +19,12 @@ pub const JOB: &str = "job.json";
 /// A table may be huge, and is known well enough by its length and its end, which has its index.
 const MOST_HASHED: u64 = 16 << 20;
 
-fn receipt(out: &Path, name: &Path, mut contents: impl Read + Seek) -> io::Result<PathBuf> {
+fn receipt(out: &Path, name: &Path, contents: impl Read + Seek) -> io::Result<PathBuf> {
+    Ok(out.join(RECEIPTS).join(name_of(out, name, contents)?))
+}
+
+/// The name of an output's receipt.
+pub(crate) fn name_of(out: &Path, name: &Path, mut contents: impl Read + Seek) -> io::Result<String> {
     let (mut hasher, length) = (blake3::Hasher::new(), contents.seek(SeekFrom::End(0))?);
     // Another job's receipts count for nothing, should they be copied here or left behind.
     if let Some(job) = unless_absent(own::open(&out.join(JOB)))? {
@@ -27,7 +32,12 @@ fn receipt(out: &Path, name: &Path, mut contents: impl Read + Seek) -> io::Resul
     }
     contents.seek(SeekFrom::Start(length.saturating_sub(MOST_HASHED)))?;
     hasher.update(&length.to_le_bytes()).update(name.as_os_str().as_encoded_bytes());
-    Ok(out.join(RECEIPTS).join(&hasher.update_reader(contents)?.finalize().to_hex()[..32]))
+    Ok(hasher.update_reader(contents)?.finalize().to_hex()[..32].to_owned())
+}
+
+/// Whether warpsim wrote these contents under this name.
+pub(crate) fn covers(out: &Path, name: &str, contents: impl Read + Seek) -> io::Result<bool> {
+    receipt(out, name.as_ref(), contents)?.try_exists()
 }
 
 /// Syncs the receipts of outputs that are about to get these names.

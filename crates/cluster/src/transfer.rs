@@ -3,6 +3,7 @@
 //! The sender lists the files. The receiver says whether it needs the tables, which then follow in chunks.
 
 use std::io;
+use std::path::Path;
 
 use tokio::time::timeout;
 use warpsim_recovery::timeouts;
@@ -19,16 +20,24 @@ pub(crate) enum Failure {
     Disk(io::Error),
 }
 
+/// What to tell the user of a copy that no other host, and no launcher, is given.
+pub fn cannot_hand_on(out: &Path, why: &io::Error) -> String {
+    format!("the run's files in {} are not handed on: {why}", out.display())
+}
+
 /// Sends the files that are published in this host's folder, and calls `on_progress` for each chunk.
 pub(crate) async fn send(mut link: Link, context: &Context, on_progress: impl Fn()) -> io::Result<()> {
     let out = &context.settings.out;
     let folder = out.clone();
+    let warn = |error: &io::Error| context.notice(cannot_hand_on(out, error));
     let publication = offload(move || Publication::read(&folder)).await?;
     confirm_claim(context).await?;
     link.send_value(&publication).await?;
     if link.receive_value().await? {
         let mut chunks = publication.table_chunks(out);
-        while let (Some(chunk), rest) = offload(move || chunks.read().map(|chunk| (chunk, chunks))).await? {
+        while let (Some(chunk), rest) =
+            offload(move || chunks.read().map(|chunk| (chunk, chunks))).await.inspect_err(warn)?
+        {
             link.send(&chunk).await?;
             on_progress();
             chunks = rest;
@@ -41,7 +50,7 @@ pub(crate) async fn send(mut link: Link, context: &Context, on_progress: impl Fn
 pub(crate) async fn receive(mut link: Link, context: &Context) -> Result<(), Failure> {
     let publication: Publication = on_link(link.receive_value()).await?;
     let (bytes, out) = (publication.table_bytes(), context.settings.out.clone());
-    let mut writer = on_disk(context, 0, move || PublicationWriter::begin(publication, &out)).await?;
+    let mut writer = on_disk(context, bytes, move || PublicationWriter::begin(publication, &out)).await?;
     on_link(link.send_value(&writer.needs_chunk())).await?;
     while writer.needs_chunk() {
         let chunk = on_link(link.receive()).await?;
@@ -49,7 +58,7 @@ pub(crate) async fn receive(mut link: Link, context: &Context) -> Result<(), Fai
         writer = on_disk(context, bytes, move || writer.write(&chunk).map(|()| writer)).await?;
     }
     confirm_claim(context).await.map_err(Failure::Disk)?;
-    on_disk(context, 0, move || writer.finish()).await
+    on_disk(context, bytes, move || writer.finish()).await
 }
 
 pub(crate) async fn confirm_claim(context: &Context) -> io::Result<()> {

@@ -10,8 +10,9 @@ use miette::miette;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
     Completion, Error, Folder, Host, Place, Publication, RunStatistics, Settings, Source, Status,
-    StatusEvent, StopHandle,
+    StatusEvent, StopHandle, cannot_hand_on, refuse_removed_run,
 };
+use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::Simulation;
 use warpsim_transport::{Hosts, Secret};
@@ -63,6 +64,14 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     drop(starting);
     if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
+    }
+    // Its user may have edited or removed files since. The run is over all the same, but others must not get them.
+    if Publication::is_in(&out)
+        && let Err(why) = Publication::read_checked(&out)
+    {
+        refuse_removed_run(&out, common.until, Time::ZERO)?;
+        display.warn(&cannot_hand_on(&out, &why));
+        return display.verdict(&out);
     }
     // A signal to one host must not stop the whole run, so none is caught. The run's default name in etcd is empty,
     // because each host may have a different folder.

@@ -41,7 +41,7 @@ impl Output {
         match self {
             Self::Line(line) => write_line(&line),
             Self::Tables(out, files) => {
-                // If a table can't be read, the launcher is left without the files, and asks another host.
+                // If a table can't be read, or is damaged, the launcher is left without the files, and asks another host.
                 let mut chunks = files.table_chunks(&out);
                 let mut chunks = (0..).zip(std::iter::from_fn(|| chunks.read().ok()?));
                 chunks.try_for_each(|(index, bytes)| {

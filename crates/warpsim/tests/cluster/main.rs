@@ -15,6 +15,7 @@ mod failing_calls;
 mod files;
 mod first_checkpoint;
 mod floors;
+mod handing_on;
 mod hung_files;
 mod keepers;
 mod launch_commands;

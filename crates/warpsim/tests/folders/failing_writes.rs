@@ -290,3 +290,13 @@ fn no_receipt_is_put_back_through_a_link() {
     call_with_fault(&desk, run, ("result", ""), 1).expect("it has a result");
     assert!(desk.files("elsewhere").is_empty(), "the link was followed");
 }
+
+#[test]
+fn a_user_may_edit_a_file_the_moment_that_the_result_is_there() {
+    for way in ["", "--hosts 1"] {
+        let (desk, run) = (desk(), format!("run design.toml --workers 1 --out out {way}"));
+        desk.write("after-result", "echo mine > out/summary.txt");
+        call_with_fault(&desk, &run, ("result", ""), 1).expect("it has a result").ends_with(0, "");
+        assert_eq!(desk.read("out/summary.txt"), "mine\n");
+    }
+}

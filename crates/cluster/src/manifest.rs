@@ -1,0 +1,80 @@
+//! The list of the tables that were published with a verdict, with a hash of the whole of each.
+//!
+//! A receipt can't show that a table is missing, and covers only the end of a large one. The manifest is synced among the
+//! receipts before the verdict gets its name. A folder's files are handed on only if they are as it says.
+
+use std::fs::File;
+use std::io::{self, Cursor, Seek};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use warpsim_store::{own, unless_absent};
+
+use crate::publication::{TABLES, TableName};
+use crate::{RECEIPTS, receipts, write_atomically};
+
+/// A table as it was published.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Table {
+    pub name: TableName,
+    pub size: u64,
+    hash: [u8; 32],
+}
+
+impl Table {
+    fn describe(name: TableName, mut file: &File) -> io::Result<Self> {
+        let mut hasher = blake3::Hasher::new();
+        file.rewind()?;
+        hasher.update_reader(file)?;
+        Ok(Self { name, size: hasher.count(), hash: hasher.finalize().into() })
+    }
+
+    /// Its path from the run's folder.
+    pub fn path(&self) -> String {
+        format!("{TABLES}/{}", self.name.as_str())
+    }
+
+    /// Fails unless the bytes that were hashed are this table's.
+    pub fn require_bytes(&self, hashed: &blake3::Hasher) -> io::Result<()> {
+        if hashed.finalize() == self.hash { Ok(()) } else { Err(changed(&self.path())) }
+    }
+
+    /// Fails unless a run's folder has this table. It reads all of it.
+    pub fn require_in(&self, out: &Path) -> io::Result<()> {
+        self.require_bytes(blake3::Hasher::new().update_reader(own::open(&out.join(self.path()))?)?)
+    }
+}
+
+/// The error of a file that has been damaged, edited or removed.
+pub(crate) fn changed(name: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("{name} is missing, or is not as it was published"))
+}
+
+/// It is named after the verdict's receipt, and so belongs to one job.
+fn name_of(out: &Path, (name, contents): (&str, &[u8])) -> io::Result<String> {
+    Ok(receipts::name_of(out, name.as_ref(), Cursor::new(contents))? + ".tables")
+}
+
+fn checksum(verdict: &[u8], list: &[u8]) -> [u8; 32] {
+    blake3::Hasher::new().update(verdict).update(list).finalize().into()
+}
+
+/// Syncs the manifest of a verdict, which lists the tables among the `earlier` files.
+pub(crate) fn write(out: &Path, verdict: (&str, &[u8]), earlier: &[(&str, File)]) -> io::Result<()> {
+    let tables = earlier.iter().filter_map(|(path, file)| {
+        let name = path.strip_prefix(TABLES)?.strip_prefix('/')?.to_owned();
+        Some(TableName::try_from(name).map_err(io::Error::other).and_then(|name| Table::describe(name, file)))
+    });
+    let list = postcard::to_stdvec(&io::Result::<Vec<_>>::from_iter(tables)?).map_err(io::Error::other)?;
+    let contents = [&checksum(verdict.1, &list)[..], &list].concat();
+    write_atomically(&out.join(RECEIPTS), &name_of(out, verdict)?, &contents)
+}
+
+/// The tables that were published with a verdict.
+pub(crate) fn read(out: &Path, verdict: (&str, &[u8])) -> io::Result<Vec<Table>> {
+    let path = format!("{RECEIPTS}/{}", name_of(out, verdict)?);
+    let contents = unless_absent(own::read(&out.join(&path)))?.unwrap_or_default();
+    let intact = contents.split_first_chunk().filter(|(sum, list)| checksum(verdict.1, list) == **sum);
+    let tables = intact.and_then(|(_, list)| postcard::from_bytes(list).ok());
+    tables.ok_or_else(|| changed(&format!("{} or its manifest, {path},", verdict.0)))
+}

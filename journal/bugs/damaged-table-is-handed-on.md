@@ -1,0 +1,16 @@
+# A host handed on a damaged or missing table
+
+**How it showed.** Found by an independent tester of the operator's tools. The hosts finished while their launcher was away, and one host's table or summary was then damaged or removed.
+The launcher took that host's files, though two others had sound ones, and exited with 0.
+
+**Cause.** Only the verdict was checked. Whatever was in `tables/` was sent beside it, with no checksum.
+
+**Fix.** A verdict gets a manifest among the receipts (`cluster/src/manifest.rs`): each table's name, size and whole hash. Only the tables that it lists are sent, and sender and receiver both check their bytes. The other files must match their receipts.
+A launched host whose copy fails says so and goes on as if it had none, so another's is used, or the files are computed again. One that was started by hand says so, and is done: the change may be its user's.
+A table that was left by a crash is replaced, since its receipt covers only its end.
+
+**Test.** `cluster/handing_on.rs`, `damage_that_no_receipt_shows_is_neither_sent_nor_taken_nor_kept`, and `nor_is_one_that_has_gone_and_none_that_has_changed_is_handed_on`.
+`a_user_may_edit_a_file_the_moment_that_the_result_is_there` guards what was legal before.
+
+**Cost.** Each folder's tables are read once more as its verdict is written, and again when a host of several machines starts in a finished folder (twice, if by hand). A publication on the wire has a hash for each table.
+A damaged file can't be told from an edited one, and is never replaced. If every host has one, the launcher names it and keeps trying, for 15 minutes or until it is moved.
