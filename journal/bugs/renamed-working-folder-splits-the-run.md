@@ -8,6 +8,8 @@ Its later commits went to the old path, so the same command went back on them. I
 **Fix.** There is one name, the user's. A process's settings always have the claim's path, and local hosts are given the name as it was typed. A store's path is no longer resolved: a relative one goes through `/proc/self/cwd`.
 So a link that is made to lead elsewhere splits nothing either. A relative name that `object_store` can't take (with `..`, or not text) is held open, like a folder that another user could swap.
 
+At first a run whose working folder was removed then recovered again and again, since no checkpoint could be written. Now it stops with status 2.
+
 **Test.** `folders/renaming.rs`.
 
 **Cost.** A run whose `--out` is relative and has `..` stops with "was moved" if that name comes to lead elsewhere; it used to take that for a lost disk. A run whose `--out` is a link to a folder that is then removed fails at its next checkpoint, and not only when it publishes.

@@ -84,8 +84,13 @@ pub(crate) fn follow(path: &Path) -> io::Result<()> {
 }
 
 /// Fails if `out` is held, and its name no longer leads to it. If it has been removed, which no other user can do, its
-/// path is made to lead to a new folder of that name.
+/// path is made to lead to a new folder of that name. Nothing can be made in a working folder that has been removed, so that fails too.
 pub fn confirm(out: &Path) -> io::Result<()> {
+    if out.is_relative()
+        && std::env::current_dir().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+    {
+        return own::refuse(out, "has been removed, with the folder in which the command was given");
+    }
     let Some(held) = find(|held| held.path == out) else { return Ok(()) };
     let Held { name, path, folder } = &*held;
     let mut folder = folder.lock().unwrap_or_else(PoisonError::into_inner);

@@ -54,3 +54,13 @@ fn commits_follow_a_link_that_is_made_to_lead_elsewhere() {
     run_across(&desk, &format!("{out} --until 30us"), "ln -sfn second current").finish().ends_with(0, "");
     assert_eq!(desk.run(&format!("{out} --workers 1 --until 40us")).times("resumed"), [30]);
 }
+
+#[test]
+fn a_run_whose_working_folder_is_removed_stops() {
+    for flags in ["--out out --until 30us", "--out out --until 30us --hosts 1"] {
+        let desk = Desk::new();
+        let run = run_across(&desk, flags, "until rm -rf top; do :; done");
+        run.finish().ends_with(2, "the folder in which the command was given");
+        assert!(!desk.path("top").exists(), "{flags}");
+    }
+}
