@@ -72,7 +72,7 @@ pub(crate) fn find_published(context: &Context) -> Result<Option<Completion>, Er
         return Ok(None);
     }
     let files = read_files(context, Publication::read_checked)
-        .inspect_err(|why| context.notice(cannot_hand_on(out, why)));
+        .inspect_err(|why| context.notice(format!("{}: {}", context.me, cannot_hand_on(out, why))));
     files.ok().map(|files| show_published(context, files)).transpose()
 }
 

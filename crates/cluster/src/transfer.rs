@@ -29,7 +29,7 @@ pub fn cannot_hand_on(out: &Path, why: &io::Error) -> String {
 pub(crate) async fn send(mut link: Link, context: &Context, on_progress: impl Fn()) -> io::Result<()> {
     let out = &context.settings.out;
     let folder = out.clone();
-    let warn = |error: &io::Error| context.notice(cannot_hand_on(out, error));
+    let warn = |error: &io::Error| context.notice(format!("{}: {}", context.me, cannot_hand_on(out, error)));
     let publication = offload(move || Publication::read(&folder)).await?;
     confirm_claim(context).await?;
     link.send_value(&publication).await?;
