@@ -257,6 +257,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A run that may lock no file made new ones for ever](bugs/refused-locks-fill-the-folder.md)
 - [Renaming the working folder split a run in two](bugs/renamed-working-folder-splits-the-run.md)
 - [A host handed on a damaged or missing table](bugs/damaged-table-is-handed-on.md)
+- [A flipped bit in a scratch file gave a wrong table](bugs/scratch-files-have-no-checksum.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
 - [Runs that were started separately wait for each other's places (open)](bugs/runs-wait-for-each-others-places.md)

@@ -1,7 +1,8 @@
 //! The format of a sorted run: a sequence of blocks, each of which can be read by itself.
 //!
 //! A block has a header, with its number of rows, the length of its body and its first row. The body holds
-//! one column after another, as the differences between neighbouring cells in varints, compressed with LZ4.
+//! one column after another, as the differences between neighbouring cells in varints, compressed with LZ4. It ends in a
+//! checksum of all that comes before, since blocks lie in scratch files for as long as a run lasts.
 
 use std::fs::File;
 use std::io;
@@ -14,6 +15,9 @@ use warpsim_model::Cell;
 pub(crate) const ROWS_IN_A_BLOCK: usize = 1024;
 const WORD: usize = size_of::<u64>();
 const LONGEST_VARINT: usize = 10;
+
+/// It guards against damage, and not against forgery.
+pub(crate) type Checksum = [u8; 8];
 
 /// A block in a file. Blocks are ordered by their first rows.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -42,10 +46,20 @@ fn encode(rows: &[&[Cell]]) -> Vec<u8> {
     let mut varints = vec![0; longest_body(differences.len())];
     let varints = postcard::to_slice(&differences, &mut varints).expect("there is room for the longest");
     let body = lz4_flex::block::compress(varints);
-    let header = [rows.len() as u64, body.len() as u64].into_iter().chain(rows[0].iter().map(|cell| cell.0));
-    let mut block = Vec::from_iter(header.flat_map(u64::to_le_bytes));
-    block.extend(body);
-    block
+    let header = header(rows.len(), body.len() + size_of::<Checksum>(), rows[0]);
+    [&header[..], &body, &checksum(&[&header, &body])].concat()
+}
+
+fn header(rows: usize, body_length: usize, first_row: &[Cell]) -> Vec<u8> {
+    let words = [rows as u64, body_length as u64].into_iter().chain(first_row.iter().map(|cell| cell.0));
+    words.flat_map(u64::to_le_bytes).collect()
+}
+
+/// The checksum of these bytes, one part after another.
+pub(crate) fn checksum(parts: &[&[u8]]) -> Checksum {
+    let mut hasher = blake3::Hasher::new();
+    parts.iter().for_each(|part| _ = hasher.update(part));
+    *hasher.finalize().as_bytes().first_chunk().expect("a hash is longer")
 }
 
 impl Block {
@@ -71,8 +85,12 @@ impl Block {
     pub fn read(&self, file: &File) -> io::Result<Vec<Cell>> {
         let (width, mut body) = (self.first_row.len(), vec![0; self.body_length]);
         file.read_exact_at(&mut body, self.body_start)?;
+        let (body, sum) = body.split_last_chunk().ok_or_else(damaged)?;
+        if checksum(&[&header(self.rows, self.body_length, &self.first_row), body]) != *sum {
+            return Err(damaged());
+        }
         let mut cells = vec![Cell(0); self.rows * width];
-        let varints = lz4_flex::block::decompress(&body, longest_body(cells.len())).map_err(|_| damaged())?;
+        let varints = lz4_flex::block::decompress(body, longest_body(cells.len())).map_err(|_| damaged())?;
         let differences: Vec<i64> = postcard::from_bytes(&varints).map_err(|_| damaged())?;
         if differences.len() != cells.len() {
             return Err(damaged());

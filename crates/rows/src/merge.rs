@@ -181,6 +181,17 @@ mod tests {
     }
 
     #[test]
+    fn any_flipped_bit_is_an_error() {
+        let run = block::encode_all(&[&[Cell(1), Cell(2)], &[Cell(3), Cell(4)]]);
+        for bit in 0..8 * run.len() {
+            let (mut runs, mut damaged) = (Runs::new(tempfile::tempfile().unwrap(), 2), run.clone());
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            runs.add(&damaged).unwrap();
+            assert!(runs.merge(SMALL, UNIT, |_| Ok(())).is_err(), "bit {bit}");
+        }
+    }
+
+    #[test]
     fn a_run_that_is_cut_short_or_garbled_is_an_error() {
         let run = block::encode_all(&[&[Cell(1), Cell(2)], &[Cell(3), Cell(4)]]);
         for damaged in [&run[..run.len() - 1], &run[1..], &[0xff; 64]] {

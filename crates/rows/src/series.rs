@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use warpsim_model::kernel::{DeferredRows, first_start};
 use warpsim_model::{Cell, Time};
 
-use crate::block::damaged;
+use crate::block::{Checksum, checksum, damaged};
 
 /// The chunks of all of a run's series.
 pub(crate) struct Chunks {
@@ -21,6 +21,7 @@ struct Place {
     first_start: Time,
     offset: u64,
     length: usize,
+    checksum: Checksum,
 }
 
 impl Chunks {
@@ -31,7 +32,13 @@ impl Chunks {
     pub fn add(&mut self, table: usize, chunk: &[u8]) -> io::Result<()> {
         let first_start = first_start(chunk).ok_or_else(damaged)?;
         self.file.write_all(chunk)?;
-        self.places.push(Place { table, first_start, offset: self.end, length: chunk.len() });
+        self.places.push(Place {
+            table,
+            first_start,
+            offset: self.end,
+            length: chunk.len(),
+            checksum: checksum(&[chunk]),
+        });
         self.end += chunk.len() as u64;
         Ok(())
     }
@@ -52,7 +59,8 @@ impl Chunks {
         places.sort_by_key(|place| place.first_start);
         let mut chunks = places.into_iter().map(|place| {
             let mut chunk = vec![0; place.length];
-            self.file.read_exact_at(&mut chunk, place.offset).map(|()| chunk.into())
+            self.file.read_exact_at(&mut chunk, place.offset)?;
+            if checksum(&[&chunk]) == place.checksum { Ok(chunk.into()) } else { Err(damaged()) }
         });
         let mut emit_all = |cells: &[Cell]| emit(&Vec::from_iter(cells.chunks_exact(width)));
         let (mut batch, mut count) = (Vec::new(), 0);
@@ -123,6 +131,30 @@ mod tests {
     #[test]
     fn a_stored_series_adds_up_to_the_same_as_a_map_in_whatever_order_its_pieces_come() {
         publish(|pieces| pieces.reverse()).unwrap();
+    }
+
+    #[test]
+    fn a_bit_that_flips_in_the_scratch_file_is_an_error() {
+        let mut part = Part::default();
+        for now in 0..20_000 {
+            *part.statistics.containing(Time(now), Time(2)) += now;
+            part.spill();
+        }
+        let mut chunks = Chunks::new(tempfile::tempfile().unwrap());
+        part.take_rows().chunks().iter().for_each(|(table, chunk)| chunks.add(*table, chunk).unwrap());
+        let mut whole = part.totalled();
+        let convert = |start: Time, sum, record: &mut dyn FnMut(&[Cell])| record(&[Cell(start.0), Cell(sum)]);
+        whole.record_series(whole.statistics.clone(), convert);
+        let series = whole.take_deferred().remove(0);
+        let read = || chunks.read(&series, (2, 1000), |_| Ok(()));
+        assert!(read().is_ok());
+        for at in 1000..1016 {
+            let mut byte = [0];
+            chunks.file.read_exact_at(&mut byte, at).unwrap();
+            chunks.file.write_all_at(&[byte[0] ^ 2], at).unwrap();
+            assert!(read().is_err(), "byte {at}");
+            chunks.file.write_all_at(&byte, at).unwrap();
+        }
     }
 
     #[test]
