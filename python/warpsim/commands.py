@@ -68,6 +68,8 @@ def run(
     *,
     workers: int | None = None,
     until: str | None = None,
+    # Off since it fills the disk. Turn it on before a what-if, which then skips what both share: 20 variants of the
+    # main job took 2.5 times as long as one. See journal/what-if.md.
     keep_checkpoints: bool = False,
     start_from: StrPath | None = None,
     flags: Sequence[str] = (),
@@ -103,6 +105,7 @@ def sweep(
     *,
     seeds: int | None = None,
     designs: Mapping[str, Mapping[str, Any]] | StrPath | None = None,
+    # Off since it hides the single runs; turn it on with `seeds`. No gain was measured, and it has no journal entry.
     summary: bool = False,
     out: StrPath | None = None,
     workers: int | None = None,

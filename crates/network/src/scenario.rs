@@ -132,13 +132,21 @@ pub struct Router {
     /// For `ethernet`: without PFC, how many control packets an output sends for each data packet while both wait. A
     /// weight of 10 or so keeps a flood's trimmed headers from crowding out its data. Default: `100000`.
     pub control_weight: Option<u64>,
+    // Marks tell senders of a queue before it overflows; that gain was not measured by itself. Like the next two, it
+    // is a feature of the design, so it is off until a scenario says that its switches have it. Turn it on for `nscc`
+    // and `dcqcn`. See journal/ethernet.md.
     /// For `ethernet`: whether packets that leave a long queue are marked. A table turns that on, and sets its
     /// thresholds. Default: `false`.
     pub ecn: Option<EcnChoice>,
+    // A sender learns of a loss without a timeout; that gain was not measured by itself. It is off since plain
+    // switches drop. Turn it on for Ultra Ethernet. See journal/ethernet.md.
     /// For `ethernet`: whether a data packet that finds no room is cut down to its header, and not dropped.
     /// Default: `false`.
     #[serde(default)]
     pub trimming: bool,
+    // It gains a fabric that drops nothing. It is off since plain switches don't pause, and pauses spread and can
+    // deadlock: in docs/ethernet.md, RoCE with it has 27 times the p99 latency of Ultra Ethernet. Its gain was not
+    // measured by itself. Turn it on for RoCE. See journal/ethernet.md.
     /// For `ethernet`: whether an input that holds too much of the shared buffer pauses its neighbour. Default:
     /// `false`.
     #[serde(default)]
@@ -351,6 +359,8 @@ pub struct Output {
     pub measure: Measure,
     /// The step of the time series. Default: `"10us"`.
     pub sample_every: Option<Time>,
+    // They give a row for each message or event; no gain was measured. They are off since they can be large: the main
+    // job's tables take 332 MiB. Ask for them when the summaries are not enough. See journal/rows.md.
     /// Tables to write besides the usual ones. They can be large. Default: `[]`.
     pub records: Vec<Record>,
 }

@@ -46,6 +46,8 @@ pub struct Parameters {
 #[derive(Clone, Debug, Default, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Recording {
+    // They are off since they can be large; ask for them to test how rows are kept. No gain was measured. See
+    // journal/rows.md.
     /// The tables to write. Default: `[]`.
     #[serde(default)]
     pub records: Vec<Record>,

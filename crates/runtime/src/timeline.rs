@@ -9,6 +9,8 @@ use std::time::SystemTime;
 
 use warpsim_engine::gvt::Report;
 
+// It shows what bounds a run on a cluster, and gains no speed; its cost was not measured. It is off since it writes a
+// line for every round. Set it when more machines don't help. See journal/more-machines.md.
 const VARIABLE: &str = "WARPSIM_TIMELINE";
 const HEADING: &str =
     "unix_s,gvt_ps,committed,processed,rolled_back,frame_bytes,host_safe_s,host_awaited_s\n";

@@ -29,10 +29,16 @@ pub(crate) struct Run {
     #[arg(long, value_name = "DIR", conflicts_with = "check_handlers", help_heading = "What-ifs")]
     pub from: Option<PathBuf>,
 
+    // It gains the answer that every other run is held to. It is off since it is slow: the main job takes about 20
+    // minutes, and not 9 s. Turn it on to renew a kept result, or if you doubt a parallel one. See
+    // journal/first-version.md.
     /// Run the reference: one process, one queue, no speculation
     #[arg(long)]
     pub sequential: bool,
 
+    // It names a faulty handler before a parallel run goes wrong by it; how many it catches was not measured. It is
+    // off since it is sequential and repeats every event: `failing-link.toml` took 114 s of processor time. Turn it
+    // on, with a small scenario, after any change to a model. See journal/bugs/w12-shared-state-passes-the-check.md.
     /// Run sequentially, undoing and repeating every event, and name any handler that is not
     /// deterministic or whose state does not come back
     #[arg(long)]
@@ -53,6 +59,8 @@ pub(crate) struct Run {
     )]
     pub launch: String,
 
+    // It lets a run outlast its job's time limit unattended; that gain was not measured. It is off since it acts on
+    // the user's job in the queue. Turn it on in a batch script that asks for SIGUSR1. See journal/slurm.md.
     /// In a Slurm job: after SIGUSR1 and its checkpoint, put the job back in the queue
     #[arg(long, help_heading = "Cluster")]
     pub requeue: bool,
@@ -137,6 +145,9 @@ pub(crate) struct CommonFlags {
     #[arg(long, value_name = "WALL", value_parser = wall_time, help_heading = "Tuning")]
     pub checkpoint_every: Option<Duration>,
 
+    // With it and `--since`, `explain` of a late fault in the main job took 97 s of processor time, where a whole
+    // replay took 877. It is off since it fills the disk, with about 200 MB for each checkpoint of that job. Turn it
+    // on if what-ifs or `explain` are to follow. See journal/explain.md and journal/what-if.md.
     /// Keep every checkpoint, for --from and `explain`, and take ten more in the course of the traffic
     #[arg(long, help_heading = "What-ifs")]
     pub keep_checkpoints: bool,
@@ -167,14 +178,19 @@ pub(crate) struct CommonFlags {
     #[arg(long, value_name = "auto|unbounded|none|TIME", default_value = "auto", help_heading = "Tuning")]
     pub optimism: Optimism,
 
+    // It provokes rollbacks: with 2ms and unbounded optimism, a small run met 1,724 impossible states. It is off
+    // since it only slows a run. Turn it on to test the engine or a model. See journal/suspension.md.
     /// For testing: hold what workers send each other for a random wall time up to this, such as 2ms
     #[arg(long, value_name = "WALL", default_value = "0s", value_parser = wall_time, hide = true)]
     pub delay_messages: Duration,
 
+    // It keeps a run from ending before a test has struck; that gain was not measured. It is off since it holds the
+    // run back. Turn it on only in fault tests. See journal/fault-findings.md.
     /// For testing: while FILE holds a virtual time, go past that only as far as each checkpoint needs
     #[arg(long, value_name = "FILE", hide = true)]
     pub leash: Option<PathBuf>,
 
+    // Off, since people read the default; turn it on for a script. No gain was measured, and it has no journal entry.
     /// Print progress as JSON lines, in place of the progress bar
     #[arg(long)]
     pub json: bool,

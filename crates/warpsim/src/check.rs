@@ -21,6 +21,7 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     pub source: Source,
 
+    // Off, since people read the default; turn it on for a script. No gain was measured, and it has no journal entry.
     /// Print one JSON object, with the inventory, the warnings and any error
     #[arg(long)]
     json: bool,

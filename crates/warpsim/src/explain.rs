@@ -47,6 +47,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "URL", requires = "since")]
     store: Option<String>,
 
+    // Off, since people read the default; turn it on for a script. No gain was measured, and it has no journal entry.
     /// Print explanation.json, in place of the text
     #[arg(long)]
     json: bool,

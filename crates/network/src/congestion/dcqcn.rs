@@ -30,6 +30,8 @@ pub struct DcqcnKeys {
     hyper_increase: Option<Bandwidth>,
     /// The lowest rate. Default: `"100Mbps"`.
     min_rate: Option<Bandwidth>,
+    // It gains the rule of the DCQCN paper, whose effect was not measured. It is off as in conweave-ns3, with which the
+    // model is compared. Turn it on for a NIC that follows the paper. See journal/ethernet.md, for that comparison.
     /// Whether the target takes the rate's value at every cut, and not only at the first after an increase.
     /// Default: `false`.
     #[serde(default)]

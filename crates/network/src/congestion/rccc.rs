@@ -23,6 +23,9 @@ pub struct RcccKeys {
     empty_grant: Option<Bytes>,
     /// What a flow asks for is rounded up to a multiple of this. Default: `"256B"`.
     demand_unit: Option<Bytes>,
+    // In `poisson_rccc` the small flows' p99 was 53 us with one place for each flow, and 122 us without. It is off
+    // since users compare with uet-htsim, which has 128. Turn it on for a receiver that lacks that accident. See
+    // journal/ethernet.md.
     /// Whether each unfinished flow has one place in the line for grants that nobody has asked for. Otherwise, as in
     /// uet-htsim, a flow gets another each time that it has had all that it asked for, and keeps them when it ends.
     /// Default: `false`.

@@ -12,6 +12,8 @@ pub(crate) struct Arguments {
     /// The scenarios' `model` [default: that of scenarios which name none; with --markdown, all]
     model: Option<String>,
 
+    // Off, since editors want the schema; turn it on to renew the scenario reference. No gain was measured. See
+    // journal/schema.md.
     /// Print a reference to read, in place of the JSON Schema
     #[arg(long)]
     markdown: bool,

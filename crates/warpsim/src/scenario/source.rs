@@ -16,6 +16,8 @@ pub(crate) struct Source {
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub overrides: Vec<Override>,
 
+    // It lets one list of overrides serve designs of several kinds; that gain was not measured. It is off since a key
+    // that does nothing misleads. Turn it on to repeat one run of a sweep. See journal/not-misleading.md.
     /// Only warn if --set names a key that does not apply to this scenario, as a sweep always does
     #[arg(long)]
     pub lenient: bool,

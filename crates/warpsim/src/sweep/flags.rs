@@ -52,14 +52,20 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "WALL")]
     checkpoint_every: Option<String>,
 
+    // It gains runs that owe nothing to each other, and no speed; what it saves on disk was not measured. It is off
+    // since sharing gives the same results sooner: 20 variants of the main job took 2.5 times as long as one. Turn it
+    // on to rule sharing out when a row looks wrong. See journal/what-if.md.
     /// Run each from zero, even if several begin alike
     #[arg(long)]
     no_sharing: bool,
 
+    // Off, since people read the default; turn it on for a script. No gain was measured, and it has no journal entry.
     /// Print progress and the table's rows as JSON lines
     #[arg(long)]
     pub json: bool,
 
+    // It lets a sweep outlast its job's time limit unattended; that gain was not measured. It is off since it acts on
+    // the user's job in the queue. Turn it on in a batch script that asks for SIGUSR1. See journal/slurm.md.
     /// In a Slurm job: after SIGUSR1 and its checkpoints, put the job back in the queue
     #[arg(long)]
     pub requeue: bool,

@@ -50,6 +50,7 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(16..))]
     messages: Option<u32>,
 
+    // Off, since people read the default; turn it on for a script. No gain was measured, and it has no journal entry.
     /// Print each load that is tried, and the answer, as JSON lines
     #[arg(long)]
     json: bool,
