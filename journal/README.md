@@ -265,3 +265,5 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A disk that was wiped as the run published left a result without its tables](bugs/wipe-while-publishing.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)
 - [`cpu_s` counted some workers twice](bugs/workers-time-counted-twice.md)
+- [After a rebuild, a run with `--etcd` called a sound model not deterministic](bugs/another-builds-commit-in-etcd.md)
+- [One host with an old disk refused the run's own commit past `--until`](bugs/old-disk-refuses-the-runs-own-commit.md)

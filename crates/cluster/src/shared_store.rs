@@ -90,13 +90,16 @@ pub(crate) async fn mark(
     let mut all = BTreeSet::new();
     context
         .check_write(persist(context, || store.announce(time, author)).await.map(|listed| all = listed))?;
+    let mut latest = all.last().map_or(time, |&(latest, _)| latest);
     // All runs that were given no name have the same one, and hosts that pass this one's `--until` had other flags.
     let is_unnamed = context.settings.etcd_key.ends_with('/');
-    let limit = context.config.until.filter(|_| is_unnamed).map_or(Time::MAX, |until| until.max(time));
-    Ok(Marks {
-        latest: all.last().map(|&(latest, _)| latest).filter(|&latest| latest <= limit).unwrap_or(time),
-        overtaken: all.range(..(time, 0)).map(|&(_, author)| author).collect(),
-    })
+    if let Some(until) = context.config.until.filter(|_| is_unnamed && latest > time) {
+        let recorded = store.inventory(|_| {}).await.map_or(latest, |store| store.recorded);
+        if latest.max(recorded) > until {
+            latest = time;
+        }
+    }
+    Ok(Marks { latest, overtaken: all.range(..(time, 0)).copied().collect() })
 }
 
 /// Checks, before a commit is recorded, that the store has its checkpoint. That each writer says so is not enough, since

@@ -129,6 +129,6 @@ pub struct Mark {
 pub struct Marks {
     /// The latest time that was marked.
     pub latest: Time,
-    /// The authors of the marks that were earlier than this one, and have now been removed.
-    pub overtaken: Vec<u64>,
+    /// The times and authors of the earlier marks, which have now been removed if the store allows that.
+    pub overtaken: Vec<(Time, u64)>,
 }

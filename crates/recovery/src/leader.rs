@@ -139,7 +139,8 @@ impl Leader {
     /// Takes note of an answer from the shared store or from etcd.
     pub fn handle(&mut self, input: Input, cx: &mut Context) {
         match (input, &mut self.phase) {
-            (Input::StoreListed(of, store), Phase::ViewChange(view)) if of == view.epoch => {
+            (Input::StoreListed(of, mut store), Phase::ViewChange(view)) if of == view.epoch => {
+                store.recorded = store.recorded.max(self.store_lease.latest());
                 view.store = Some(store)
             }
             (Input::StoreMarked(mark, marks), _) => self.store_lease.hear_answer(mark, marks, cx),
@@ -172,8 +173,8 @@ impl Leader {
         if !self.evictions.contains(cx.config.me)
             && let Some(plan) =
                 view.advance(&self.followers, &self.evictions, &self.etcd, cx).map_err(Ending::Failed)?
+            && view.check_until(&self.followers, &self.etcd, cx).map_err(Ending::Refused)?
         {
-            view.check_until(&self.followers, &self.etcd, cx.config).map_err(Ending::Refused)?;
             self.start_epoch(plan, cx);
         }
         Ok(())
@@ -412,7 +413,8 @@ impl Leader {
         match self.store_lease.allows(id, time, is_commit, cx) {
             Ok(is_allowed) => {
                 epoch.lacks_store_lease = !is_allowed;
-                if !is_allowed && epoch.is_up_to_date && !epoch.have_all_printed {
+                let needs_next = epoch.lacks_etcd_lease && self.store_lease.is_running_out(cx);
+                if (!is_allowed || needs_next) && epoch.is_up_to_date && !epoch.have_all_printed {
                     self.store_lease.ask(id, time, is_commit, self.etcd.name(cx.config), cx);
                 }
             }

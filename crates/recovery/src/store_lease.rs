@@ -20,6 +20,8 @@ pub(crate) struct StoreLease {
     answered: Option<(Mark, Time, Duration)>,
     /// How long that took.
     answer_time: Duration,
+    /// The latest time that it has marked. No earlier mark has got a lease since.
+    marked: Time,
     /// The time by which overtaken leaders have lost their leases, and the time before which nothing is marked.
     others_end: Duration,
     next_mark: Duration,
@@ -27,8 +29,18 @@ pub(crate) struct StoreLease {
 
 impl StoreLease {
     pub fn new(name: u64) -> Self {
-        let (asking, answered, answer_time, others_end, next_mark) = Default::default();
-        Self { name, asking, answered, answer_time, others_end, next_mark }
+        let (asking, answered, answer_time, marked, others_end, next_mark) = Default::default();
+        Self { name, asking, answered, answer_time, marked, others_end, next_mark }
+    }
+
+    /// The latest time that the store has told of. It may have no record of that commit.
+    pub fn latest(&self) -> Time {
+        self.answered.map_or(Time::ZERO, |(_, latest, _)| latest)
+    }
+
+    /// Whether the lease would end before another could be had.
+    pub fn is_running_out(&self, cx: &Context) -> bool {
+        self.answered.is_none_or(|(.., end)| cx.out.lease.clock + self.answer_time >= end)
     }
 
     /// Whether a line of this time may be printed now. It fails with a later time that others have announced.
@@ -52,13 +64,19 @@ impl StoreLease {
 
     pub fn hear_answer(&mut self, mark: Mark, Marks { latest, overtaken }: Marks, cx: &Context) {
         let leases = timeouts::STORE_LEASE + cx.out.lease.until_last_line(cx.config);
-        if overtaken.iter().any(|author| ![mark.author, self.name].contains(author)) {
+        let may_have_lease = |&(time, author): &(Time, u64)| {
+            time >= self.marked && ![mark.author, self.name].contains(&author)
+        };
+        if overtaken.iter().any(may_have_lease) {
             self.others_end = cx.now + leases;
         }
+        self.marked = self.marked.max(mark.time);
         let Some((_, clock, since)) = self.asking.take_if(|(asked, ..)| *asked == mark) else { return };
         // A store that is always slow must not silence the run. But one slow answer may be stale.
         let took = cx.now - since;
         let allowance = took.min(std::mem::replace(&mut self.answer_time, took) * 2);
+        // A line needs the site's etcd's lease at the same moment, so this one must last until it is renewed.
+        let allowance = allowance * if cx.config.needs_etcd_lease() { 2 } else { 1 };
         self.answered = Some((mark, latest, clock + allowance + timeouts::STORE_LEASE));
         // Or two leaders that can't reach each other would each keep the other from printing.
         if latest > mark.time {

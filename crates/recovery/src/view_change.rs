@@ -13,7 +13,7 @@ use crate::eviction::{Evictions, Penalty};
 use crate::followers::Followers;
 use crate::message::{Activity, Report};
 use crate::plan::History;
-use crate::{Action, Config, EtcdMode, Heritage, HostId, Member, Origin, Plan, timeouts};
+use crate::{Action, EtcdMode, Heritage, HostId, Member, Origin, Plan, timeouts};
 
 pub(crate) struct ViewChange {
     pub epoch: EpochId,
@@ -23,6 +23,7 @@ pub(crate) struct ViewChange {
     /// What the shared store holds, once that is known.
     pub store: Option<Inventory>,
     has_complained: bool,
+    has_doubted: bool,
     /// The hosts that have followed at any time since it began. One that leaves and returns is not waited for afresh.
     seen: BTreeMap<HostId, Seen>,
     advanced_at: Duration,
@@ -53,6 +54,7 @@ impl ViewChange {
             is_move,
             store,
             has_complained: false,
+            has_doubted: false,
             seen: BTreeMap::new(),
             advanced_at: *now,
             unlisted: Vec::new(),
@@ -121,18 +123,33 @@ impl ViewChange {
 
     /// A run that is past `--until` stops at its last commit. But if only the store or the site's etcd knows of a commit
     /// that late, it may be another run's of the same name, and its figures are not the ones that were asked for.
-    pub fn check_until(&self, followers: &Followers, etcd: &Session, config: &Config) -> Result<(), String> {
+    /// Returns whether it may go on. A few hosts must wait for more, which may know of the commit.
+    pub fn check_until(
+        &mut self,
+        followers: &Followers,
+        etcd: &Session,
+        cx: &mut Context,
+    ) -> Result<bool, String> {
+        let config = cx.config;
         let known = followers.values().filter_map(|follower| follower.status.floor).max();
-        let Some(until) = config.until.filter(|&until| known <= Some(until)) else { return Ok(()) };
+        let Some(until) = config.until.filter(|&until| known <= Some(until)) else { return Ok(true) };
         let state = etcd.state.as_ref().filter(|_| config.etcd == EtcdMode::Site);
         let in_etcd = state.and_then(|state| state.commit.as_ref()).map(|commit| commit.time());
         let in_store = self.store.as_ref().map(|store| store.recorded);
         match [(in_etcd, "the site's etcd"), (in_store, "--store")].into_iter().max() {
+            Some((Some(time), place)) if time > until && !config.is_majority(followers.len()) => {
+                if !std::mem::replace(&mut self.has_doubted, true) {
+                    cx.out.notice(format!(
+                        "waiting for most hosts, to learn whether the commit at {time} in {place} is this run's"
+                    ));
+                }
+                Ok(false)
+            }
             Some((Some(time), place)) if time > until => Err(format!(
                 "{place} has a commit at {time} under this run's name, which is past --until, and --out knows nothing \
                  of it: give --run-name to make this another run, or a later --until to go on with that one"
             )),
-            _ => Ok(()),
+            _ => Ok(true),
         }
     }
 

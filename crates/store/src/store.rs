@@ -290,7 +290,10 @@ impl Store {
         self.write(&name::of_announcement((time, author)), Bytes::new()).await?;
         let all = self.list(name::ANNOUNCED, name::to_announcement).await?;
         for &earlier in all.range(..(time, 0)) {
-            _ = self.objects.delete(&name::of_announcement(earlier)).await;
+            // A store that refuses one will refuse all, and there are then more of them for each line.
+            if self.objects.delete(&name::of_announcement(earlier)).await.is_err() {
+                break;
+            }
         }
         Ok(all)
     }

@@ -12,7 +12,7 @@ use super::api::{AddMember, ListMembers, Member, PromoteMember, Range, RemoveMem
 use super::grpc::{Answer, Connection};
 use super::member::{name_of, peer_url, url};
 use super::site::Site;
-use crate::{Error, Settings};
+use crate::{Error, Settings, build_hash};
 
 pub struct Client {
     key: String,
@@ -35,7 +35,8 @@ impl Client {
             reqwest::Client::builder().tls_backend_preconfigured(tls)
         };
         Ok(Self {
-            key: settings.etcd_key.clone(),
+            // Another build may have another model, whose commits are not this one's.
+            key: format!("{}/{}", settings.etcd_key, build_hash().map_err(Error::other)?),
             hosts: hosts.clone(),
             site: (!settings.etcd.is_empty()).then(|| Site::new(&settings.etcd)).transpose()?,
             own_http: Box::new(own_http),

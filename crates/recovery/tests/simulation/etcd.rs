@@ -48,7 +48,7 @@ impl World {
         let (delay, input) = match request {
             Request::Propose(id, cluster, proposal, timeout) => {
                 match self.propose(from, cluster.as_ref(), &proposal).filter(|_| !is_answer_lost) {
-                    Some(state) => (STEP, Input::Proposed(id, Ok(state))),
+                    Some(state) => (self.etcd_delay, Input::Proposed(id, Ok(state))),
                     None => (timeout, Input::Proposed(id, Err("no quorum".into()))),
                 }
             }

@@ -6,7 +6,7 @@ use warpsim_model::Time;
 use warpsim_recovery::{EtcdCluster, HostId, RunState};
 
 use crate::machine::Sickness;
-use crate::random::for_each_seed;
+use crate::random::{for_each_seed, keep_running};
 use crate::world::{STEP, Setup, Starter, World};
 use crate::{SECOND, hosts, under_way};
 
@@ -190,4 +190,70 @@ fn two_starts_keep_their_lines_in_order_however_they_are_paused() {
             "they keep each other from committing"
         );
     });
+}
+
+fn with_store(starter: Starter) -> Setup {
+    Setup { starter, has_store: true, end: Time::MAX, ..Setup::of(1) }
+}
+
+#[test]
+fn a_former_starts_mark_that_cannot_be_removed_is_waited_for_only_once() {
+    let mut world = under_way(with_store(Starter::Hand));
+    world.store.keeps_marks = true;
+    world.cut_power();
+    world.boot_all();
+    assert!(world.commits_within(10 * SECOND) && world.commits_within(2 * SECOND));
+}
+
+/// That is what several starts do which keep trying to catch up.
+#[test]
+fn marks_that_keep_coming_from_behind_hold_no_commit_up() {
+    let mut world = under_way(with_store(Starter::Hand));
+    let before = world.promises.announced;
+    world.run_until(10 * SECOND, |world| {
+        world.store.marks.insert((Time::ZERO, 7));
+        false
+    });
+    assert!(world.promises.announced > before + Time(50));
+}
+
+#[test]
+fn a_later_mark_with_no_record_is_computed_again_in_one_epoch_or_refused() {
+    for until in [None, Some(Time(100))] {
+        let mut world = World::new(1, Setup { until, ..with_store(Starter::Hand) });
+        world.store.marks.insert((Time(3000), 7));
+        world.boot_all();
+        if until.is_some() {
+            world.run_for(5 * SECOND);
+            assert!(world.failures.iter().any(|why| why.contains("past --until")), "{:?}", world.failures);
+        } else {
+            assert!(world.commits_within(600 * SECOND) && world.promises.announced > Time(3000));
+            assert_eq!(world.progress.len(), 2);
+        }
+    }
+}
+
+#[test]
+fn the_leases_of_a_slow_store_and_a_slow_etcd_meet() {
+    for (etcd, store) in (1..6).flat_map(|etcd| (1..12).map(move |store| (etcd * 25, store * 20))) {
+        let mut world = under_way(Setup { has_site_etcd: true, ..with_store(Starter::Hand) });
+        (world.etcd_delay, world.machines[0].disk_delay) = (STEP * etcd, STEP * store);
+        let limit = 5 * SECOND + STEP * (4 * etcd + 8 * store);
+        world.run_for(limit);
+        assert!((0..10).all(|_| world.commits_within(limit)), "with answers after {etcd} and {store} steps");
+    }
+}
+
+#[test]
+fn one_host_with_an_old_disk_does_not_refuse_the_runs_own_commit_past_until() {
+    let mut world =
+        under_way(Setup { starter: Starter::Hand, has_store: true, end: Time::MAX, ..Setup::of(4) });
+    let old = world.machines[2].disk.clone();
+    let until = world.promises.announced + Time(20);
+    assert!(world.run_until(60 * SECOND, |world| world.promises.announced > until));
+    world.cut_power();
+    (world.machines[2].disk, world.setup.until) = (old, Some(until));
+    world.boot(HostId(2));
+    world.run_for(60 * SECOND);
+    assert!(keep_running(&mut world, |world| world.promises.has_stopped));
 }

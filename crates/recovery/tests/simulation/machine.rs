@@ -102,6 +102,8 @@ pub struct Disk {
     pub has_joined: bool,
     /// The times that leaders have marked in the store, each with its author.
     pub marks: BTreeSet<(Time, u64)>,
+    /// Whether it refuses to remove them.
+    pub keeps_marks: bool,
     /// What this host's folder remembers, and what the machine's other folders did when the hosts file last changed.
     pub memory: HostsFiles,
     pub other_folders: BTreeMap<HostId, HostsFiles>,

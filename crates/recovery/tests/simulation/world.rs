@@ -99,6 +99,8 @@ pub struct World {
     pub is_etcd_down: bool,
     /// How long a member of the run's own etcd takes to start.
     pub etcd_start: Duration,
+    /// How long etcd takes over each answer.
+    pub etcd_delay: Duration,
     /// Nothing gets through between these pairs of hosts.
     pub cuts: BTreeSet<(HostId, HostId)>,
     /// Nothing gets from the first host to the second, so only messages get the other way.
@@ -162,6 +164,7 @@ impl World {
             promises,
             trace: std::env::var_os("WARPSIM_TRACE").is_some(),
             in_flight: Vec::new(),
+            etcd_delay: STEP,
             last_used: BTreeMap::new(),
             setup,
         }
@@ -413,9 +416,10 @@ impl World {
                 }
             }
             DiskTask::Mark(mark) => {
-                let marks = &mut places[1].1.marks;
+                let Disk { marks, keeps_marks, .. } = &mut places[1].1;
                 marks.insert((mark.time, mark.author));
-                let overtaken = marks.extract_if(..(mark.time, 0), |_| true).map(|(_, by)| by).collect();
+                let overtaken = marks.range(..(mark.time, 0)).copied().collect();
+                marks.retain(|&(time, _)| time >= mark.time || *keeps_marks);
                 let latest = marks.last().unwrap().0;
                 process.inbox.push_back(Input::StoreMarked(mark, Marks { latest, overtaken }));
             }

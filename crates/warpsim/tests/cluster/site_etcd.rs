@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 
 use crate::floors::assert_commits_wait;
 use crate::launcher::launch;
-use crate::site::Site;
+use crate::site::{SCENARIO, Site, WARPSIM};
 use crate::wiring::{Wiring, shell};
 
 /// A running etcd, and its URL.
@@ -92,6 +92,22 @@ fn a_lone_host_finds_the_last_commit_there_and_leaves_its_own() {
     }
     etcd.stop();
     site.finish();
+}
+
+#[test]
+fn another_builds_commit_there_is_not_taken_for_the_runs_own() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let (etcd, other) = (Etcd::start(&mut site, "http", ""), site.path("other-build"));
+    shell(&format!("cp {WARPSIM:?} {other:?}; echo >> {other:?}"));
+    let statuses = [(other, "30us"), (WARPSIM.into(), "10us")].map(|(program, until)| {
+        _ = fs::remove_dir_all(site.disk(0));
+        let mut command = Command::new(program);
+        command.args(["run", SCENARIO, "--workers", "2", "--until", until]);
+        site.spawn(command, site.disk(0));
+        site.await_exit(0)
+    });
+    etcd.stop();
+    assert_eq!(statuses, [Some(0); 2]);
 }
 
 #[test]

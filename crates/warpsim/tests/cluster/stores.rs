@@ -181,6 +181,18 @@ fn but_one_with_no_name_stops_at_its_own_until_though_another_has_gone_past_that
     assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 200));
 }
 
+/// A mark follows its record, and may be far behind it.
+#[test]
+fn also_if_only_the_others_record_has_gone_past_that() {
+    let mut site = with_store(1);
+    start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 200us"));
+    run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 250us"));
+    let (store, mark) = (site.path("store"), 200 * MICROSECOND - 1);
+    shell(&format!("cd {store:?}/*/*/*/announced && rm * && touch {mark:020}-7"));
+    signal(&site.pid(0), Signal::CONT);
+    assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 200));
+}
+
 #[test]
 fn a_sequential_run_goes_no_lower_than_its_folders_last_commit() {
     let mut site = Site::new(Wiring::loopback(1));
