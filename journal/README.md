@@ -267,3 +267,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [`cpu_s` counted some workers twice](bugs/workers-time-counted-twice.md)
 - [After a rebuild, a run with `--etcd` called a sound model not deterministic](bugs/another-builds-commit-in-etcd.md)
 - [One host with an old disk refused the run's own commit past `--until`](bugs/old-disk-refuses-the-runs-own-commit.md)
+- [A host that sat out, and whose disk then hung, kept the run from ending](bugs/host-that-sits-out-hangs-the-run.md)
+- [A launcher waited in silence for a host that could not die](bugs/launcher-waits-for-a-host-that-cannot-die.md)
+- [With `--store`, the loss of a rack left `--until` without `partial.json`](bugs/lost-rack-fails-until.md)
+- [The report drew two designs as one curve](bugs/report-merges-two-designs.md)

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::{CheckpointId, EpochId};
@@ -45,10 +46,22 @@ pub(crate) async fn ask(
     request: Request,
     payload: &[u8],
 ) -> Result<Vec<u8>, Failure> {
+    ask_unless_silent(context, peer, request, payload, Duration::MAX).await
+}
+
+/// Likewise for a peer whose sickness would not end the epoch. It counts as unreachable after this much silence.
+pub(crate) async fn ask_unless_silent(
+    context: &Context,
+    peer: HostId,
+    request: Request,
+    payload: &[u8],
+    silence: Duration,
+) -> Result<Vec<u8>, Failure> {
     let mut link = open(context, peer, request).await?;
     let exchange = async {
         link.send(payload).await?;
-        io::Result::Ok((link.receive_value::<Result<(), Failure>>().await?, link.receive().await?))
+        let answer = postcard::from_bytes::<Result<(), Failure>>(&link.receive_unless_silent(silence).await?);
+        io::Result::Ok((answer.map_err(io::Error::other)?, link.receive_unless_silent(silence).await?))
     };
     match exchange.await.map_err(|_| Failure::Unreachable(peer))? {
         (Err(Failure::Transient(why)), _) => Err(Failure::Transient(format!("{peer} says that {why}"))),

@@ -83,6 +83,8 @@ pub(crate) struct Hangs {
     pub probe_answers: Notify,
     /// Each call that takes half of its time doubles the deadline of later ones, since the disk may be merely slow.
     pub doublings: AtomicU32,
+    /// Likewise for files that are fetched from hosts which sit out.
+    pub outsiders_doublings: AtomicU32,
 }
 
 /// What the epochs, and the task that reads this host's files again, tell each other.

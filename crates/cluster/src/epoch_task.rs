@@ -102,8 +102,7 @@ impl Work {
         let senders = self.link_up(pool_config.plan.grid().peers(rank), &inbox_to_be);
         let (lps, owners) = (pool_config.plan.lps(), pool_config.plan.owners.clone());
         if let Some(origin) = &self.plan.origin {
-            pool_config.checkpoint =
-                Some(replication::load(&self.context, self.plan.leader, origin, &lps).await?);
+            pool_config.checkpoint = Some(replication::load(&self.context, &self.plan, origin, &lps).await?);
         }
         let (sender, events) = mpsc::unbounded_channel();
         let send_frame = move |peer: usize, frame: &[u8]| senders[&peer].send(frame);

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use warpsim_engine::worker::Checkpoint;
-use warpsim_recovery::{Failure, HostId, Input, Origin, Plan};
+use warpsim_recovery::{Failure, HostId, Input, Origin, Plan, timeouts};
 use warpsim_store::{Damaged, DataFile, Error, FileId, Store};
 
 use crate::bulk::{self, Request};
@@ -96,10 +97,10 @@ pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<
 /// Tries this host's disk, then each other holder's, then the shared store. With `lps`, only their shards may come.
 ///
 /// A holder that could not be reached is tried last from then on, or each of a run's files would wait for it in vain.
-/// So is this host's disk, once a file has been slow.
+/// So is this host's disk, once a file has been slow. Members come before hosts that sit out, which may be sick.
 pub(crate) async fn fetch(
     context: &Context,
-    leader: HostId,
+    plan: &Plan,
     id: FileId,
     holders: &[HostId],
     lps: Option<Vec<Range<u32>>>,
@@ -111,11 +112,15 @@ pub(crate) async fn fetch(
     }
     let unreachable = || context.unreachable_holders.lock().expect("nothing panics while it is locked");
     let mut others = Vec::from_iter(holders.iter().copied().filter(|&holder| holder != context.me));
-    others.sort_by_cached_key(|holder| unreachable().contains(holder));
+    others.sort_by_cached_key(|&holder| (unreachable().contains(&holder), plan.member(holder).is_none()));
     for holder in others {
         if file.is_err() {
             let garbled = |error| Failure::Crashed(format!("a file from {holder}: {error}"));
-            let bytes = bulk::ask(context, holder, Request::Get(id, lps.clone()), &[]).await;
+            let request = Request::Get(id, lps.clone());
+            let bytes = match plan.member(holder) {
+                Some(_) => bulk::ask(context, holder, request, &[]).await,
+                None => ask_outsider(context, holder, request).await,
+            };
             match bytes {
                 Ok(_) => unreachable().remove(&holder),
                 Err(_) => unreachable().insert(holder),
@@ -129,24 +134,36 @@ pub(crate) async fn fetch(
     let Some(shared) = context.shared.as_ref().filter(|_| file.is_err()) else { return file };
     match get(context, shared, id).await {
         // Only the leader lists the store, so it must see the fault for itself. If it sees none, this host has it.
-        Err(Failure::Transient(why)) if leader != context.me => {
-            bulk::ask(context, leader, Request::Check(id), &[]).await.and(Err(Failure::Crashed(why)))
+        Err(Failure::Transient(why)) if plan.leader != context.me => {
+            bulk::ask(context, plan.leader, Request::Check(id), &[]).await.and(Err(Failure::Crashed(why)))
         }
         file => file,
     }
 }
 
+/// The epoch does not end if a host that sits out falls silent, so the wait for one has a limit. That doubles each time
+/// that it is met, since the host may be merely slow.
+async fn ask_outsider(context: &Context, holder: HostId, request: Request) -> Result<Vec<u8>, Failure> {
+    let (doublings, began) = (context.hangs.outsiders_doublings.load(Relaxed), Instant::now());
+    let silence = timeouts::for_file(0) * (1 << doublings);
+    let answer = bulk::ask_unless_silent(context, holder, request, &[], silence).await;
+    if answer.is_err() && began.elapsed() >= silence {
+        context.hangs.outsiders_doublings.fetch_max(doublings + 1, Relaxed);
+    }
+    answer
+}
+
 /// Gathers the shards of these LPs.
 pub(crate) async fn load(
     context: &Context,
-    leader: HostId,
+    plan: &Plan,
     origin: &Origin,
     lps: &[Range<u32>],
 ) -> Result<Checkpoint, Failure> {
     let garbled = |error| Failure::Crashed(format!("a checkpoint file: {error}"));
     let fetch_file = async |rank: usize| {
         let (id, holders) = origin.files.get(rank).ok_or(garbled(Damaged))?;
-        fetch(context, leader, FileId::Checkpoint(*id), holders, Some(lps.to_vec())).await
+        fetch(context, plan, FileId::Checkpoint(*id), holders, Some(lps.to_vec())).await
     };
     // Any file says which others are needed. One on this host's disk is the quickest to read.
     let first_rank = origin.files.iter().position(|(_, holders)| holders.contains(&context.me));
@@ -180,7 +197,7 @@ pub(crate) async fn repair(
     let new_holders = if context.shared.is_some() { Vec::new() } else { plan.further_holders(holders) };
     if !new_holders.is_empty() || context.shared.is_some() {
         let copy = async |id| {
-            replicate(context, &fetch(context, plan.leader, id, holders, None).await?, &new_holders).await
+            replicate(context, &fetch(context, plan, id, holders, None).await?, &new_holders).await
         };
         stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(REPAIRS).try_collect::<()>().await?;
     }

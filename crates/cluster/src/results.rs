@@ -88,10 +88,10 @@ impl Collector {
                 .results
                 .iter()
                 .map(|(&host, its)| (its.pieces, replication::holders_for(context, plan, host)));
-            let (stored, context) = (inherited.chain(new).collect(), context.clone());
+            let (stored, context, plan) = (inherited.chain(new).collect(), context.clone(), plan.clone());
             let last_rows = self.results.values_mut().filter_map(|result| result.last_rows.take()).collect();
             self.gathering.spawn(async move {
-                let gather = rows::gather(&context, stored, last_rows);
+                let gather = rows::gather(&context, &plan, stored, last_rows);
                 match context
                     .say_if_slow(format!("{} to collect the rows of the tables", context.me), gather)
                     .await

@@ -92,6 +92,7 @@ pub(crate) async fn pack(context: &Context, rows: Rows) -> Option<ByteBuf> {
 /// Collects all of a run's rows: the pieces on these hosts, and the packed rows that the hosts held at the end.
 pub(crate) async fn gather(
     context: &Context,
+    plan: &Plan,
     stored: Vec<(PieceRange, Vec<HostId>)>,
     last_rows: Vec<ByteBuf>,
 ) -> Result<Sorter, Failure> {
@@ -110,7 +111,7 @@ pub(crate) async fn gather(
     let started = hangs::limit(context, &task, last_bytes, offload(start)).await;
     let mut sorter = started.map_err(|hung| hung.blame(context))?.map_err(fatal)?;
     let fetches = Vec::from_iter(stored.iter().flat_map(|(range, holders)| {
-        range.ids().map(|id| replication::fetch(context, context.me, FileId::Piece(id), holders, None))
+        range.ids().map(|id| replication::fetch(context, plan, FileId::Piece(id), holders, None))
     }));
     let mut pieces = stream::iter(fetches).buffer_unordered(FETCHES).boxed();
     while let Some(piece) = pieces.try_next().await? {

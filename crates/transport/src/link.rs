@@ -51,7 +51,12 @@ impl Link {
 
     /// Receives a frame, however long that takes. It fails if the peer's kernel stops answering.
     pub async fn receive(&mut self) -> io::Result<Vec<u8>> {
-        self.reader.receive(Duration::MAX).await
+        self.receive_unless_silent(Duration::MAX).await
+    }
+
+    /// Likewise, but it fails with [`io::ErrorKind::TimedOut`] once no byte has come for this long.
+    pub async fn receive_unless_silent(&mut self, silence: Duration) -> io::Result<Vec<u8>> {
+        self.reader.receive(silence).await
     }
 
     /// Sends a value as one frame.

@@ -140,7 +140,15 @@ fn serve(
         }
         thread::spawn(move || handler.follow(io::stdin().lock(), is_local));
     };
+    let mut place_in_epoch = None;
     let on_status = |status: Option<StatusEvent>, _: &StopHandle| {
+        if let Some(StatusEvent {
+            status: Status::Announcement(Announcement::Started { roster, .. }), ..
+        }) = &status
+        {
+            let position = roster.iter().position(|(host, _)| *host == me);
+            place_in_epoch = position.map(|position| (position as u32, roster.len() as u32));
+        }
         if let Some(status) = status.filter(|status| launcher_needs(status, is_local)) {
             launchers.broadcast_status(status, &out);
         }
@@ -155,8 +163,13 @@ fn serve(
         on_status,
     )?;
     if let Ending::Reached(commit) = &ending
-        && let Ok(parts) =
-            parts_to_send(commit.checkpoint, (me, host_count), &folder, &settings, &*simulation)
+        && let Ok(parts) = parts_to_send(
+            commit.checkpoint,
+            place_in_epoch.unwrap_or((me.0, host_count)),
+            &folder,
+            &settings,
+            &*simulation,
+        )
     {
         // Other hosts have copies of what can't be read here, and the launcher fails if none sends them.
         parts.into_iter().flatten().for_each(|part| launchers.broadcast(&HostMessage::Partial(part)));
@@ -165,10 +178,10 @@ fn serve(
 }
 
 /// This host's share of a partial result: the files on its disk, or some of those in a shared store, which the launcher's
-/// machine may not have mounted.
+/// machine may not have mounted. Those are shared out among the hosts of the last epoch, since the others may be down.
 fn parts_to_send(
     checkpoint: CheckpointId,
-    (me, hosts): (HostId, u32),
+    (place, hosts): (u32, u32),
     folder: &Folder,
     settings: &Settings,
     simulation: &dyn Simulation,
@@ -177,7 +190,7 @@ fn parts_to_send(
         return Part::all_in(&Stores::of_host(folder, &settings.job)?, checkpoint, |_| true, simulation);
     };
     // A file's senders are far apart in the hosts file, since neighbours often fail together.
-    let is_mine = |rank| (0..SENDERS).any(|turn| (rank + turn * hosts / SENDERS) % hosts == me.0);
+    let is_mine = |rank| (0..SENDERS).any(|turn| (rank + turn * hosts / SENDERS) % hosts == place);
     Part::all_in(
         &Stores::of_run(&settings.out, &settings.job, Some(shared))?,
         checkpoint,

@@ -107,14 +107,21 @@ impl Process {
         self.child.try_wait().ok()?
     }
 
-    /// Waits for it to exit, and kills it if it is still there at the deadline.
-    pub fn wait_or_kill(mut self, deadline: Instant) {
+    /// Waits for it to exit, and kills it if it is still there at the deadline. Returns whether it has gone, which one
+    /// whose disk hangs can't.
+    pub fn wait_or_kill(mut self, deadline: Instant) -> bool {
+        const TO_DIE: Duration = Duration::from_secs(5);
         while let Ok(None) = self.child.try_wait() {
+            if Instant::now() > deadline + TO_DIE {
+                self.kill();
+                return false;
+            }
             if Instant::now() > deadline {
                 self.kill();
             }
             thread::sleep(Duration::from_millis(2));
         }
+        true
     }
 
     pub fn kill(&mut self) {

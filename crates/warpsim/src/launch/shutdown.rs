@@ -43,6 +43,11 @@ impl Launcher<'_> {
             }
             self.supervisors.iter_mut().for_each(|host| drop(host.reap()));
         }
-        self.supervisors.iter_mut().for_each(|host| host.wait_or_kill(deadline));
+        for supervisor in &mut self.supervisors {
+            if !supervisor.wait_or_kill(deadline) {
+                self.display
+                    .warn(&format!("{} was killed, but has not ended: its disk may hang", supervisor.host));
+            }
+        }
     }
 }

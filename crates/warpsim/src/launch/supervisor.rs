@@ -294,8 +294,8 @@ impl Supervisor {
         self.process.iter().for_each(|process| process.send(STOP_REQUEST));
     }
 
-    pub fn wait_or_kill(&mut self, deadline: Instant) {
-        self.process.take().into_iter().for_each(|process| process.wait_or_kill(deadline));
+    pub fn wait_or_kill(&mut self, deadline: Instant) -> bool {
+        self.process.take().is_none_or(|process| process.wait_or_kill(deadline))
     }
 }
 

@@ -18,7 +18,8 @@ pub(super) fn of(job: &Job) -> Settings {
 
 fn add(key: String, value: &Value, settings: &mut Settings) {
     match value {
-        Value::Table(table) => {
+        // An empty one can turn something on.
+        Value::Table(table) if !table.is_empty() => {
             table.iter().for_each(|(name, inner)| add(format!("{key}.{name}"), inner, settings));
         }
         Value::Array(entries) if entries.iter().all(Value::is_table) => {

@@ -1,4 +1,4 @@
-// Makes HANGING_CALL (read, write, sync or rename) hang for ever, for the paths that contain HANGING_PATH.
+// Makes HANGING_CALL (read, write, sync or rename, or several) hang for ever, for the paths that contain HANGING_PATH.
 // It does so while the file HANGING_ALWAYS is there, and once for the file HANGING_ONCE, which it removes.
 // With HANGING_ENDS, the call goes on once HANGING_ALWAYS is gone.
 
@@ -12,14 +12,14 @@
 #define NEXT(call) ((__typeof__(&call))dlsym(RTLD_NEXT, #call))
 
 static void hang_on_path(const char *call, const char *path) {
-    if (strcmp(call, getenv("HANGING_CALL")) || !strstr(path, getenv("HANGING_PATH"))) return;
+    if (!strstr(getenv("HANGING_CALL"), call) || !strstr(path, getenv("HANGING_PATH"))) return;
     if (access(getenv("HANGING_ALWAYS"), F_OK) && unlink(getenv("HANGING_ONCE"))) return;
     while (!getenv("HANGING_ENDS")) pause();
     while (!access(getenv("HANGING_ALWAYS"), F_OK)) usleep(10000);
 }
 
 static void hang(const char *call, int file) {
-    if (strcmp(call, getenv("HANGING_CALL"))) return;
+    if (!strstr(getenv("HANGING_CALL"), call)) return;
     char link[32], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     if (readlink(link, path, sizeof path - 1) > 0) hang_on_path(call, path);

@@ -66,6 +66,27 @@ fn another_copy_is_used_if_the_read_of_a_checkpoint_hangs() {
     site.finish();
 }
 
+/// Its whole disk hangs here. It sits out, so that ends no epoch.
+#[test]
+fn nor_are_the_rows_of_a_relieved_host_waited_for_once_its_disk_hangs() {
+    let mut site = recording_site(5);
+    let libraries = [site.own_cores(), site.path("hung-files.so")].map(|path| path.display().to_string());
+    for host in 0..5 {
+        let mut command =
+            sick(&site, site.host_command(host), "read sync", site.disk(host).to_str().unwrap());
+        command.env("LD_PRELOAD", libraries[..if host == 1 { 2 } else { 1 }].join(" "));
+        site.spawn(command, site.disk(host));
+    }
+    (0..3).for_each(|_| site.await_commit());
+    site.starve(1);
+    site.await_commit();
+    hang(&site, ALWAYS);
+    site.unleash();
+    site.await_line("done", |_| true);
+    site.kill(1);
+    site.finish();
+}
+
 #[test]
 fn another_host_publishes_if_the_leaders_tables_hang() {
     let mut site = recording_site(3);

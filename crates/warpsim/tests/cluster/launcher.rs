@@ -1,8 +1,9 @@
 //! `warpsim run --hosts`: one command for all hosts.
 
 use std::fs;
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -105,6 +106,27 @@ fn ctrl_c_stops_every_host_and_the_secret_stays_private() {
     site.assert_no_process_is_left();
     site.survive(3, |site| launch(site, "6", ""));
     site.finish();
+}
+
+/// One whose disk hangs can't die. Here a debugger keeps its death from the launcher.
+#[test]
+fn a_launcher_names_a_host_that_does_not_die_and_leaves_it() {
+    const HOLD: &str = "import ctypes, sys; assert ctypes.CDLL(None).ptrace(0x4206, int(sys.argv[1]), 0, 0) == 0; \
+                        print(flush=True); sys.stdin.read()";
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    site.run(&["--hosts", "3", "--workers", "3"]);
+    site.await_commit();
+    let mut debugger = Command::new("python3");
+    debugger.args(["-c", HOLD, &pid_of(&mut site, 2).to_string()]);
+    let mut debugger = debugger.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    debugger.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    signal(&site.pid(0), Signal::INT);
+    assert_eq!(site.await_exit(0), Some(1));
+    assert!(site.stderr().contains("host 2 was killed, but has not ended"), "{}", site.stderr());
+    debugger.wait().unwrap();
 }
 
 #[test]

@@ -91,14 +91,20 @@ impl Site {
     /// Like [`Self::start_all`], for a test that will [starve](Self::starve) a host. None is relieved while others are short
     /// of cores too, so they must not see how busy this machine is.
     pub fn start_all_on_own_cores(&mut self) {
-        let library = self.path("own-cores.so");
-        shell(&format!("cc -shared -fPIC {OWN_CORES:?} -o {library:?} -ldl"));
+        let library = self.own_cores();
         for host in 0..self.wiring.hosts() {
             let mut command = self.host_command(host);
             command.env("LD_PRELOAD", &library);
             self.spawn(command, self.disk(host));
         }
         self.await_commit();
+    }
+
+    /// Builds the library that does that.
+    pub fn own_cores(&self) -> PathBuf {
+        let library = self.path("own-cores.so");
+        shell(&format!("cc -shared -fPIC {OWN_CORES:?} -o {library:?} -ldl"));
+        library
     }
 
     pub fn start_all(&mut self) {

@@ -271,6 +271,21 @@ fn a_launcher_that_has_not_mounted_the_store_writes_the_partial_result() {
     assert_eq!(partial(0), partial(1));
 }
 
+/// Those are the three that would send one of the files if all were up.
+#[test]
+fn so_it_does_if_every_third_host_is_down() {
+    let mut site = Site::new(Wiring::loopback(9));
+    site.flags = "--store /proc/self/cwd/store --until 20us".into();
+    fs::create_dir(site.path("mounted")).unwrap();
+    fs::write(site.path("ssh"), "[ $(($1 % 3)) = 2 ] && exit 255; shift; exec env -C mounted \"$@\"")
+        .unwrap();
+    let mut launcher = Command::new(WARPSIM);
+    launcher.args(["run", SCENARIO, "--workers", "9", "--hosts", "hosts", "--launch", "sh ssh {index}"]);
+    launcher.current_dir(site.path(""));
+    site.spawn(launcher, site.disk(0));
+    assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 20));
+}
+
 #[test]
 fn hosts_that_were_started_by_hand_write_the_partial_result_though_the_first_is_down() {
     let mut site = with_store(3);
