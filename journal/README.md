@@ -247,6 +247,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [After thousands of epochs, a host that came and went could stop every recovery](bugs/long-recoveries-begin-again.md)
 - [Under `rccc`, 50,000 messages that were sent together failed though nothing was dropped](bugs/many-flows-under-rccc.md)
 - [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
+- [An old copy of a launcher's folder took a commit back](bugs/old-copy-of-a-launchers-folder.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
 - [A sequential run hung when a handler's stack overflowed in the allocator](bugs/overflow-in-the-allocator.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)

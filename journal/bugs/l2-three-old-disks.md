@@ -32,7 +32,7 @@ Both pieces of advice in its notices work. It broke in two ways, and each has be
 - A launcher in a new folder waited for the former machines, though a listed one had the former launcher's record. Test: `floors::a_former_launchers_record_on_a_listed_machine_stands_in_for_its_hosts` in the cluster suite.
 
 Those two fixes held in turn, by reading and in 6,000 new seeds of the simulated floors and histories.
-A copy of `DIR/launcher` has the same name as the original, so one that has fallen behind counts as an old record, as below.
+A copy of `DIR/launcher` had the same name as the original, which is [mended](old-copy-of-a-launchers-folder.md).
 
 **What no program can mend.** Take six listed machines, of which M does not answer, and a launcher or the site's etcd. Give `--until T`. Here are two pairs of runs.
 

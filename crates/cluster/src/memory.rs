@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 use warpsim_recovery::{Config, EtcdCluster, HostsFile, HostsFiles};
 use warpsim_store::{Store, own, unless_absent};
-use warpsim_transport::Secret;
 
 use crate::{Error, Folder, Place, Settings, write_atomically};
 
@@ -48,7 +47,7 @@ fn hash(value: &impl Serialize) -> u64 {
 
 /// Names the launcher's folder on this disk.
 fn launchers_folder(out: &Path) -> Option<u64> {
-    Some(Secret::read(&Folder::launchers_secret(out)).ok()?.public_name())
+    Folder::launchers_name(out).ok()
 }
 
 /// Ports are left out of its name, since a launcher may draw others each time.

@@ -24,7 +24,7 @@ pub struct HostsFile {
     pub lines: u64,
     /// Whether a launcher started the hosts.
     pub had_launcher: bool,
-    /// Names the launcher's folder whose record the host sees, with or without a launcher. One that is made afresh has another name.
+    /// Names the launcher's folder whose record the host sees, with or without a launcher. One that is made afresh, or copied, has another name.
     pub launchers_folder: Option<u64>,
     /// A hash of the URLs of the site's etcd.
     pub site_etcd: Option<u64>,

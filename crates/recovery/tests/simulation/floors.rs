@@ -390,6 +390,19 @@ fn a_commit_outlives_the_launchers_folder_and_three_disks() {
     }
 }
 
+/// The launcher's disk is rolled back, so its folder is no copy. That looks like a run which never went further.
+#[test]
+#[should_panic(expected = "was announced")]
+fn a_commit_outlives_an_old_record_and_a_hosts_file_that_drops_its_machines() {
+    let mut world = under_way(Setup { starter: Starter::Launcher, ..Setup::of(7) });
+    let (mut site, old_record) = (Site::of(7), world.launcher_record);
+    let witnesses = site.leave_some_behind(&mut world);
+    site.list(&mut world, (0..7).filter(|machine| !witnesses.contains(machine)).collect());
+    world.launcher_record = old_record;
+    world.boot_all();
+    world.commits_within(60 * SECOND);
+}
+
 /// Its folder comes back as it was before the first commit, which looks like a plain power cut.
 #[test]
 #[should_panic(expected = "was announced")]

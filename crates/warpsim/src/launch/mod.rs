@@ -145,10 +145,10 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
         warpsim_cluster::require_etcd()?;
     }
-    // The secret is made with the folder, and lost with it.
-    let folder = (!is_local).then(|| secret.public_name());
-    // Hosts of a launch with other flags get another secret, so the two never mix.
-    let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).map_err(|_| {
+    let folder = (!is_local).then(|| warpsim_cluster::Folder::launchers_name(out)).transpose();
+    let folder = folder.while_(format_args!("reading {}", directory::secret(out).display()))?;
+    // Hosts of a launch with other flags, or from a copy of the folder, get another secret, so the two never mix.
+    let flags = postcard::to_io(&(&settings, &fleet.hosts, folder), blake3::Hasher::new()).map_err(|_| {
         Failure::BadInput(miette::miette!(
             "with --hosts, the full paths of --out and --leash must be valid UTF-8"
         ))

@@ -134,6 +134,46 @@ fn a_launcher_that_has_lost_its_folder_waits_for_every_machine() {
     });
 }
 
+/// The only former machine that is still listed has missed the same commits as the copy.
+#[test]
+fn an_old_copy_of_a_launchers_folder_does_not_stand_in_for_its_hosts() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(8));
+    site.list_hosts(6);
+    let prelude = format!("[ -e {:?}/$machine ] && exit 255; {}", site.path(""), own_disk(&site));
+    launch(&mut site, "6", &prelude);
+    let last_disk = site.path(&format!("disk-of-{}", site.wiring.address(5)));
+    site.await_commit();
+    site.wait_until("the last machine has recorded commits", |_| records_in(&last_disk).get(1).map(drop));
+    kill_launch(&mut site);
+    let (folder, backup) = (site.disk(0).join("launcher"), site.path("backup"));
+    shell(&format!("cp -a {folder:?} {backup:?}"));
+    fs::write(site.path(&site.wiring.address(5)), "").unwrap();
+    go_on(&mut site, |site| launch(site, "6", &prelude));
+    (0..3).for_each(|_| site.await_commit());
+    kill_launch(&mut site);
+
+    shell(&format!("rm -r {folder:?} {:?}; cp -a {backup:?} {folder:?}", site.path(&site.wiring.address(5))));
+    let list = |site: &Site, machines: &[usize]| {
+        let lines = machines.iter().map(|&machine| site.wiring.address(machine) + "\n");
+        fs::write(site.path("hosts"), String::from_iter(lines)).unwrap();
+    };
+    go_on(&mut site, |site| {
+        let earlier = site.lines().len();
+        list(site, &[5, 6, 7]);
+        launch(site, "6", &prelude);
+        site.wait_until("the run says why it waits", |site| {
+            assert!(site.lines()[earlier..].iter().all(|(_, it)| it["type"] != "commit"), "it has committed");
+            site.stderr().contains("only 1 of the former 6 machines").then_some(())
+        });
+        kill_launch(site);
+        list(site, &[5, 0, 1, 2]);
+        launch(site, "6", &prelude);
+    });
+}
+
 /// As when a job is queued again, and its new nodes include the one on which it was launched before.
 #[test]
 fn a_former_launchers_record_on_a_listed_machine_stands_in_for_its_hosts() {
