@@ -12,4 +12,8 @@ Before [locks became write locks](s5-stranger-locks-the-folder.md), it ran witho
 **Cost.** Such a folder has nine empty files for each lock.
 
 **Checked independently.** The limit held for `EAGAIN` too. So a reader who had got at nine files, as after each `chmod -R a+r` in turn, let a second run in. That error is always
-a real lock's, and now has no limit: `a_reader_who_is_in_the_way_of_many_locks_lets_no_second_run_in`. On a file system that says `EACCES` for a reader's lock, as SMB may, the limit still holds.
+a real lock's, and now has no limit: `a_reader_who_is_in_the_way_of_many_locks_lets_no_second_run_in`.
+
+**Second fix.** The same reader let a second run in on a file system that says `EACCES` for a lock that is in the way, as SMB may. Now a refusal counts towards the limit only if no lock is seen there.
+Test: `nor_on_a_file_system_that_says_eacces_for_a_lock_that_is_in_the_way`, in which a preloaded library stands in for it. Where every lock is refused, nothing can tell a live run from one that has crashed,
+so a second run is let in there.

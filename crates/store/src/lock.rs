@@ -18,9 +18,9 @@ use crate::{own, unless_absent};
 /// A range's length, for all from its start on.
 const TO_THE_END: off_t = 0;
 
-/// `EACCES` may mean that another process is in the way. For so many files it is the system that refuses every lock, as
-/// AppArmor may.
-const LAST_NUMBER: u32 = 8;
+/// `EACCES` may mean that another process was in the way. If none is seen for more files than this, it is the system that
+/// refuses every lock, as AppArmor may.
+const MOST_UNEXPLAINED: u32 = 8;
 
 /// A lock, which lasts until it is dropped.
 pub struct Lock {
@@ -56,7 +56,7 @@ impl Lock {
             true => (range(libc::F_WRLCK, 0, TO_THE_END), range(libc::F_RDLCK, 0, TO_THE_END)),
             false => (range(libc::F_WRLCK, own_byte, 1), range(libc::F_RDLCK, 0, 1)),
         };
-        let mut number = 0;
+        let (mut number, mut unexplained) = (0, 0);
         let file = loop {
             let file = own::lock_file(&numbered(path, number))?;
             match fcntl(&file, FcntlArg::F_OFD_SETLK(&wanted)) {
@@ -72,7 +72,10 @@ impl Lock {
                 }
                 // A reader may have gathered any number of files, and must not get a second run let in.
                 Err(Errno::EAGAIN) => number += 1,
-                Err(Errno::EACCES) if number < LAST_NUMBER => number += 1,
+                Err(Errno::EACCES) if obstacle(&file, wanted)? != libc::F_UNLCK => number += 1,
+                Err(Errno::EACCES) if unexplained < MOST_UNEXPLAINED => {
+                    (number, unexplained) = (number + 1, unexplained + 1)
+                }
                 Err(_) => return Ok(Some(Self { _file: file, is_enforced: false })),
             }
         };

@@ -1,4 +1,5 @@
 // Refuses every lock, as a security module does for a program that may not lock files. It ends one that never gives up.
+// With ONLY_CONFLICTS it refuses no more than the kernel does, but with EACCES, as SMB may.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -8,9 +9,13 @@
 #include <unistd.h>
 
 int fcntl(int file, int command, long argument) {
-    static int tries;
     if (command != F_OFD_SETLK) return syscall(SYS_fcntl, file, command, argument);
+#ifdef ONLY_CONFLICTS
+    if (syscall(SYS_fcntl, file, command, argument) == 0) return 0;
+#else
+    static int tries;
     if (++tries > 1000) abort();
+#endif
     errno = EACCES;
     return -1;
 }

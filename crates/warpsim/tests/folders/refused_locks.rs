@@ -20,7 +20,23 @@ fn a_run_that_may_lock_no_file_does_not_make_new_ones_for_ever() {
 
 #[test]
 fn a_reader_who_is_in_the_way_of_many_locks_lets_no_second_run_in() {
-    let (desk, run) = (Desk::new(), "run design.toml --json --workers 1 --out out");
+    assert_readers_let_no_second_run_in(Desk::new(), || Command::new(WARPSIM));
+}
+
+#[test]
+fn nor_on_a_file_system_that_says_eacces_for_a_lock_that_is_in_the_way() {
+    let desk = Desk::new();
+    desk.shell(&format!("cc -shared -fPIC -DONLY_CONFLICTS '{SOURCE}' -o refused-locks.so"));
+    let library = desk.path("refused-locks.so");
+    assert_readers_let_no_second_run_in(desk, || {
+        let mut command = Command::new(WARPSIM);
+        command.env("LD_PRELOAD", &library);
+        command
+    });
+}
+
+fn assert_readers_let_no_second_run_in(desk: Desk, warpsim: impl Fn() -> Command) {
+    let run = "run design.toml --json --workers 1 --out out";
     desk.run("--workers 1 --out out --until 5us");
     let read_lock = |path: String| {
         desk.write(&path, "");
@@ -31,9 +47,9 @@ fn a_reader_who_is_in_the_way_of_many_locks_lets_no_second_run_in() {
     let paths = ["out", "out/hosts/0"].map(|folder| ends().map(move |end| format!("{folder}/.lock{end}")));
     let _read = Vec::from_iter(paths.into_iter().flatten().map(read_lock));
     desk.write("leash", "10us");
-    let first = desk.start(&format!("{run} --leash leash"));
+    let first = desk.spawn(warpsim(), &format!("{run} --leash leash"));
     first.await_line("started");
-    let second = desk.call(&format!("{run} --until 6us"));
+    let second = desk.spawn(warpsim(), &format!("{run} --until 6us")).finish();
     assert!(second.stderr.contains("another warpsim is running"), "{}", second.stderr);
     desk.shell("rm leash");
     first.finish().ends_with(0, "");
