@@ -15,3 +15,7 @@ Under `--sequential` and `verify` they had had a heap each, until [a process was
 and a stack that overflows with standard error's lock held, which the watchdog now does without. Tests: the two after that one in `habits.rs`.
 
 **Checked independently.** A heap for each thread did no harm to a small sequential run under `ulimit -v` of 600 MB with `MALLOC_ARENA_MAX=1`.
+
+**`explain`** had no watchdog. With a smaller `ulimit -s` than the run that it explained, it aborted, and named nothing. It now watches the replay of a run that has halted, and exits with status 1
+(`explain_names_a_handler_that_needs_more_stack_than_it_has`). It sets no limit on time, since those handlers have returned before. The cost is a thread, and a heap for each thread.
+The replay of delays is not watched, since it runs only the network model's handlers.

@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use clap::Args;
 use miette::miette;
@@ -22,7 +23,7 @@ use crate::forecast::Forecast;
 use crate::scenario::{self, ModelKind};
 #[cfg(feature = "network")]
 use crate::traced_replay;
-use crate::{claim, directory};
+use crate::{claim, directory, sequential};
 
 const EXPLANATION: &str = "explanation.json";
 const TRACE: &str = "explanation.trace.json";
@@ -63,7 +64,11 @@ pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(),
     };
     let Answer { explanation, text, trace } = match (read(out, "diagnostic.json")?, read(out, "result.json")?)
     {
-        (Some(bug), _) => explain_bug(&bug, &*simulation, progress)?,
+        (Some(bug), _) => {
+            // The run may have had a larger stack or more memory. But its handlers returned, however long they took.
+            sequential::watch_handlers(simulation.clone(), Duration::MAX)?;
+            explain_bug(&bug, &*simulation, progress)?
+        }
         (None, Some(result)) => explain_delay(&result, (&job, &*simulation), arguments, progress)?,
         (None, None) => {
             let help = "let it finish, or give the folder of the host that has its result";

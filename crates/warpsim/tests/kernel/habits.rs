@@ -81,6 +81,16 @@ fn a_handler_whose_stack_overflows_while_it_prints_is_named() {
     }
 }
 
+/// As when a batch job has a larger stack than its user's shell.
+#[test]
+fn explain_names_a_handler_that_needs_more_stack_than_it_has() {
+    let game = Program::habit("fails-deep-down");
+    let run = game.run_with_limit("-Ss 8192", "--sequential");
+    assert_eq!(run.status, Some(3), "{}", run.stderr);
+    let Finished { status, stderr, .. } = game.explain_with_limit(run, "-Ss 1024");
+    assert!(status == Some(1) && stderr.contains("the handler of LP"), "{status:?}: {stderr}");
+}
+
 #[test]
 fn a_model_that_uses_rayon_gets_the_sequential_result() {
     let game = Program::habit("uses-rayon");

@@ -83,6 +83,13 @@ impl Program {
         Self::run_limited(limit, self.command_in(earlier.out, flags))
     }
 
+    /// Explains a run, under such limits.
+    pub fn explain_with_limit(&self, run: Finished, limit: &str) -> Finished {
+        let mut command = Command::new(&self.path);
+        command.arg("explain").arg(run.out.path());
+        Self::run_limited(limit, (command, run.out))
+    }
+
     fn run_limited(limit: &str, (inner, out): (Command, TempDir)) -> Finished {
         let mut shell = Command::new("bash");
         shell.args(["-c", &format!("ulimit {limit} && exec \"$@\""), "-"]);
