@@ -13,6 +13,7 @@ Without a store, or under another name, the two never shared anything: epochs ar
 
 **Cost.** Hosts' folders gain `inode`, at one write for each new folder. A folder that is moved to another file system, or whose file system does not keep inodes' numbers, looks like a copy: up to three checkpoints stay in
 the store, at each start that finds a new number. A clone of a whole disk keeps the numbers, so give it another `--run-name`.
+The checkpoints that stay are no bug. They take room, but lose no commit and change no result. Such a folder can't be told from a copy whose original still needs them, and to keep them is the only safe choice.
 
 **Checked independently.** Folders that had a new inode at each start, were restored from a backup or were seen through FUSE lost no checkpoint and took no commit back. Two hosts that took over one copied folder
 without locks could race to forget its epochs, which failed for the loser. That is mended: `hosts_may_race_to_forget_a_folders_claims`.
