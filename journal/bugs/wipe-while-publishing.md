@@ -26,6 +26,7 @@ A rename that replaces nothing would not close it, since others announce a resul
 A folder that had lost `job.json` is marked as removed. Nothing is put back once the output itself has gone or been replaced, and the run exits with 1. An output is taken back only if `job.json` has become another's.
 Tests: that one, `files_that_are_removed_just_as_the_result_gets_its_name_are_put_back` and `but_not_in_a_folder_that_has_been_emptied_since_or_is_another_jobs`.
 It costs an open file for each table. If the copy fails too (a crash, a full disk, or NFS, where a file that another machine removed can't be read), the run fails, and the folder is as if the table had been removed just after the run.
+That is no bug: the result is right, the table went by the user's own hand, and no program can stop a removal that comes an instant later. `verify` names the missing table, and `--sequential` makes it again.
 
 **Checked independently.** Publishing held in a group's folder, a sweep, another user's copy, on bindfs, with three hosts in one folder, and under every umask that worked before. It can need a hard `ulimit -n` that is higher by a few: 19 for a sequential run, and not 18.
 A folder that was removed or moved just after the rename stayed away, and no other user's link or folder was written to. Three things broke that had not before: an edited output got a receipt and was later written over (L13),
