@@ -18,3 +18,9 @@ A new leader begins afresh. Launched hosts that need fewer than all must still b
 **Checked independently.** It held, by argument and in one aimed simulation. A kept word is like a status that was long on its way, which founding always had to allow for:
 a host that has agreed records nothing more for the old etcd, and the members' quorum is still counted among the hosts that are there. Moving most hosts to another hosts file
 showed [an older bug](etcd-left-running.md).
+
+**Still open.** Under a launcher, six of seven hosts found an etcd, and must be up together. If three take turns, the other four work and take checkpoints but print no `commit` line:
+`launched_hosts_that_are_never_up_together_agree_to_a_new_etcd` is expected to fail.
+
+**A fix that failed.** Counting kept words there too made that test pass. But it proposes an etcd on the word of a host that may be gone for good, and a founding that is then cut short needs every host.
+So one dead machine stopped all commits, which is worse: `a_launched_host_that_has_left_for_good_gets_no_etcd_proposed_that_would_later_need_it`. It was taken out.

@@ -114,6 +114,19 @@ fn hosts_that_are_never_up_together_all_agree_to_a_new_etcd() {
     }
 }
 
+/// Six of these seven are needed, and no more than five are ever up together.
+#[test]
+#[should_panic(expected = "no etcd was founded")]
+fn launched_hosts_that_are_never_up_together_agree_to_a_new_etcd() {
+    let mut world = under_way(Setup { starter: Starter::Launcher, ..endless(7) });
+    world.cut_power();
+    world.boot_all();
+    let spans = [3 * SECOND, 27 * SECOND];
+    let habit = |(place, host)| Habit { host, spans, phase: 10 * SECOND * place, restarts: true };
+    let habits = Vec::from_iter((0..).zip(hosts([4, 5, 6])).map(habit));
+    assert!(world.keeps_committing(&habits, 200 * SECOND), "no etcd was founded");
+}
+
 #[test]
 fn a_host_that_has_left_for_good_without_agreeing_to_a_new_etcd_is_waited_for() {
     let mut world = under_way(Setup { starter: Starter::Hand, ..endless(7) });
@@ -340,4 +353,23 @@ impl World {
             && machines >= all_machines.min(3)
             && count(hosts, |at| at.rack) >= count(&all, |at| at.rack).min(2)
     }
+}
+
+#[test]
+fn a_launched_host_that_has_left_for_good_gets_no_etcd_proposed_that_would_later_need_it() {
+    let mut world = under_way(Setup { starter: Starter::Launcher, ..endless(7) });
+    world.cut_power();
+    (0..4).for_each(|host| world.boot(HostId(host)));
+    world.run_for(60 * SECOND);
+    for host in hosts([6, 5]) {
+        world.boot(host);
+        world.run_for(3 * SECOND);
+        if host == HostId(6) {
+            world.crash(host);
+            world.run_for(20 * SECOND);
+        }
+    }
+    world.cut_power();
+    (0..6).for_each(|host| world.boot(HostId(host)));
+    assert!(world.commits_within(120 * SECOND));
 }
