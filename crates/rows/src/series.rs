@@ -140,11 +140,11 @@ mod tests {
             *part.statistics.containing(Time(now), Time(2)) += now;
             part.spill();
         }
-        let mut chunks = Chunks::new(tempfile::tempfile().unwrap());
-        part.take_rows().chunks().iter().for_each(|(table, chunk)| chunks.add(*table, chunk).unwrap());
         let mut whole = part.totalled();
         let convert = |start: Time, sum, record: &mut dyn FnMut(&[Cell])| record(&[Cell(start.0), Cell(sum)]);
         whole.record_series(whole.statistics.clone(), convert);
+        let mut chunks = Chunks::new(tempfile::tempfile().unwrap());
+        whole.take_rows().chunks().iter().for_each(|(table, chunk)| chunks.add(*table, chunk).unwrap());
         let series = whole.take_deferred().remove(0);
         let read = || chunks.read(&series, (2, 1000), |_| Ok(()));
         assert!(read().is_ok());
