@@ -10,8 +10,29 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use warpsim_store::{own, unless_absent};
 
-use crate::publication::{TABLES, TableName};
-use crate::{RECEIPTS, receipts, write_atomically};
+use crate::receipts::{self, RECEIPTS};
+
+pub(crate) const TABLES: &str = "tables";
+
+/// The name of a table's file. Models name their tables, so it is any `NAME.parquet` that is not a path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub(crate) struct TableName(String);
+
+impl TableName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for TableName {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        let is_table = name.ends_with(".parquet") && !name.contains(['/', '\0']);
+        is_table.then_some(Self(name)).ok_or("it is not the name of a table's file")
+    }
+}
 
 /// A table as it was published.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,15 +80,18 @@ fn checksum(verdict: &[u8], list: &[u8]) -> [u8; 32] {
     blake3::Hasher::new().update(verdict).update(list).finalize().into()
 }
 
-/// Syncs the manifest of a verdict, which lists the tables among the `earlier` files.
-pub(crate) fn write(out: &Path, verdict: (&str, &[u8]), earlier: &[(&str, File)]) -> io::Result<()> {
+/// The name among the receipts, and the contents, of the manifest of a verdict. It lists the tables among the `earlier` files.
+pub(crate) fn make(
+    out: &Path,
+    verdict: (&str, &[u8]),
+    earlier: &[(&str, File)],
+) -> io::Result<(String, Vec<u8>)> {
     let tables = earlier.iter().filter_map(|(path, file)| {
         let name = path.strip_prefix(TABLES)?.strip_prefix('/')?.to_owned();
         Some(TableName::try_from(name).map_err(io::Error::other).and_then(|name| Table::describe(name, file)))
     });
     let list = postcard::to_stdvec(&io::Result::<Vec<_>>::from_iter(tables)?).map_err(io::Error::other)?;
-    let contents = [&checksum(verdict.1, &list)[..], &list].concat();
-    write_atomically(&out.join(RECEIPTS), &name_of(out, verdict)?, &contents)
+    Ok((name_of(out, verdict)?, [&checksum(verdict.1, &list)[..], &list].concat()))
 }
 
 /// The tables that were published with a verdict.

@@ -10,10 +10,11 @@ use std::path::Path;
 
 use warpsim_store::{is_absent, own, unless_absent};
 
-use crate::publication::{TABLES, write_and_place, write_once};
+use crate::manifest::{self, TABLES};
+use crate::publication::{write_and_place, write_atomically, write_once};
 use crate::receipts::{self, JOB};
 use crate::removal::note_removal;
-use crate::{FINAL_FILES, deed, job_hash, manifest};
+use crate::{FINAL_FILES, deed, job_hash};
 
 /// Writes an output that appears whole or not at all, unless a user's file has its name.
 pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
@@ -62,7 +63,8 @@ impl Output<'_> {
     fn issue_receipt(&self, contents: &[u8]) -> io::Result<()> {
         receipts::issue(self.out, [(self.name.into(), Cursor::new(contents))])?;
         if FINAL_FILES.contains(&self.name) {
-            manifest::write(self.out, (self.name, contents), &self.earlier)?;
+            let (name, manifest) = manifest::make(self.out, (self.name, contents), &self.earlier)?;
+            write_atomically(&self.out.join(receipts::RECEIPTS), &name, &manifest)?;
         }
         Ok(())
     }

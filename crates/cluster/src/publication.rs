@@ -10,14 +10,13 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
 
-use crate::manifest::{self, Table, changed};
+use crate::manifest::{self, TABLES, Table, changed};
 use crate::receipts;
 
 /// A run is over once either of these is in its folder, so they are written last.
 pub const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
 /// A diagnostic has only the first.
 const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
-pub(crate) const TABLES: &str = "tables";
 /// What a run has measured up to `--until`. The verdict takes its place.
 pub const PARTIAL: &str = "partial.json";
 /// The page that `warpsim report` draws.
@@ -51,26 +50,6 @@ impl TryFrom<String> for FileName {
     fn try_from(name: String) -> Result<Self, Self::Error> {
         let is_known = EARLIER_FILES.iter().chain(&FINAL_FILES).any(|known| *known == name);
         is_known.then_some(Self(name)).ok_or("a run publishes no such file")
-    }
-}
-
-/// The name of a table's file. Models name their tables, so it is any `NAME.parquet` that is not a path.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(try_from = "String")]
-pub(crate) struct TableName(String);
-
-impl TableName {
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-}
-
-impl TryFrom<String> for TableName {
-    type Error = &'static str;
-
-    fn try_from(name: String) -> Result<Self, Self::Error> {
-        let is_table = name.ends_with(".parquet") && !name.contains(['/', '\0']);
-        is_table.then_some(Self(name)).ok_or("it is not the name of a table's file")
     }
 }
 

@@ -6,8 +6,7 @@ use std::path::{Path, PathBuf};
 
 use warpsim_store::{own, sync_and_close};
 
-use crate::manifest::Table;
-use crate::publication::TABLES;
+use crate::manifest::{TABLES, Table};
 use crate::{JOB, PARTIAL, Publication, draft_of, withdraw_output, write_output_after};
 
 const CHUNK_BYTES: u64 = 1 << 20;
