@@ -4,7 +4,7 @@
 
 **Cause.** It killed the host, which was its own child, and waited for it with no deadline. A process can't end while a call on its disk hangs.
 
-**Fix.** After 5 s more it names the host and leaves.
+**Fix.** After 2 s more it names the host and leaves.
 
 **Test.** `launcher::a_launcher_names_a_host_that_does_not_die_and_leaves_it`.
 

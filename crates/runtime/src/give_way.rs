@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::ffi::CString;
-use std::fs::File;
+use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Read, Seek, Write};
-use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -33,9 +33,13 @@ const VARIABLE: &str = "WARPSIM_HANDOVER";
 const GIVING_WAY: &str = "waiting for room for the whole run, with all its threads given up";
 const STOP_SIGNALS: [libc::c_int; 3] = [SIGINT, SIGTERM, SIGUSR1];
 
-/// The longest that a run is short before it gives way. With several hosts it doubles each time, since the others may
-/// be enough, and only slow to start.
+/// The longest that a run of one host is short before it gives way.
 const PATIENCE: Duration = Duration::from_secs(12);
+/// Likewise for one of several, which may go on without the host that is short once it has tried twice. It doubles each
+/// time, since they may be only slow to start.
+const PATIENCE_WITH_PEERS: Duration = Duration::from_secs(60);
+/// A host that is refused nothing for this long has been relieved of its work, and is holding nobody up.
+const RELIEF: Duration = Duration::from_secs(25);
 /// Runs that give way together must not come back together.
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 /// How many threads a start takes is partly luck, so a run tries this often before it concludes that it can't fit.
@@ -53,6 +57,28 @@ struct Handover {
     times: u32,
     /// How many more places it needs, as far as it knows.
     room: usize,
+    /// The descriptors of its locks, which stay open so that no second run gets into its folder meanwhile.
+    locks: Vec<RawFd>,
+}
+
+/// A shortage during which the run has got no work done.
+#[derive(Clone, Copy)]
+struct Shortage {
+    last_refusal: Instant,
+    /// When it is to give way.
+    deadline: Instant,
+}
+
+impl Shortage {
+    /// What it is after one more refusal, for a process that has given way so many `times`.
+    fn after(before: Option<Self>, now: Instant, has_peers: bool, times: u32) -> Self {
+        let half = if has_peers { PATIENCE_WITH_PEERS * (1 << times.min(16)) } else { PATIENCE } / 2;
+        let before = before.filter(|it| !has_peers || now - it.last_refusal < RELIEF);
+        Self {
+            last_refusal: now,
+            deadline: before.map_or(now + half + random_part_of(half), |it| it.deadline),
+        }
+    }
 }
 
 /// What is known of a process once it may give way.
@@ -65,8 +91,7 @@ struct Allowance {
 
 static HANDOVER: LazyLock<Mutex<Handover>> = LazyLock::new(|| Mutex::new(receive().unwrap_or_default()));
 static ALLOWED: OnceLock<Allowance> = OnceLock::new();
-/// When it is to give way, unless it gets work done first.
-static DEADLINE: Mutex<Option<Instant>> = Mutex::new(None);
+static SHORTAGE: Mutex<Option<Shortage>> = Mutex::new(None);
 
 static IS_SIGNALLED: OnceLock<Box<dyn Fn() -> bool + Send + Sync>> = OnceLock::new();
 
@@ -167,16 +192,39 @@ pub fn refuse_endless_turns() -> io::Result<()> {
 
 /// Takes note that the run has got on, so whatever it has been refused is not holding it up.
 pub fn note_work() {
-    *lock(&DEADLINE) = None;
+    *lock(&SHORTAGE) = None;
 }
 
 /// Takes note that the run has been refused a place, and returns whether it is time to [give way](give_way).
 pub fn note_refusal() -> bool {
     let Some(allowance) = ALLOWED.get() else { return false };
-    let doublings = if allowance.hosts > 1 { lock(&HANDOVER).times.min(16) } else { 0 };
-    let half = PATIENCE / 2 * (1 << doublings);
-    let deadline = *lock(&DEADLINE).get_or_insert_with(|| Instant::now() + half + random_part_of(half));
-    !is_signalled() && Instant::now() > deadline
+    let (times, now) = (lock(&HANDOVER).times, Instant::now());
+    let mut shortage = lock(&SHORTAGE);
+    let next = Shortage::after(*shortage, now, allowance.hosts > 1, times);
+    now > shortage.insert(next).deadline && !is_signalled()
+}
+
+/// Gives up the locks that the process had before it gave way. Call it just before they are taken again.
+pub fn release_former_locks() {
+    for descriptor in mem::take(&mut lock(&HANDOVER).locks) {
+        // SAFETY: this very process has left it open, and nothing else knows of it.
+        drop(unsafe { File::from_raw_fd(descriptor) });
+    }
+}
+
+/// Copies of the descriptors by which this process holds locks. They outlast `exec`.
+fn copy_locks() -> Vec<OwnedFd> {
+    let holds_lock =
+        |entry: &fs::DirEntry| fs::read_to_string(entry.path()).is_ok_and(|it| it.contains("\nlock:"));
+    let entries =
+        Vec::from_iter(fs::read_dir("/proc/self/fdinfo").into_iter().flatten().flatten().filter(holds_lock));
+    let descriptors = entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    // SAFETY: `dup` fails for a descriptor that has been closed since, and otherwise returns one that nothing owns.
+    descriptors
+        .filter_map(|it| unsafe {
+            Some(libc::dup(it)).filter(|&copy| copy >= 0).map(|copy| OwnedFd::from_raw_fd(copy))
+        })
+        .collect()
 }
 
 /// Starts afresh, unless a signal has come or the system refuses. The process must have no children but those that
@@ -195,7 +243,10 @@ fn start_afresh() -> io::Result<std::convert::Infallible> {
     let (texts, files, name) = (kept.texts.clone(), kept.files.clone(), kept.name.clone());
     let (age, times, room) = (launch.elapsed(), kept.times + 1, kept.room);
     let file = File::from(memfd_create("handover", MemfdFlags::empty())?);
-    postcard::to_io(&Handover { texts, files, name, age, times, room }, &file).map_err(io::Error::other)?;
+    let copies = copy_locks();
+    let locks = copies.iter().map(AsRawFd::as_raw_fd).collect();
+    postcard::to_io(&Handover { texts, files, name, age, times, room, locks }, &file)
+        .map_err(io::Error::other)?;
     // Only the main thread has it so far.
     process::set_parent_process_death_signal(death_signal)?;
     _ = writeln!(io::stderr(), "{GIVING_WAY}. {PROCESS_ADVICE}");
@@ -234,4 +285,24 @@ fn mask_signals(how: libc::c_int) {
 
 fn random_part_of(time: Duration) -> Duration {
     time.mul_f64(RandomState::new().hash_one(()) as f64 / u64::MAX as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a host with peers gives way, if it is refused at these seconds.
+    fn gives_way(refusals: impl IntoIterator<Item = u64>) -> bool {
+        let (start, mut shortage) = (Instant::now(), None);
+        refusals.into_iter().map(|second| start + Duration::from_secs(second)).any(|now| {
+            let next = Shortage::after(shortage, now, true, 0);
+            now > shortage.insert(next).deadline
+        })
+    }
+
+    #[test]
+    fn a_host_whose_peers_go_on_without_it_stays_with_them() {
+        assert!(!gives_way([0, 12, 54, 66, 138, 150]));
+        assert!(gives_way((0..7).map(|tries| tries * 12)));
+    }
 }

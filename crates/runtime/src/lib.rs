@@ -41,7 +41,7 @@ pub use compiled::{CompiledFiles, Location as CompiledLocation};
 pub use control::WORKER_COMMAND;
 pub use give_way::{
     allow_giving_way, come_back, files_read_before, give_way, has_given_way, has_tries_left, note_refusal,
-    note_work, read_input, refuse_endless_turns, stop_waiting_if,
+    note_work, read_input, refuse_endless_turns, release_former_locks, stop_waiting_if,
 };
 pub use job::Job;
 pub use memory::{
@@ -49,7 +49,7 @@ pub use memory::{
     use_a_heap_for_each_thread, use_one_heap,
 };
 pub use pause_point::PausePoint;
-pub use places::PROCESS_ADVICE;
+pub use places::{PROCESS_ADVICE, TOO_MANY_WAITERS};
 pub use pool::{FrameInbox, PoolConfig, Storing, WorkerPool};
 pub use pool_event::{PoolEvent, Progress, RowBatch, WorkerResult};
 pub use process_failure::{ProcessFailure, explain_limit};

@@ -15,6 +15,10 @@ use crate::procfs;
 pub const PROCESS_ADVICE: &str =
     "There are too many processes: raise `ulimit -u` or the container's limit on them, or use fewer workers";
 
+/// Why a run that has given up all but its last place ends.
+pub const TOO_MANY_WAITERS: &str =
+    "so many runs wait for room that none can have it, so this one leaves; run it again later";
+
 /// A process shows that it waits by keeping a file open whose name starts so.
 const MARK: &str = "warpsim waits until no more places are taken than ";
 
@@ -30,8 +34,7 @@ fn read_mark(pid: i32) -> Option<u64> {
 }
 
 pub(crate) fn too_many_waiters() -> io::Error {
-    let why = "so many runs wait for room that none can have it, so this one leaves; run it again later";
-    io::Error::other(format!("{why}. {PROCESS_ADVICE}"))
+    io::Error::other(format!("{TOO_MANY_WAITERS}. {PROCESS_ADVICE}"))
 }
 
 pub(crate) fn program_of(pid: i32) -> Option<PathBuf> {

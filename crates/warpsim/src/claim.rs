@@ -138,6 +138,7 @@ impl Claim {
     /// Locks the folder. An `exclusive` lock keeps every other process out, and a shared one only those that want it
     /// exclusively.
     pub fn lock(&self, exclusive: bool) -> Result<Option<Lock>, Failure> {
+        warpsim_runtime::release_former_locks();
         match warpsim_cluster::lock(&self.out, exclusive) {
             // A finished run may have been copied without its lock, to where it can only be read.
             Err(_) if Publication::is_in(&self.out) && !self.out.join(LOCK).exists() => Ok(None),

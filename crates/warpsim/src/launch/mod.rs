@@ -243,7 +243,9 @@ impl<'a> Launcher<'a> {
     /// Notes the hosts that have died, and starts those that are due.
     fn restart_hosts(&mut self, config: &HostConfig) {
         let mut encoded = None;
-        let of_host = COMMAND_PLACES + if self.fleet.is_local() { crate::host::HOST_THREADS } else { 0 };
+        // A shortage on another machine is none that the launcher could ease.
+        let is_local = self.fleet.is_local();
+        let of_host = COMMAND_PLACES + if is_local { crate::host::HOST_THREADS } else { 0 };
         for supervisor in &mut self.supervisors {
             supervisor.advance(POLL_INTERVAL);
             if let Some(warning) = (!self.fleet.is_local()).then(|| supervisor.kill_if_stuck()).flatten() {
@@ -251,7 +253,7 @@ impl<'a> Launcher<'a> {
             }
             if let Some(warning) = supervisor.reap() {
                 self.display.warn(&warning);
-                self.must_give_way |= supervisor.is_short_of_processes && note_shortage(of_host);
+                self.must_give_way |= is_local && supervisor.is_short_of_processes && note_shortage(of_host);
             }
             if self.preemption.wants_checkpoint() {
                 supervisor.hurry();
@@ -436,8 +438,10 @@ impl<'a> Launcher<'a> {
     fn show_status(&mut self, host: HostId, StatusEvent { source, status }: StatusEvent) {
         self.waits.note_news();
         if let Status::Announcement(Announcement::Notice(text)) = &status {
-            self.must_give_way |=
-                text.starts_with("waiting") && text.contains(PROCESS_ADVICE) && note_shortage(1);
+            self.must_give_way |= self.fleet.is_local()
+                && text.starts_with("waiting")
+                && text.contains(PROCESS_ADVICE)
+                && note_shortage(1);
         }
         if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());

@@ -110,7 +110,7 @@ impl Process {
     /// Waits for it to exit, and kills it if it is still there at the deadline. Returns whether it has gone, which one
     /// whose disk hangs can't.
     pub fn wait_or_kill(mut self, deadline: Instant) -> bool {
-        const TO_DIE: Duration = Duration::from_secs(5);
+        const TO_DIE: Duration = Duration::from_secs(2);
         while let Ok(None) = self.child.try_wait() {
             if Instant::now() > deadline + TO_DIE {
                 self.kill();

@@ -150,6 +150,11 @@ impl ChildRun {
             || (status == Some(1) || status == Some(2) && !was_alone) && self.has_lacked_processes()
     }
 
+    /// Whether it has left so that other programs' runs can have room.
+    pub fn has_left_for_others(&self) -> bool {
+        on_one_line(&self.log()).contains(warpsim_runtime::TOO_MANY_WAITERS)
+    }
+
     /// Why it has failed, unless it has ended well or was asked to stop.
     pub fn failure(&mut self) -> Option<String> {
         let requests = [Signal::INT, Signal::TERM, Signal::USR1].map(|signal| Some(signal.as_raw()));

@@ -39,6 +39,7 @@ use progress::Progress;
 use scheduler::{Resources, Scheduler};
 use status::Status;
 use table::Table;
+use warpsim_runtime::{PROCESS_ADVICE, TOO_MANY_WAITERS};
 use warpsim_store::{Lock, held};
 
 use crate::failure::{Failure, While};
@@ -138,6 +139,10 @@ impl Sweep<'_> {
                 self.close(&self.plan.points[run.index], run.failure());
             } else if self.is_preempted {
                 self.close(&self.plan.points[run.index], None);
+            } else if self.running.is_empty() && run.has_left_for_others() {
+                // The sweep's own places are among those that they wait for.
+                display::warn(&format!("{TOO_MANY_WAITERS}. {PROCESS_ADVICE}"));
+                self.abandoned += 1 + self.waiting.drain(..).count();
             } else {
                 self.put_back(run.index);
             }

@@ -1,4 +1,4 @@
-// Makes HANGING_CALL (read, write, sync or rename, or several) hang for ever, for the paths that contain HANGING_PATH.
+// Makes HANGING_CALL (read, write, sync, probe or rename, or several) hang for ever, for the paths that contain HANGING_PATH.
 // It does so while the file HANGING_ALWAYS is there, and once for the file HANGING_ONCE, which it removes.
 // With HANGING_ENDS, the call goes on once HANGING_ALWAYS is gone.
 
@@ -43,6 +43,11 @@ ssize_t write(int file, const void *bytes, size_t count) {
 int fsync(int file) {
     hang("sync", file);
     return NEXT(fsync)(file);
+}
+
+int fdatasync(int file) {
+    hang("probe", file);
+    return NEXT(fdatasync)(file);
 }
 
 int rename(const char *from, const char *to) {

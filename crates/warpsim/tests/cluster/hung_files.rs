@@ -73,13 +73,14 @@ fn nor_are_the_rows_of_a_relieved_host_waited_for_once_its_disk_hangs() {
     let libraries = [site.own_cores(), site.path("hung-files.so")].map(|path| path.display().to_string());
     for host in 0..5 {
         let mut command =
-            sick(&site, site.host_command(host), "read sync", site.disk(host).to_str().unwrap());
+            sick(&site, site.host_command(host), "read probe", site.disk(host).to_str().unwrap());
         command.env("LD_PRELOAD", libraries[..if host == 1 { 2 } else { 1 }].join(" "));
         site.spawn(command, site.disk(host));
     }
     (0..3).for_each(|_| site.await_commit());
     site.starve(1);
-    site.await_commit();
+    // This time it lists its disk.
+    site.survive(4, |site| site.kill_worker(0));
     hang(&site, ALWAYS);
     site.unleash();
     site.await_line("done", |_| true);

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tempfile::TempDir;
@@ -231,10 +231,15 @@ fn start_two_that_fit_only_one_at_a_time(flags: &str, more: usize, free: usize) 
         run
     });
     user.free_places();
+    let freed = Instant::now();
+    let finish = |run: Running| {
+        let run = run.finish();
+        // Each round of giving way takes up to 20 s, and the two may collide again.
+        assert!(freed.elapsed() < Duration::from_secs(120), "they have not both finished in time");
+        assert_is_right(&run)
+    };
     // One that has ended keeps its place until it is waited for.
-    thread::scope(|scope| {
-        runs.into_iter().for_each(|run| _ = scope.spawn(|| assert_is_right(&run.finish())))
-    });
+    thread::scope(|scope| runs.into_iter().for_each(|run| _ = scope.spawn(move || finish(run))));
 }
 
 #[test]
@@ -298,6 +303,36 @@ fn a_run_that_has_given_way_keeps_its_scenario_its_name_and_its_clock() {
         let run = run.finish();
         assert_is_right(&run);
         assert!(run.json("run.json")["wall_s"].as_f64().unwrap() > 12.0);
+    }
+}
+
+#[test]
+fn and_its_folder() {
+    if has_root() {
+        let mut user = User::new();
+        let run = start_and_await_giving_way(&mut user, "");
+        let mut second = user.command(10 * LIMIT);
+        second.args(["run", "phold-remote.toml", "--workers", "1", "--out"]).arg(run.out.path());
+        let second =
+            second.args(PHOLD.split(' ').map(|value| format!("--set=phold.{value}"))).output().unwrap();
+        user.free_places();
+        assert_is_right(&run.finish());
+        assert!(String::from_utf8_lossy(&second.stderr).contains("another warpsim"), "{second:?}");
+    }
+}
+
+/// Each keeps four places while its run waits, and the limit has room for one such run.
+#[test]
+fn of_sweeps_that_leave_no_room_for_any_run_one_leaves() {
+    if has_root() {
+        let mut user = User::new();
+        let mut sweeps =
+            [(); 3].map(|()| user.call("sweep", 24, "--seeds 2 --workers 4 --workers-per-run 4"));
+        while sweeps.iter_mut().all(|sweep| sweep.child.try_wait().unwrap().is_none()) {
+            sleep(Duration::from_millis(100));
+        }
+        sweeps.iter_mut().for_each(|sweep| _ = sweep.child.kill().and_then(|()| sweep.child.wait()));
+        user.free_places();
     }
 }
 

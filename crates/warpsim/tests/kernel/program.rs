@@ -109,7 +109,7 @@ impl Program {
 
 pub struct Running {
     pub child: Child,
-    out: TempDir,
+    pub out: TempDir,
     stdout: BufReader<std::process::ChildStdout>,
 }
 
