@@ -44,8 +44,8 @@ With a link in its place nothing is made through it: the run fails and names the
 
 **One rule.** The old run looked at the folder and then renamed, and no look can cover a rename that comes later. Nor could it tell its own `job.json` from a fresh run's, so the same happened if it was paused at any other output,
 or was a sequential run that was still computing. Now a claim is known by the very file `job.json`, which the process keeps open (`cluster/src/deed.rs`).
-An output is named only if that file is in place once the output has its draft, and whoever claims a folder that has no `job.json` first removes the drafts in it. So either the look or the rename fails, and nothing has to be taken back.
+An output is named only if that file is in place once the output has its draft, and whoever claims a folder afresh (it has no `job.json`, or neither `hosts` nor `launcher`) first removes the drafts in it. So either the look or the rename fails, and nothing has to be taken back.
 Between outputs, a run stops if its lock has become another run's, which now holds for a sequential run too. If its lock has only gone and `job.json` is new, that may be the work of one of its own hosts, so it marks the folder and goes on.
 
-Tests: `a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result` and `nor_any_other_file_wherever_the_old_run_was_paused`. Their hook used to abort if the rename failed, and now passes the error on.
-It costs an open file, and two in a sequential run. A launcher whose `job.json` is replaced by a copy marks its folder as removed. A removal that spares `job.json` starts nothing afresh: the folder is still the old run's, and may get its result.
+Tests: `a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result`, `nor_any_other_file_wherever_the_old_run_was_paused` and `nor_if_the_removal_has_spared_the_job`. Their hook used to abort if the rename failed, and now passes the error on.
+It costs an open file, and two in a sequential run. A launcher whose `job.json` is replaced by a copy marks its folder as removed. A removal that spares both `job.json` and one of those folders starts nothing afresh: the folder is still the old run's, and may get its result.

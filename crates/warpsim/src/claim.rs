@@ -57,7 +57,7 @@ impl Claim {
     /// Makes the folder this job's, unless it is another's.
     pub fn new(out: &Path, job: &Job) -> Result<Self, Failure> {
         if matches!(examine(out, job)?, Standing::Free) {
-            directory::revoke_drafts(out);
+            directory::revoke_drafts(out, &[JOB]);
         }
         // It is examined again, since a draft may have got its name first.
         Self::renew(out, job)
@@ -178,7 +178,12 @@ impl Claim {
         match warpsim_cluster::lock(&self.out, exclusive) {
             // A finished run may have been copied without its lock, to where it can only be read.
             Err(_) if Publication::is_in(&self.out) && !self.out.join(LOCK).exists() => Ok(None),
-            lock => Ok(Some(lock?)),
+            lock => {
+                let lock = lock?;
+                // Whoever shares the lock has one of these. Without them the run begins afresh, though `job.json` is there.
+                directory::revoke_drafts(&self.out, &[HOSTS, LAUNCHER]);
+                Ok(Some(lock))
+            }
         }
     }
 }

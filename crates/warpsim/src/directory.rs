@@ -162,11 +162,12 @@ pub(crate) fn remove_drafts(out: &Path) {
     remove_where(out, is_draft);
 }
 
-/// Removes the drafts of a run that has lost this folder's `job.json`, and may yet rename them.
-pub(crate) fn revoke_drafts(out: &Path) {
+/// Removes the drafts of a run that may yet rename them, if the folder has lost all these `signs` of that run.
+pub(crate) fn revoke_drafts(out: &Path, signs: &[&str]) {
     let is_runs = |name: &str| VERDICT.contains(&name) || BY_PRODUCTS.contains(&name);
-    // Another host may have claimed the folder by now. A draft that is listed before there is a job is none of its run's.
-    remove_where(out, |name| drafted_name(name).is_some_and(is_runs) && is_absent(&out.join(JOB)));
+    // Another host may have come by now. A draft that is listed before there is a sign of its run is not that run's.
+    let is_vacant = || signs.iter().all(|sign| is_absent(&out.join(sign)));
+    remove_where(out, |name| drafted_name(name).is_some_and(is_runs) && is_vacant());
 }
 
 /// Removes the folder of one of a sweep's runs, but for any files that its user has put in it.

@@ -261,10 +261,19 @@ fn a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result() {
 
 #[test]
 fn nor_any_other_file_wherever_the_old_run_was_paused() {
+    assert_a_fresh_run_gets_no_old_file("*.json");
+}
+
+#[test]
+fn nor_if_the_removal_has_spared_the_job() {
+    assert_a_fresh_run_gets_no_old_file("r*.json");
+}
+
+fn assert_a_fresh_run_gets_no_old_file(removed: &str) {
     let (desk, host) = (desk(), "host design.toml --hosts hosts.txt --index 0 --workers 1 --json --out out");
     desk.write("hosts.txt", "127.0.0.1\n");
     // Drafts are hidden, so they stay. Without its lock the old run keeps nobody out.
-    let removal = "rm -rf out/hosts out/tables out/*.json out/*.txt out/.lock";
+    let removal = format!("rm -rf out/hosts out/tables out/{removed} out/*.txt out/.lock");
     let afresh = format!("{removal}; '{WARPSIM}' {host} --until 5us && cp -r out fresh");
     desk.write("meanwhile", &format!("if test -e out/.lock; then {afresh}; fi"));
     for turn in 1.. {
