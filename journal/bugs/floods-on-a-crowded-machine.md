@@ -22,7 +22,9 @@ One thread for all ports was not enough (1 commit in 20 s with all nine flooded)
 between members, knocked only as TCP does, and members' hellos had no pass.
 
 Now the host dials them all, with a pass and further knocks (`Network::dial_relay`). A member's peers have `unix://` URLs, and it is given a SOCKS proxy on a socket in its private folder (`cluster/src/etcd/proxy.rs`).
-So members need no keys, and etcd's ports answer as few strangers as a host's own. TRIALS
+So members need no keys, and etcd's ports answer as few strangers as a host's own.
+On a crowded machine, with one core flooding the survivors' ports of etcd, one host of three was killed and started again, nine times. The second commit after that took 1.9 to 14.5 s before, and 1.8 to 2.9 s now.
+The set-up with 45 busy loops was not run again.
 
 Tests: `a_member_of_etcd_is_let_in_though_strangers_have_used_up_their_rate`, `so_does_one_that_dials_for_etcd` and `members_of_etcd_reach_each_other_only_through_their_hosts`.
 The first now dials as a member does, since nothing can tell a hello that has no pass from a stranger's. `secrets_and_keys_are_only_in_files_that_no_other_user_can_read` now expects no file of keys.
