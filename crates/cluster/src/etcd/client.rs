@@ -12,7 +12,7 @@ use super::grpc::{Answer, Connection};
 use super::member::{client_url, name_of};
 use super::proxy::peer_url;
 use super::site::Site;
-use crate::{Error, Settings};
+use crate::{Error, Settings, build_hash};
 
 pub struct Client {
     key: String,
@@ -30,7 +30,8 @@ pub struct Client {
 impl Client {
     pub fn new(settings: &Settings, hosts: &Hosts, network: Option<Arc<Network>>) -> Result<Self, Error> {
         Ok(Self {
-            key: settings.etcd_key.clone(),
+            // Another build may have another model, whose commits are not this one's.
+            key: format!("{}/{}", settings.etcd_key, build_hash().map_err(Error::other)?),
             hosts: hosts.clone(),
             site: (!settings.etcd.is_empty()).then(|| Site::new(&settings.etcd)).transpose()?,
             network,

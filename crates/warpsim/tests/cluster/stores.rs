@@ -181,6 +181,18 @@ fn but_one_with_no_name_stops_at_its_own_until_though_another_has_gone_past_that
     assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 200));
 }
 
+/// A mark follows its record, and may be far behind it.
+#[test]
+fn also_if_only_the_others_record_has_gone_past_that() {
+    let mut site = with_store(1);
+    start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 200us"));
+    run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 250us"));
+    let (store, mark) = (site.path("store"), 200 * MICROSECOND - 1);
+    shell(&format!("cd {store:?}/*/*/*/announced && rm * && touch {mark:020}-7"));
+    signal(&site.pid(0), Signal::CONT);
+    assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 200));
+}
+
 #[test]
 fn a_sequential_run_goes_no_lower_than_its_folders_last_commit() {
     let mut site = Site::new(Wiring::loopback(1));
@@ -257,6 +269,21 @@ fn a_launcher_that_has_not_mounted_the_store_writes_the_partial_result() {
     run(&mut site, 1, "run --sequential --until 20us");
     let partial = |machine| fs::read(site.disk(machine).join("partial.json")).unwrap();
     assert_eq!(partial(0), partial(1));
+}
+
+/// Those are the three that would send one of the files if all were up.
+#[test]
+fn so_it_does_if_every_third_host_is_down() {
+    let mut site = Site::new(Wiring::loopback(9));
+    site.flags = "--store /proc/self/cwd/store --until 20us".into();
+    fs::create_dir(site.path("mounted")).unwrap();
+    fs::write(site.path("ssh"), "[ $(($1 % 3)) = 2 ] && exit 255; shift; exec env -C mounted \"$@\"")
+        .unwrap();
+    let mut launcher = Command::new(WARPSIM);
+    launcher.args(["run", SCENARIO, "--workers", "9", "--hosts", "hosts", "--launch", "sh ssh {index}"]);
+    launcher.current_dir(site.path(""));
+    site.spawn(launcher, site.disk(0));
+    assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 20));
 }
 
 #[test]
