@@ -30,3 +30,7 @@ Tests: `a_member_of_etcd_is_let_in_though_strangers_have_used_up_their_rate`, `s
 The first now dials as a member does, since nothing can tell a hello that has no pass from a stranger's. `secrets_and_keys_are_only_in_files_that_no_other_user_can_read` now expects no file of keys.
 
 It costs a host two files for each connection of its member, and a further copy of what that sends. It relies on etcd's use of `HTTP_PROXY` for such URLs, which 3.4.23 and 3.5.1 were seen to do. 3.6 has not been run.
+
+**Checked independently.** 60 hosts started at once, and 40 at a round trip of 80 ms and 100 at 30 ms recovered in 6 s. But after an outage, 70 hosts dialled three times as often as before,
+and behind a router that passed 10,000 packets a second commits resumed after 18 s, not 9 to 12. Now all of a host's dials share one rate of knocks, and none is given up within two round trips:
+`a_host_that_dials_many_silent_peers_knocks_no_faster_than_for_one`. So a host that dials many dead peers gets through a flood more slowly.

@@ -192,9 +192,16 @@ impl Network {
         };
         // While a flood fills a port's queue most knocks are dropped, and TCP would repeat one only after a second.
         let knock_again = async {
-            let mut patience = KNOCK_AGAIN;
+            let knocker = self.knockers.clone();
+            // All of a host's dials together knock no faster than one, or an outage would set off a storm.
+            let least = || {
+                (KNOCK_AGAIN * (Arc::strong_count(&knocker) as u32 - 1))
+                    .max(self.round_trip().unwrap_or_default() * 2)
+            };
+            let mut patience = least();
             tokio::time::sleep(patience).await;
             loop {
+                patience = patience.max(least());
                 match timeout(patience, knock()).await {
                     Ok(Ok(stream)) => return stream,
                     Ok(Err(_)) => tokio::time::sleep(patience).await,

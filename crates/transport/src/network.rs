@@ -31,6 +31,8 @@ pub struct Network {
     pub(crate) counters: Arc<Counters>,
     /// See [`Self::round_trip`].
     pub(crate) round_trip_us: AtomicU64,
+    /// Each dial that would knock more than once holds a copy.
+    pub(crate) knockers: Arc<()>,
     pub(crate) identity: Identity,
     interface: Interface,
 }
@@ -74,6 +76,7 @@ impl Network {
             gate: Gate::new(server, credentials.passes, STRANGERS),
             counters: Arc::default(),
             round_trip_us: AtomicU64::new(u64::MAX),
+            knockers: Arc::default(),
             interface,
             identity,
         }))

@@ -128,3 +128,24 @@ async fn assert_knocks_again(dial: impl AsyncFn(Arc<Network>, u16)) {
     // A crowded machine may take up all the time of one try.
     timeout(DEADLINE, async { while !gets_in().await {} }).await.expect("it never got in");
 }
+
+/// Each knock is a socket of its own, and one that is given up goes at once. So they are counted as they come.
+#[tokio::test]
+async fn a_host_that_dials_many_silent_peers_knocks_no_faster_than_for_one() {
+    const DIALS: usize = 50;
+    let (([peer, _], address), socket) = (pair(), TcpSocket::new_v4().unwrap());
+    socket.bind(address).unwrap();
+    let (_port, _filler) = (socket.listen(0).unwrap(), TcpStream::connect(address).unwrap());
+    let mut dials = tokio::task::JoinSet::new();
+    for peer in std::iter::repeat_n(peer, DIALS) {
+        dials.spawn(async move { drop(peer.dial_relay(HostId(1), address.port(), &[]).await) });
+    }
+    let (mut knocks, aim) = (std::collections::BTreeSet::new(), format!(":{:04X} 02 ", address.port()));
+    while dials.try_join_next().is_none() {
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let theirs = sockets.lines().filter(|line| line.contains(&aim));
+        knocks.extend(theirs.filter_map(|line| line.split_whitespace().nth(9)).map(str::to_owned));
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert!(knocks.len() < 8 * DIALS, "{}", knocks.len());
+}

@@ -56,6 +56,7 @@ fn run_in_folder(
     signals: StopSignals,
 ) -> Result<(), Failure> {
     let (launch, common) = (await_turn(&arguments.common.out())?, &arguments.common);
+    arguments.refuse_unshared_commits()?;
     let scenario = Scenario::load(&common.source, models)?;
     let (fleet, cores) = find_hosts(arguments)?;
     scenario.require_memory(fleet.as_ref().map_or(1, Fleet::machines))?;

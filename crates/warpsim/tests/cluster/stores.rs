@@ -203,6 +203,15 @@ fn a_sequential_run_goes_no_lower_than_its_folders_last_commit() {
 }
 
 #[test]
+fn and_announces_none_that_a_store_or_an_etcd_was_to_keep() {
+    let mut site = Site::new(Wiring::loopback(1));
+    for flag in ["--store store", "--etcd http://127.0.0.1:1"] {
+        let words = format!("run --sequential --until 10us {flag}");
+        assert_eq!(run_program(&mut site, WARPSIM.as_ref(), 0, &words), Some(2));
+    }
+}
+
+#[test]
 fn another_builds_checkpoints_are_neither_loaded_nor_pruned() {
     let mut site = with_store(1);
     let other = site.path("other-build");

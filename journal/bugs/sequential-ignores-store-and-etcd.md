@@ -1,0 +1,11 @@
+# `--sequential` took `--store` and `--etcd`, and used neither
+
+**How it showed.** Found by an independent tester of the operator's tools. A sequential run with both flags printed a commit at 900 µs. DIR was lost, and the parallel run resumed from 300 µs.
+
+**Cause.** A sequential run saves its checkpoints in DIR, and never looked at either flag.
+
+**Fix.** One that would print `commit` lines refuses them, with status 2. `--store` is still taken with `--from`, which reads the earlier run there.
+
+**Test.** `stores::and_announces_none_that_a_store_or_an_etcd_was_to_keep`.
+
+**Cost.** Such commands used to be accepted. A sequential what-if's own commits are still only in DIR.
