@@ -273,3 +273,4 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [With `--store`, the loss of a rack left `--until` without `partial.json`](bugs/lost-rack-fails-until.md)
 - [The report drew two designs as one curve](bugs/report-merges-two-designs.md)
 - [`--sequential` took `--store` and `--etcd`, and used neither](bugs/sequential-ignores-store-and-etcd.md)
+- [A launcher that was stopped, or that attached, printed commits below a later start's](bugs/launcher-prints-old-lines.md)

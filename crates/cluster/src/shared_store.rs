@@ -35,6 +35,11 @@ fn unusable(error: Error) -> crate::Error {
 }
 
 impl Settings {
+    /// Whether the run can go on elsewhere without meeting any of these hosts.
+    pub fn can_be_overtaken(&self) -> bool {
+        self.store.is_some() || !self.etcd.is_empty()
+    }
+
     /// This run's own part of its shared store, if it has one. The run has the same name there as in etcd.
     pub fn own_store(&self) -> Result<Option<Store>, crate::Error> {
         let open = |url: &String| open_store(url, &self.job)?.of_run(&self.etcd_key).map_err(unusable);

@@ -107,6 +107,9 @@ fn serve(
         claim.note_removal()?;
     }
     let settings = claim.localise(settings);
+    if settings.can_be_overtaken() {
+        launchers.replay_no_commit();
+    }
     let out = settings.out.clone();
     let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;
     drop(starting);

@@ -10,6 +10,7 @@
 //! | the host | `host_side`, `subscribers`, `control_socket`, `grace_period` |
 //! | both | `protocol` |
 
+mod backlog;
 mod control_socket;
 mod download;
 mod failures;
@@ -29,6 +30,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use backlog::Backlog;
 use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
 use grace_period::ANSWER_TIMEOUT;
@@ -80,6 +82,8 @@ struct Launcher<'a> {
     floor: Time,
     /// A commit that is to be shown once it is recorded.
     held_back: Option<CommitDelta>,
+    /// It is watched only if another start of the run can overtake this one's hosts.
+    backlog: Option<Backlog>,
     partial_result: Parts,
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
@@ -114,7 +118,8 @@ pub(crate) fn run(
     let floor = recorder.as_ref().map_or(Time::ZERO, Recorder::synced);
     config.floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.hosts_floor);
     refuse_removed_run(out, config.settings.options.until, floor.max(config.floor))?;
-    let mut launcher = Launcher { recorder, floor, ..Launcher::new(fleet, claim, display, signals) };
+    let backlog = config.settings.can_be_overtaken().then(Backlog::new);
+    let mut launcher = Launcher { recorder, floor, backlog, ..Launcher::new(fleet, claim, display, signals) };
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
@@ -187,6 +192,7 @@ impl<'a> Launcher<'a> {
             last_commit: None,
             floor: Time::ZERO,
             held_back: None,
+            backlog: None,
             partial_result: Parts::default(),
             preemption: Preemption::new(signals),
             starts: Vec::new(),
@@ -207,6 +213,7 @@ impl<'a> Launcher<'a> {
     ) -> Result<(), Failure> {
         loop {
             (config.age, config.floor) = (launch.elapsed(), config.floor.max(self.floor()));
+            self.is_catching_up();
             self.release_commit(Duration::ZERO);
             self.restart_hosts(config);
             self.check_for_failure(POLL_INTERVAL)?;
@@ -449,7 +456,10 @@ impl<'a> Launcher<'a> {
         if matches!(status, Status::Announcement(Announcement::Resumed(_))) {
             self.raise_floor();
         }
-        if self.is_outdated(source, &status) || self.preemption.withholds(&status) {
+        let has_time =
+            matches!(status, Status::Announcement(Announcement::Commit(_) | Announcement::Resumed(_)));
+        let is_old = has_time && self.is_catching_up() && !self.preemption.wants_checkpoint();
+        if is_old || self.is_outdated(source, &status) || self.preemption.withholds(&status) {
             return;
         }
         // A commit counts only once it is shown.
@@ -472,6 +482,10 @@ impl<'a> Launcher<'a> {
             Status::Announcement(started @ Announcement::Started { .. }) => self.show_start(host, started),
             status => self.display.show(status),
         }
+    }
+
+    fn is_catching_up(&mut self) -> bool {
+        self.backlog.as_mut().is_some_and(Backlog::look)
     }
 
     /// Whether a status is behind what has been shown, or comes from a minority while a quorum is at work.

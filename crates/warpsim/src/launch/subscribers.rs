@@ -57,11 +57,18 @@ struct State {
     queues: Vec<(mpsc::Sender<Output>, JoinHandle<()>)>,
     /// What a new subscriber gets first: a heartbeat, the epoch's processes, and the commit that it last made or resumed from.
     replay: [Option<Arc<str>>; 3],
+    /// Whether that commit is left out, since another start of the run may have passed it by then.
+    withholds_commit: bool,
 }
 
 impl Subscribers {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nothing panics with the lock")
+    }
+
+    /// Has new subscribers wait for the next commit.
+    pub fn replay_no_commit(&self) {
+        self.state().withholds_commit = true;
     }
 
     pub fn add(&self, mut output: impl Write + Send + 'static) {
@@ -97,6 +104,9 @@ impl Subscribers {
             HostMessage::Heartbeat => HEARTBEAT,
             HostMessage::Status(StatusEvent { status: Status::Announcement(announcement), .. }) => {
                 match announcement {
+                    Announcement::Resumed(_) | Announcement::Commit(_) if state.withholds_commit => {
+                        return state.replay[LAST_COMMIT] = None;
+                    }
                     Announcement::Started { .. } => PROCESSES,
                     Announcement::Resumed(_) | Announcement::Recomputing { .. } | Announcement::Commit(_) => {
                         LAST_COMMIT
@@ -156,6 +166,16 @@ mod tests {
             reader.read_to_string(&mut text).unwrap();
             let line = |status| protocol::encode(&HostMessage::Status(event(status)));
             assert_eq!(text, String::from_iter(expected.into_iter().map(line)));
+        }
+    }
+
+    #[test]
+    fn and_of_no_commit_that_another_start_may_have_passed() {
+        let subscribers = Subscribers::default();
+        subscribers.replay_no_commit();
+        for status in [started(100), resumed(100), commit(200)] {
+            subscribers.broadcast_status(event(status), Path::new(""));
+            assert_eq!(subscribers.state().replay.iter().flatten().count(), 1);
         }
     }
 }

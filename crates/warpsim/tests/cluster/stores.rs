@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use warpsim_store::Store;
 
-use crate::files::{checkpoint_files_in, flip_a_bit, json_in, pieces_in, whole};
+use crate::files::{checkpoint_files_in, files_in, flip_a_bit, json_in, pieces_in, whole};
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::{Wiring, shell};
 
@@ -170,6 +170,30 @@ fn a_host_that_was_left_running_prints_nothing_below_a_later_start_from_its_stor
         let is_low = |line: &Value| line["type"] == "commit" && line["time_ps"].as_u64() < Some(later);
         assert!(woken.filter(|(_, line)| is_low(line)).count() <= 1, "{words}");
     }
+}
+
+/// Its hosts go on, and another start may pass the lines that pile up.
+#[test]
+fn a_launcher_that_was_stopped_prints_no_old_lines() {
+    let mut site = with_store(1);
+    start_and_pause(&mut site, "run --workers 1 --hosts 1");
+    let marked = |site: &Site| {
+        let marks = files_in(&site.path("store"))
+            .into_iter()
+            .filter(|it| it.parent().unwrap().ends_with("announced"));
+        marks.filter_map(|mark| mark.file_name()?.to_str()?.split('-').next()?.parse::<u64>().ok()).max()
+    };
+    let mut old = None;
+    for _ in 0..5 {
+        old = site.wait_until("the hosts commit", |site| Some(marked(site)).filter(|&latest| latest > old));
+    }
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let printed = times(&site, 0, "commit").len();
+    signal(&site.pid(0), Signal::CONT);
+    site.await_line("commit", |line| line["time_ps"].as_u64() > old);
+    // It may have been stopped just before it wrote one.
+    let woken = times(&site, 0, "commit").split_off(printed);
+    assert!(woken.iter().filter(|&&time| Some(time * MICROSECOND) <= old).count() <= 1, "{woken:?}");
 }
 
 #[test]

@@ -1,0 +1,12 @@
+# A launcher that was stopped, or that attached, printed commits below a later start's
+
+**How it showed.** Found by an independent tester of [the store's lease](hosts-left-running.md). A launcher was stopped as by Ctrl-Z, the run was started again elsewhere with the same `--store` or `--etcd`, and the launcher was continued.
+It printed 16 to 23 lower `commit` lines. One that attached to former hosts printed one.
+
+**Cause.** A leader's lease ends where it hands its line to the launcher. The lines then waited in a queue, or were kept for the next launcher.
+
+**Fix.** With a store or the site's etcd, a launcher that has been held up for 2 s drops such lines for 2 s, unless it is stopping for a signal. Hosts keep no commit for a launcher that attaches.
+
+**Test.** `stores::a_launcher_that_was_stopped_prints_no_old_lines`, and `subscribers::tests::and_of_no_commit_that_another_start_may_have_passed`.
+
+**Cost.** With those flags, the first `commit` line after a pause or an attach can come a checkpoint's interval later. Lines that pile up in a stalled `ssh` link are not told from fresh ones.
