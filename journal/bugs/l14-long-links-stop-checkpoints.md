@@ -14,7 +14,7 @@ burst may follow a quiet spell with no warning, so the stride also stays within 
 **Cost.** A few comparisons in each round, and one more number in the reports between hosts. Where the lookahead is above
 both 1 µs and 1,024 least delays, a quiet run has more rounds: with 5 ms links and `--optimism none`, one took about 125 times as many,
 and 3.0 s on two hosts where it had taken 1.3 s. The bound counts events, so very slow handlers still make long
-rounds. So does a burst in a model whose shortest declared delay is itself long.
+rounds. So does a burst in a model whose shortest declared delay is itself long. That costs time and breaks no promise: checkpoints come later, and a signal's wait still ends after 60 s.
 
 **Checked independently.** By reading, the stride has the same inputs on every host, and GVT plus the span falls only after a
 recut, which waits until GVT has reached the horizon. Runs with 5 ms links, many cuts and kills gave the sequential result.
