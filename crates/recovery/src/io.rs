@@ -56,6 +56,8 @@ pub enum Input {
     Failed(EpochId, Failure),
     /// Answers [`Action::Propose`] with what etcd holds now, or with why it did not answer.
     Proposed(u64, Result<RunState, String>),
+    /// Answers [`Action::CheckEtcdMember`] with whether the read succeeded.
+    EtcdMemberChecked(u64, bool),
     /// Answers [`Action::Reconfigure`].
     Reconfigured(u64, Result<(), String>),
     /// Answers [`Action::RememberEtcd`] once it is synced. At the start, it gives what was remembered.
@@ -95,6 +97,8 @@ pub enum Action {
     /// Apply the proposal within the timeout: in this etcd through its first member, or with none, in the site's.
     /// The number names the request.
     Propose(u64, Option<EtcdCluster>, Proposal, Duration),
+    /// Make a linearizable read through this member within the timeout. It succeeds only if the member reaches a quorum.
+    CheckEtcdMember(u64, EtcdMember, Duration),
     /// Through this etcd's first member, remove, add and promote members until it has just those listed.
     Reconfigure(u64, EtcdCluster),
     /// Sync to the disk that the run has this etcd.

@@ -158,6 +158,7 @@ impl Node {
                 input @ (Input::StoreListed(..)
                 | Input::StoreMarked(..)
                 | Input::Proposed(..)
+                | Input::EtcdMemberChecked(..)
                 | Input::Reconfigured(..)),
                 Role::Leading(leading),
             ) => {

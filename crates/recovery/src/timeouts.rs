@@ -104,6 +104,18 @@ pub const ETCD_NOTICE: Duration = millis(3_000);
 pub const ETCD_LEASE: Duration = millis(1_000);
 /// An etcd member whose host is away for this long is replaced.
 pub const ETCD_MEMBER_AWAY: Duration = millis(4_000);
+/// The least and the most time that an etcd member gets to answer a check. It grows while most members are slow.
+pub const ETCD_CHECK: [Duration; 2] = [millis(4_000), millis(32_000)];
+/// The pause between two rounds of those checks.
+pub const ETCD_CHECK_PAUSE: Duration = millis(1_000);
+/// A voter that is silent for this long, while most others answer promptly, is replaced.
+pub const ETCD_MEMBER_SILENT: Duration = millis(12_000);
+/// So is a learner that has not caught up in this much of such time.
+pub const ETCD_LEARNER: Duration = millis(20_000);
+/// For this long afterwards, its host gets a member only if one is lacking.
+pub const ETCD_HOST_SHUNNED: Duration = millis(30_000);
+/// Those three waits double with each such failure, up to this many times.
+pub(crate) const ETCD_MOST_DOUBLINGS: u32 = 5;
 /// The least and the most that a host waits before it offers an etcd member, once two have stopped on it.
 pub const ETCD_MEMBER_BACKOFF: [Duration; 2] = [millis(1_000), millis(30_000)];
 /// The run's own etcd is replaced if it is silent for this long although its members run. It doubles until one answers.

@@ -1,5 +1,6 @@
 //! What warpsim asks of etcd. A run has one key, whose value is its [`RunState`] in JSON.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -14,6 +15,9 @@ use super::member::{name_of, peer_url, url};
 use super::site::Site;
 use crate::{Error, Settings};
 
+/// How many connections are kept for checks: one for each voter that the run's own etcd can have.
+const CHECKED_MEMBERS: usize = 6;
+
 pub struct Client {
     key: String,
     hosts: Hosts,
@@ -22,6 +26,8 @@ pub struct Client {
     own_http: Box<dyn Fn() -> ClientBuilder + Send + Sync>,
     /// The last connection, unless a request has failed since: it may be dead, or its token may have expired.
     connection: Mutex<Option<Connection>>,
+    /// The connections on which checks have last succeeded. They are apart, so that a check never costs a commit its own.
+    checked: Mutex<VecDeque<(EtcdMember, Connection)>>,
     /// Which of the site's members to ask. It moves on when a request fails.
     turn: AtomicUsize,
 }
@@ -40,6 +46,7 @@ impl Client {
             site: (!settings.etcd.is_empty()).then(|| Site::new(&settings.etcd)).transpose()?,
             own_http: Box::new(own_http),
             connection: Mutex::default(),
+            checked: Mutex::default(),
             turn: AtomicUsize::new(0),
         })
     }
@@ -80,6 +87,29 @@ impl Client {
             true => Ok(next),
             false => Err("another leader wrote at the same moment".into()),
         }
+    }
+
+    /// Whether a linearizable read through this member succeeds in time.
+    pub async fn check(&self, member: &EtcdMember, limit: Duration) -> bool {
+        let checked = || self.checked.lock().unwrap_or_else(PoisonError::into_inner);
+        let kept = {
+            let mut checked = checked();
+            checked.iter().position(|(to, _)| to == member).and_then(|index| checked.remove(index))
+        };
+        let read = async {
+            let url = url(&self.hosts, member, member.ports.client);
+            let etcd = match kept {
+                Some((_, open)) => open,
+                None => Connection::open((self.own_http)(), &url, None).await?,
+            };
+            // This key has no value, whereas the run's may have a large one.
+            etcd.call(Range { key: format!("{}/check", self.key) }).await.map(|_| etcd)
+        };
+        let Ok(Ok(etcd)) = tokio::time::timeout(limit, read).await else { return false };
+        let mut checked = checked();
+        checked.push_front((*member, etcd));
+        checked.truncate(CHECKED_MEMBERS);
+        true
     }
 
     /// Removes the members that are not wanted, promotes the learner that is to vote, and adds the new learner.

@@ -76,6 +76,11 @@ impl Etcd {
                     ));
                 })
             }
+            Action::CheckEtcdMember(request, member, timeout) => {
+                _ = context.spawn(async move {
+                    inbox.tell(Input::EtcdMemberChecked(request, client.check(&member, timeout).await));
+                })
+            }
             Action::Reconfigure(request, cluster) => {
                 _ = context.spawn(async move {
                     let answer = client.within(timeouts::ETCD_NOTICE, client.reconfigure(&cluster)).await;

@@ -1,11 +1,13 @@
 //! Keeping the run's own etcd at three or five members, spread over racks and machines.
 //!
 //! While etcd has a quorum, a member that has stopped is removed and replaced through a learner, since its
-//! disk may be old.
+//! disk may be old. So is a voter that [does not answer](super::health), and a learner that does not catch up. Each such
+//! failure doubles the time that the next member on that host gets, so that slow members are not replaced for ever.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::health::Health;
 use crate::context::Context;
 use crate::eviction::Evictions;
 use crate::followers::Followers;
@@ -15,6 +17,31 @@ use crate::{Config, EtcdCluster, EtcdMember, HostId, timeouts};
 pub(crate) struct Membership {
     /// When each member's host was last a follower.
     last_seen: BTreeMap<u64, Duration>,
+    /// The hosts on which a voter has been silent, or a learner has failed.
+    suspects: BTreeMap<HostId, Suspect>,
+    learner: Option<EtcdMember>,
+    /// The hosts whose learners have failed since one was last promoted. Every host may be slow to start one.
+    failed_learners: BTreeSet<HostId>,
+    dismissal: Option<Dismissal>,
+}
+
+#[derive(Default)]
+struct Suspect {
+    /// How many members have failed there.
+    strikes: u32,
+    /// Until then it gets a member only if one is lacking.
+    shunned_until: Duration,
+}
+
+/// A removal that has been asked for, and will count against the member's host once it is made.
+struct Dismissal {
+    member: EtcdMember,
+    was_learner: bool,
+    has_stopped: bool,
+}
+
+fn doubled(wait: Duration, times: u32) -> Duration {
+    wait * (1 << times.min(timeouts::ETCD_MOST_DOUBLINGS))
 }
 
 /// Five members outlive the loss of two machines, as three copies of a file do.
@@ -28,31 +55,36 @@ fn is_running(member: &EtcdMember, followers: &Followers) -> bool {
     status.is_some_and(|status| [status.running, status.offered].contains(&Some(*member)))
 }
 
-/// How many of the members share a host's rack, and how many its machine.
-fn crowding(host: HostId, members: &[EtcdMember], config: &Config) -> (usize, usize) {
+/// How many of these hosts share a host's rack, and how many its machine.
+fn crowding(host: HostId, hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> (usize, usize) {
     let here = config.locations[host.index()];
-    let others = || members.iter().map(|member| config.locations[member.host.index()]);
+    let others = || hosts.clone().map(|other| config.locations[other.index()]);
     (
         others().filter(|at| at.rack == here.rack).count(),
         others().filter(|at| at.machine == here.machine).count(),
     )
 }
 
+/// The members that are offered by the hosts that run none of these.
+fn offers(members: &[EtcdMember], followers: &Followers) -> Vec<EtcdMember> {
+    let vacant = followers.iter().filter(|(host, _)| members.iter().all(|member| member.host != **host));
+    vacant
+        .filter_map(|(&host, follower)| Some(EtcdMember { host, ..follower.status.etcd.offered? }))
+        .collect()
+}
+
 /// The offered member that is least likely to fail together with the others, or with the leader.
 fn best_offer(
+    offers: Vec<EtcdMember>,
     members: &[EtcdMember],
-    followers: &Followers,
     evictions: &Evictions,
     is_shunned: impl Fn(HostId) -> bool,
     config: &Config,
 ) -> Option<EtcdMember> {
-    let vacant = followers.iter().filter(|(host, _)| members.iter().all(|member| member.host != **host));
-    let offers =
-        vacant.filter_map(|(&host, follower)| Some(EtcdMember { host, ..follower.status.etcd.offered? }));
     let count = config.host_count();
     let ideal = count - 1 - members.len() * count / wanted_size(config) % count;
-    offers.min_by_key(|offer| {
-        let (in_rack, on_machine) = crowding(offer.host, members, config);
+    offers.into_iter().min_by_key(|offer| {
+        let (in_rack, on_machine) = crowding(offer.host, members.iter().map(|it| it.host), config);
         (
             on_machine,
             is_shunned(offer.host),
@@ -72,7 +104,8 @@ pub(super) fn first_members(followers: &Followers, config: &Config) -> Option<Ve
     let is_latecomer = |host| followers[&host].arrived > usual + timeouts::START;
     let mut members = Vec::new();
     for _ in 0..wanted_size(config) {
-        members.extend(best_offer(&members, followers, &Evictions::default(), is_latecomer, config));
+        let offers = offers(&members, followers);
+        members.extend(best_offer(offers, &members, &Evictions::default(), is_latecomer, config));
     }
     (members.len() * 2 >= wanted_size(config)).then_some(members)
 }
@@ -89,13 +122,16 @@ impl EtcdCluster {
 
 impl Membership {
     /// The membership after the next change that is due, if one is.
-    pub fn next_change(
+    pub(super) fn next_change(
         &mut self,
         etcd: &EtcdCluster,
         followers: &Followers,
         evictions: &Evictions,
-        &Context { now, config, .. }: &Context,
+        health: &Health,
+        cx: &mut Context,
     ) -> Option<EtcdCluster> {
+        self.note_outcome(etcd, health, cx);
+        let (now, config) = (cx.now, cx.config);
         let mut has_failed = |member: &&EtcdMember| {
             let seen = self.last_seen.entry(member.id).or_insert(now);
             if !followers.contains_key(&member.host) {
@@ -104,27 +140,95 @@ impl Membership {
             *seen = now;
             !is_running(member, followers)
         };
+        let failed = etcd.members().filter(&mut has_failed).last();
+        let best = |offers: Vec<_>| best_offer(offers, &etcd.voters, evictions, |_| false, config);
+        let mut offers = offers(&etcd.voters, followers);
+        let suspicion = |member: &EtcdMember| self.suspicion(member.host, etcd, config);
+        let least_suspicion = offers.iter().map(suspicion).min();
+        let is_short = etcd.voters.len() < wanted_size(config);
+        let is_overdue = |member: &&EtcdMember| {
+            let (lateness, strikes) = (health.lateness(member), self.strikes(member.host));
+            if etcd.learner != Some(**member) {
+                // The others have just answered, but some of them may have left since.
+                let can_spare =
+                    (etcd.running_voters(followers).iter().filter(|it| !health.doubts(it)).count())
+                        > etcd.voters.len() / 2;
+                return can_spare && lateness >= doubled(timeouts::ETCD_MEMBER_SILENT, strikes);
+            }
+            let is_in_the_way = is_short && least_suspicion.is_some_and(|least| least < suspicion(member));
+            let doublings = if is_in_the_way { 0 } else { strikes + self.failed_learners.len() as u32 };
+            lateness >= doubled(timeouts::ETCD_LEARNER, doublings)
+        };
         let mut next = EtcdCluster { version: etcd.version + 1, ..etcd.clone() };
-        let offer = best_offer(&etcd.voters, followers, evictions, |_| false, config);
-        if let Some(failed) = etcd.members().filter(&mut has_failed).last() {
-            next.voters.retain(|voter| voter != failed);
-            next.learner.take_if(|learner| learner == failed);
+        if let Some(&member) = failed.or_else(|| etcd.members().find(is_overdue)) {
+            next.voters.retain(|voter| *voter != member);
+            let was_learner = next.learner.take_if(|learner| *learner == member).is_some();
+            if failed.is_none() || was_learner && followers.contains_key(&member.host) {
+                self.dismissal = Some(Dismissal { member, was_learner, has_stopped: failed.is_some() });
+            }
         } else if let Some(learner) = next.learner.take() {
             next.voters.push(learner);
-        } else if etcd.voters.len() < wanted_size(config) {
-            next.learner = Some(offer?);
+        } else if is_short {
+            offers.retain(|offer| Some(suspicion(offer)) == least_suspicion);
+            next.learner = Some(best(offers)?);
         } else {
-            // An offered member may be in a better place than one that runs, for example when a rack has come back.
-            let drawback = |member: &EtcdMember| {
-                let others = Vec::from_iter(etcd.voters.iter().copied().filter(|other| other != member));
-                let rank = |host| {
-                    let (in_rack, on_machine) = crowding(host, &others, config);
-                    (on_machine, in_rack, evictions.contains(host))
-                };
-                offer.is_some_and(|offer| rank(offer.host) < rank(member.host))
+            // How bad a host's place would be, if it took that voter's.
+            let rank = |host, voter: &EtcdMember| {
+                let others = etcd.voters.iter().filter(|other| *other != voter).map(|other| other.host);
+                let (in_rack, on_machine) = crowding(host, others, config);
+                (on_machine, in_rack, evictions.contains(host))
             };
-            next.voters.remove(etcd.voters.iter().position(drawback)?);
+            if etcd.voters.len() > wanted_size(config) {
+                let is_doubtful = |voter| !is_running(voter, followers) || health.doubts(voter);
+                let worst =
+                    etcd.voters.iter().max_by_key(|voter| (is_doubtful(voter), rank(voter.host, voter)));
+                next.voters.retain(|voter| Some(voter) != worst);
+            } else {
+                // An offered member may be in a better place than one that runs, for example when a rack has come back.
+                // It joins before the other leaves, since it may never catch up.
+                offers
+                    .retain(|offer| self.suspects.get(&offer.host).is_none_or(|it| now >= it.shunned_until));
+                let is_better = |offer: &EtcdMember| {
+                    etcd.voters.iter().any(|voter| rank(offer.host, voter) < rank(voter.host, voter))
+                };
+                next.learner = Some(best(offers).filter(is_better)?);
+            }
         }
         Some(next)
+    }
+
+    /// Takes note of a learner that has been promoted, and of a member that has been dismissed.
+    fn note_outcome(&mut self, etcd: &EtcdCluster, health: &Health, cx: &mut Context) {
+        if std::mem::replace(&mut self.learner, etcd.learner).is_some_and(|it| etcd.voters.contains(&it)) {
+            self.failed_learners.clear();
+        }
+        self.dismissal.take_if(|it| etcd.voters.contains(&it.member) && !health.doubts(&it.member));
+        let done = self.dismissal.take_if(|it| etcd.members().all(|member| *member != it.member));
+        let Some(Dismissal { member: EtcdMember { host, .. }, was_learner, has_stopped }) = done else {
+            return;
+        };
+        let suspect = self.suspects.entry(host).or_default();
+        suspect.shunned_until = cx.now + doubled(timeouts::ETCD_HOST_SHUNNED, suspect.strikes);
+        suspect.strikes += 1;
+        self.failed_learners.extend(was_learner.then_some(host));
+        // The host of one that has stopped says why.
+        if !has_stopped {
+            let fault = if was_learner { "has not caught up" } else { "does not answer" };
+            cx.out.notice(format!(
+                "the etcd member on {host} {fault}, though most others answer, and is replaced"
+            ));
+        }
+    }
+
+    fn strikes(&self, host: HostId) -> u32 {
+        self.suspects.get(&host).map_or(0, |suspect| suspect.strikes)
+    }
+
+    /// Orders hosts by how likely a new member is to fail there. One firewall may cut off a whole machine or rack.
+    fn suspicion(&self, host: HostId, etcd: &EtcdCluster, config: &Config) -> (u32, usize, usize) {
+        let unproven =
+            self.suspects.keys().filter(|suspect| etcd.voters.iter().all(|it| it.host != **suspect));
+        let (in_rack, on_machine) = crowding(host, unproven.copied(), config);
+        (self.strikes(host), on_machine, in_rack)
     }
 }

@@ -2,6 +2,7 @@
 
 mod former_hosts;
 mod founding;
+mod health;
 mod hosts_files;
 mod local_member;
 mod membership;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use warpsim_catalog::EpochId;
 use warpsim_model::Time;
 
+use super::health::Health;
 use super::witnesses::Witnesses;
 use super::{Membership, Term, former_hosts, founding};
 use crate::context::Context;
@@ -34,6 +35,7 @@ pub(crate) struct Session {
     lease_end: Duration,
     pub outage: Option<Outage>,
     membership: Membership,
+    health: Health,
     witnesses: Witnesses,
     /// The proposal that is under way, with the real clock and the running time as it was sent; and the time before which
     /// no other is.
@@ -249,14 +251,21 @@ impl Session {
             return;
         };
         self.next_change = cx.now + timeouts::ETCD_RETRY * 4;
-        if let Some(next) = self.membership.next_change(etcd, followers, evictions, cx) {
-            // The first voter is asked. It is a random one of those that vote already.
-            let (request, running, mut asked) =
-                (cx.out.unique(), etcd.running_voters(followers), next.clone());
-            asked.voters.sort_by_key(|voter| (!running.contains(voter), voter.id.wrapping_mul(request | 1)));
+        let running = etcd.running_voters(followers);
+        self.health.check(etcd, &running, cx);
+        if let Some(next) = self.membership.next_change(etcd, followers, evictions, &self.health, cx) {
+            // The first voter is asked. It is a random one of those that vote already, and answer.
+            let (request, mut asked) = (cx.out.unique(), next.clone());
+            asked.voters.sort_by_key(|voter| {
+                (!running.contains(voter), self.health.doubts(voter), voter.id.wrapping_mul(request | 1))
+            });
             self.changing = Some((request, next));
             cx.out.act(Action::Reconfigure(request, asked));
         }
+    }
+
+    pub fn hear_checked(&mut self, request: u64, has_answered: bool, cx: &Context) {
+        self.health.hear(request, has_answered, cx);
     }
 
     pub fn hear_reconfigured(&mut self, request: u64, is_done: bool) {

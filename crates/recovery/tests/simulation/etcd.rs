@@ -115,32 +115,8 @@ impl World {
         cluster: &EtcdCluster,
         change: impl FnOnce(&mut Log, &[EtcdMember]) -> Option<T>,
     ) -> Option<T> {
-        let asked = cluster.voters[0];
-        let group = Vec::from_iter(self.hosts().filter_map(|host| {
-            let machine = &self.machines[host.index()];
-            let is_up = machine.process.as_ref()?.runs_etcd && self.reaches_member(asked.host, host);
-            machine
-                .disk
-                .etcd_member
-                .clone()
-                .filter(|data| is_up && data.cluster == cluster.id && data.ready_at <= self.now)
-        }));
-        let running = Vec::from_iter(group.iter().map(|data| data.member));
-        let could_lead = |leader: &&MemberData| {
-            let Log { position, voters, .. } = &leader.log;
-            let votes =
-                group.iter().filter(|data| voters.contains(&data.member) && data.log.position <= *position);
-            voters.contains(&leader.member) && votes.count() * 2 > voters.len()
-        };
-        let leaders = Vec::from_iter(group.iter().filter(could_lead));
-        if leaders.is_empty()
-            || self.is_etcd_down
-            || !self.reaches_member(from, asked.host)
-            || !running.contains(&asked)
-        {
-            return None;
-        }
-        let mut log = leaders[self.random.below(leaders.len() as u64) as usize].log.clone();
+        let (running, leaders) = self.quorum(from, cluster.id, cluster.voters[0])?;
+        let mut log = leaders[self.random.below(leaders.len() as u64) as usize].clone();
         let listed = [&log.voters[..], &log.learners].concat();
         let answer = change(&mut log, &running)?;
         log.position = self.promises.next_position();
@@ -150,10 +126,53 @@ impl World {
         Some(answer)
     }
 
+    /// The members that the one which is asked is in touch with, and those of them that could lead, if any could.
+    fn quorum(&self, from: HostId, cluster: u64, asked: EtcdMember) -> Option<(Vec<EtcdMember>, Vec<Log>)> {
+        let group = Vec::from_iter(self.hosts().filter_map(|host| {
+            let machine = &self.machines[host.index()];
+            let is_up = machine.process.as_ref()?.runs_etcd && self.reaches_member(asked.host, host);
+            let data = machine.disk.etcd_member.as_ref();
+            data.filter(|data| is_up && data.cluster == cluster && data.ready_at <= self.now)
+        }));
+        let running = Vec::from_iter(group.iter().map(|data| data.member));
+        let could_lead = |leader: &&&MemberData| {
+            let Log { position, voters, .. } = &leader.log;
+            let votes =
+                group.iter().filter(|data| voters.contains(&data.member) && data.log.position <= *position);
+            voters.contains(&leader.member) && votes.count() * 2 > voters.len()
+        };
+        let leaders = Vec::from_iter(group.iter().filter(could_lead).map(|data| data.log.clone()));
+        let is_reached =
+            !self.is_etcd_down && self.reaches_member(from, asked.host) && running.contains(&asked);
+        (is_reached && !leaders.is_empty()).then_some((running, leaders))
+    }
+
+    pub fn check_etcd_member(&mut self, from: HostId, id: u64, member: EtcdMember, timeout: Duration) {
+        let machine = &self.machines[member.host.index()];
+        let quorum =
+            machine.disk.etcd_member.as_ref().and_then(|data| self.quorum(from, data.cluster, member));
+        let answers = quorum.is_some_and(|(_, logs)| logs.iter().any(|log| log.voters.contains(&member)))
+            && !self.suffers(from, Sickness::CannotReachEtcd)
+            && machine.etcd_delay < timeout;
+        let delay = if answers { STEP + machine.etcd_delay } else { timeout };
+        self.deliver_after(delay, from, Input::EtcdMemberChecked(id, answers));
+    }
+
+    /// Stops the member that runs there for good, as a signal would. Its host does not notice.
+    pub fn pause_etcd_member(&mut self, host: HostId) {
+        self.machines[host.index()]
+            .disk
+            .etcd_member
+            .iter_mut()
+            .for_each(|data| data.ready_at = Duration::MAX);
+    }
+
     fn reaches_member(&self, from: HostId, host: HostId) -> bool {
         self.machines[host.index()].paused_until <= self.now
             && self.can_connect(from, host)
             && !self.suffers(host, Sickness::DiskHangs)
+            && (from == host
+                || [from, host].iter().all(|&end| !self.suffers(end, Sickness::EtcdIsFirewalled)))
     }
 
     /// The hosts on which etcd members run.

@@ -33,6 +33,8 @@ pub struct Machine {
     pub hangs_on_records: bool,
     /// Whether a host that is started by hand finds the launcher's record there.
     pub has_launchers_folder: bool,
+    /// How long its etcd member takes to answer a check.
+    pub etcd_delay: Duration,
     pub sickness: Option<Sickness>,
 }
 
@@ -44,6 +46,8 @@ pub enum Sickness {
     /// Or those that it opens.
     OpensNoConnections,
     CannotReachEtcd,
+    /// Nothing gets to or from its etcd member.
+    EtcdIsFirewalled,
     DiskHangs,
     WorkersCrash,
     WorkersAreKilled,

@@ -24,6 +24,7 @@ mod random;
 mod recoveries;
 mod regressions;
 mod sick_hosts;
+mod silent_members;
 mod storms;
 mod surroundings;
 mod unrest;

@@ -495,6 +495,7 @@ impl World {
                     Event::Etcd(Request::Propose(id, etcd, proposal, timeout)),
                 ));
             }
+            Action::CheckEtcdMember(id, member, timeout) => self.check_etcd_member(host, id, member, timeout),
             Action::Reconfigure(id, etcd) => {
                 self.in_flight.push((arrival, host, Event::Etcd(Request::Reconfigure(id, etcd))))
             }

@@ -112,6 +112,19 @@ fn commits_go_on_when_one_etcd_member_is_paused_and_when_all_are_killed() {
 }
 
 #[test]
+fn a_paused_member_is_replaced_so_that_commits_outlive_the_loss_of_another() {
+    let mut site = Site::under_way(Wiring::loopback(4));
+    await_voters(&mut site, 3, &[]);
+    let (paused, pid) = site.etcd_members().remove(0);
+    site.await_notice(&format!("the etcd member on host {paused} does not answer"), |_| {
+        signal(&pid, Signal::STOP)
+    });
+    let voters = await_voters(&mut site, 3, &[paused]);
+    site.survive(3, |site| site.destroy(voters[0]));
+    site.finish();
+}
+
+#[test]
 fn commits_go_on_when_the_machines_of_two_etcd_members_are_destroyed() {
     let mut site = Site::under_way(Wiring::loopback(5));
     site.survive(3, |site| site.etcd_members()[..2].iter().for_each(|&(host, _)| site.destroy(host)));

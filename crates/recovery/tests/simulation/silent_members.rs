@@ -1,0 +1,135 @@
+//! Members of the run's own etcd that run but do not answer, and those that are only slow.
+
+use warpsim_model::Time;
+use warpsim_recovery::{EtcdCluster, HostId};
+
+use crate::machine::Sickness;
+use crate::world::{Setup, World};
+use crate::{SECOND, under_way};
+
+/// A long run, with three hosts in each rack.
+fn run_on(hosts: u32) -> World {
+    let racks = (0..hosts).map(|host| host / 3).collect();
+    under_way(Setup { racks, end: Time(1 << 40), ..Setup::of(0) })
+}
+
+fn etcd(world: &World) -> EtcdCluster {
+    let known = world.machines.iter().filter_map(|machine| machine.disk.memory.etcd(world.hosts_file().id));
+    known.max_by_key(|etcd| (etcd.generation, etcd.version)).unwrap()
+}
+
+fn voters(world: &World) -> Vec<HostId> {
+    etcd(world).voters.iter().map(|voter| voter.host).collect()
+}
+
+fn firewall(world: &mut World, host: HostId) {
+    world.machines[host.index()].sickness = Some(Sickness::EtcdIsFirewalled);
+}
+
+#[test]
+fn a_silent_member_is_replaced_so_that_commits_outlive_the_loss_of_any_rack() {
+    for silence in [firewall, World::pause_etcd_member] {
+        for (voter, rack) in (0..5).flat_map(|voter| (0..3).map(move |rack| (voter, rack))) {
+            let mut world = run_on(9);
+            let silent = voters(&world)[voter];
+            silence(&mut world, silent);
+            world.run_for(30 * SECOND);
+            (0..3).for_each(|index| world.destroy(HostId(rack * 3 + index)));
+            world.run_for(SECOND);
+            assert!(world.commits_within(15 * SECOND), "{silent}, rack {rack}");
+            assert!(world.has_said(&format!("the etcd member on {silent} does not answer")));
+        }
+    }
+}
+
+#[test]
+fn a_paused_member_is_replaced_on_its_own_host_if_there_is_no_other() {
+    let mut world = run_on(3);
+    let before = etcd(&world);
+    world.pause_etcd_member(before.voters[0].host);
+    world.run_for(20 * SECOND);
+    let after = etcd(&world);
+    assert!(after.id == before.id && after.voters.len() == 3 && !after.voters.contains(&before.voters[0]));
+}
+
+#[test]
+fn a_learner_that_never_catches_up_gives_way_to_another() {
+    for good in 0..4 {
+        let mut world = run_on(9);
+        let members = voters(&world);
+        let mut spare = Vec::from_iter(world.hosts().filter(|host| !members.contains(host)));
+        let good = spare.remove(good);
+        spare.into_iter().for_each(|host| firewall(&mut world, host));
+        world.destroy(members[0]);
+        // The three get 20, 40 and 80 s, once the lead has passed to a host that reaches etcd.
+        assert!(world.run_until(180 * SECOND, |world| voters(world).contains(&good)), "{good}");
+    }
+}
+
+#[test]
+fn a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended() {
+    let mut world = run_on(9);
+    let rack = [6, 7, 8].map(HostId);
+    rack.into_iter().for_each(|host| firewall(&mut world, host));
+    world.run_for(30 * SECOND);
+    let before = etcd(&world);
+    assert!(before.voters.len() == 5 && !rack.iter().any(|host| voters(&world).contains(host)));
+    assert!(!world.run_until(600 * SECOND, |world| etcd(world).voters != before.voters));
+    assert!(etcd(&world).version < before.version + 12);
+
+    // The learner that is being tried there does not hold up a replacement.
+    world.destroy(before.voters[0].host);
+    world.run_for(30 * SECOND);
+    assert!(voters(&world).len() == 5 && !etcd(&world).voters.contains(&before.voters[0]));
+
+    world.machines.iter_mut().for_each(|machine| machine.sickness = None);
+    assert!(world.run_until(130 * SECOND, |world| rack.iter().any(|host| voters(world).contains(host))));
+}
+
+#[test]
+fn no_member_is_replaced_while_all_are_slow() {
+    // Some answer just in time, and some just too late.
+    for seconds in [[1, 2, 3, 5, 7], [3, 3, 3, 20, 20], [0, 0, 9, 9, 9], [9, 9, 9, 40, 40]] {
+        let mut world = run_on(9);
+        let before = etcd(&world);
+        for (voter, seconds) in before.voters.iter().zip(seconds) {
+            world.machines[voter.host.index()].etcd_delay = seconds * SECOND;
+        }
+        world.run_for(120 * SECOND);
+        assert_eq!(etcd(&world), before, "{seconds:?}");
+    }
+}
+
+#[test]
+fn a_silent_member_is_found_among_slow_ones() {
+    let mut world = run_on(9);
+    world.machines.iter_mut().for_each(|machine| machine.etcd_delay = 2 * SECOND);
+    let silent = voters(&world)[0];
+    world.pause_etcd_member(silent);
+    assert!(world.run_until(70 * SECOND, |world| !voters(world).contains(&silent)));
+}
+
+#[test]
+fn members_that_stall_in_turn_are_not_replaced_for_ever() {
+    let mut world = run_on(3);
+    let stall_each = |world: &mut World| {
+        for host in (0..3).cycle().take(9) {
+            world.machines[host].etcd_delay = 60 * SECOND;
+            world.run_for(30 * SECOND);
+            world.machines[host].etcd_delay = SECOND / 10;
+        }
+        etcd(world)
+    };
+    assert_eq!(stall_each(&mut world), stall_each(&mut world));
+    assert!(etcd(&world).generation == 1 && voters(&world).len() == 3);
+}
+
+#[test]
+fn a_learner_that_is_slow_to_start_is_promoted_in_the_end() {
+    let mut world = run_on(12);
+    world.etcd_start = 100 * SECOND;
+    let lost = voters(&world)[0];
+    world.destroy(lost);
+    world.run_for(10 * SECOND);
+    assert!(world.run_until(300 * SECOND, |world| voters(world).len() == 5));
+}

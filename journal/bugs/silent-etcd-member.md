@@ -1,0 +1,15 @@
+# An etcd member that was firewalled or paused was never replaced
+
+**How it showed.** Found by an independent tester of the core. On nine hosts in three racks, one member of the run's own etcd fell silent while its host worked on. A minute later it was still a voter.
+Then another rack lost power, and six hosts made no commit again. A learner on such a host was never promoted or dropped either, which held up every later replacement.
+
+**Cause.** A member counted as sound as long as its process existed. Nobody asked it anything.
+
+**Fix.** The leader makes a linearizable read through every voter, a second after the last round has ended. A round counts only if most voters answer within a quarter of its timeout, which grows from 4 to 32 s when they are slow.
+A voter that fails for 12 s of such rounds is removed, right after one of them, and the user is told. A learner gets 20 s of them. Each failure doubles these times for its host, up to 32-fold, and each host whose learner fails
+doubles the next learner's time. Hosts, machines and racks where no member has failed are tried first. When members move to better places, the new one now joins before the old one leaves, since it may never catch up.
+
+**Test.** `silent_members.rs` in the recovery simulation, and `a_paused_member_is_replaced_so_that_commits_outlive_the_loss_of_another`.
+
+**Cost.** Up to five small reads a second, on connections that stay open. While members move, etcd has one voter more for a moment, where it had one fewer. A new leader forgets which hosts have failed.
+A firewalled host that would be a better place is tried again as a learner, in the end every 11 to 27 minutes. A second loss within about 15 s of a member's falling silent can still cost the quorum, and a learner that needs over 640 s is never promoted.
