@@ -236,6 +236,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [An etcd that was left running took back the commits of a later hosts file](bugs/etcd-left-running.md)
 - [With many releases of etcd, no run on several hosts committed](bugs/etcd-speaks-only-tls-1-2.md)
 - [An impossible event that comes twice made a worker panic](bugs/event-that-comes-twice.md)
+- [A removal from etcd whose answer was lost could block all later replacements](bugs/etcd-removal-in-doubt.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A read that failed was taken for a file that is not there](bugs/failed-reads-taken-for-absence.md)
 - [Hosts that were never up together founded no etcd](bugs/founders-never-together.md)

@@ -58,8 +58,8 @@ pub enum Input {
     Proposed(u64, Result<RunState, String>),
     /// Answers [`Action::CheckEtcdMember`] with whether the read succeeded.
     EtcdMemberChecked(u64, bool),
-    /// Answers [`Action::Reconfigure`].
-    Reconfigured(u64, Result<(), String>),
+    /// Answers [`Action::Reconfigure`] with whether etcd has all those voters. If not, it may only have removed members.
+    Reconfigured(u64, Result<bool, String>),
     /// Answers [`Action::RememberEtcd`] once it is synced. At the start, it gives what was remembered.
     EtcdRemembered(EtcdCluster),
     /// This host's etcd member has stopped, or could not start.

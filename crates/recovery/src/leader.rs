@@ -147,7 +147,7 @@ impl Leader {
             (Input::EtcdMemberChecked(request, has_answered), _) => {
                 self.etcd.hear_checked(request, has_answered, cx)
             }
-            (Input::Reconfigured(request, answer), _) => self.etcd.hear_reconfigured(request, answer.is_ok()),
+            (Input::Reconfigured(request, answer), _) => self.etcd.hear_reconfigured(request, answer.ok()),
             _ => {}
         }
     }

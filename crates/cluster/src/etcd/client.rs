@@ -113,7 +113,8 @@ impl Client {
     }
 
     /// Removes the members that are not wanted, promotes the learner that is to vote, and adds the new learner.
-    pub async fn reconfigure(&self, wanted: &EtcdCluster) -> Answer<()> {
+    /// Returns false if it has stopped after the removals, at a voter that etcd does not list.
+    pub async fn reconfigure(&self, wanted: &EtcdCluster) -> Answer<bool> {
         let etcd = self.connect(Some(wanted)).await?;
         let listed = etcd.call(ListMembers {}).await?.members;
         let is = |listed: &Member, member: &EtcdMember| {
@@ -128,7 +129,7 @@ impl Client {
                 (None, true) => {
                     etcd.call(AddMember { peer_url: peer_url(&self.hosts, member), is_learner: true }).await?
                 }
-                (None, false) => return Err("a voter is not listed".into()),
+                (None, false) => return Ok(false),
                 (Some(learner), false) if learner.is_learner => {
                     etcd.call(PromoteMember { id: learner.id }).await?
                 }
@@ -136,7 +137,7 @@ impl Client {
             }
         }
         tracing::info!(?wanted, "etcd has new members");
-        Ok(())
+        Ok(true)
     }
 
     /// Connects to the site's etcd, or else to the first voter of this one.

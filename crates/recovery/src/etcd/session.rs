@@ -268,8 +268,12 @@ impl Session {
         self.health.hear(request, has_answered, cx);
     }
 
-    pub fn hear_reconfigured(&mut self, request: u64, is_done: bool) {
-        let changed = self.changing.take_if(|(sent, _)| *sent == request).filter(|_| is_done);
+    pub fn hear_reconfigured(&mut self, request: u64, has_all_voters: Option<bool>) {
+        // An earlier removal may have been made though its answer was lost. That must not hold up this one.
+        let count = self.cluster.as_ref().map_or(0, |etcd| etcd.members().count());
+        let is_done =
+            |next: &EtcdCluster| has_all_voters.is_some_and(|all| all || next.members().count() < count);
+        let changed = self.changing.take_if(|(sent, _)| *sent == request).filter(|(_, next)| is_done(next));
         if let Some((_, next)) = changed.filter(|(_, next)| next.is_newer_than(self.cluster.as_ref())) {
             (self.cluster, self.next_change) = (Some(next), Duration::ZERO);
         }

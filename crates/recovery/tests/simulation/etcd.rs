@@ -53,8 +53,8 @@ impl World {
                 }
             }
             Request::Reconfigure(id, wanted) => {
-                let is_done = self.reconfigure(from, &wanted).is_some() && !is_answer_lost;
-                (STEP * 5, Input::Reconfigured(id, is_done.then_some(()).ok_or("refused".into())))
+                let answer = self.reconfigure(from, &wanted).filter(|_| !is_answer_lost);
+                (STEP * 5, Input::Reconfigured(id, answer.ok_or("refused".into())))
             }
         };
         self.deliver_after(delay, from, input);
@@ -82,7 +82,8 @@ impl World {
         Some(state)
     }
 
-    fn reconfigure(&mut self, from: HostId, wanted: &EtcdCluster) -> Option<()> {
+    fn reconfigure(&mut self, from: HostId, wanted: &EtcdCluster) -> Option<bool> {
+        let mut has_all_voters = true;
         // Each change is an entry of its own in the log.
         for _ in 0..8 {
             let is_done = self.replicate(from, wanted, |log, running| {
@@ -91,6 +92,13 @@ impl World {
                     log.voters.remove(index);
                 } else if log.learners.iter().any(is_unwanted) {
                     log.learners.clear();
+                } else if wanted
+                    .voters
+                    .iter()
+                    .any(|it| !log.voters.contains(it) && !log.learners.contains(it))
+                {
+                    has_all_voters = false;
+                    return Some(true);
                 } else if let Some(ready) = log.learners.pop_if(|learner| wanted.voters.contains(learner)) {
                     log.voters.push(running.contains(&ready).then_some(ready)?);
                 } else if let Some(new) = wanted.learner.filter(|new| !log.voters.contains(new)) {
@@ -102,7 +110,7 @@ impl World {
                 Some(false)
             })?;
             if is_done {
-                return Some(());
+                return Some(has_all_voters);
             }
         }
         None

@@ -3,6 +3,7 @@
 use warpsim_model::Time;
 use warpsim_recovery::{EtcdCluster, HostId};
 
+use crate::etcd::Request;
 use crate::machine::Sickness;
 use crate::world::{Setup, World};
 use crate::{SECOND, under_way};
@@ -84,6 +85,18 @@ fn a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended() {
 
     world.machines.iter_mut().for_each(|machine| machine.sickness = None);
     assert!(world.run_until(130 * SECOND, |world| rack.iter().any(|host| voters(world).contains(host))));
+}
+
+#[test]
+fn a_removal_whose_answer_is_lost_does_not_hold_up_the_next() {
+    let mut world = run_on(9);
+    let mut wanted = etcd(&world);
+    let (removed, lost) = (wanted.voters.remove(0), wanted.voters[0]);
+    world.serve_etcd(HostId(0), Request::Reconfigure(0, wanted));
+    world.destroy(lost.host);
+    world.run_for(30 * SECOND);
+    let after = etcd(&world).voters;
+    assert!(after.len() == 5 && !after.contains(&removed) && !after.contains(&lost));
 }
 
 #[test]
