@@ -5,6 +5,7 @@ use warpsim_recovery::{EtcdCluster, HostId};
 
 use crate::etcd::Request;
 use crate::machine::Sickness;
+use crate::random::{for_each_seed, keep_running};
 use crate::world::{Setup, World};
 use crate::{SECOND, under_way};
 
@@ -41,6 +42,29 @@ fn a_silent_member_is_replaced_so_that_commits_outlive_the_loss_of_any_rack() {
             assert!(world.has_said(&format!("the etcd member on {silent} does not answer")));
         }
     }
+}
+
+#[test]
+fn no_faults_take_a_commit_back_while_silent_members_are_replaced() {
+    for_each_seed(|world| {
+        world.boot_all();
+        world.run_for(3 * SECOND);
+        for host in world.hosts() {
+            match world.random.below(8) {
+                0 => firewall(world, host),
+                1 => world.pause_etcd_member(host),
+                _ => {}
+            }
+        }
+        // The faults begin about when the first members are removed.
+        let calm = SECOND * 12 + SECOND * world.random.below(50) as u32 / 10;
+        world.run_for(calm);
+        world.suffer(15 * SECOND);
+        world.machines.iter_mut().for_each(|machine| machine.sickness = None);
+        world.heal();
+        let before = world.promises.announced;
+        assert!(keep_running(world, |world| world.promises.announced > before), "commits never resume");
+    });
 }
 
 #[test]
