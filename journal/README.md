@@ -279,3 +279,5 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [The report drew two designs as one curve](bugs/report-merges-two-designs.md)
 - [`--sequential` took `--store` and `--etcd`, and used neither](bugs/sequential-ignores-store-and-etcd.md)
 - [A launcher that was stopped, or that attached, printed commits below a later start's](bugs/launcher-prints-old-lines.md)
+- [A heap for each thread used up `ulimit -v`](bugs/heaps-use-up-the-address-space.md)
+- [Hosts whose names end in a dot never committed](bugs/host-names-that-end-in-a-dot.md)

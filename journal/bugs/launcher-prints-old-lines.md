@@ -5,8 +5,10 @@ It printed 16 to 23 lower `commit` lines. One that attached to former hosts prin
 
 **Cause.** A leader's lease ends where it hands its line to the launcher. The lines then waited in a queue, or were kept for the next launcher.
 
-**Fix.** With a store or the site's etcd, a launcher that has been held up for 2 s drops such lines for 2 s, unless it is stopping for a signal. Hosts keep no commit for a launcher that attaches.
+**Fix.** With a store or the site's etcd, a launcher that has been held up for 2 s drops such lines for 2 s. Hosts keep no commit for a launcher that attaches.
 
 **Test.** `stores::a_launcher_that_was_stopped_prints_no_old_lines`, and `subscribers::tests::and_of_no_commit_that_another_start_may_have_passed`.
 
 **Cost.** With those flags, the first `commit` line after a pause or an attach can come a checkpoint's interval later. Lines that pile up in a stalled `ssh` link are not told from fresh ones.
+
+**Checked independently.** At first a launcher that was stopping for a signal dropped nothing, so `kill %1` still brought 16 old lines: `stores::nor_if_it_is_told_to_end`.

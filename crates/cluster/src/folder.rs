@@ -26,7 +26,7 @@ use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::{Job, start_threads};
 use warpsim_store::{Lock, Store, entries_of, is_absent, own};
-use warpsim_transport::{Hosts, Secret};
+use warpsim_transport::Hosts;
 
 use crate::removal::{INODE, LOCK};
 use crate::{Completion, Error, Place, Tenancy, saved_name, write_atomically};
@@ -78,14 +78,6 @@ impl Folder {
     /// The file of that secret.
     pub fn launchers_secret(out: &Path) -> PathBuf {
         Self::of_launcher(out).join("secret")
-    }
-
-    /// Tells the launcher's folder from any other. Its secret is made with it and lost with it. A copy has the same secret
-    /// but may lack later commits, so the time of that file's last change counts too, which no copy can keep.
-    pub fn launchers_name(out: &Path) -> io::Result<u64> {
-        let file = Self::launchers_secret(out);
-        let (secret, found) = (Secret::read(&file)?, fs::metadata(&file)?);
-        Ok(secret.derive(format!("{}.{}", found.ctime(), found.ctime_nsec()).as_bytes()).public_name())
     }
 
     /// The hosts' folders that can be seen from here.

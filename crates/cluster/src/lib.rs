@@ -37,6 +37,7 @@ mod replication;
 mod results;
 mod rows;
 mod scrub;
+mod seal;
 mod settings;
 mod shared_store;
 mod slow_start;
@@ -59,6 +60,7 @@ pub use publication::{
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use receipts::{JOB, RECEIPTS, is_written, require_outputs, withdraw_output};
 pub use removal::{LOCK, note_removal, note_unmarked_removal, refuse_removed_run};
+pub use seal::Seal;
 pub use settings::{Place, Settings};
 pub use shared_store::existing_store;
 pub use slow_start::say_if_slow;

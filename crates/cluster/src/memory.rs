@@ -11,7 +11,7 @@ use warpsim_model::Time;
 use warpsim_recovery::{Config, EtcdCluster, HostsFile, HostsFiles};
 use warpsim_store::{Store, own, unless_absent};
 
-use crate::{Error, Folder, Place, Settings, write_atomically};
+use crate::{Error, Folder, Place, Seal, Settings, write_atomically};
 
 const FILE: &str = "etcd.json";
 /// The pauses between the tries to read.
@@ -47,7 +47,7 @@ fn hash(value: &impl Serialize) -> u64 {
 
 /// Names the launcher's folder on this disk.
 fn launchers_folder(out: &Path) -> Option<u64> {
-    Folder::launchers_name(out).ok()
+    Seal::of(out).name_of_folder(out).ok()
 }
 
 /// Ports are left out of its name, since a launcher may draw others each time.

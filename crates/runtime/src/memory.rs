@@ -98,8 +98,10 @@ pub fn use_one_heap() {
 }
 
 /// The opposite, whatever `MALLOC_ARENA_MAX` says, so that no thread waits for another's lock to allocate.
+/// Each takes 64 MiB of addresses, so where those are limited only the first few threads get one.
 pub fn use_a_heap_for_each_thread() {
-    limit_heaps(i32::MAX);
+    let is_limited = rustix::process::getrlimit(rustix::process::Resource::As).current.is_some();
+    limit_heaps(if is_limited { 3 } else { i32::MAX });
 }
 
 fn limit_heaps(#[cfg_attr(not(target_env = "gnu"), expect(unused))] most: i32) {

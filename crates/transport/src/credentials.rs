@@ -77,7 +77,10 @@ impl Credentials {
         let mut roots = RootCertStore::empty();
         roots.add(self.authority.der().clone()).expect(WELL_FORMED);
         let roots = Arc::new(roots);
-        let chain = vec![self.certificate(vec![name.into()]).der().clone()];
+        // Hosts ask for the first, since not every name of a machine can be checked against a certificate.
+        let mut names = vec![CERTIFICATE_NAME.into(), name.into()];
+        names.dedup();
+        let chain = vec![self.certificate(names).der().clone()];
         let key = || PrivateKeyDer::Pkcs8(self.key.serialize_der().into());
         let crypto = Arc::new(aws_lc_rs::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), crypto.clone());

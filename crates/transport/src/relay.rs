@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use tokio_rustls::client::TlsStream;
 use warpsim_engine::HostId;
 
+use crate::credentials::CERTIFICATE_NAME;
 use crate::dial::keep_alive;
 use crate::gate::{Admitted, Allowance, Gate, HANDSHAKE_TIMEOUT, QUEUE_LENGTH};
 use crate::{Credentials, Network};
@@ -58,8 +59,8 @@ impl Network {
         port: u16,
         protocols: &[&str],
     ) -> io::Result<TlsStream<TcpStream>> {
-        let host = self.hosts.0.get(peer.index()).ok_or(io::ErrorKind::NotFound)?;
-        let name = host.name.to_string().try_into().map_err(io::Error::other)?;
+        self.hosts.0.get(peer.index()).ok_or(io::ErrorKind::NotFound)?;
+        let name = CERTIFICATE_NAME.try_into().expect("it is a valid name");
         let stream = self.connect(peer, port, CONNECT_TIMEOUT, true).await?;
         stream.set_nodelay(true)?;
         keep_alive(&stream);
@@ -130,5 +131,17 @@ mod tests {
         assert!(call(&ours).await.is_err(), "the rate is not used up");
         let host = Network::new(HostId(0), "127.0.0.1".parse().unwrap(), &ours, Vec::new()).unwrap();
         host.dial_relay(HostId(0), address.port(), &[]).await.expect("the member was turned away");
+    }
+
+    #[tokio::test]
+    async fn a_relay_is_reached_whatever_its_machine_is_called() {
+        let ours = Credentials::derive(&Secret::generate());
+        let host = Network::new(HostId(0), "127.0.0.1".parse().unwrap(), &ours, Vec::new()).unwrap();
+        for name in ["n2.example.org.", "rack1.07"] {
+            let relay = Relay::bind(([127, 0, 0, 1], 0).into()).unwrap();
+            let port = relay.0.local_addr().unwrap().port();
+            relay.spawn(&ours, name, &[], || Ok(UnixStream::pair()?.0));
+            host.dial_relay(HostId(0), port, &[]).await.expect(name);
+        }
     }
 }

@@ -54,6 +54,13 @@ pub(crate) struct Arguments {
     json: bool,
 }
 
+impl Arguments {
+    /// Whether it replays the way to an impossible state, and so watches the handlers.
+    pub fn is_of_bug(&self) -> bool {
+        self.folder.join("diagnostic.json").exists()
+    }
+}
+
 pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
     let job = claim::require_job(out)?;

@@ -68,7 +68,8 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
     };
     // A handler whose stack overflows may hold its heap's lock, and a watchdog in the same process must still report it.
     match &command {
-        Command::Verify(_) | Command::Explain(_) => warpsim_runtime::use_a_heap_for_each_thread(),
+        Command::Verify(_) => warpsim_runtime::use_a_heap_for_each_thread(),
+        Command::Explain(explain) if explain.is_of_bug() => warpsim_runtime::use_a_heap_for_each_thread(),
         Command::Run(run) if run.is_sequential() => warpsim_runtime::use_a_heap_for_each_thread(),
         _ => warpsim_runtime::use_one_heap(),
     }

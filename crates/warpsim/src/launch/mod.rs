@@ -43,7 +43,7 @@ use supervisor::{COMMAND_PLACES, Supervisor};
 use waits::Waits;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
-    Error, Publication, Settings, Source, Status, StatusEvent, refuse_removed_run, say_if_slow,
+    Error, Publication, Seal, Settings, Source, Status, StatusEvent, refuse_removed_run, say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
@@ -112,8 +112,10 @@ pub(crate) fn run(
     let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
     let is_relaunch = directory::secret(out).exists();
-    let mut config = host_config(&fleet, settings, out)?;
-    let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
+    let seal = Seal::of(out);
+    let mut config = host_config(&fleet, settings, out, seal)?;
+    let recorder =
+        (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job, seal)).transpose()?;
     drop(starting);
     let floor = recorder.as_ref().map_or(Time::ZERO, Recorder::synced);
     config.floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.hosts_floor);
@@ -138,7 +140,7 @@ fn note_shortage(wanted: usize) -> bool {
     note_refusal()
 }
 
-fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConfig, Failure> {
+fn host_config(fleet: &Fleet, settings: Settings, out: &Path, seal: Seal) -> Result<HostConfig, Failure> {
     let (mut secret, is_local) = (Secret::generate(), fleet.is_local());
     if !is_local {
         let folder = directory::of_launcher(out);
@@ -150,8 +152,8 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
         warpsim_cluster::require_etcd()?;
     }
-    let folder = (!is_local).then(|| warpsim_cluster::Folder::launchers_name(out)).transpose();
-    let folder = folder.while_(format_args!("reading {}", directory::secret(out).display()))?;
+    let folder = (!is_local).then(|| seal.renew(out).and_then(|()| seal.name_of_folder(out))).transpose();
+    let folder = folder.while_(format_args!("sealing {}", directory::of_launcher(out).display()))?;
     // Hosts of a launch with other flags, or from a copy of the folder, get another secret, so the two never mix.
     let flags = postcard::to_io(&(&settings, &fleet.hosts, folder), blake3::Hasher::new()).map_err(|_| {
         Failure::BadInput(miette::miette!(
@@ -458,7 +460,7 @@ impl<'a> Launcher<'a> {
         }
         let has_time =
             matches!(status, Status::Announcement(Announcement::Commit(_) | Announcement::Resumed(_)));
-        let is_old = has_time && self.is_catching_up() && !self.preemption.wants_checkpoint();
+        let is_old = has_time && self.is_catching_up();
         if is_old || self.is_outdated(source, &status) || self.preemption.withholds(&status) {
             return;
         }

@@ -8,12 +8,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use warpsim_catalog::{Commit, CommitDelta};
-use warpsim_cluster::{Folder, last_recorded, note_removal, saved_name};
+use warpsim_cluster::{Folder, Seal, last_recorded, note_removal, saved_name};
 use warpsim_model::Time;
 use warpsim_recovery::timeouts;
 use warpsim_runtime::Job;
 use warpsim_runtime::start_thread;
-use warpsim_store::{Error, Store, is_absent};
+use warpsim_store::{Error, Store, is_absent, unless_absent};
 
 use crate::failure::{Failure, While};
 use crate::{directory, display, records};
@@ -56,7 +56,7 @@ pub(super) struct Recorder {
 }
 
 impl Recorder {
-    pub fn open(out: &Path, job: &Job) -> Result<Self, Failure> {
+    pub fn open(out: &Path, job: &Job, seal: Seal) -> Result<Self, Failure> {
         let name = saved_name(job);
         let folder = directory::of_launcher(out).join(&name);
         let store = Store::folder(&folder).while_("preparing to record commits")?;
@@ -79,7 +79,9 @@ impl Recorder {
             if is_absent(&directory::secret(&out)) {
                 note_removal(&out).map_err(|error| error.to_string())?;
             }
-            runtime.block_on(store.record(commit)).map_err(|error| error.to_string())
+            runtime.block_on(store.record(commit)).map_err(|error| error.to_string())?;
+            // A folder that has lost its secret is a new one, whatever its seal.
+            unless_absent(seal.renew(&out)).map(drop).map_err(|error| error.to_string())
         };
         let serve = move || {
             let mut next = to_record.recv().ok();

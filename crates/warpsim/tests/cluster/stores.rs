@@ -175,6 +175,16 @@ fn a_host_that_was_left_running_prints_nothing_below_a_later_start_from_its_stor
 /// Its hosts go on, and another start may pass the lines that pile up.
 #[test]
 fn a_launcher_that_was_stopped_prints_no_old_lines() {
+    wake_a_launcher(&[Signal::CONT]);
+}
+
+/// That is what a shell's `kill` sends to a stopped job.
+#[test]
+fn nor_if_it_is_told_to_end() {
+    wake_a_launcher(&[Signal::TERM, Signal::CONT]);
+}
+
+fn wake_a_launcher(signals: &[Signal]) {
     let mut site = with_store(1);
     start_and_pause(&mut site, "run --workers 1 --hosts 1");
     let marked = |site: &Site| {
@@ -189,7 +199,7 @@ fn a_launcher_that_was_stopped_prints_no_old_lines() {
     }
     std::thread::sleep(std::time::Duration::from_secs(3));
     let printed = times(&site, 0, "commit").len();
-    signal(&site.pid(0), Signal::CONT);
+    signals.iter().for_each(|&how| signal(&site.pid(0), how));
     site.await_line("commit", |line| line["time_ps"].as_u64() > old);
     // It may have been stopped just before it wrote one.
     let woken = times(&site, 0, "commit").split_off(printed);

@@ -198,6 +198,25 @@ fn a_run_is_explained_with_the_threads_that_can_be_had() {
     }
 }
 
+/// A heap for each of many threads would take up nearly all of any of these.
+#[test]
+fn many_threads_do_not_use_up_a_limit_on_addresses() {
+    let out = TempDir::new().unwrap();
+    for megabytes in (900..1500).step_by(50) {
+        for words in ["run ../../examples/torus.toml --sequential --out", "explain"] {
+            let mut command = Command::new("prlimit");
+            command.args([&format!("--as={megabytes}000000"), env!("CARGO_BIN_EXE_warpsim")]);
+            let output = command
+                .args(words.split(' '))
+                .arg(out.path())
+                .env("RAYON_NUM_THREADS", "32")
+                .output()
+                .unwrap();
+            assert!(output.status.success(), "{megabytes}: {}", String::from_utf8_lossy(&output.stderr));
+        }
+    }
+}
+
 #[test]
 fn a_signal_ends_the_wait_for_threads() {
     if has_root() {
