@@ -156,7 +156,7 @@ def saturate(
     if out is None:
         out = _own_folder(scenario, "saturations", [messages])
     answer = execute("saturate", _arguments(scenario, out=out, messages=messages, workers=workers))
-    return {key: answer[key] for key in ("load", "low", "high")} | {
+    return {key: answer[key] for key in ("load", "low", "high", "notes")} | {
         "curve": pandas.json_normalize(answer["curve"])
     }
 

@@ -70,6 +70,19 @@ fn and_one_of_over_a_hundred_messages_that_shows_no_trend() {
 }
 
 #[test]
+#[should_panic(expected = "the overload has no warning")]
+fn a_small_job_elsewhere_does_not_hide_an_overloaded_link() {
+    let to = Vec::from_iter((0..128).map(|from| if from == 2 || from == 4 { 0 } else { from ^ 1 }));
+    let stream = format!("{{ kind = 'incast', to = {to:?}, size = '1200B', load = 0.4, messages = 1000 }}");
+    let client = "{ kind = 'rpc', endpoints = { list = [126] }, servers = { list = [127] }, exponent = 0, requests = 100, \
+        think_time = '20us', request_size = '64B', response_size = '64B' }";
+    let study = switch(128).with(STEADY);
+    assert!(study.with(&format!("traffic = [{stream}]")).run().warns_of("saturated"));
+    let outcome = study.with(&format!("traffic = [{stream}, {client}]")).run();
+    assert!(outcome.warns_of("not_steady") || outcome.warns_of("saturated"), "the overload has no warning");
+}
+
+#[test]
 fn a_wait_behind_one_packet_is_no_congestion_that_excuses_a_small_window() {
     let study = Study::whole(
         "seed = 869999

@@ -22,6 +22,7 @@ mod scheduler;
 mod status;
 mod summary;
 mod table;
+mod tail;
 mod validation;
 
 use std::cmp::Reverse;

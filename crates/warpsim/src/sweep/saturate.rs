@@ -125,7 +125,7 @@ impl Search<'_> {
         thread::scope(|scope| {
             for (load, point) in &points {
                 // A run that fails is tried again if the search comes to it, and is reported then.
-                let probe = || _ = self.stream.probe(*load, point, &self.plan.path(point), each);
+                let probe = || _ = self.stream.probe(*load, point, &self.plan, each);
                 _ = thread::Builder::new().spawn_scoped(scope, probe);
             }
         });
@@ -158,7 +158,7 @@ impl Search<'_> {
             return Ok(probe.saturated);
         }
         let point = self.stream.at(load)?;
-        let probe = self.stream.probe(load, &point, &self.plan.path(&point), self.resources_of(&point))?;
+        let probe = self.stream.probe(load, &point, &self.plan, self.resources_of(&point))?;
         print(&if self.json {
             json!({ "type": "probe", "probe": probe }).to_string()
         } else {
@@ -173,7 +173,9 @@ impl Search<'_> {
         self.tried.sort_by(|one, other| one.0.load.total_cmp(&other.0.load));
         let (load, curve) =
             (rounded((low + high) / 2.0), Vec::from_iter(self.tried.iter().map(|(probe, _)| probe)));
-        let mut answer = json!({ "load": load, "low": low, "high": high, "curve": curve });
+        let bounds = curve.iter().filter(|probe| [low, high].contains(&probe.load));
+        let notes = Vec::from_iter(bounds.flat_map(|probe| probe.notes.clone()));
+        let mut answer = json!({ "load": load, "low": low, "high": high, "notes": notes, "curve": curve });
         self.plan
             .points
             .extend(self.tried.into_iter().filter(|(probe, _)| !probe.saturated).map(|(_, point)| point));
@@ -189,8 +191,9 @@ impl Search<'_> {
             (_, 1.0) => format!("It carries every load that was tried, up to {low}."),
             _ => format!("It saturates at a load of about {load}: {low} was carried, and {high} was not."),
         };
+        let notes = String::from_iter(notes.iter().map(|note| format!("note: {note}\n")));
         let text = format!(
-            "\n{finding}\nThe curve is in {}",
+            "\n{finding}\n{notes}The curve is in {}",
             warpsim_store::held::name_of(&self.plan.out.join(FILE)).display()
         );
         print(&if self.json { answer.to_string() } else { text });
@@ -207,7 +210,7 @@ fn describe(probe: &Probe) -> String {
             stop as f64 / 1e6
         ),
         None if probe.saturated => {
-            "saturated  a link is overloaded, messages failed, or the network deadlocked".into()
+            "saturated  a link or a flow is overloaded, messages failed, or the network deadlocked".into()
         }
         None if probe.message_latency_ps["mean"].is_null() => "carried    no latency was measured".into(),
         None => {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs;
 use std::io::Write;
+use std::ops::Range;
 use std::process::{Command, Output, Stdio};
 
 use serde_json::Value;
@@ -69,6 +70,64 @@ fn messages_that_fail_are_not_carried_load() {
         // Bursts overflow the switch a little before the link is full.
         assert!((0.75..1.1).contains(&(low / limit)), "{flags}: {low}, not {limit}");
     }
+}
+
+/// A switch whose endpoints send to their neighbours, except that three send to endpoint 0.
+fn with_a_hot_link(design: &str, others: &str) -> String {
+    let to = Vec::from_iter((0..64).map(|from| if from == 2 || from == 4 { 0 } else { from ^ 1 }));
+    format!(
+        "topology = {{ kind = 'mesh', dimensions = [1], endpoints_per_router = 64 }}
+        links = {{ bandwidth = '100Gbps', latency = {{ endpoint = '200ns' }} }}
+        {design}
+        traffic = [{{ kind = 'incast', to = {to:?}, size = '4KiB', load = 0.1, messages = 10 }}, {others}]"
+    )
+}
+
+/// Returns the answer's notes.
+#[track_caller]
+fn assert_limit(scenario: &str, flags: &str, limit: Range<f64>) -> String {
+    let workdir = study_of(scenario);
+    expect(0, &workdir, "saturate", flags);
+    let answer = json(&workdir, "saturation.json");
+    assert!(limit.contains(&answer["load"].as_f64().unwrap()), "{flags}: {}", answer["load"]);
+    answer["notes"].to_string()
+}
+
+#[test]
+fn a_job_elsewhere_does_not_hide_a_hot_link() {
+    let client = "{ kind = 'rpc', endpoints = { list = [62] }, servers = { list = [63] }, exponent = 0, requests = 1000, \
+        think_time = '20us', request_size = '64B', response_size = '64B' }";
+    let scenario = with_a_hot_link("router = { delay = '300ns', buffer = '64KiB' }", client);
+    assert_limit(&scenario, "--messages 400", 0.31..0.36);
+}
+
+#[test]
+fn a_flow_that_its_window_holds_back_sets_the_limit() {
+    // One flow in each direction crosses the long link, with four packets of 0.33 µs in a round trip of 5.3 µs.
+    let to = Vec::from_iter((0..64).map(|from| {
+        if from == 0 {
+            63
+        } else if from == 62 {
+            1
+        } else {
+            from ^ 1
+        }
+    }));
+    let scenario = format!(
+        "topology = {{ kind = 'mesh', dimensions = [2], endpoints_per_router = 32 }}
+        links = {{ bandwidth = '100Gbps', latency = {{ endpoint = '25ns', local = '2200ns' }} }}
+        router = {{ delay = '100ns', buffer = '256KiB' }}
+        transport.window = '16KiB'
+        traffic = [{{ kind = 'incast', to = {to:?}, size = '4KiB', load = 0.1, messages = 10 }}]"
+    );
+    assert_limit(&scenario, "--messages 400", 0.22..0.28);
+}
+
+#[test]
+fn so_does_a_link_whose_senders_wait_for_timeouts_longer_than_a_run() {
+    let design = "router = { kind = 'ethernet', delay = '300ns' }
+        transport = { kind = 'roce', retransmit_after = '300us' }";
+    assert_limit(&with_a_hot_link(design, ""), "--messages 200", 0.22..0.36);
 }
 
 #[test]
