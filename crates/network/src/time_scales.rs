@@ -1,7 +1,10 @@
 //! The time scales of a network under load, for those who must choose how long to run it.
 
-use warpsim_model::Time;
+use std::ops::Range;
 
+use warpsim_model::{Bytes, Time};
+
+use crate::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::traffic::OfferedLoad;
 use crate::{Network, round_trip};
 
@@ -11,8 +14,31 @@ impl Network {
         self.traffic.first()?.offered_load()
     }
 
+    /// For how long each traffic entry would last if only endpoints' links held it up, and what it offers if it is a stream with a `load`.
+    pub fn entries(&self) -> impl Iterator<Item = (Range<Time>, Option<&OfferedLoad>)> {
+        self.traffic
+            .iter()
+            .map(|pattern| (pattern.volume().start..pattern.volume().end, pattern.offered_load()))
+    }
+
+    /// The last time at which a link goes down or comes up again.
+    pub fn last_link_change(&self) -> Time {
+        let outages = self.faults.outages().flat_map(|(.., outages)| outages);
+        let edges = outages.flat_map(|outage| [outage.start, outage.end]);
+        edges.filter(|&edge| edge != Time::MAX).max().unwrap_or(Time::ZERO)
+    }
+
     /// About the longest round trip while the network is empty.
     pub fn round_trip(&self) -> Time {
         round_trip::longest(self).map_or(Time::ZERO, |(time, ..)| time)
+    }
+
+    /// About the longest that a stream's messages spend outside the network while it is empty.
+    pub fn delay_in_hosts(&self, stream: &OfferedLoad) -> Time {
+        let size = Bytes((stream.bit_picoseconds / BIT_PICOSECONDS_PER_BYTE as f64).ceil() as u64);
+        // If sizes vary, some may be large enough for a handshake.
+        let (_, handshake) = self.host.sending(if stream.burstiness > 1.0 { Bytes(u64::MAX) } else { size });
+        let in_server = self.servers.scale_up.map_or(Time::ZERO, |switch| switch.latency);
+        self.host.sending(size).0 + handshake + in_server
     }
 }

@@ -6,6 +6,7 @@
 mod axis;
 mod beginnings;
 mod child;
+mod conditions;
 mod designs;
 mod flags;
 mod formats;

@@ -174,7 +174,8 @@ impl Search<'_> {
         let (load, curve) =
             (rounded((low + high) / 2.0), Vec::from_iter(self.tried.iter().map(|(probe, _)| probe)));
         let bounds = curve.iter().filter(|probe| [low, high].contains(&probe.load));
-        let notes = Vec::from_iter(bounds.flat_map(|probe| probe.notes.clone()));
+        let mut notes = self.stream.conditions.notes();
+        notes.extend(bounds.flat_map(|probe| probe.notes.clone()));
         let mut answer = json!({ "load": load, "low": low, "high": high, "notes": notes, "curve": curve });
         self.plan
             .points

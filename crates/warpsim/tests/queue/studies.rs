@@ -131,6 +131,49 @@ fn so_does_a_link_whose_senders_wait_for_timeouts_longer_than_a_run() {
 }
 
 #[test]
+fn a_handshake_that_costs_no_throughput_does_not_lower_the_limit() {
+    let pairs =
+        "--messages 400 --set traffic.0={kind='incast',to=[1,0,3,2,5,4,7,6],size='4KiB',load=0.1,messages=1}";
+    assert_limit(SMALL, &format!("{pairs} --set host.rendezvous={{from='1B',delay='200us'}}"), 0.9..1.0);
+}
+
+/// Two endpoints send to each other.
+const PAIR: &str = r#"
+topology = { kind = "mesh", dimensions = [1], endpoints_per_router = 2 }
+links = { bandwidth = "100Gbps", latency = { endpoint = "25ns" } }
+router = { delay = "100ns", buffer = "32KiB" }
+transport.kind = "none"
+traffic = [{ kind = "uniform", messages = 100, size = "4KiB", load = 0.4 }]
+"#;
+
+#[test]
+fn a_second_stream_lasts_as_long_as_the_first() {
+    let second = "--set traffic.1={kind='uniform',size='4KiB',load=0.5,messages=200}";
+    for messages in [1000, 4000] {
+        let notes = assert_limit(PAIR, &format!("{second} --messages {messages}"), 0.45..0.53);
+        assert!(notes.contains("beside traffic 1"), "{notes}");
+    }
+}
+
+#[test]
+fn a_limit_is_that_after_the_last_change_or_is_refused() {
+    let burst =
+        "--messages 2000 --set traffic.1={kind='uniform',size='4KiB',load=1,start='100us',duration='300us'}";
+    let notes = assert_limit(PAIR, burst, 0.93..1.0);
+    assert!(notes.contains("until 700us"), "{notes}");
+    let fault = "--messages 100 --set faults=[{kind='link-down',routers=[0,1],at='10s'}]";
+    let said = String::from_utf8(expect(2, &study_of(SMALL), "saturate", fault).stderr).unwrap();
+    assert!(said.contains("faults: there is a change at 10s"), "{said}");
+}
+
+#[test]
+fn the_answer_says_if_a_job_ended_during_the_runs() {
+    let job = "--messages 1000 --set traffic.1={kind='allreduce',size='1MiB'}";
+    let notes = assert_limit(PAIR, job, 0.0..1.0);
+    assert!(notes.contains("traffic 1 ended"), "{notes}");
+}
+
+#[test]
 fn a_search_whose_scenario_is_edited_between_two_loads_gives_no_answer() {
     let workdir = study_of(SMALL);
     let (reader, mut writer) = std::io::pipe().unwrap();
