@@ -258,6 +258,8 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
 - [Runs that were started separately wait for each other's places (open)](bugs/runs-wait-for-each-others-places.md)
+- [`saturate` missed an overload of a few flows (a plain run's warning is open)](bugs/saturate-misses-a-few-flows.md)
+- [`saturate` took a transient for the limit](bugs/saturate-takes-a-transient-for-the-limit.md)
 - [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [A fat tree that was given as a graph needed five channels](bugs/trees-given-as-graphs.md)
 - [Two of the weakened rules tested nothing](bugs/weakened-rules-that-tested-nothing.md)

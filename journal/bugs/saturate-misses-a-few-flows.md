@@ -1,0 +1,22 @@
+# `saturate` missed an overload of a few flows
+
+**How it showed.** Found by an independent tester of the clients and connectors. Among 128 endpoints it said 0.59 where three share
+a link, if an RPC client ran anywhere or the transport was RoCE without PFC; 0.71 where a window holds two flows to 0.25; and 11% too much under `rccc`.
+
+**Cause.** The backlog may gain a random walk for every source, which hides a few flows. Those were left to the warning `saturated`,
+which needs a link that is never idle, and no job.
+
+**Fix.** The search judges by the slowest message, whatever held it back. If that waited for more than the search's error of the run, the load is
+run twice and four times as long. It is too much if the wait grows both times, by more than that error, and either in proportion or beyond chance.
+Those cases now give 0.340, 0.316, 0.262 and 0.332 for limits of 0.333, at most 0.333, 0.25 and 0.327. No run's result changes.
+
+Three lengths alone would not do: RoCE's timeout of 4 ms is longer than the usual run, and the slowest message took just that at 0.28 and at 0.36.
+So the doubling goes on while one wait is over a quarter of the run, up to 64 times. Beyond that the answer has a note.
+
+**Test.** `a_job_elsewhere_does_not_hide_a_hot_link` and the two after it, in `crates/warpsim/tests/queue/studies.rs`.
+
+**Cost.** A search takes up to four times the processor time, and more with long timeouts. The longer runs stay in `runs/`. `saturation.json` gains `notes`.
+The FIFO switch, the one with virtual output queues and the torus have the answers that they had. Two others fell by under 2%.
+
+**Open.** A plain run with one overloaded link has no warning beside a job, however small. To count only a job that could have filled the link
+would change results, and so the model's version; that was not tried. Test: `a_small_job_elsewhere_does_not_hide_an_overloaded_link`.

@@ -1,0 +1,17 @@
+# `saturate` took a transient for the limit
+
+**How it showed.** Found by an independent tester of the clients and connectors. A handshake of 20 µs, which costs no throughput, lowered the answer
+from 0.99 to 0.25. Beside a second stream of load 0.5 that ended in mid-run it was 0.68, and with a link that is repaired it went by `--messages`.
+
+**Cause.** The least length of a run left out the time that messages spend in hosts. And a load was judged while other traffic and faults came and went.
+
+**Fix.** The least length includes that time. Streams beside the first last as long as it does, and the stops are counted from the last fault, repair, start or burst.
+A change that is too late to wait for is refused. The answer has a note on each of these, and on a job that ended during the runs, whose length can't be known or set.
+The three cases give 0.99, 0.45, and 0.855 at both lengths.
+
+A first try counted from the end of a burst, and said 0.65 for 1: while the burst's messages leave a queue, the stream's take their place. It is now given as long again.
+
+**Test.** `a_handshake_that_costs_no_throughput_does_not_lower_the_limit` and the three after it, in `crates/warpsim/tests/queue/studies.rs`.
+
+**Cost.** Runs are longer by the wait, and carry the other streams throughout. A scenario with a very late fault is refused, where it had the limit without that fault.
+Beside a job that ends, the answer can still depend on `--messages`, as its note says.
