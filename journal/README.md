@@ -247,6 +247,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [After thousands of epochs, a host that came and went could stop every recovery](bugs/long-recoveries-begin-again.md)
 - [Under `rccc`, 50,000 messages that were sent together failed though nothing was dropped](bugs/many-flows-under-rccc.md)
 - [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
+- [An old copy of a launcher's folder took a commit back](bugs/old-copy-of-a-launchers-folder.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
 - [A sequential run hung when a handler's stack overflowed in the allocator](bugs/overflow-in-the-allocator.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
@@ -267,3 +268,11 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A disk that was wiped as the run published left a result without its tables](bugs/wipe-while-publishing.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)
 - [`cpu_s` counted some workers twice](bugs/workers-time-counted-twice.md)
+- [After a rebuild, a run with `--etcd` called a sound model not deterministic](bugs/another-builds-commit-in-etcd.md)
+- [One host with an old disk refused the run's own commit past `--until`](bugs/old-disk-refuses-the-runs-own-commit.md)
+- [A host that sat out, and whose disk then hung, kept the run from ending](bugs/host-that-sits-out-hangs-the-run.md)
+- [A launcher waited in silence for a host that could not die](bugs/launcher-waits-for-a-host-that-cannot-die.md)
+- [With `--store`, the loss of a rack left `--until` without `partial.json`](bugs/lost-rack-fails-until.md)
+- [The report drew two designs as one curve](bugs/report-merges-two-designs.md)
+- [`--sequential` took `--store` and `--etcd`, and used neither](bugs/sequential-ignores-store-and-etcd.md)
+- [A launcher that was stopped, or that attached, printed commits below a later start's](bugs/launcher-prints-old-lines.md)

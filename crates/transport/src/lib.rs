@@ -26,14 +26,14 @@ mod round_trip;
 mod secret;
 mod spare_ports;
 
-pub use credentials::{Credentials, Pem};
+pub use credentials::Credentials;
 pub use dial::DialError;
 pub use gate::PassKey;
 pub use handshake::{Channel, Identity, Mismatch};
 pub use hosts::{Host, HostName, Hosts};
 pub use interface::Interface;
 pub use link::Link;
-pub use listen::BindError;
+pub use listen::{BindError, Port};
 pub use mesh::{FrameSender, LinkFailure, Mesh, PendingLinks};
 pub use messenger::{Delivery, Messenger};
 pub use network::Network;

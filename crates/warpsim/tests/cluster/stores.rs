@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use warpsim_store::Store;
 
-use crate::files::{checkpoint_files_in, flip_a_bit, json_in, pieces_in, whole};
+use crate::files::{checkpoint_files_in, files_in, flip_a_bit, json_in, pieces_in, whole};
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::{Wiring, shell};
 
@@ -172,11 +172,47 @@ fn a_host_that_was_left_running_prints_nothing_below_a_later_start_from_its_stor
     }
 }
 
+/// Its hosts go on, and another start may pass the lines that pile up.
+#[test]
+fn a_launcher_that_was_stopped_prints_no_old_lines() {
+    let mut site = with_store(1);
+    start_and_pause(&mut site, "run --workers 1 --hosts 1");
+    let marked = |site: &Site| {
+        let marks = files_in(&site.path("store"))
+            .into_iter()
+            .filter(|it| it.parent().unwrap().ends_with("announced"));
+        marks.filter_map(|mark| mark.file_name()?.to_str()?.split('-').next()?.parse::<u64>().ok()).max()
+    };
+    let mut old = None;
+    for _ in 0..5 {
+        old = site.wait_until("the hosts commit", |site| Some(marked(site)).filter(|&latest| latest > old));
+    }
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let printed = times(&site, 0, "commit").len();
+    signal(&site.pid(0), Signal::CONT);
+    site.await_line("commit", |line| line["time_ps"].as_u64() > old);
+    // It may have been stopped just before it wrote one.
+    let woken = times(&site, 0, "commit").split_off(printed);
+    assert!(woken.iter().filter(|&&time| Some(time * MICROSECOND) <= old).count() <= 1, "{woken:?}");
+}
+
 #[test]
 fn but_one_with_no_name_stops_at_its_own_until_though_another_has_gone_past_that() {
     let mut site = with_store(1);
     start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 200us"));
     run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 250us"));
+    signal(&site.pid(0), Signal::CONT);
+    assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 200));
+}
+
+/// A mark follows its record, and may be far behind it.
+#[test]
+fn also_if_only_the_others_record_has_gone_past_that() {
+    let mut site = with_store(1);
+    start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 200us"));
+    run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 250us"));
+    let (store, mark) = (site.path("store"), 200 * MICROSECOND - 1);
+    shell(&format!("cd {store:?}/*/*/*/announced && rm * && touch {mark:020}-7"));
     signal(&site.pid(0), Signal::CONT);
     assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 200));
 }
@@ -188,6 +224,15 @@ fn a_sequential_run_goes_no_lower_than_its_folders_last_commit() {
     run(&mut site, 0, "run --sequential --until 10us --keep-checkpoints --checkpoint-at 5us");
     assert!(times(&site, 0, "commit").is_sorted());
     assert_eq!(partial_time(&site, 0), 30);
+}
+
+#[test]
+fn and_announces_none_that_a_store_or_an_etcd_was_to_keep() {
+    let mut site = Site::new(Wiring::loopback(1));
+    for flag in ["--store store", "--etcd http://127.0.0.1:1"] {
+        let words = format!("run --sequential --until 10us {flag}");
+        assert_eq!(run_program(&mut site, WARPSIM.as_ref(), 0, &words), Some(2));
+    }
 }
 
 #[test]
@@ -257,6 +302,21 @@ fn a_launcher_that_has_not_mounted_the_store_writes_the_partial_result() {
     run(&mut site, 1, "run --sequential --until 20us");
     let partial = |machine| fs::read(site.disk(machine).join("partial.json")).unwrap();
     assert_eq!(partial(0), partial(1));
+}
+
+/// Those are the three that would send one of the files if all were up.
+#[test]
+fn so_it_does_if_every_third_host_is_down() {
+    let mut site = Site::new(Wiring::loopback(9));
+    site.flags = "--store /proc/self/cwd/store --until 20us".into();
+    fs::create_dir(site.path("mounted")).unwrap();
+    fs::write(site.path("ssh"), "[ $(($1 % 3)) = 2 ] && exit 255; shift; exec env -C mounted \"$@\"")
+        .unwrap();
+    let mut launcher = Command::new(WARPSIM);
+    launcher.args(["run", SCENARIO, "--workers", "9", "--hosts", "hosts", "--launch", "sh ssh {index}"]);
+    launcher.current_dir(site.path(""));
+    site.spawn(launcher, site.disk(0));
+    assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 20));
 }
 
 #[test]
