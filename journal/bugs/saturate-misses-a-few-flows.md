@@ -13,10 +13,13 @@ Those cases now give 0.340, 0.316, 0.262 and 0.332 for limits of 0.333, at most 
 Three lengths alone would not do: RoCE's timeout of 4 ms is longer than the usual run, and the slowest message took just that at 0.28 and at 0.36.
 So the doubling goes on while one wait is over a quarter of the run, up to 64 times. Beyond that the answer has a note.
 
+Three first tries were wrong. Counting the wait from each run's own fastest message took a draining queue for a growing one. Allowing one random walk for
+each source put Valiant 2.6% too low, and allowing two put a hot link 9% too high. Now two are allowed, for the sources that wait.
+
 **Test.** `a_job_elsewhere_does_not_hide_a_hot_link` and the two after it, in `crates/warpsim/tests/queue/studies.rs`.
 
 **Cost.** A search takes up to four times the processor time, and more with long timeouts. The longer runs stay in `runs/`. `saturation.json` gains `notes`.
-The FIFO switch, the one with virtual output queues and the torus have the answers that they had. Two others fell by under 2%.
+The FIFO switch and the dragonfly under Valiant have the answers that they had.
 
 **Open.** A plain run with one overloaded link has no warning beside a job, however small. To count only a job that could have filled the link
 would change results, and so the model's version; that was not tried. Test: `a_small_job_elsewhere_does_not_hide_an_overloaded_link`.

@@ -12,6 +12,8 @@ The three cases give 0.99, 0.45, and 0.855 at both lengths.
 A first try counted from the end of a burst, and said 0.65 for 1: while the burst's messages leave a queue, the stream's take their place. It is now given as long again.
 
 **Test.** `a_handshake_that_costs_no_throughput_does_not_lower_the_limit` and the three after it, in `crates/warpsim/tests/queue/studies.rs`.
+`a_search_takes_no_overload_for_a_load_that_is_carried_and_leaves_no_run_out` relied on this bug: its light loads were carried only because their runs outlasted
+an overloaded second stream. That stream is now overloaded only beside a heavy first one. The assertions are the same.
 
 **Cost.** Runs are longer by the wait, and carry the other streams throughout. A scenario with a very late fault is refused, where it had the limit without that fault.
 Beside a job that ends, the answer can still depend on `--messages`, as its note says.

@@ -16,9 +16,10 @@ const IN_PROPORTION: f64 = 3.0;
 pub(super) struct Tail {
     /// Of the run.
     pub length: f64,
-    /// How much longer that message took than the fastest.
+    /// How much longer that message took than the fastest of the first run.
     pub wait: f64,
-    /// What the unluckiest source would wait by chance, if all were at their very limit.
+    /// What the unluckiest source would wait by chance, if all that wait were at their very limit. Half of it comes
+    /// after the run's first quarter.
     pub chance: f64,
 }
 
@@ -38,7 +39,7 @@ pub(super) fn is_overloaded(runs: &[Tail], error: f64) -> Option<bool> {
     let may_grow = match runs {
         [.., early, middle, _] => {
             let is_beyond_chance =
-                last.wait > IN_PROPORTION * early.wait || last.wait - early.wait > last.chance - early.chance;
+                last.wait > IN_PROPORTION * early.wait || last.wait - early.wait > last.chance / 2.0;
             if steps(early, middle) && steps(middle, last) && rises(early, last, error) && is_beyond_chance {
                 return Some(true);
             }
@@ -48,5 +49,6 @@ pub(super) fn is_overloaded(runs: &[Tail], error: f64) -> Option<bool> {
         _ => last.wait > error * last.length,
     };
     let can_outlast_it = last.wait < LONGEST_SHARE * LONGEST_STRETCH * first.length;
-    (!may_grow && !(last.is_too_short() && can_outlast_it)).then_some(false)
+    let needs_another = may_grow || last.is_too_short() && can_outlast_it;
+    (!needs_another).then_some(false)
 }

@@ -3,9 +3,9 @@
 use crate::desk::{Desk, Finished};
 use crate::failing_writes::{call_with_fault, desk};
 
-/// Ends the list of traffic. Only a run's warning tells of this overload, since the stream keeps clear of it.
-const BESIDE_AN_INCAST: &str = r#"0.4, endpoints = { count = 2 } },
-    { kind = "incast", to = [7], duration = "50us", size = "4KiB", load = 0.9, endpoints = { first = 5, count = 3 } }]"#;
+/// Ends the list of traffic. Only a run's warning tells of this overload, since the stream goes first in it.
+const BESIDE_AN_INCAST: &str = r#"0.4, class = 1, endpoints = { list = [0, 7] } },
+    { kind = "incast", to = [7], duration = "50us", size = "4KiB", load = 0.45, endpoints = { first = 5, count = 3 } }]"#;
 
 /// Gives a command once for each such call that it makes, after `reset`.
 fn with_each_fault(
