@@ -1,5 +1,6 @@
 //! What warpsim asks of etcd. A run has one key, whose value is its [`RunState`] in JSON.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -14,6 +15,9 @@ use super::proxy::peer_url;
 use super::site::Site;
 use crate::{Error, Settings, build_hash};
 
+/// How many connections are kept for checks: one for each voter that the run's own etcd can have.
+const CHECKED_MEMBERS: usize = 6;
+
 pub struct Client {
     key: String,
     hosts: Hosts,
@@ -23,6 +27,8 @@ pub struct Client {
     network: Option<Arc<Network>>,
     /// The last connection, unless a request has failed since: it may be dead, or its token may have expired.
     connection: Mutex<Option<Connection>>,
+    /// The connections on which checks have last succeeded. They are apart, so that a check never costs a commit its own.
+    checked: Mutex<VecDeque<(EtcdMember, Connection)>>,
     /// Which of the site's members to ask. It moves on when a request fails.
     turn: AtomicUsize,
 }
@@ -36,6 +42,7 @@ impl Client {
             site: (!settings.etcd.is_empty()).then(|| Site::new(&settings.etcd)).transpose()?,
             network,
             connection: Mutex::default(),
+            checked: Mutex::default(),
             turn: AtomicUsize::new(0),
         })
     }
@@ -78,8 +85,31 @@ impl Client {
         }
     }
 
+    /// Whether a linearizable read through this member succeeds in time.
+    pub async fn check(&self, member: &EtcdMember, limit: Duration) -> bool {
+        let checked = || self.checked.lock().unwrap_or_else(PoisonError::into_inner);
+        let kept = {
+            let mut checked = checked();
+            checked.iter().position(|(to, _)| to == member).and_then(|index| checked.remove(index))
+        };
+        let read = async {
+            let etcd = match kept.filter(|(_, open)| open.leads_to(&client_url(&self.hosts, member))) {
+                Some((_, open)) => open,
+                None => self.dial(member).await?,
+            };
+            // This key has no value, whereas the run's may have a large one.
+            etcd.call(Range { key: format!("{}/check", self.key) }).await.map(|_| etcd)
+        };
+        let Ok(Ok(etcd)) = tokio::time::timeout(limit, read).await else { return false };
+        let mut checked = checked();
+        checked.push_front((*member, etcd));
+        checked.truncate(CHECKED_MEMBERS);
+        true
+    }
+
     /// Removes the members that are not wanted, promotes the learner that is to vote, and adds the new learner.
-    pub async fn reconfigure(&self, wanted: &EtcdCluster) -> Answer<()> {
+    /// Returns false if it has stopped after the removals, at a voter that etcd does not list.
+    pub async fn reconfigure(&self, wanted: &EtcdCluster) -> Answer<bool> {
         let etcd = self.connect(Some(wanted)).await?;
         let listed = etcd.call(ListMembers {}).await?.members;
         let is = |listed: &Member, member: &EtcdMember| {
@@ -92,7 +122,7 @@ impl Client {
         for member in wanted.members() {
             match (listed.iter().find(|listed| is(listed, member)), wanted.learner == Some(*member)) {
                 (None, true) => etcd.call(AddMember { peer_url: peer_url(member), is_learner: true }).await?,
-                (None, false) => return Err("a voter is not listed".into()),
+                (None, false) => return Ok(false),
                 (Some(learner), false) if learner.is_learner => {
                     etcd.call(PromoteMember { id: learner.id }).await?
                 }
@@ -100,35 +130,35 @@ impl Client {
             }
         }
         tracing::info!(?wanted, "etcd has new members");
-        Ok(())
+        Ok(true)
     }
 
     /// Connects to the site's etcd, or else to the first voter of this one.
     async fn connect(&self, cluster: Option<&EtcdCluster>) -> Answer<Connection> {
         let kept = |url: &str| self.last_connection().clone().filter(|open| open.leads_to(url));
-        let connection =
-            match (&self.site, cluster.and_then(|it| it.voters.first()).zip(self.network.as_ref())) {
-                (Some(site), _) => {
-                    let url = &site.urls[self.turn.load(Relaxed) % site.urls.len()];
-                    if let Some(open) = kept(url) {
-                        return Ok(open);
-                    }
-                    Connection::open(site.http(), url, site.login.clone()).await?
+        let connection = match (&self.site, cluster.and_then(|it| it.voters.first())) {
+            (Some(site), _) => {
+                let url = &site.urls[self.turn.load(Relaxed) % site.urls.len()];
+                if let Some(open) = kept(url) {
+                    return Ok(open);
                 }
-                (None, Some((member, network))) => {
-                    let url = client_url(&self.hosts, member);
-                    if let Some(open) = kept(&url) {
-                        return Ok(open);
-                    }
-                    Connection::over(
-                        network.dial_relay(member.host, member.ports.client, &["h2"]).await?,
-                        &url,
-                    )
-                    .await?
+                Connection::open(site.http(), url, site.login.clone()).await?
+            }
+            (None, Some(member)) => {
+                if let Some(open) = kept(&client_url(&self.hosts, member)) {
+                    return Ok(open);
                 }
-                (None, None) => return Err("it has no members".into()),
-            };
+                self.dial(member).await?
+            }
+            (None, None) => return Err("it has no members".into()),
+        };
         Ok(self.last_connection().insert(connection).clone())
+    }
+
+    async fn dial(&self, member: &EtcdMember) -> Answer<Connection> {
+        let network = self.network.as_ref().ok_or("it has no members")?;
+        let stream = network.dial_relay(member.host, member.ports.client, &["h2"]).await?;
+        Connection::over(stream, &client_url(&self.hosts, member)).await
     }
 
     fn last_connection(&self) -> MutexGuard<'_, Option<Connection>> {
