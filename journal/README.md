@@ -262,6 +262,8 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A flipped bit in a scratch file gave a wrong table](bugs/scratch-files-have-no-checksum.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
+- [`saturate` missed an overload of a few flows (a plain run's warning is open)](bugs/saturate-misses-a-few-flows.md)
+- [`saturate` took a transient for the limit](bugs/saturate-takes-a-transient-for-the-limit.md)
 - [Runs that were started separately waited for each other's places](bugs/runs-wait-for-each-others-places.md)
 - [An etcd member that was firewalled or paused was never replaced](bugs/silent-etcd-member.md)
 - [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)

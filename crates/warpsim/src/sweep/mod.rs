@@ -6,6 +6,7 @@
 mod axis;
 mod beginnings;
 mod child;
+mod conditions;
 mod designs;
 mod flags;
 mod formats;
@@ -22,6 +23,7 @@ mod scheduler;
 mod status;
 mod summary;
 mod table;
+mod tail;
 mod validation;
 
 use std::cmp::Reverse;
