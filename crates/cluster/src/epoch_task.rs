@@ -58,6 +58,12 @@ impl EpochTask {
             tracing::warn!(?failure);
             work.context.tell(Input::Failed(epoch, failure));
             // The links stay up until the leader has heard why, or peers would blame each other.
+            while let Some(ended) = work.subtasks.join_next().await {
+                // With every broken link, the leader can find many sick hosts at once.
+                if let Ok(Err(failure @ Failure::Unreachable(_))) = ended {
+                    work.context.tell(Input::Failed(epoch, failure));
+                }
+            }
             std::future::pending().await
         });
         Self { plan, checkpoint_wanted, task }

@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange};
 use warpsim_model::Time;
-use warpsim_recovery::{Failure, Mark, Marks, Plan, timeouts};
+use warpsim_recovery::{Failure, Input, Mark, Marks, Plan, timeouts};
 use warpsim_runtime::Job;
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
@@ -118,15 +118,22 @@ pub(crate) async fn confirm(
     }
     let began = Instant::now();
     loop {
-        match look_for(context, store, plan, commit).await {
-            Err(Failure::Unshared(_)) if began.elapsed() < timeouts::STORE_LAG => {}
+        let is_last_look = began.elapsed() >= timeouts::STORE_LAG;
+        match look_for(context, store, plan, commit, is_last_look).await {
+            Err(Failure::Unshared(_)) if !is_last_look => {}
             found => return found,
         }
         sleep(timeouts::STORE_BACKOFF[0]).await;
     }
 }
 
-async fn look_for(context: &Context, store: &Store, plan: &Plan, commit: &Commit) -> Result<(), Failure> {
+async fn look_for(
+    context: &Context,
+    store: &Store,
+    plan: &Plan,
+    commit: &Commit,
+    is_last_look: bool,
+) -> Result<(), Failure> {
     let files = persist(context, || store.checkpoint_files()).await.map_err(|error| context.fail(error))?;
     let files = files.iter().filter(|file| file.checkpoint == commit.checkpoint);
     let (ranks, writers) = (BTreeSet::from_iter(files.map(|file| file.rank)), plan.working().zip(0..));
@@ -138,7 +145,13 @@ async fn look_for(context: &Context, store: &Store, plan: &Plan, commit: &Commit
             return Err(Failure::Transient("a checkpoint has vanished from the shared store".into()));
         }
         [_, _, ..] if unseen.len() == others => return Err(Failure::Unshared(context.me)),
-        [writer, ..] => return Err(Failure::Unshared(writer)),
+        [writer, ..] => {
+            // With every such writer, the leader can leave them all out at once.
+            for &writer in unseen.iter().filter(|_| is_last_look) {
+                context.tell(Input::Failed(plan.epoch, Failure::Unshared(writer)));
+            }
+            return Err(Failure::Unshared(writer));
+        }
     }
     if !commit.rows.is_empty() {
         let pieces = persist(context, || store.pieces()).await.map_err(|error| context.fail(error))?;

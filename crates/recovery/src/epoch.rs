@@ -65,6 +65,8 @@ pub(crate) struct Epoch {
     pub cost: Option<Duration>,
     slowdown: SlowdownMeter,
     pub migration: Option<Migration>,
+    /// Its first failure, and until when the leader waits to hear of more.
+    pub failure: Option<(HostId, Failure, Duration)>,
     pub slow_hosts: SlowHostDetector,
     pub balancer: Balancer,
     /// Whether the user has been told that fewer hosts would be quicker.
@@ -106,6 +108,7 @@ impl Epoch {
             slow_hosts: SlowHostDetector::default(),
             balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
             has_advised: false,
+            failure: None,
             encoded_plan: Encoded::new(plan.epoch.0, &plan),
             may_begin: false,
             plan: Arc::new(plan),
@@ -154,6 +157,17 @@ impl Epoch {
             }
         }
         Ok((works.len() == self.plan.members.len()).then_some(works))
+    }
+
+    /// The members that have reported a failure.
+    pub fn failures<'f>(&self, followers: &'f Followers) -> Vec<(HostId, &'f Failure, &'f Work)> {
+        let failure = |member: &Member| match &followers.get(&member.host)?.status.activity {
+            Activity::Working(epoch, work) if *epoch == self.plan.epoch => {
+                Some((member.host, work.failure.as_ref()?, work))
+            }
+            _ => None,
+        };
+        self.plan.members.iter().filter_map(failure).collect()
     }
 
     /// The measurements of the working members, all of which must be followers.

@@ -23,6 +23,13 @@ struct Record {
     until: Duration,
     /// The epoch that it made fail, if that was the last offence.
     blamed_for: Option<EpochId>,
+    /// The term that it has been given since the last checkpoint. It begins again whenever an epoch is blamed on any
+    /// host, or sick hosts might return as fast as others are found.
+    term: Option<Duration>,
+    /// Whether its quarantine rests on commits not needing it.
+    is_dispensable: bool,
+    /// How many such quarantines it has served to their end.
+    served: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,7 +41,7 @@ pub(crate) enum Penalty {
 }
 
 /// A host, and its incarnation.
-type Offender = (HostId, u64);
+pub(crate) type Offender = (HostId, u64);
 
 /// The most hosts that can be singled out. If more than this are slow, the cause is common to all, and evicting them
 /// would not help.
@@ -67,8 +74,10 @@ impl Evictions {
     /// Ends the penalties that are over, and forgets old offences.
     pub fn expire(&mut self, age: Duration, incarnation_of: impl Fn(HostId) -> Option<u64>) {
         self.0.retain(|host, record| {
-            record.penalty.take_if(|_| age >= record.until);
-            age.saturating_sub(record.until) < timeouts::EVICTION
+            if record.penalty.take_if(|_| age >= record.until).is_some() && record.is_dispensable {
+                record.served = record.served.saturating_add(record.term.is_none().into());
+            }
+            (record.term.is_some() || age.saturating_sub(record.until) < timeouts::EVICTION)
                 && incarnation_of(*host).is_none_or(|incarnation| incarnation == record.incarnation)
         });
     }
@@ -76,8 +85,9 @@ impl Evictions {
     /// Returns the host's record, with one more offence.
     fn offend(&mut self, (host, incarnation): Offender, age: Duration) -> &mut Record {
         let record = self.0.entry(host).or_default();
-        let offences = if record.incarnation == incarnation { record.offences.saturating_add(1) } else { 1 };
-        *record = Record { incarnation, offences, penalty: None, until: age, blamed_for: None };
+        let last = if record.incarnation == incarnation { *record } else { Record::default() };
+        let offences = last.offences.saturating_add(1);
+        *record = Record { incarnation, offences, until: age, served: last.served, ..Record::default() };
         record
     }
 
@@ -120,43 +130,75 @@ impl Evictions {
         }
     }
 
-    /// Notes that one of these hosts has made the epoch fail. Returns the one that has offended most.
-    pub fn blame(
-        &mut self,
-        suspects: impl Iterator<Item = Offender>,
-        epoch: EpochId,
-        age: Duration,
-    ) -> Option<HostId> {
-        let offences = suspects.map(|suspect| {
-            let record = self.offend(suspect, age);
-            record.blamed_for = Some(epoch);
-            (record.offences, suspect.0)
-        });
-        offences.max_by_key(|(count, _)| *count).map(|(_, host)| host)
+    /// Notes that some of these hosts have made the epoch fail. Those that were left out before it stay out.
+    pub fn blame(&mut self, suspects: impl Iterator<Item = Offender>, epoch: EpochId, age: Duration) {
+        suspects.for_each(|suspect| self.offend(suspect, age).blamed_for = Some(epoch));
+        for record in self.0.values_mut() {
+            if let Some(term) = record.term {
+                (record.penalty, record.until) = (Some(Penalty::Quarantined), age.saturating_add(term));
+            }
+        }
+    }
+
+    /// The hosts that are left can work together, so from now on terms run out.
+    pub fn note_checkpoint(&mut self) {
+        self.0.values_mut().for_each(|record| record.term = None);
     }
 
     /// Quarantines a host that has just been blamed for a file that hung. It stays out for as long as the run has `waited`
     /// for it, so that work goes on for half of the time even if all its files hang.
-    pub fn quarantine_after_hang(&mut self, host: HostId, waited: Duration) {
-        self.0.entry(host).and_modify(|record| record.punish(Penalty::Quarantined, waited, 0));
+    pub fn quarantine_after_hang(&mut self, host: HostId, waited: Duration, age: Duration) {
+        self.0.entry(host).and_modify(|record| record.sentence(waited, false, age));
     }
 
-    /// Quarantines a host that has just been blamed, if two epochs `in_a_row` have failed or this is its third offence
-    /// of late. Each try with it may cost seconds, so it gets the longest term.
+    /// Quarantines a host that is to blame, if two epochs `in_a_row` have failed or it keeps offending. Each try with
+    /// it may cost seconds, so it gets a long term, and twice that the next time.
     ///
     /// If commits need the host, they stop for as long as it is out. It then takes three failures, and terms begin short.
-    pub fn consider_quarantine(&mut self, host: HostId, in_a_row: u32, do_commits_need_it: bool) {
-        let Some(record) = self.0.get_mut(&host) else { return };
+    pub fn consider_quarantine(
+        &mut self,
+        (host, incarnation): Offender,
+        in_a_row: u32,
+        do_commits_need_it: bool,
+        age: Duration,
+    ) {
+        let record = self.0.entry(host).or_insert(Record {
+            incarnation,
+            offences: 1,
+            until: age,
+            ..Record::default()
+        });
         if do_commits_need_it && in_a_row > 2 {
             record.offences = record.offences.saturating_sub(1).max(1);
-            record.punish(Penalty::Quarantined, timeouts::QUARANTINE, 3);
-        } else if !do_commits_need_it && (in_a_row > 1 || record.offences > 2) {
-            record.punish(Penalty::Quarantined, timeouts::QUARANTINE * 8, 0);
+            record.sentence(timeouts::QUARANTINE * (1 << (record.offences - 1).min(3)), false, age);
+        } else if !do_commits_need_it && (in_a_row > 1 || record.offences > 2 || record.served > 0) {
+            record.sentence(timeouts::QUARANTINE * (8 << record.served.min(3)), true, age);
+        }
+    }
+
+    pub fn is_quarantined(&self, host: HostId) -> bool {
+        self.penalty(host) == Some(Penalty::Quarantined)
+    }
+
+    /// Whether the host is quarantined on the understanding that commits can do without it.
+    pub fn is_dispensable(&self, host: HostId) -> bool {
+        self.is_quarantined(host) && self.0[&host].is_dispensable
+    }
+
+    /// Ends a host's quarantine early. Its offences are remembered.
+    pub fn release(&mut self, host: HostId, age: Duration) {
+        if let Some(record) = self.0.get_mut(&host).filter(|it| it.penalty == Some(Penalty::Quarantined)) {
+            (record.penalty, record.term, record.until) = (None, None, age);
         }
     }
 }
 
 impl Record {
+    fn sentence(&mut self, term: Duration, is_dispensable: bool, age: Duration) {
+        (self.penalty, self.until) = (Some(Penalty::Quarantined), age.saturating_add(term));
+        (self.term, self.is_dispensable) = (Some(term), is_dispensable);
+    }
+
     fn punish(&mut self, penalty: Penalty, first_term: Duration, most_doublings: u32) {
         let term = first_term * (1 << (self.offences - 1).min(most_doublings));
         (self.penalty, self.until) = (Some(penalty), self.until.saturating_add(term));

@@ -7,7 +7,7 @@ use warpsim_model::Time;
 
 use crate::{HostId, Plan};
 
-/// How many crashes with no checkpoint between them end the run. One host alone is quarantined before that.
+/// How many crashes with no checkpoint between them end the run, beyond one for each host that is quarantined.
 const CRASH_LIMIT: u32 = 5;
 /// How many killed workers end the run. Without a limit, machines that are short of memory would kill them for ever.
 const KILL_LIMIT: u32 = 100;
@@ -46,6 +46,20 @@ pub enum Failure {
     ShortOfProcesses(String),
 }
 
+impl Failure {
+    /// Whether it counts against a host the first time. Others may be chance, or nobody's fault.
+    pub(crate) fn is_sign_of_sickness(&self) -> bool {
+        matches!(
+            self,
+            Self::Crashed(_)
+                | Self::Unreachable(_)
+                | Self::Unshared(_)
+                | Self::Hung(..)
+                | Self::ShortOfProcesses(_)
+        )
+    }
+}
+
 /// The failures since the last checkpoint. Heartbeats carry it, since a leader that is to blame is replaced.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FailureCounts {
@@ -71,12 +85,14 @@ impl FailurePolicy {
         Self { runaway: None, speculative_runaways: 0, failure_counts }
     }
 
-    /// Returns what to tell the user and the hosts that may be to blame, or else why the run must end.
+    /// Returns what to tell the user and the hosts that may be to blame, or else why the run must end. So many
+    /// crashes and kills are `excused`, since they may have been those of sick hosts that are now left out.
     pub fn examine(
         &mut self,
         plan: &Plan,
         host: HostId,
         failure: Failure,
+        excused: u32,
     ) -> Result<(String, Vec<HostId>), String> {
         let FailureCounts { failures, crashes, kills, .. } = &mut self.failure_counts;
         *failures = failures.saturating_add(1);
@@ -86,10 +102,10 @@ impl FailurePolicy {
             |hosts: &[HostId]| if *failures >= CHANCE_LIMIT { hosts.to_vec() } else { Vec::new() };
         match failure {
             Failure::Fatal(why) => Err(why),
-            Failure::Crashed(why) if *crashes >= CRASH_LIMIT => {
+            Failure::Crashed(why) if *crashes >= CRASH_LIMIT + excused => {
                 Err(format!("workers have failed {crashes} times running, last on {host}: {why}"))
             }
-            Failure::Killed(why) if *kills >= KILL_LIMIT => {
+            Failure::Killed(why) if *kills >= KILL_LIMIT + excused => {
                 Err(format!("{host}: {why}, again and again; is memory short?"))
             }
             Failure::Runaway { time, why }

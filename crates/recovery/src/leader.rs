@@ -1,5 +1,7 @@
 //! The leader: it keeps track of its followers, and meets every failure with a view change.
 
+use std::collections::BTreeSet;
+use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +11,7 @@ use warpsim_model::Time;
 use crate::context::Context;
 use crate::epoch::{Epoch, Migration};
 use crate::etcd::Session;
-use crate::eviction::{Evictions, Penalty, max_outliers};
+use crate::eviction::{Evictions, Offender, max_outliers};
 use crate::failure_policy::{FailureCounts, FailurePolicy};
 use crate::followers::{Follower, Followers};
 use crate::lapses::Lapses;
@@ -17,14 +19,19 @@ use crate::message::{Activity, Claim, Heartbeat, Orders, Stage, Status};
 use crate::parts::Assembly;
 use crate::reach::Answers;
 use crate::store_lease::StoreLease;
+use crate::suspects::Suspects;
 use crate::view_change::ViewChange;
 use crate::waiting::WaitNotice;
 use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, Proposal, timeouts};
+
+/// After this many epochs in a row have been blamed on hosts, all suspects are left out even if commits then stop.
+const MOST_TRIES: u32 = 4;
 
 pub(crate) struct Leader {
     pub followers: Followers,
     pub answers: Answers,
     pub evictions: Evictions,
+    suspects: Suspects,
     is_experienced: bool,
     lapses: Lapses,
     phase: Phase,
@@ -50,6 +57,7 @@ impl Leader {
             followers: Followers::new(),
             answers: Answers::default(),
             evictions,
+            suspects: Suspects::default(),
             is_experienced: cx.me.plan.is_some() || cx.me.is_most_stretched(),
             lapses: Lapses::default(),
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
@@ -213,6 +221,7 @@ impl Leader {
         };
         self.wait_notice.update(wait, cx);
         self.answers.review(cx);
+        self.release_needed_hosts(cx);
         let why = if self.etcd.fails_only_here(&self.followers) {
             "it can't reach etcd"
         } else if let Some(wronged) = self.lapses.due_to_leader(cx.now, cx.config) {
@@ -224,6 +233,22 @@ impl Leader {
         if !self.evictions.contains(me) {
             cx.out.announce(self.evictions.evict((me, cx.config.incarnation), why, cx.out.age));
             self.change_view(true, cx);
+        }
+    }
+
+    /// Ends the long quarantines if commits have come to need those hosts. A new leader first lets the others find it.
+    fn release_needed_hosts(&mut self, cx: &Context) {
+        let has_led_for = self.followers.get(&cx.config.me).map(|me| cx.now - me.arrived);
+        if !matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable)
+            || has_led_for < Some(timeouts::suspicion(cx.config.host_count()) * 2)
+        {
+            return;
+        }
+        let hosts = || self.followers.keys().copied();
+        let free = || hosts().filter(|&host| !self.evictions.is_quarantined(host));
+        let dispensable = Vec::from_iter(hosts().filter(|&host| self.evictions.is_dispensable(host)));
+        if !cx.config.can_commit(free()) && cx.config.can_commit(free().chain(dispensable.iter().copied())) {
+            dispensable.into_iter().for_each(|host| self.evictions.release(host, cx.out.age));
         }
     }
 
@@ -301,10 +326,25 @@ impl Leader {
     fn supervise(&mut self, is_review: bool, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &mut self.phase else { return Ok(()) };
         epoch.note_receipts(&self.followers);
+        if epoch.failure.is_some() {
+            return self.recover(cx);
+        }
         match epoch.works(&self.followers) {
-            Err((host, failure)) => return self.recover(host, failure, cx),
+            Err((host, failure)) => {
+                // Once failures recur, several hosts may be sick, and one epoch is to show them all.
+                let recurs =
+                    self.policy.failure_counts.blamed > 0 || self.evictions.leadership_penalty(host).1 > 0;
+                let may_be_many = recurs && failure.is_sign_of_sickness() && epoch.plan.members.len() > 4;
+                let wait = timeouts::suspicion(cx.config.host_count()) * u32::from(may_be_many);
+                epoch.failure = Some((host, failure, cx.now + wait));
+                return self.recover(cx);
+            }
             Ok(Some(works)) if epoch.advance(cx.now, &works, &self.followers).map_err(Ending::Failed)? => {
                 self.policy.failure_counts = FailureCounts::default();
+                self.evictions.note_checkpoint();
+                if epoch.is_durable {
+                    self.suspects = Suspects::default();
+                }
                 // Others may have committed while a lost checkpoint was computed again, so ask etcd once more.
                 if epoch.recorded_time() == epoch.plan.lost() && !epoch.plan.has_every_record(cx.config) {
                     (epoch.is_up_to_date, self.etcd.state) = (false, None);
@@ -325,30 +365,77 @@ impl Leader {
         self.consider_leaving(cx)
     }
 
-    fn recover(&mut self, host: HostId, failure: Failure, cx: &mut Context) -> Result<(), Ending> {
+    /// Ends an epoch that has failed, once the other members have had time to report.
+    fn recover(&mut self, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
-        let hang = if let Failure::Hung(_, waited, _) = failure { Some(waited) } else { None };
-        let (why, suspects) = self.policy.examine(&epoch.plan, host, failure).map_err(Ending::Failed)?;
+        let Some((host, failure, _)) = epoch.failure.clone().filter(|&(.., due)| cx.now >= due) else {
+            return Ok(());
+        };
+        let (id, hosts) = (epoch.plan.epoch, cx.config.host_count());
+        let excused = cx.config.hosts().filter(|&host| self.evictions.is_quarantined(host)).count();
+        let excused = excused.min((hosts - 1) / 2) as u32;
+        let (why, first) =
+            self.policy.examine(&epoch.plan, host, failure.clone(), excused).map_err(Ending::Failed)?;
         // Nobody is blamed if this host is alone, or if a suspect has fallen silent, since that already explains the
         // failure.
-        if self.followers.len() > 1 && suspects.iter().all(|suspect| self.followers.contains_key(suspect)) {
-            let suspects = suspects.into_iter().map(|host| (host, self.followers[&host].incarnation));
-            if let Some(worst) = self.evictions.blame(suspects, epoch.plan.epoch, cx.out.age) {
-                self.policy.failure_counts.blamed = self.policy.failure_counts.blamed.saturating_add(1);
-                let rest = self.followers.keys().copied().filter(|&host| {
-                    host != worst && self.evictions.penalty(host) != Some(Penalty::Quarantined)
-                });
-                let do_commits_need_it = !cx.config.can_commit(rest);
-                let in_a_row = self.policy.failure_counts.blamed;
-                match hang {
-                    Some(waited) => self.evictions.quarantine_after_hang(worst, waited),
-                    None => self.evictions.consider_quarantine(worst, in_a_row, do_commits_need_it),
-                }
+        let are_present = |suspects: &Vec<HostId>| suspects.iter().all(|it| self.followers.contains_key(it));
+        if self.followers.len() > 1 && !first.is_empty() && are_present(&first) {
+            let named = [first].into_iter().chain(like_failures(epoch, &failure, &self.followers, cx.config));
+            let pairs = Vec::from_iter(named.filter(are_present).filter_map(|suspects| {
+                let mut ends = suspects.into_iter().map(|host| (host, self.followers[&host].incarnation));
+                ends.next().map(|reporter| [reporter, ends.next().unwrap_or(reporter)])
+            }));
+            self.policy.failure_counts.blamed = self.policy.failure_counts.blamed.saturating_add(1);
+            let blamed = BTreeSet::from_iter(pairs.iter().flatten().copied());
+            self.evictions.blame(blamed.iter().copied(), id, cx.out.age);
+            if let Failure::Hung(_, waited, _) = failure {
+                blamed.iter().for_each(|it| self.evictions.quarantine_after_hang(it.0, waited, cx.out.age));
+            } else {
+                self.leave_out_suspects(&pairs, cx);
             }
         }
         cx.out.notice(format!("recovering, because of {host}: {why}"));
         self.change_view(false, cx);
         Ok(())
+    }
+
+    /// Quarantines the hosts that best explain this epoch's failures, of which the first ended it, and the earlier ones.
+    fn leave_out_suspects(&mut self, pairs: &[[Offender; 2]], cx: &Context) {
+        let Self { followers, evictions, suspects, policy, .. } = self;
+        let (in_a_row, age) = (policy.failure_counts.blamed, cx.out.age);
+        pairs.iter().for_each(|&pair| suspects.note(pair, cx.now));
+        suspects.retain(|(host, its), _| followers.get(&host).is_some_and(|it| it.incarnation == its));
+        let find_cover = |suspects: &Suspects| {
+            let known = suspects.hosts();
+            let is_free = |host: &HostId| known.contains(host) || !evictions.is_quarantined(*host);
+            // If half of the hosts seem sick, the cause is more likely common to all.
+            let can_spare = |cover: &BTreeSet<HostId>| {
+                let rest = followers.keys().copied().filter(|host| is_free(host) && !cover.contains(host));
+                cover.len() * 2 < cx.config.host_count() && cx.config.can_commit(rest)
+            };
+            suspects.cover(|host| evictions.leadership_penalty(host).1, can_spare)
+        };
+        let cover = find_cover(suspects).or_else(|_| {
+            suspects.retain(|_, at| cx.now - at < timeouts::EVIDENCE);
+            find_cover(suspects)
+        });
+        let (is_spared, Ok(mut cover) | Err(mut cover)) = (cover.is_ok(), cover);
+        let mut do_commits_need_them = !is_spared;
+        if is_spared || in_a_row > MOST_TRIES {
+            suspects.hosts().difference(&cover).for_each(|&host| evictions.release(host, age));
+            // One earlier failure may have been chance.
+            let latest = BTreeSet::from_iter(pairs.iter().flatten().map(|&(host, _)| host));
+            cover.retain(|host| in_a_row > 2 || latest.contains(host));
+        } else {
+            cover.retain(|&host| pairs.iter().take(1).flatten().any(|end| end.0 == host));
+            let rest =
+                followers.keys().copied().filter(|it| !cover.contains(it) && !evictions.is_quarantined(*it));
+            do_commits_need_them = !cx.config.can_commit(rest);
+        }
+        for host in cover {
+            let offender = (host, followers[&host].incarnation);
+            evictions.consider_quarantine(offender, in_a_row, do_commits_need_them, age);
+        }
     }
 
     /// Acts on what etcd holds, and proposes what the epoch needs next. Returns whether there is a new commit.
@@ -468,4 +555,23 @@ impl Leader {
         }
         Ok(())
     }
+}
+
+/// The hosts that may be to blame for each of the epoch's failures that is of the same kind as its `first`.
+fn like_failures(epoch: &Epoch, first: &Failure, followers: &Followers, config: &Config) -> Vec<Vec<HostId>> {
+    let mut named = Vec::new();
+    for (host, failure, work) in epoch.failures(followers) {
+        match *failure {
+            _ if discriminant(failure) != discriminant(first) => {}
+            Failure::Unreachable(_) | Failure::Unshared(_) => {
+                named.extend(work.failed_peers.iter().map(|&peer| vec![host, peer]))
+            }
+            Failure::Hung(culprit, ..) => named.push(vec![culprit]),
+            Failure::Crashed(_) | Failure::Killed(_) | Failure::ShortOfProcesses(_) => named.push(vec![host]),
+            _ => {}
+        }
+    }
+    // What most hosts suffer from is not cured by leaving them out.
+    let alone = BTreeSet::from_iter(named.iter().filter(|suspects| suspects.len() == 1));
+    if config.is_majority(alone.len()) { Vec::new() } else { named }
 }

@@ -34,6 +34,7 @@ mod shutdown;
 mod slow_hosts;
 mod slowdown;
 mod store_lease;
+mod suspects;
 pub mod timeouts;
 mod view_change;
 mod waiting;

@@ -1,6 +1,6 @@
 //! What hosts say to each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -160,6 +160,8 @@ pub(crate) struct Work {
     pub stored: BTreeMap<Time, Stored>,
     pub recorded: Option<CheckpointId>,
     pub failure: Option<Failure>,
+    /// Every peer that it can't reach, or whose files it can't see.
+    pub failed_peers: BTreeSet<HostId>,
 }
 
 /// One host's part of a checkpoint.

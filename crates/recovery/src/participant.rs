@@ -15,7 +15,7 @@ use crate::outbox::Outbox;
 use crate::parts::{Assembly, Encoded, Receipt};
 use crate::slowdown::Reading;
 use crate::timeouts::MOST_STRETCH;
-use crate::{Action, Announcement, Config, Input, Plan, timeouts};
+use crate::{Action, Announcement, Config, Failure, Input, Plan, timeouts};
 
 /// Timeouts stretch by one more times their length for each view change beyond this many, up to [`MOST_STRETCH`] times.
 const TOLERATED_VIEW_CHANGES: u32 = 2;
@@ -373,7 +373,12 @@ impl Participant {
             }
             (input, &mut Activity::Working(epoch, ref mut work)) => match input {
                 Input::Started(of, pids) if of == epoch => work.pids = Some(pids),
-                Input::Failed(of, failure) if of == epoch => _ = work.failure.get_or_insert(failure),
+                Input::Failed(of, failure) if of == epoch => {
+                    if let Failure::Unreachable(peer) | Failure::Unshared(peer) = failure {
+                        work.failed_peers.insert(peer);
+                    }
+                    work.failure.get_or_insert(failure);
+                }
                 Input::Load(of, load) if of == epoch => self.measurements.load = Some(load),
                 Input::Starved(of, lost) if of == epoch => self.measurements.starved = lost,
                 Input::Committed(of, events) if of == epoch => self.progress = Some((now, events)),

@@ -15,6 +15,7 @@ mod late_lines;
 mod leftovers;
 mod long_runs;
 mod machine;
+mod many_sick_hosts;
 mod moves;
 mod old_disks;
 mod one_way;

@@ -87,9 +87,21 @@ impl World {
             task.patience = task.patience.saturating_sub(STEP);
             if task.patience.is_zero() {
                 self.tell(host, Input::Failed(plan.epoch, Failure::Unreachable(peer)));
+                self.report_broken_links(host, &plan);
             }
         } else if host == plan.leader {
             self.simulate(&plan);
+        }
+    }
+
+    fn report_broken_links(&mut self, host: HostId, plan: &Plan) {
+        let Some(side) = self.grid_side else { return };
+        let ranks = Vec::from_iter((0..).zip(plan.working().map(|member| member.host)));
+        let mine = ranks.iter().find(|&&(_, other)| other == host).unwrap().0;
+        for (rank, peer) in ranks {
+            if (rank / side == mine / side || rank % side == mine % side) && !self.gets_answers(host, peer) {
+                self.tell(host, Input::Failed(plan.epoch, Failure::Unreachable(peer)));
+            }
         }
     }
 

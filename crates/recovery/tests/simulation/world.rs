@@ -105,6 +105,8 @@ pub struct World {
     pub cuts: BTreeSet<(HostId, HostId)>,
     /// Nothing gets from the first host to the second, so only messages get the other way.
     pub one_way_cuts: BTreeSet<(HostId, HostId)>,
+    /// Hosts form a grid with rows this long, and report every peer in their row or column that they can't reach.
+    pub grid_side: Option<u32>,
     /// The chance that a message is lost, and that one is late.
     pub loss: f64,
     /// The chance that a line misses its deadline, and that one only just makes it.
@@ -149,6 +151,7 @@ impl World {
             etcd_start: Duration::ZERO,
             cuts: BTreeSet::new(),
             one_way_cuts: BTreeSet::new(),
+            grid_side: None,
             loss: 0.0,
             late_lines: 0.0,
             layout: [Segment { lps: 10, weight: 1, lookahead: Time(1) }; 100].into(),

@@ -1,0 +1,100 @@
+//! Many hosts at once are sick in a way that only a failed epoch shows. The sound majority must get on.
+
+use warpsim_model::Time;
+use warpsim_recovery::HostId;
+
+use crate::machine::Sickness;
+use crate::world::{Setup, World};
+use crate::{SECOND, under_way};
+
+const SICKNESSES: [Sickness; 5] = [
+    Sickness::AcceptsNoConnections,
+    Sickness::OpensNoConnections,
+    Sickness::WorkersCrash,
+    Sickness::WorkersAreKilled,
+    Sickness::ShortOfProcesses,
+];
+
+fn three_racks(hosts: u32, has_site_etcd: bool) -> World {
+    let racks = (0..hosts).map(|host| host * 3 / hosts).collect();
+    let mut world =
+        World::new(1, Setup { racks, has_site_etcd, end: Time::MAX, ..Setup::of(hosts as usize) });
+    world.grid_side = Some(hosts.isqrt());
+    world
+}
+
+impl World {
+    fn infect(&mut self, hosts: impl IntoIterator<Item = u32>, sickness: Option<Sickness>) {
+        hosts.into_iter().for_each(|host| self.machines[host as usize].sickness = sickness);
+    }
+
+    /// Whether so many commits come, with no gap longer than so many seconds.
+    fn commits_steadily(&mut self, commits: usize, gap: u32) -> bool {
+        (0..commits).all(|_| self.commits_within(gap * SECOND))
+    }
+}
+
+#[test]
+fn a_sick_rack_sits_out_and_returns_once_it_is_mended() {
+    for (sickness, first) in SICKNESSES.into_iter().flat_map(|sickness| [(sickness, 0), (sickness, 16)]) {
+        let mut world = three_racks(24, true);
+        world.infect(first..first + 8, Some(sickness));
+        world.boot_all();
+        assert!(world.commits_steadily(80, 60), "{sickness:?} from {first}: {:?}", world.failures);
+        world.infect(0..24, None);
+        assert!(
+            world.run_until(100 * SECOND, |world| world.working().len() == 24),
+            "{sickness:?} from {first}"
+        );
+    }
+}
+
+#[test]
+fn fifty_one_sound_hosts_of_a_hundred_commit_within_a_minute() {
+    for sickness in SICKNESSES {
+        let mut world = three_racks(100, false);
+        world.boot_all();
+        assert!(world.commits_steadily(10, 20));
+        let in_etcd = world.etcd_hosts();
+        let sick = (0..100).map(|it| it * 37 % 100).filter(|&host| !in_etcd.contains(&HostId(host)));
+        world.infect(sick.take(49), Some(sickness));
+        world.kill_worker(HostId(0));
+        assert!(world.commits_steadily(5, 60), "{sickness:?}: {:?}", world.failures);
+    }
+}
+
+#[test]
+fn one_of_two_racks_that_cannot_reach_each_other_sits_out() {
+    for has_site_etcd in [false, true] {
+        let mut world = three_racks(36, has_site_etcd);
+        world.boot_all();
+        assert!(world.commits_steadily(5, 20));
+        world.cuts.extend((12..24).flat_map(|a| (24..36).map(move |b| (HostId(a), HostId(b)))));
+        assert!(world.commits_steadily(100, 40));
+    }
+}
+
+#[test]
+fn hosts_that_sit_out_return_at_once_when_commits_need_them() {
+    let mut world = under_way(Setup { end: Time::MAX, ..Setup::of(9) });
+    world.infect(5..9, Some(Sickness::WorkersCrash));
+    world.kill_worker(HostId(0));
+    assert!(world.commits_steadily(5, 20));
+    assert_eq!(world.working(), [0, 1, 2, 3, 4]);
+    world.infect([7], None);
+    world.crash(HostId(1));
+    assert!(world.commits_steadily(3, 10));
+    assert_eq!(world.working(), [0, 2, 3, 4, 7]);
+}
+
+#[test]
+fn a_host_that_stays_sick_sits_out_for_longer_each_time() {
+    let mut world = under_way(Setup { end: Time::MAX, ..Setup::of(5) });
+    world.infect([4], Some(Sickness::WorkersCrash));
+    world.kill_worker(HostId(0));
+    world.run_for(10 * SECOND);
+    let before = world.promises.plans.len();
+    world.run_for(320 * SECOND);
+    let tries = world.promises.plans[before..].iter().filter(|plan| plan.member(HostId(4)).is_some());
+    assert_eq!(tries.count(), 3);
+}
