@@ -393,6 +393,11 @@ impl Leader {
             } else {
                 self.leave_out_suspects(&pairs, cx);
             }
+            // If nobody is left, the search begins again, since some may have been mended meanwhile.
+            if self.followers.keys().all(|&host| self.evictions.is_quarantined(host)) {
+                let others = self.followers.keys().filter(|&&host| host != cx.config.me);
+                others.for_each(|&host| self.evictions.release(host, cx.out.age));
+            }
         }
         cx.out.notice(format!("recovering, because of {host}: {why}"));
         self.change_view(false, cx);

@@ -22,6 +22,10 @@ pub struct Node {
     participant: Participant,
     role: Role,
     leaders: BTreeMap<HostId, Candidate>,
+    /// The hosts that claimed to lead when this host's leader was quarantined, with its claim, and until when they are
+    /// passed over unless they have a greater one. They could not hear it, so they may well be sick too, and they don't
+    /// know which hosts it has left out.
+    passed_over: BTreeMap<HostId, (Claim, Duration)>,
     /// The time for which this host has been running. It leaves out the host's own pauses, so that they are not taken
     /// for timeouts of its peers.
     now: Duration,
@@ -71,6 +75,7 @@ impl Node {
             participant,
             role,
             leaders,
+            passed_over: BTreeMap::new(),
             now,
             clock: now,
             next_heartbeat: now,
@@ -249,6 +254,10 @@ impl Node {
             self.participant.has_lease = self.out.lease.is_granted_by_leader(from, &self.config);
             self.participant.obey(self.now, heartbeat, &self.config, &mut self.out);
             self.participant.etcd.probe(self.now, orders, &mut self.out);
+            if orders.evictions.is_quarantined(from) && orders.stage == Stage::ViewChange {
+                let until = self.now + self.participant.suspicion(&self.config) * timeouts::LINK_FACTOR * 2;
+                self.passed_over.extend(self.leaders.keys().map(|&host| (host, (orders.claim, until))));
+            }
         } else {
             self.out.send(from, Body::Heard);
         }
@@ -269,8 +278,11 @@ impl Node {
         let is_eligible = |reach, is_deaf| reach != Reach::TooFew || !(has_any_enough || is_deaf);
         // Hosts that keep restarting may take turns to lead, so one that has seen many view changes in vain steps in.
         let steps_in = self.participant.is_most_stretched() && !self.participant.evictions.contains(me);
-        let eligible = self.leaders.iter().filter(|(_, its)| {
-            is_eligible(its.reach, its.is_deaf_for(suspicion)) && !(steps_in && its.claim == Claim::default())
+        self.passed_over.retain(|_, &mut (_, until)| now < until);
+        let eligible = self.leaders.iter().filter(|(host, its)| {
+            self.passed_over.get(host).is_none_or(|&(claim, _)| its.claim > claim)
+                && is_eligible(its.reach, its.is_deaf_for(suspicion))
+                && !(steps_in && its.claim == Claim::default())
         });
         let best = eligible.map(|(&host, its)| (its.claim, Reverse(host))).max();
         self.role = match (&self.role, best) {

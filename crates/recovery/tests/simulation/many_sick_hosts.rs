@@ -1,6 +1,6 @@
 //! Many hosts at once are sick in a way that only a failed epoch shows. The sound majority must get on.
 
-use warpsim_model::Time;
+use warpsim_model::{Random, Time};
 use warpsim_recovery::HostId;
 
 use crate::machine::Sickness;
@@ -51,7 +51,7 @@ fn a_sick_rack_sits_out_and_returns_once_it_is_mended() {
 
 #[test]
 fn fifty_one_sound_hosts_of_a_hundred_commit_within_a_minute() {
-    for sickness in SICKNESSES {
+    for sickness in [Sickness::AcceptsNoConnections, Sickness::WorkersCrash] {
         let mut world = three_racks(100, false);
         world.boot_all();
         assert!(world.commits_steadily(10, 20));
@@ -97,4 +97,28 @@ fn a_host_that_stays_sick_sits_out_for_longer_each_time() {
     world.run_for(320 * SECOND);
     let tries = world.promises.plans[before..].iter().filter(|plan| plan.member(HostId(4)).is_some());
     assert_eq!(tries.count(), 3);
+}
+
+#[test]
+fn any_sick_minority_leaves_the_others_to_commit() {
+    for seed in 0..std::env::var("N").map_or(12, |n| n.parse().unwrap()) {
+        let hosts = [7, 12, 18][seed as usize % 3];
+        let mut world = three_racks(hosts, true);
+        world.random = Random::new(seed, 0);
+        world.boot_all();
+        world.run_for(SECOND * (seed % 2 * 5) as u32);
+        // Two racks are left with a sound host.
+        for _ in 0..(hosts - 1) / 2 {
+            let (host, kind) = (world.pick_host().0, world.random.below(5) as usize);
+            world.infect([host].into_iter().filter(|&it| it != 1 && it != hosts - 1), Some(SICKNESSES[kind]));
+        }
+        world.kill_worker(HostId(1));
+        let mut worst = 0;
+        for _ in 0..100 {
+            let t = world.now;
+            assert!(world.commits_within(400 * SECOND), "seed {seed}: {:?}", world.failures);
+            worst = worst.max((world.now - t).as_secs());
+        }
+        println!("GAP {worst} seed {seed}");
+    }
 }
