@@ -272,3 +272,4 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A launcher waited in silence for a host that could not die](bugs/launcher-waits-for-a-host-that-cannot-die.md)
 - [With `--store`, the loss of a rack left `--until` without `partial.json`](bugs/lost-rack-fails-until.md)
 - [The report drew two designs as one curve](bugs/report-merges-two-designs.md)
+- [One firewalled rack kept a sound majority from doing any work](bugs/firewalled-rack-stops-all-work.md)

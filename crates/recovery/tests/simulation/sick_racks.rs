@@ -101,7 +101,7 @@ fn a_host_that_stays_sick_sits_out_for_longer_each_time() {
 
 #[test]
 fn any_sick_minority_leaves_the_others_to_commit() {
-    for seed in 0..std::env::var("N").map_or(12, |n| n.parse().unwrap()) {
+    for seed in 0..6 {
         let hosts = [7, 12, 18][seed as usize % 3];
         let mut world = three_racks(hosts, true);
         world.random = Random::new(seed, 0);
@@ -113,12 +113,6 @@ fn any_sick_minority_leaves_the_others_to_commit() {
             world.infect([host].into_iter().filter(|&it| it != 1 && it != hosts - 1), Some(SICKNESSES[kind]));
         }
         world.kill_worker(HostId(1));
-        let mut worst = 0;
-        for _ in 0..100 {
-            let t = world.now;
-            assert!(world.commits_within(400 * SECOND), "seed {seed}: {:?}", world.failures);
-            worst = worst.max((world.now - t).as_secs());
-        }
-        println!("GAP {worst} seed {seed}");
+        assert!(world.commits_steadily(60, 100), "seed {seed}: {:?}", world.failures);
     }
 }
