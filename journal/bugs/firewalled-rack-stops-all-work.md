@@ -12,5 +12,5 @@ the followers of a quarantined leader now pass over its rivals. And with every h
 
 **Test.** `sick_racks` in the recovery simulation.
 
-**Cost.** A failure that recurs is acted on about 0.5 s later (0.8 s with 100 hosts). A host that was sick for long may wait 320 s after it is mended, unless commits need it.
+**Cost.** A failure that recurs is acted on about 0.5 s later (0.8 s with 100 hosts), and a refused connection no sooner than a silent link. A host that was sick for long may wait 320 s after it is mended, unless commits need it.
 Statuses and heartbeats have new fields.

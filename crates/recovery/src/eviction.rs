@@ -54,6 +54,11 @@ impl Evictions {
         self.0.get(&host)?.penalty
     }
 
+    /// Whether no host has offended lately.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn contains(&self, host: HostId) -> bool {
         self.penalty(host).is_some()
     }

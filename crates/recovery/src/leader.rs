@@ -332,11 +332,15 @@ impl Leader {
         match epoch.works(&self.followers) {
             Err((host, failure)) => {
                 // Once failures recur, several hosts may be sick, and one epoch is to show them all.
-                let recurs =
-                    self.policy.failure_counts.blamed > 0 || self.evictions.leadership_penalty(host).1 > 0;
-                let may_be_many = recurs && failure.is_sign_of_sickness() && epoch.plan.members.len() > 4;
-                let wait = timeouts::suspicion(cx.config.host_count()) * u32::from(may_be_many);
-                epoch.failure = Some((host, failure, cx.now + wait));
+                let may_be_many = !self.evictions.is_empty()
+                    && failure.is_sign_of_sickness()
+                    && epoch.plan.members.len() > 4;
+                let links_fail = epoch.began + cx.me.suspicion(cx.config) * timeouts::LINK_FACTOR;
+                let from =
+                    if let Failure::Unreachable(_) = failure { links_fail.max(cx.now) } else { cx.now };
+                let due =
+                    if may_be_many { from + timeouts::suspicion(cx.config.host_count()) } else { cx.now };
+                epoch.failure = Some((host, failure, due));
                 return self.recover(cx);
             }
             Ok(Some(works)) if epoch.advance(cx.now, &works, &self.followers).map_err(Ending::Failed)? => {
@@ -368,7 +372,10 @@ impl Leader {
     /// Ends an epoch that has failed, once the other members have had time to report.
     fn recover(&mut self, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
-        let Some((host, failure, _)) = epoch.failure.clone().filter(|&(.., due)| cx.now >= due) else {
+        let has_lost_one = epoch.plan.members.iter().any(|member| !self.followers.contains_key(&member.host));
+        let Some((host, failure, _)) =
+            epoch.failure.clone().filter(|&(.., due)| cx.now >= due || has_lost_one)
+        else {
             return Ok(());
         };
         let (id, hosts) = (epoch.plan.epoch, cx.config.host_count());
@@ -418,7 +425,8 @@ impl Leader {
                 let rest = followers.keys().copied().filter(|host| is_free(host) && !cover.contains(host));
                 cover.len() * 2 < cx.config.host_count() && cx.config.can_commit(rest)
             };
-            suspects.cover(|host| evictions.leadership_penalty(host).1, can_spare)
+            let out = known.iter().copied().filter(|&host| evictions.is_quarantined(host)).collect();
+            suspects.cover(out, |host| evictions.leadership_penalty(host).1, can_spare)
         };
         let cover = find_cover(suspects).or_else(|_| {
             suspects.retain(|_, at| cx.now - at < timeouts::EVIDENCE);

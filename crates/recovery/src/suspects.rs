@@ -30,26 +30,36 @@ impl Suspects {
         self.0.keys().flatten().map(|&(host, _)| host).collect()
     }
 
-    /// A small cover. It is an error if none was found that the run can spare.
+    /// A small cover. It is an error if none was found that the run can spare. The hosts that are `out` stay in it unless
+    /// another is smaller, since they have had no chance to fail again.
     pub fn cover(
         &self,
+        out: BTreeSet<HostId>,
         offences: impl Fn(HostId) -> u32,
         can_spare: impl Fn(&BTreeSet<HostId>) -> bool,
     ) -> Result<BTreeSet<HostId>, BTreeSet<HostId>> {
-        let first = self.cover_without(None, &offences);
-        let mut kept = Vec::from_iter(first.iter().copied());
+        let afresh = |kept| self.extend_cover(BTreeSet::new(), kept, &offences);
+        let mut covers = [self.extend_cover(out, None, &offences), afresh(None)];
+        covers.sort_by_key(BTreeSet::len);
+        let smallest = covers[0].clone();
+        let mut kept = Vec::from_iter(smallest.iter().copied());
         kept.sort_by_key(|&host| offences(host));
-        let others =
-            kept.into_iter().take(ALTERNATIVES).map(|host| self.cover_without(Some(host), &offences));
-        [first.clone()].into_iter().chain(others).find(can_spare).ok_or(first)
+        let others = kept.into_iter().take(ALTERNATIVES).map(Some).map(afresh);
+        covers.into_iter().chain(others).find(can_spare).ok_or(smallest)
     }
 
-    /// Keeps the host with the fewest broken links and leaves out their other ends, until no host is left. Of two that are
-    /// alike, it keeps the one with fewer offences, and then the one that others have not named.
-    fn cover_without(&self, kept: Option<HostId>, offences: impl Fn(HostId) -> u32) -> BTreeSet<HostId> {
+    /// Keeps the host with the fewest broken links, or first the one that is to be `kept`, and leaves out their other ends,
+    /// until no link is left. Of two hosts that are alike, it keeps the one with fewer offences, and then the one that
+    /// others have not named.
+    fn extend_cover(
+        &self,
+        mut cover: BTreeSet<HostId>,
+        kept: Option<HostId>,
+        offences: impl Fn(HostId) -> u32,
+    ) -> BTreeSet<HostId> {
         let pairs = || self.0.keys().map(|&[(reporter, _), (named, _)]| (reporter, named));
         let named = BTreeSet::from_iter(pairs().map(|(_, named)| named));
-        let mut cover = BTreeSet::from_iter(pairs().filter(|(a, b)| a == b).map(|(host, _)| host));
+        cover.extend(pairs().filter(|(a, b)| a == b).map(|(host, _)| host));
         let mut links = BTreeMap::<HostId, BTreeSet<HostId>>::new();
         for (a, b) in pairs().filter(|(a, b)| !cover.contains(a) && !cover.contains(b)) {
             links.entry(a).or_default().insert(b);

@@ -116,3 +116,14 @@ fn any_sick_minority_leaves_the_others_to_commit() {
         assert!(world.commits_steadily(60, 100), "seed {seed}: {:?}", world.failures);
     }
 }
+
+/// Commits need every sound host, and the sick ones are tried again twice.
+#[test]
+fn a_bare_majority_is_found_again_each_time_that_the_sick_hosts_are_tried() {
+    let mut world = three_racks(24, false);
+    world.boot_all();
+    assert!(world.commits_steadily(5, 20));
+    world.infect(13..24, Some(Sickness::AcceptsNoConnections));
+    world.kill_worker(HostId(0));
+    assert!(world.commits_steadily(200, 60));
+}
