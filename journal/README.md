@@ -236,6 +236,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [An etcd that was left running took back the commits of a later hosts file](bugs/etcd-left-running.md)
 - [With many releases of etcd, no run on several hosts committed](bugs/etcd-speaks-only-tls-1-2.md)
 - [An impossible event that comes twice made a worker panic](bugs/event-that-comes-twice.md)
+- [A removal from etcd whose answer was lost could block all later replacements](bugs/etcd-removal-in-doubt.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A read that failed was taken for a file that is not there](bugs/failed-reads-taken-for-absence.md)
 - [Hosts that were never up together founded no etcd](bugs/founders-never-together.md)
@@ -256,9 +257,13 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Plan 12 of `faults short` sometimes takes 126 s, which is no bug](bugs/plan-12-waits-two-minutes.md)
 - [Python's `explain` gave the answer to another question](bugs/python-explain-reads-an-old-file.md)
 - [A run that may lock no file made new ones for ever](bugs/refused-locks-fill-the-folder.md)
+- [Renaming the working folder split a run in two](bugs/renamed-working-folder-splits-the-run.md)
+- [A host handed on a damaged or missing table](bugs/damaged-table-is-handed-on.md)
+- [A flipped bit in a scratch file gave a wrong table](bugs/scratch-files-have-no-checksum.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A RoCE flow over several planes took a time that went by its sender's number](bugs/roce-over-planes-goes-by-the-senders-number.md)
-- [Runs that were started separately wait for each other's places (open)](bugs/runs-wait-for-each-others-places.md)
+- [Runs that were started separately waited for each other's places](bugs/runs-wait-for-each-others-places.md)
+- [An etcd member that was firewalled or paused was never replaced](bugs/silent-etcd-member.md)
 - [An etcd that was slow to start never started](bugs/slow-etcd-never-starts.md)
 - [A fat tree that was given as a graph needed five channels](bugs/trees-given-as-graphs.md)
 - [Two of the weakened rules tested nothing](bugs/weakened-rules-that-tested-nothing.md)
@@ -273,3 +278,5 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [With `--store`, the loss of a rack left `--until` without `partial.json`](bugs/lost-rack-fails-until.md)
 - [The report drew two designs as one curve](bugs/report-merges-two-designs.md)
 - [One firewalled rack kept a sound majority from doing any work](bugs/firewalled-rack-stops-all-work.md)
+- [`--sequential` took `--store` and `--etcd`, and used neither](bugs/sequential-ignores-store-and-etcd.md)
+- [A launcher that was stopped, or that attached, printed commits below a later start's](bugs/launcher-prints-old-lines.md)

@@ -163,6 +163,7 @@ impl Node {
                 input @ (Input::StoreListed(..)
                 | Input::StoreMarked(..)
                 | Input::Proposed(..)
+                | Input::EtcdMemberChecked(..)
                 | Input::Reconfigured(..)),
                 Role::Leading(leading),
             ) => {

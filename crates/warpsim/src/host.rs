@@ -10,8 +10,9 @@ use miette::miette;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
     Completion, Error, Folder, Host, Place, Publication, RunStatistics, Settings, Source, Status,
-    StatusEvent, StopHandle,
+    StatusEvent, StopHandle, cannot_hand_on, refuse_removed_run,
 };
+use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::Simulation;
 use warpsim_transport::{Hosts, Secret};
@@ -64,6 +65,14 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
     }
+    // Its user may have edited or removed files since. The run is over all the same, but others must not get them.
+    if Publication::is_in(&out)
+        && let Err(why) = Publication::read_checked(&out)
+    {
+        refuse_removed_run(&out, common.until, Time::ZERO)?;
+        display.warn(&cannot_hand_on(&out, &why));
+        return display.verdict(&out);
+    }
     // A signal to one host must not stop the whole run, so none is caught. The run's default name in etcd is empty,
     // because each host may have a different folder.
     let (settings, signals) = (common.settings(&scenario, "")?, StopSignals::default());
@@ -105,7 +114,7 @@ pub(crate) fn supervise(
     launch: Instant,
     signals: StopSignals,
 ) -> Result<Ending, Failure> {
-    let settings = claim.localise(settings);
+    let (settings, claim) = (claim.localise(settings), &claim.with_tenancy(folder.tenancy()));
     let (mut preemption, mut led_last_commit) = (Preemption::new(signals), false);
     let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
         if let Some(StatusEvent { status, source }) = event
@@ -178,15 +187,14 @@ pub(crate) fn serve(
     on_start: impl FnOnce(StopHandle) + Send,
     mut on_status: impl FnMut(Option<StatusEvent>, &StopHandle),
 ) -> Result<Ending, Error> {
+    let claim = claim.with_tenancy(folder.tenancy());
     let (to_publish, to_confirm, model) = (claim.clone(), claim.clone(), simulation.clone());
-    let (publishers_tenancy, tenancy) = (folder.tenancy(), folder.tenancy());
     let publisher = Arc::new(move |outcome, mut statistics: RunStatistics| {
         statistics.worker_result.usage.cpu += launcher_cpu;
-        publishers_tenancy.confirm().map_err(|lost| lost.to_string())?;
         publish::outcome(&to_publish, &*model, outcome, statistics, launch)
             .map_err(|failure| failure.to_string())
     });
-    let confirm_claim = Arc::new(move || tenancy.confirm().and_then(|()| Ok(to_confirm.confirm()?)));
+    let confirm_claim = Arc::new(move || Ok(to_confirm.confirm()?));
     let (status_events, to_show) = mpsc::channel();
     let host = Host { settings, place, simulation, publisher, confirm_claim, status_events };
     let stop_handle = Arc::new(OnceLock::<StopHandle>::new());

@@ -56,6 +56,7 @@ fn run_in_folder(
     signals: StopSignals,
 ) -> Result<(), Failure> {
     let (launch, common) = (await_turn(&arguments.common.out())?, &arguments.common);
+    arguments.refuse_unshared_commits()?;
     let scenario = Scenario::load(&common.source, models)?;
     let (fleet, cores) = find_hosts(arguments)?;
     scenario.require_memory(fleet.as_ref().map_or(1, Fleet::machines))?;
@@ -119,6 +120,9 @@ fn run_in_folder(
     signals.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => {
+            // Local hosts share the working folder, whatever that is called by the time they start.
+            let settings =
+                if fleet.is_local() { Settings { out: common.out(), ..settings } } else { settings };
             return launch::run(
                 fleet,
                 settings,

@@ -1,46 +1,48 @@
 //! What warpsim asks of etcd. A run has one key, whose value is its [`RunState`] in JSON.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use reqwest::ClientBuilder;
 use warpsim_recovery::{EtcdCluster, EtcdMember, Proposal, RunState};
-use warpsim_transport::{Credentials, Hosts};
+use warpsim_transport::{Hosts, Network};
 
 use super::api::{AddMember, ListMembers, Member, PromoteMember, Range, RemoveMember, Transaction};
 use super::grpc::{Answer, Connection};
-use super::member::{name_of, peer_url, url};
+use super::member::{client_url, name_of};
+use super::proxy::peer_url;
 use super::site::Site;
 use crate::{Error, Settings, build_hash};
+
+/// How many connections are kept for checks: one for each voter that the run's own etcd can have.
+const CHECKED_MEMBERS: usize = 6;
 
 pub struct Client {
     key: String,
     hosts: Hosts,
     /// With none, the run has its own etcd.
     site: Option<Site>,
-    own_http: Box<dyn Fn() -> ClientBuilder + Send + Sync>,
+    /// What dials the members of that.
+    network: Option<Arc<Network>>,
     /// The last connection, unless a request has failed since: it may be dead, or its token may have expired.
     connection: Mutex<Option<Connection>>,
+    /// The connections on which checks have last succeeded. They are apart, so that a check never costs a commit its own.
+    checked: Mutex<VecDeque<(EtcdMember, Connection)>>,
     /// Which of the site's members to ask. It moves on when a request fails.
     turn: AtomicUsize,
 }
 
 impl Client {
-    pub fn new(settings: &Settings, hosts: &Hosts, credentials: &Credentials) -> Result<Self, Error> {
-        let (tls, passes) = (credentials.tls().0, credentials.passes);
-        let own_http = move || {
-            let mut tls = tls.clone();
-            tls.alpn_protocols = vec![b"h2".into(), passes.issue()];
-            reqwest::Client::builder().tls_backend_preconfigured(tls)
-        };
+    pub fn new(settings: &Settings, hosts: &Hosts, network: Option<Arc<Network>>) -> Result<Self, Error> {
         Ok(Self {
             // Another build may have another model, whose commits are not this one's.
             key: format!("{}/{}", settings.etcd_key, build_hash().map_err(Error::other)?),
             hosts: hosts.clone(),
             site: (!settings.etcd.is_empty()).then(|| Site::new(&settings.etcd)).transpose()?,
-            own_http: Box::new(own_http),
+            network,
             connection: Mutex::default(),
+            checked: Mutex::default(),
             turn: AtomicUsize::new(0),
         })
     }
@@ -83,12 +85,35 @@ impl Client {
         }
     }
 
+    /// Whether a linearizable read through this member succeeds in time.
+    pub async fn check(&self, member: &EtcdMember, limit: Duration) -> bool {
+        let checked = || self.checked.lock().unwrap_or_else(PoisonError::into_inner);
+        let kept = {
+            let mut checked = checked();
+            checked.iter().position(|(to, _)| to == member).and_then(|index| checked.remove(index))
+        };
+        let read = async {
+            let etcd = match kept.filter(|(_, open)| open.leads_to(&client_url(&self.hosts, member))) {
+                Some((_, open)) => open,
+                None => self.dial(member).await?,
+            };
+            // This key has no value, whereas the run's may have a large one.
+            etcd.call(Range { key: format!("{}/check", self.key) }).await.map(|_| etcd)
+        };
+        let Ok(Ok(etcd)) = tokio::time::timeout(limit, read).await else { return false };
+        let mut checked = checked();
+        checked.push_front((*member, etcd));
+        checked.truncate(CHECKED_MEMBERS);
+        true
+    }
+
     /// Removes the members that are not wanted, promotes the learner that is to vote, and adds the new learner.
-    pub async fn reconfigure(&self, wanted: &EtcdCluster) -> Answer<()> {
+    /// Returns false if it has stopped after the removals, at a voter that etcd does not list.
+    pub async fn reconfigure(&self, wanted: &EtcdCluster) -> Answer<bool> {
         let etcd = self.connect(Some(wanted)).await?;
         let listed = etcd.call(ListMembers {}).await?.members;
         let is = |listed: &Member, member: &EtcdMember| {
-            listed.peer_urls == [peer_url(&self.hosts, member)]
+            listed.peer_urls == [peer_url(member)]
                 && (listed.name.is_empty() || listed.name == name_of(member))
         };
         for stale in listed.iter().filter(|listed| !wanted.members().any(|member| is(listed, member))) {
@@ -96,10 +121,8 @@ impl Client {
         }
         for member in wanted.members() {
             match (listed.iter().find(|listed| is(listed, member)), wanted.learner == Some(*member)) {
-                (None, true) => {
-                    etcd.call(AddMember { peer_url: peer_url(&self.hosts, member), is_learner: true }).await?
-                }
-                (None, false) => return Err("a voter is not listed".into()),
+                (None, true) => etcd.call(AddMember { peer_url: peer_url(member), is_learner: true }).await?,
+                (None, false) => return Ok(false),
                 (Some(learner), false) if learner.is_learner => {
                     etcd.call(PromoteMember { id: learner.id }).await?
                 }
@@ -107,25 +130,35 @@ impl Client {
             }
         }
         tracing::info!(?wanted, "etcd has new members");
-        Ok(())
+        Ok(true)
     }
 
     /// Connects to the site's etcd, or else to the first voter of this one.
     async fn connect(&self, cluster: Option<&EtcdCluster>) -> Answer<Connection> {
-        let (url, http, login) = match (&self.site, cluster.and_then(|cluster| cluster.voters.first())) {
-            (Some(site), _) => (
-                site.urls[self.turn.load(Relaxed) % site.urls.len()].clone(),
-                site.http(),
-                site.login.clone(),
-            ),
-            (None, Some(member)) => (url(&self.hosts, member, member.ports.client), (self.own_http)(), None),
+        let kept = |url: &str| self.last_connection().clone().filter(|open| open.leads_to(url));
+        let connection = match (&self.site, cluster.and_then(|it| it.voters.first())) {
+            (Some(site), _) => {
+                let url = &site.urls[self.turn.load(Relaxed) % site.urls.len()];
+                if let Some(open) = kept(url) {
+                    return Ok(open);
+                }
+                Connection::open(site.http(), url, site.login.clone()).await?
+            }
+            (None, Some(member)) => {
+                if let Some(open) = kept(&client_url(&self.hosts, member)) {
+                    return Ok(open);
+                }
+                self.dial(member).await?
+            }
             (None, None) => return Err("it has no members".into()),
         };
-        if let Some(open) = self.last_connection().clone().filter(|open| open.url == url) {
-            return Ok(open);
-        }
-        let connection = Connection::open(http, &url, login).await?;
         Ok(self.last_connection().insert(connection).clone())
+    }
+
+    async fn dial(&self, member: &EtcdMember) -> Answer<Connection> {
+        let network = self.network.as_ref().ok_or("it has no members")?;
+        let stream = network.dial_relay(member.host, member.ports.client, &["h2"]).await?;
+        Connection::over(stream, &client_url(&self.hosts, member)).await
     }
 
     fn last_connection(&self) -> MutexGuard<'_, Option<Connection>> {

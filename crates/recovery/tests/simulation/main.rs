@@ -25,6 +25,7 @@ mod recoveries;
 mod regressions;
 mod sick_hosts;
 mod sick_racks;
+mod silent_members;
 mod storms;
 mod surroundings;
 mod unrest;
