@@ -93,6 +93,7 @@ Some things that the entries take for granted:
 - [The kept results at version 22](version-22.md): which figures the fixes moved, and why.
 - [Version 23](version-23.md): likewise.
 - [Version 24](version-24.md): likewise.
+- [The model's version 25](version-25.md): a small job no longer hides an overloaded link.
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
 

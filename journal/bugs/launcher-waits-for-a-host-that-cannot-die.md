@@ -9,3 +9,5 @@
 **Test.** `launcher::a_launcher_names_a_host_that_does_not_die_and_leaves_it`.
 
 **Cost.** None.
+
+**Checked independently.** After one host that could not die, paused ones were named too, since each was killed only in its turn. Now all are killed first. The same wait kept a launcher from exiting after `done`, which a tester of the core found.

@@ -28,3 +28,7 @@ How many threads a start takes varies by about four, so that close to the limit 
 
 The first test replaced an expected failure that looked at the runs after 40 s. The tester judged it stricter on results, but looser on time: it had no bound, and now has one of 120 s.
 With the old set-up all of 12 trials finished, in 12 to 48 s at a load of several hundred, so 40 s is not a time that this fix always keeps.
+
+**Checked independently.** Those mends held. Three more things came of that test, and are mended without tests of their own: a host could still panic for want of the thread that runs its etcd member (5 to 8 of 45 hosts);
+a wrapper's own `fcntl` lock was lost with the copies; and four launchers of local hosts took twice as long with the longer patience, which now applies only where peers are elsewhere.
+Of two sweeps under a tight limit one now often leaves with status 1, where both used to finish in the end. If all machines are short, a host that has given way can miss the end of its run, and exits with 1 as a latecomer does.

@@ -21,5 +21,5 @@ each source put Valiant 2.6% too low, and allowing two put a hot link 9% too hig
 **Cost.** A search takes up to four times the processor time, and more with long timeouts. The longer runs stay in `runs/`. `saturation.json` gains `notes`.
 The FIFO switch and the dragonfly under Valiant have the answers that they had.
 
-**Open.** A plain run with one overloaded link has no warning beside a job, however small. To count only a job that could have filled the link
-would change results, and so the model's version; that was not tried. Test: `a_small_job_elsewhere_does_not_hide_an_overloaded_link`.
+**Plain runs.** One with an overloaded link had no warning beside a job either, however small. Now jobs count only if all that they send could take up 1% of the busiest link's time,
+which raised [the model's version](../version-25.md). Test: `a_small_job_elsewhere_does_not_hide_an_overloaded_link`. A larger job still silences the warning, wherever it runs.

@@ -4,8 +4,10 @@
 
 **Cause.** A sequential run saves its checkpoints in DIR, and never looked at either flag.
 
-**Fix.** One that would print `commit` lines refuses them, with status 2. `--store` is still taken with `--from`, which reads the earlier run there.
+**Fix.** One that would print `commit` lines refuses them, with status 2.
 
 **Test.** `stores::and_announces_none_that_a_store_or_an_etcd_was_to_keep`.
 
-**Cost.** Such commands used to be accepted. A sequential what-if's own commits are still only in DIR.
+**Cost.** Such commands used to be accepted.
+
+**Checked independently.** At first `--store` was still taken with `--from`, and such a what-if's commits went back in the same way. Now a sequential what-if from a store must run to its end.

@@ -50,3 +50,6 @@ Between outputs, a run stops if its lock has become another run's, which now hol
 
 Tests: `a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result`, `nor_any_other_file_wherever_the_old_run_was_paused` and `nor_if_the_removal_has_spared_the_job`. Their hook used to abort if the rename failed, and now passes the error on.
 It costs an open file, and two in a sequential run. A launcher whose `job.json` is replaced by a copy marks its folder as removed. A removal that spares both `job.json` and one of those folders starts nothing afresh: the folder is still the old run's, and may get its result.
+
+**Checked independently.** In 28 restarts while publishing in a shared folder, with removals and copies, no result lacked its files. But a sequential run whose folder was moved to another disk now took the copied lock for another run's,
+and threw its result away. It now signs its lock's file, and locks a copy that has the signature: `but_a_sequential_run_follows_a_folder_that_is_replaced_by_its_copy`.

@@ -2,7 +2,7 @@
 //! would then be taken for those of a new run of the same scenario there.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -22,19 +22,42 @@ pub struct Tenancy {
     attendants: AtomicUsize,
     /// The lock on the run's folder, if that has been made anew.
     new_lock: Mutex<Option<Lock>>,
+    /// What a sequential run has written in its lock's file, to know a copy of that from another run's.
+    signature: Option<[u8; 8]>,
 }
 
 impl Tenancy {
     /// For a process that holds `lock` exclusively.
     pub fn new(out: PathBuf, lock: PathBuf) -> Self {
         let inode = own::open(&lock).and_then(|file| Ok((file.metadata()?.ino(), file))).ok();
-        Self { out, lock, inode, attendants: 1.into(), new_lock: Mutex::default() }
+        Self { out, lock, inode, attendants: 1.into(), new_lock: Mutex::default(), signature: None }
+    }
+
+    /// For a sequential run. It could not resume, so it follows its folder if that is replaced by a copy.
+    pub fn of_sequential_run(out: PathBuf) -> Self {
+        let (lock, signature) = (out.join(LOCK), warpsim_transport::random().to_le_bytes());
+        let sign = || own::overwrite(&lock)?.write_all(&signature);
+        let signature = (!is_absent(&lock) && sign().is_ok()).then_some(signature);
+        Self { signature, ..Self::new(out, lock) }
+    }
+
+    /// Whether the lock's file is a copy of this run's, and the run has locked that too.
+    fn holds_copy(&self) -> bool {
+        if !self
+            .signature
+            .is_some_and(|signature| own::read(&self.lock).is_ok_and(|found| found == signature))
+        {
+            return false;
+        }
+        let mut lock = self.new_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        *lock = lock.take().or_else(|| Lock::try_take(&self.lock, true).ok()?);
+        lock.is_some()
     }
 
     /// Whether the lock's file is seen to be in place, so that the folder has not been removed.
     pub fn is_intact(&self) -> bool {
         let found = fs::metadata(&self.lock).ok().zip(self.inode.as_ref());
-        found.is_some_and(|(found, (inode, _))| found.ino() == *inode)
+        found.is_some_and(|(found, (inode, _))| found.ino() == *inode || self.holds_copy())
     }
 
     /// Notes that a further launcher has attached.
@@ -69,7 +92,10 @@ impl Tenancy {
             return Err(Error::BadInput(refusal.to_string()));
         }
         let why = match fs::metadata(&self.lock) {
-            Ok(found) if self.inode.as_ref().is_some_and(|(inode, _)| *inode != found.ino()) => {
+            Ok(found)
+                if self.inode.as_ref().is_some_and(|(inode, _)| *inode != found.ino())
+                    && !self.holds_copy() =>
+            {
                 "another run has taken it"
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.attendants.load(Relaxed) == 0 => {

@@ -33,10 +33,10 @@ const VARIABLE: &str = "WARPSIM_HANDOVER";
 const GIVING_WAY: &str = "waiting for room for the whole run, with all its threads given up";
 const STOP_SIGNALS: [libc::c_int; 3] = [SIGINT, SIGTERM, SIGUSR1];
 
-/// The longest that a run of one host is short before it gives way.
+/// The longest that a run is short before it gives way. With several hosts it doubles each time, since they may be only
+/// slow to start.
 const PATIENCE: Duration = Duration::from_secs(12);
-/// Likewise for one of several, which may go on without the host that is short once it has tried twice. It doubles each
-/// time, since they may be only slow to start.
+/// Likewise if hosts elsewhere may go on without this one, which they do once it has tried twice.
 const PATIENCE_WITH_PEERS: Duration = Duration::from_secs(60);
 /// A host that is refused nothing for this long has been relieved of its work, and is holding nobody up.
 const RELIEF: Duration = Duration::from_secs(25);
@@ -71,9 +71,10 @@ struct Shortage {
 
 impl Shortage {
     /// What it is after one more refusal, for a process that has given way so many `times`.
-    fn after(before: Option<Self>, now: Instant, has_peers: bool, times: u32) -> Self {
-        let half = if has_peers { PATIENCE_WITH_PEERS * (1 << times.min(16)) } else { PATIENCE } / 2;
-        let before = before.filter(|it| !has_peers || now - it.last_refusal < RELIEF);
+    fn after(before: Option<Self>, now: Instant, peers: Peers, times: u32) -> Self {
+        let first = if peers == Peers::Elsewhere { PATIENCE_WITH_PEERS } else { PATIENCE };
+        let half = first / 2 * if peers == Peers::None { 1 } else { 1 << times.min(16) };
+        let before = before.filter(|it| peers != Peers::Elsewhere || now - it.last_refusal < RELIEF);
         Self {
             last_refusal: now,
             deadline: before.map_or(now + half + random_part_of(half), |it| it.deadline),
@@ -81,10 +82,21 @@ impl Shortage {
     }
 }
 
+/// Where a run's other hosts are.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Peers {
+    /// It has one host.
+    None,
+    /// All are this process's children, and share its limit.
+    Here,
+    /// They may have room while this process has none.
+    Elsewhere,
+}
+
 /// What is known of a process once it may give way.
 struct Allowance {
     launch: Instant,
-    hosts: usize,
+    peers: Peers,
     /// What it is to get if its parent dies.
     death_signal: Option<Signal>,
 }
@@ -166,11 +178,11 @@ pub fn come_back() -> io::Result<(Instant, usize)> {
 }
 
 /// Call it on the main thread, once the run could be resumed from its folder.
-pub fn allow_giving_way(job: &Job, hosts: usize, launch: Instant) {
+pub fn allow_giving_way(job: &Job, peers: Peers, launch: Instant) {
     let mut handover = lock(&HANDOVER);
     (handover.files, handover.name) = (job.files.clone(), rustix::thread::name().unwrap_or_default());
     let death_signal = process::parent_process_death_signal().ok().flatten();
-    _ = ALLOWED.set(Allowance { launch, hosts, death_signal });
+    _ = ALLOWED.set(Allowance { launch, peers, death_signal });
 }
 
 pub(crate) fn may_give_way() -> bool {
@@ -200,7 +212,7 @@ pub fn note_refusal() -> bool {
     let Some(allowance) = ALLOWED.get() else { return false };
     let (times, now) = (lock(&HANDOVER).times, Instant::now());
     let mut shortage = lock(&SHORTAGE);
-    let next = Shortage::after(*shortage, now, allowance.hosts > 1, times);
+    let next = Shortage::after(*shortage, now, allowance.peers, times);
     now > shortage.insert(next).deadline && !is_signalled()
 }
 
@@ -212,10 +224,11 @@ pub fn release_former_locks() {
     }
 }
 
-/// Copies of the descriptors by which this process holds locks. They outlast `exec`.
+/// Copies of the descriptors by which this process holds locks. They outlast `exec`. A lock of the older kind, such
+/// as a wrapper's, is left alone: closing any copy would end it.
 fn copy_locks() -> Vec<OwnedFd> {
     let holds_lock =
-        |entry: &fs::DirEntry| fs::read_to_string(entry.path()).is_ok_and(|it| it.contains("\nlock:"));
+        |entry: &fs::DirEntry| fs::read_to_string(entry.path()).is_ok_and(|it| it.contains("OFDLCK"));
     let entries =
         Vec::from_iter(fs::read_dir("/proc/self/fdinfo").into_iter().flatten().flatten().filter(holds_lock));
     let descriptors = entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
@@ -295,7 +308,7 @@ mod tests {
     fn gives_way(refusals: impl IntoIterator<Item = u64>) -> bool {
         let (start, mut shortage) = (Instant::now(), None);
         refusals.into_iter().map(|second| start + Duration::from_secs(second)).any(|now| {
-            let next = Shortage::after(shortage, now, true, 0);
+            let next = Shortage::after(shortage, now, Peers::Elsewhere, 0);
             now > shortage.insert(next).deadline
         })
     }

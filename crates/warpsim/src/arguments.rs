@@ -74,7 +74,7 @@ impl Run {
     /// A sequential run keeps its commits in DIR alone, so it must announce none where more is expected of them.
     pub fn refuse_unshared_commits(&self) -> Result<(), Failure> {
         let CommonFlags { until, keep_checkpoints, store, etcd, .. } = &self.common;
-        let expects_sharing = !etcd.is_empty() || store.is_some() && self.from.is_none();
+        let expects_sharing = !etcd.is_empty() || store.is_some();
         match self.is_sequential() && expects_sharing && (until.is_some() || *keep_checkpoints) {
             true => Err(Failure::BadInput(miette::miette!(
                 help = "leave --store and --etcd out, or run it in parallel",

@@ -14,7 +14,7 @@ use warpsim_cluster::{
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
-use warpsim_runtime::Simulation;
+use warpsim_runtime::{Peers, Simulation};
 use warpsim_transport::{Hosts, Secret};
 
 use crate::claim::Claim;
@@ -79,7 +79,8 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     explain_interrupt(
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
     )?;
-    warpsim_runtime::allow_giving_way(&scenario.job, hosts.0.len(), launch);
+    let peers = if hosts.0.len() > 1 { Peers::Elsewhere } else { Peers::None };
+    warpsim_runtime::allow_giving_way(&scenario.job, peers, launch);
     let ending = supervise(settings, place, (&claim, &folder), &scenario, &mut display, launch, signals)?;
     if let Ending::Published(bytes) = &ending
         && !Publication::is_in(&out)

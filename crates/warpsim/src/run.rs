@@ -3,6 +3,7 @@
 use warpsim_cluster::{Folder, Place, Publication, Settings, refuse_removed_run};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
+use warpsim_runtime::Peers;
 
 use crate::arguments::{self, HostsFlag};
 use crate::claim::{self, Claim};
@@ -116,7 +117,12 @@ fn run_in_folder(
     {
         display.warn(&format!("The run starts from zero after all: {failure}"));
     }
-    warpsim_runtime::allow_giving_way(&scenario.job, hosts, launch);
+    let peers = match hosts {
+        1 => Peers::None,
+        _ if exclusive => Peers::Here,
+        _ => Peers::Elsewhere,
+    };
+    warpsim_runtime::allow_giving_way(&scenario.job, peers, launch);
     signals.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => {

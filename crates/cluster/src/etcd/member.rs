@@ -111,11 +111,12 @@ impl MemberRunner {
         let (launcher, (orders, queue)) =
             (Launcher { hosts: hosts.clone(), network, folder, sockets }, mpsc::channel());
         let (running, has_ended) = mpsc::channel();
-        thread::spawn(move || {
+        let serve = move || {
             let _inside = runtime.enter();
             launcher.serve(&queue);
             drop(running);
-        });
+        };
+        warpsim_runtime::start_thread(thread::Builder::new, serve).map_err(Error::other)?;
         Ok(Self { ports: Ports { client, peer }, orders, has_ended })
     }
 

@@ -14,6 +14,8 @@ use crate::traffic::OfferedLoad;
 
 /// A link's load may be so many standard deviations from what it would be in a long run.
 const DEVIATIONS: f64 = 2.0;
+/// Jobs explain no overload if all that they send would take less than this share of a link's time.
+const NEGLIGIBLE: f64 = 0.01;
 
 /// A link that was offered as much as it can carry, for all that the run can tell.
 pub struct LinkAtLimit {
@@ -61,11 +63,16 @@ fn length_of_all(totals: &Totals, network: &Network) -> f64 {
     last - first
 }
 
-/// Whether a job runs throughout a stream's quarters. It fills any link that it can, and its queues are bounded.
+/// Whether a job runs throughout a stream's quarters, and sends enough to matter on the busiest link. Such a job fills any
+/// link that it can, and its queues are bounded.
 pub fn has_job(entry: EntryId, totals: &Totals, network: &Network) -> bool {
     let edges = network.recording.quarters[entry.index()].edges;
-    totals.entries.iter().any(|(other, its)| {
+    let jobs = totals.entries.iter().filter_map(|(other, its)| {
         let pattern = &network.traffic[other.index()];
-        pattern.offered_load().is_none() && pattern.volume().start < edges[1] && its.last_delivery > edges[3]
-    })
+        let lasts = pattern.volume().start < edges[1] && its.last_delivery > edges[3];
+        (pattern.offered_load().is_none() && lasts).then(|| pattern.volume().wire_time)
+    });
+    let slowness = |link: BusyLink| network.injection_bandwidth.0 as f64 / link.bandwidth.0 as f64;
+    let at_most = jobs.sum::<f64>() * totals.bottleneck.busiest.map_or(1.0, slowness).max(1.0);
+    at_most > NEGLIGIBLE * (edges[4] - edges[0]).0 as f64
 }

@@ -70,7 +70,6 @@ fn and_one_of_over_a_hundred_messages_that_shows_no_trend() {
 }
 
 #[test]
-#[should_panic(expected = "the overload has no warning")]
 fn a_small_job_elsewhere_does_not_hide_an_overloaded_link() {
     let to = Vec::from_iter((0..128).map(|from| if from == 2 || from == 4 { 0 } else { from ^ 1 }));
     let stream = format!("{{ kind = 'incast', to = {to:?}, size = '1200B', load = 0.4, messages = 1000 }}");

@@ -595,7 +595,8 @@ mod tests {
     }
 
     fn destroy(launcher: &mut Launcher, host: usize) {
-        launcher.supervisors[host].wait_or_kill(Instant::now());
+        launcher.supervisors[host].kill();
+        launcher.supervisors[host].await_end(Instant::now() + Duration::from_secs(60));
     }
 
     fn first_host_gives_up(launcher: &mut Launcher) -> Result<Option<Ending>, Error> {
@@ -670,7 +671,8 @@ mod tests {
         let mut command = Command::new("sh");
         command.args(["-c", &format!("kill -{} $$", signal.as_raw())]);
         let supervisor = &mut launcher.supervisors[host];
-        supervisor.wait_or_kill(Instant::now());
+        supervisor.kill();
+        supervisor.await_end(Instant::now() + Duration::from_secs(60));
         supervisor.start(command, "".into()).unwrap();
         supervisor.observe(&ProcessEvent::OutputClosed);
         while supervisor.is_running() {

@@ -107,17 +107,11 @@ impl Process {
         self.child.try_wait().ok()?
     }
 
-    /// Waits for it to exit, and kills it if it is still there at the deadline. Returns whether it has gone, which one
-    /// whose disk hangs can't.
-    pub fn wait_or_kill(mut self, deadline: Instant) -> bool {
-        const TO_DIE: Duration = Duration::from_secs(2);
+    /// Returns whether it has exited by the deadline. One whose disk hangs can't, though it is killed.
+    pub fn await_end(mut self, deadline: Instant) -> bool {
         while let Ok(None) = self.child.try_wait() {
-            if Instant::now() > deadline + TO_DIE {
-                self.kill();
-                return false;
-            }
             if Instant::now() > deadline {
-                self.kill();
+                return false;
             }
             thread::sleep(Duration::from_millis(2));
         }
@@ -179,6 +173,7 @@ mod tests {
         assert!(
             matches!(echo, ProcessEvent::Message(HostMessage::Text(text)) if text == WAIT_REQUEST.trim_end())
         );
-        process.wait_or_kill(Instant::now());
+        process.kill();
+        process.await_end(Instant::now() + Duration::from_secs(60));
     }
 }

@@ -9,6 +9,8 @@ use super::{Launcher, POLL_INTERVAL};
 
 /// How long hosts get to exit by themselves before their commands are killed.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long one that has been killed may take to die.
+const TO_DIE: Duration = Duration::from_secs(2);
 /// Likewise for a command that has to log in first.
 const LOGIN_AND_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -43,8 +45,10 @@ impl Launcher<'_> {
             }
             self.supervisors.iter_mut().for_each(|host| drop(host.reap()));
         }
+        self.supervisors.iter_mut().for_each(Supervisor::kill);
+        let deadline = Instant::now() + TO_DIE;
         for supervisor in &mut self.supervisors {
-            if !supervisor.wait_or_kill(deadline) {
+            if !supervisor.await_end(deadline) {
                 self.display
                     .warn(&format!("{} was killed, but has not ended: its disk may hang", supervisor.host));
             }

@@ -294,8 +294,16 @@ impl Supervisor {
         self.process.iter().for_each(|process| process.send(STOP_REQUEST));
     }
 
-    pub fn wait_or_kill(&mut self, deadline: Instant) -> bool {
-        self.process.take().is_none_or(|process| process.wait_or_kill(deadline))
+    pub fn kill(&mut self) {
+        if let Some(process) = &mut self.process
+            && process.exit_status().is_none()
+        {
+            process.kill();
+        }
+    }
+
+    pub fn await_end(&mut self, deadline: Instant) -> bool {
+        self.process.take().is_none_or(|process| process.await_end(deadline))
     }
 }
 
@@ -341,7 +349,8 @@ mod tests {
                     supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
                     supervisor.count_failure(Error::Other("the disk is full".into()));
                 }
-                supervisor.wait_or_kill(Instant::now());
+                supervisor.kill();
+                supervisor.await_end(Instant::now() + Duration::from_secs(60));
                 supervisor.permanent_error(Some(Instant::now())).is_some()
             })
         };

@@ -239,10 +239,11 @@ fn a_sequential_run_goes_no_lower_than_its_folders_last_commit() {
 #[test]
 fn and_announces_none_that_a_store_or_an_etcd_was_to_keep() {
     let mut site = Site::new(Wiring::loopback(1));
-    for flag in ["--store store", "--etcd http://127.0.0.1:1"] {
+    for flag in ["--store store", "--etcd http://127.0.0.1:1", "--store store --from earlier"] {
         let words = format!("run --sequential --until 10us {flag}");
         assert_eq!(run_program(&mut site, WARPSIM.as_ref(), 0, &words), Some(2));
     }
+    assert_eq!(site.stderr().matches("a sequential run keeps").count(), 3);
 }
 
 #[test]

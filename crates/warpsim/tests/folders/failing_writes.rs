@@ -265,6 +265,28 @@ fn nor_any_other_file_wherever_the_old_run_was_paused() {
 }
 
 #[test]
+fn but_a_sequential_run_follows_a_folder_that_is_replaced_by_its_copy() {
+    let desk = desk();
+    desk.write(
+        "meanwhile",
+        "if test -s out/.lock && ! ls -A out | grep -q tables; then mv out old; cp -a old out; fi",
+    );
+    for turn in 1.. {
+        desk.shell("rm -rf out old");
+        let run = call_with_fault(
+            &desk,
+            "run design.toml --sequential --until 9us --keep-checkpoints --out out",
+            ("pause", "/out"),
+            turn,
+        );
+        if desk.path("old").exists() {
+            break run.unwrap().ends_with(0, "");
+        }
+        assert!(run.is_some(), "it was never paused");
+    }
+}
+
+#[test]
 fn nor_if_the_removal_has_spared_the_job() {
     assert_a_fresh_run_gets_no_old_file("r*.json");
 }
