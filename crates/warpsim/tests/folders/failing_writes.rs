@@ -266,24 +266,10 @@ fn nor_any_other_file_wherever_the_old_run_was_paused() {
 
 #[test]
 fn but_a_sequential_run_follows_a_folder_that_is_replaced_by_its_copy() {
-    let desk = desk();
-    desk.write(
-        "meanwhile",
-        "if test -s out/.lock && ! ls -A out | grep -q tables; then mv out old; cp -a old out; fi",
-    );
-    for turn in 1.. {
-        desk.shell("rm -rf out old");
-        let run = call_with_fault(
-            &desk,
-            "run design.toml --sequential --until 9us --keep-checkpoints --out out",
-            ("pause", "/out"),
-            turn,
-        );
-        if desk.path("old").exists() {
-            break run.unwrap().ends_with(0, "");
-        }
-        assert!(run.is_some(), "it was never paused");
-    }
+    let (desk, run) = (desk(), "run design.toml --sequential --keep-checkpoints --out out");
+    desk.write("meanwhile", "mv out old; cp -a old out");
+    call_with_fault(&desk, run, ("pause", "/checkpoints/"), 1).unwrap().ends_with(0, "");
+    assert!(desk.path("old").exists() && desk.path("out/result.json").exists());
 }
 
 #[test]
