@@ -14,7 +14,7 @@ use crate::traffic::OfferedLoad;
 
 /// A link's load may be so many standard deviations from what it would be in a long run.
 const DEVIATIONS: f64 = 2.0;
-/// Jobs explain no overload if all that they send would take less than this share of a link's time.
+/// Jobs explain no overload if all that they send would take less than this share of a link's time while they last.
 const NEGLIGIBLE: f64 = 0.01;
 
 /// A link that was offered as much as it can carry, for all that the run can tell.
@@ -70,9 +70,9 @@ pub fn has_job(entry: EntryId, totals: &Totals, network: &Network) -> bool {
     let jobs = totals.entries.iter().filter_map(|(other, its)| {
         let pattern = &network.traffic[other.index()];
         let lasts = pattern.volume().start < edges[1] && its.last_delivery > edges[3];
-        (pattern.offered_load().is_none() && lasts).then(|| pattern.volume().wire_time)
+        (pattern.offered_load().is_none() && lasts)
+            .then(|| pattern.volume().wire_time / (its.last_delivery - pattern.volume().start).0 as f64)
     });
     let slowness = |link: BusyLink| network.injection_bandwidth.0 as f64 / link.bandwidth.0 as f64;
-    let at_most = jobs.sum::<f64>() * totals.bottleneck.busiest.map_or(1.0, slowness).max(1.0);
-    at_most > NEGLIGIBLE * (edges[4] - edges[0]).0 as f64
+    jobs.sum::<f64>() * totals.bottleneck.busiest.map_or(1.0, slowness).max(1.0) > NEGLIGIBLE
 }
