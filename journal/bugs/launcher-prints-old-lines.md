@@ -12,3 +12,4 @@ It printed 16 to 23 lower `commit` lines. One that attached to former hosts prin
 **Cost.** With those flags, the first `commit` line after a pause or an attach can come a checkpoint's interval later. Lines that pile up in a stalled `ssh` link are not told from fresh ones.
 
 **Checked independently.** At first a launcher that was stopping for a signal dropped nothing, so `kill %1` still brought 16 old lines: `stores::nor_if_it_is_told_to_end`, which with one host may pass without the mend.
+And the line at `--until` came by another way, and was printed late. Now the hosts are started again for it: `stores::nor_its_last_if_the_run_has_since_been_taken_past_its_until`.

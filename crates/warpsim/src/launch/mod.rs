@@ -399,6 +399,10 @@ impl<'a> Launcher<'a> {
 
     /// Decides whether the end of one host is the end of the run.
     fn on_finished(&mut self, host: HostId, outcome: Result<Ending, Error>) -> Result<Option<Ending>, Error> {
+        // Another start may have passed that commit since. The hosts are started again, and find out.
+        if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit)) && self.is_catching_up() {
+            return Ok(None);
+        }
         let supervisor = &mut self.supervisors[host.index()];
         match outcome {
             Ok(Ending::Failed(why)) => {

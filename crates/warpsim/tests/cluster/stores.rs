@@ -184,6 +184,26 @@ fn nor_if_it_is_told_to_end() {
     wake_a_launcher(&[Signal::TERM, Signal::CONT]);
 }
 
+#[test]
+fn nor_its_last_if_the_run_has_since_been_taken_past_its_until() {
+    for is_passed in [true, false] {
+        let mut site = with_store(1);
+        start_and_pause(&mut site, "run --workers 1 --hosts 1 --run-name one --until 400us");
+        let host = format!("/proc/{}/stat", site.roster()["hosts"][0]["pid"]);
+        site.unleash();
+        site.wait_until("its host has ended", |_| {
+            fs::read_to_string(&host).ok()?.contains(") Z ").then_some(())
+        });
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        if is_passed {
+            run(&mut site, 1, "run --workers 1 --run-name one --until 450us");
+        }
+        signal(&site.pid(0), Signal::CONT);
+        assert_eq!(site.await_exit(0), Some(if is_passed { 2 } else { 0 }));
+        assert_eq!(times(&site, 0, "commit").contains(&400), !is_passed);
+    }
+}
+
 fn wake_a_launcher(signals: &[Signal]) {
     let mut site = with_store(1);
     start_and_pause(&mut site, "run --workers 1 --hosts 1");
