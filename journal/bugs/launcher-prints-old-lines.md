@@ -13,3 +13,5 @@ It printed 16 to 23 lower `commit` lines. One that attached to former hosts prin
 
 **Checked independently.** At first a launcher that was stopping for a signal dropped nothing, so `kill %1` still brought 16 old lines: `stores::nor_if_it_is_told_to_end`, which with one host may pass without the mend.
 And the line at `--until` came by another way, and was printed late. Now the hosts are started again for it: `stores::nor_its_last_if_the_run_has_since_been_taken_past_its_until`.
+
+A launcher that never runs for 2 s between such pauses prints no `commit` line at all, though its run ends as usual.
