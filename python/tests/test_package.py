@@ -59,6 +59,16 @@ def test_until_gives_its_own_time_although_the_scenario_has_been_further(design,
     assert late.result["until_ps"] == 5_000_000
 
 
+@pytest.mark.parametrize("early", [{"until": "2us"}, {"flags": ["--until", "2e3 ns"]}])
+@pytest.mark.parametrize("late", ["5us", None])
+def test_until_warns_if_its_folder_is_past_that_time(design, early, late, recwarn):
+    warpsim.run(design, "day1", **early, workers=1)
+    warpsim.run(design, "day1", until=late, workers=1)
+    assert not [warning for warning in recwarn if "is past" in str(warning.message)]
+    with pytest.warns(UserWarning, match="is past"):
+        warpsim.run(design, "day1", **early, workers=1)
+
+
 def test_a_sweeps_report_draws_that_sweep_or_is_refused(design):
     loads, buffers = {"traffic.0.load": [0.1, 0.2]}, {"router.buffer": ["16KiB", "64KiB"]}
     with ThreadPoolExecutor() as threads:

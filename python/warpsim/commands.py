@@ -2,10 +2,12 @@
 
 import hashlib
 import json
+import re
 import shutil
 import tempfile
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -96,6 +98,7 @@ def run(
         warnings.warn(f"the run's outcome is {done['outcome']}", stacklevel=2)
     for warning in done.get("warnings", ()):
         warnings.warn(f"{warning['code']}: {warning['text']}", stacklevel=2)
+    _warn_if_past(Run(out), _options(until=until) + _deciding(flags))
     return Run(out)
 
 
@@ -180,6 +183,18 @@ def report(*studies: StrPath | pandas.DataFrame) -> Path:
     folders = [_folder_of(one) if isinstance(one, pandas.DataFrame) else Path(one) for one in studies]
     execute("report", ["--", *map(str, folders)])
     return folders[0] / "report.html"
+
+
+def _warn_if_past(run: Run, options: Sequence[str]) -> None:
+    """A run does not go back, so a folder that has been further than `--until` keeps its later figures."""
+    for option in options:
+        found = re.fullmatch(r"--until=\s*(\d*\.?\d+(?:e[-+]?\d+)?)\s*([pnum]?)s\s*", option.replace("µ", "u"))
+        if found and any((run.folder / name).exists() for name in ("result.json", "partial.json")):
+            until = Decimal(found[1]) * 1000 ** ["p", "n", "u", "m", ""].index(found[2])
+            result = run.result
+            if result.get("until_ps", result["end_time_ps"] + 1) > until:
+                text = f"the run in {run.folder} is past {option}, and so are its figures; give another `out`"
+                warnings.warn(text, stacklevel=3)
 
 
 def _folder_of(table: pandas.DataFrame) -> Path:
