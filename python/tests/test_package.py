@@ -69,6 +69,10 @@ def test_until_warns_if_its_folder_is_past_that_time(design, early, late, recwar
         warpsim.run(design, "day1", **early, workers=1)
 
 
+def test_checkpoints_are_kept_although_the_scenario_has_been_run_without(design):
+    assert warpsim.run(design, workers=1).folder != warpsim.run(design, keep_checkpoints=True, workers=1).folder
+
+
 def test_a_sweeps_report_draws_that_sweep_or_is_refused(design):
     loads, buffers = {"traffic.0.load": [0.1, 0.2]}, {"router.buffer": ["16KiB", "64KiB"]}
     with ThreadPoolExecutor() as threads:

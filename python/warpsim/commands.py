@@ -86,7 +86,9 @@ def run(
     if start_from is not None:
         flags = [f"--from={Path(start_from)}", *flags]
     if out is None:
-        out = _own_folder(scenario, "runs", _options(until=until) + _deciding(flags))
+        # A run that has finished without keeping its checkpoints would not make them again.
+        keeping = [flag for flag in flags if flag == "--keep-checkpoints"]
+        out = _own_folder(scenario, "runs", _options(until=until) + _deciding(flags) + keeping)
     try:
         done = execute(
             "run", [*_arguments(scenario, out=out, workers=workers, until=until), *flags], progress
