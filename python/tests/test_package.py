@@ -73,6 +73,14 @@ def test_checkpoints_are_kept_although_the_scenario_has_been_run_without(design)
     assert warpsim.run(design, workers=1).folder != warpsim.run(design, keep_checkpoints=True, workers=1).folder
 
 
+def test_an_edited_trace_gets_a_folder_of_its_own(design):
+    design, sent = design.set({"traffic": [{"kind": "trace", "file": Path("trace.csv")}]}), []
+    for messages in 1, 2, 1:
+        Path("trace.csv").write_text("0,0,1,100\n" * messages)
+        sent.append(warpsim.run(design, workers=1).result["network"]["messages"]["sent"])
+    assert sent == [1, 2, 1] and len(list(Path("design-runs").iterdir())) == 2
+
+
 def test_a_sweeps_report_draws_that_sweep_or_is_refused(design):
     loads, buffers = {"traffic.0.load": [0.1, 0.2]}, {"router.buffer": ["16KiB", "64KiB"]}
     with ThreadPoolExecutor() as threads:

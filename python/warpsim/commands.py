@@ -1,6 +1,7 @@
 """One function for each of the program's commands."""
 
 import hashlib
+import itertools
 import json
 import re
 import shutil
@@ -85,23 +86,33 @@ def run(
         flags = ["--keep-checkpoints", *flags]
     if start_from is not None:
         flags = [f"--from={Path(start_from)}", *flags]
+    folders: Iterable[StrPath]
     if out is None:
         # A run that has finished without keeping its checkpoints would not make them again.
         keeping = [flag for flag in flags if flag == "--keep-checkpoints"]
-        out = _own_folder(scenario, "runs", _options(until=until) + _deciding(flags) + keeping)
-    try:
-        done = execute(
-            "run", [*_arguments(scenario, out=out, workers=workers, until=until), *flags], progress
-        )
-    except ImpossibleState as error:
-        error.diagnostic = _read(Path(out, "diagnostic.json"))
-        raise
+        first = _own_folder(scenario, "runs", _options(until=until) + _deciding(flags) + keeping)
+        # Only the program knows which files a scenario reads. Each version of those gets a numbered folder.
+        folders = itertools.chain([first], (f"{first}-{number}" for number in itertools.count(2)))
+    else:
+        folders = [out]
+    for folder in folders:
+        arguments = _arguments(scenario, out=folder, workers=workers, until=until)
+        try:
+            done = execute("run", [*arguments, *flags], progress)
+            break
+        except BadInput as error:
+            is_taken = "holds the run of another scenario" in " ".join(re.findall(r"\w+", str(error)))
+            if out is not None or not (is_taken and Path(folder).exists()):
+                raise
+        except ImpossibleState as error:
+            error.diagnostic = _read(Path(folder, "diagnostic.json"))
+            raise
     if done.get("outcome", "completed") != "completed":
         warnings.warn(f"the run's outcome is {done['outcome']}", stacklevel=2)
     for warning in done.get("warnings", ()):
         warnings.warn(f"{warning['code']}: {warning['text']}", stacklevel=2)
-    _warn_if_past(Run(out), _options(until=until) + _deciding(flags))
-    return Run(out)
+    _warn_if_past(Run(folder), _options(until=until) + _deciding(flags))
+    return Run(folder)
 
 
 def sweep(
