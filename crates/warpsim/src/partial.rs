@@ -142,6 +142,15 @@ pub(crate) fn withdraw_if_over(out: &Path) {
     }
 }
 
+/// Removes a `partial.json` that is of a time before `until`, so that it is not taken for that time's.
+pub(crate) fn withdraw_if_earlier(out: &Path, until: Time) -> Result<(), Failure> {
+    let partial: serde_json::Value = directory::read_json(&out.join(PARTIAL)).unwrap_or_default();
+    match partial["until_ps"].as_u64() {
+        Some(time) if Time(time) < until => publish::withdraw(out, &[PARTIAL]),
+        _ => Ok(()),
+    }
+}
+
 /// The text of `partial.json`.
 pub(crate) fn json(conclusion: &Conclusion, until: Time) -> String {
     let mut result = publish::result_value(conclusion);

@@ -331,6 +331,23 @@ fn hosts_that_were_started_by_hand_write_the_partial_result_though_the_first_is_
 }
 
 #[test]
+fn a_host_that_writes_no_partial_result_does_not_keep_an_earlier_one() {
+    let mut site = Site::new(Wiring::loopback(3));
+    for machine in 0..3 {
+        run(&mut site, machine, "run --sequential --until 10us");
+        fs::remove_dir_all(site.disk(machine).join("hosts")).unwrap();
+    }
+    site.flags = format!("--store {} --until 600us", site.path("store").display());
+    site.skip_lines();
+    site.start_all();
+    site.unleash();
+    (0..3).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
+    for host in (0..3).filter(|&host| site.disk(host).join("partial.json").exists()) {
+        assert_eq!(partial_time(&site, host), 600);
+    }
+}
+
+#[test]
 fn commits_go_on_after_a_followers_piece_is_lost_from_the_store() {
     let mut site = with_store(2);
     site.overrides.push(r#"output.records=["events"]"#);
