@@ -225,13 +225,18 @@ impl<'a> Launcher<'a> {
                 if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
                     let parts = self.await_partial_result(checkpoint);
                     self.check_not_overtaken(checkpoint.time)?;
-                    partial::publish_checkpoint(
+                    let published = partial::publish_checkpoint(
                         checkpoint,
                         (parts, false),
                         &self.claim.localise(config.settings.clone()),
                         simulation,
                         self.display,
-                    )?;
+                    );
+                    // A signal cuts the wait for the parts short, but all the work has been committed.
+                    if let Err(Failure::Other(_)) = published {
+                        self.preemption.signals.answer(self.display, Some(checkpoint.time));
+                    }
+                    published?;
                 }
                 partial::withdraw_if_over(self.out);
                 return self.display.ending(self.out, ending);

@@ -348,6 +348,27 @@ fn a_host_that_writes_no_partial_result_does_not_keep_an_earlier_one() {
 }
 
 #[test]
+fn a_launcher_that_is_stopped_as_it_waits_for_the_partial_result_names_its_commit() {
+    let mut site = Site::new(Wiring::loopback(2));
+    site.flags = "--store /proc/self/cwd/store --until 20us".into();
+    fs::create_dir(site.path("mounted")).unwrap();
+    // No `Partial` message arrives, nor the second host's `Finished`. Each is known by its first byte, in base 64.
+    let script = r#"lost='A[w-z0-9+/]'; [ $1 = 1 ] && lost="$lost|B[g-v]"; shift
+        env -C mounted "$@" | LC_ALL=C grep --line-buffered -avE "^warpsim>($lost)"
+        while read -r line; do :; done"#;
+    fs::write(site.path("ssh"), script).unwrap();
+    let mut launcher = Command::new(WARPSIM);
+    launcher.args(["run", SCENARIO, "--workers", "2", "--hosts", "hosts", "--launch", "sh ssh {index}"]);
+    launcher.current_dir(site.path(""));
+    site.spawn(launcher, site.disk(0));
+    site.wait_until("it waits", |site| site.stderr().contains("parts of the partial result").then_some(()));
+    signal(&site.pid(0), Signal::TERM);
+    assert_eq!(site.await_exit(0), Some(1));
+    let last = site.lines_by(0).pop().unwrap();
+    assert_eq!(last, serde_json::json!({ "type": "preempted", "time_ps": 20 * MICROSECOND }));
+}
+
+#[test]
 fn commits_go_on_after_a_followers_piece_is_lost_from_the_store() {
     let mut site = with_store(2);
     site.overrides.push(r#"output.records=["events"]"#);
