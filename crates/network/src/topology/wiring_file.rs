@@ -45,6 +45,10 @@ impl Wiring {
             let is_heading = place == 0 && line.split(',').take(2).all(|field| node(field.trim()).is_err());
             let read = match csv {
                 true if is_heading => Ok(()),
+                true if place == 0 && may_be_heading(&lines) => Err(
+                    "it may be a heading or a link; write a heading as `a,b`, and a link as the others are"
+                        .into(),
+                ),
                 true => wiring.read_edge(line),
                 false => wiring.read_anynet(line, cycle, &mut named),
             };
@@ -131,6 +135,15 @@ impl Wiring {
             None => Ok(()),
         }
     }
+}
+
+/// Whether the first line is like `router1,router2`, where all the others give their routers as bare numbers.
+fn may_be_heading<N>(lines: &[(N, &str)]) -> bool {
+    let is_spelt = |field: &str| field.trim().starts_with('r');
+    let [(_, first), others @ ..] = lines else { return false };
+    first.split(',').map(is_spelt).eq([true, true])
+        && others.iter().all(|(_, line)| !line.split(',').any(is_spelt))
+        && !others.is_empty()
 }
 
 enum Named {

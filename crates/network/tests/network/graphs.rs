@@ -119,6 +119,18 @@ fn a_router_number_far_above_the_rest_is_refused() {
 }
 
 #[test]
+fn a_first_line_that_may_be_a_heading_or_a_link_is_refused() {
+    for heading in ["router1,router2", "r0, r1"] {
+        let invalid =
+            graph(&format!("{heading}\n0,1\n0,2\n2,e0\n1,e1\n")).build().err().expect("it is refused");
+        assert!(invalid.problem.contains("line 1: it may be a heading or a link"), "{invalid}");
+    }
+    for links in ["r0,r1\n", "r0,r1\n1,r2\n", "r0,r1,5ns\n1,2\n", "r0,r1\ne0,r0\ne1,r1\n"] {
+        graph(links).build().unwrap();
+    }
+}
+
+#[test]
 fn a_spreadsheets_byte_order_mark_is_passed_over() {
     assert_eq!(latency_ns(&graph("\u{feff}0,1\n"), 0, 1), latency_ns(&graph("0,1\n"), 0, 1));
 }
