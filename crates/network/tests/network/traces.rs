@@ -293,6 +293,13 @@ fn a_long_trace_leaves_a_rank_no_larger_than_a_short_one() {
 }
 
 #[test]
+fn an_empty_trace_has_a_warning() {
+    for text in ["", "time_ps,source,destination,bytes\n"] {
+        assert!(warnings(trace("a.csv", text, "")).contains("a.csv has nothing to run"));
+    }
+}
+
+#[test]
 fn htsim_failures_are_left_out_with_a_warning() {
     let warning = warnings(matrix("Failures 1;failure switch_type AGG switch_id 0 link_id 1"));
     assert!(warning.contains("a.cm, line 3: failures are left out"), "{warning}");

@@ -105,7 +105,10 @@ impl Trace {
             keys.invalid("file", problem, "shorten it, or use a smaller `time_unit`")
         })?;
         let account = self.account(&remains);
-        if !account.finished {
+        if account.operations == 0 {
+            let problem = format!("{path} has nothing to run");
+            entry.inputs.warn(keys.invalid("file", problem, "check that it was written in full"));
+        } else if !account.finished {
             let Account { unfinished_operations: unfinished, operations, .. } = account;
             let problem = format!(
                 "even on an ideal network, {unfinished} of the {operations} operations in {path} never finish:{}",
