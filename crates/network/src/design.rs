@@ -193,6 +193,7 @@ impl Network {
         let servers = servers.collect::<Result<Vec<_>, Invalid>>()?;
         let (entries, mut pool) =
             traffic::settle(&common, &servers, self.seed, (numbering, self.servers.size), inputs)?;
+        let (mut has_job, mut needs_flops) = (false, false);
         for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
             let fabric = Fabric {
                 topology: &*self.topology,
@@ -209,10 +210,13 @@ impl Network {
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);
             self.traffic.push((kind.build)(&keys, &mut blueprint)?);
+            has_job |= blueprint.is_job.get();
+            needs_flops |= blueprint.needs_flops;
             let scope = blueprint.scope;
             scope.selections.iter().for_each(|members| pool.take(members));
             self.traffic_scopes.push(scope);
         }
+        self.host.ignore_unused(has_job, needs_flops, inputs);
         Ok(())
     }
 

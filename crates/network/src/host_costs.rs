@@ -1,6 +1,6 @@
 //! What communication costs outside the network: in the library, the memory and the processor of an endpoint.
 
-use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
+use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Time};
 
 use crate::keys::{Keys, LONGEST_DELAY};
 use crate::link::BANDWIDTHS;
@@ -28,6 +28,21 @@ impl HostCosts {
             return Err(keys.invalid("flops", problem, "give 1 or more, as in `4e14`"));
         }
         Ok(self)
+    }
+
+    /// Reports the costs that are given for work which no traffic entry does.
+    pub(crate) fn ignore_unused(&self, has_job: bool, needs_flops: bool, inputs: &mut dyn Inputs) {
+        let of_collectives = [
+            ("host.reduce_rate", self.reduce_rate.is_some()),
+            ("host.copy_rate", self.copy_rate.is_some()),
+            ("host.allocation", self.allocation.is_some()),
+        ];
+        for (key, _) in of_collectives.into_iter().filter(|&(_, is_given)| is_given && !has_job) {
+            inputs.ignore(key, "no traffic entry has collectives");
+        }
+        if self.flops.is_some() && !needs_flops {
+            inputs.ignore("host.flops", "no traffic entry gives its computations as counts of operations");
+        }
     }
 
     /// Whether any message waits at its source before it is handed to the network.

@@ -1,5 +1,7 @@
 //! What a traffic pattern is built from, besides its own keys.
 
+use std::cell::Cell;
+
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Random, Time};
 
 use super::entries::Entry;
@@ -57,13 +59,18 @@ pub struct Blueprint<'a> {
     name: Option<String>,
     fabric: Fabric<'a>,
     pub(crate) scope: Scope,
+    /// Whether it has asked for the host's costs, as every job does.
+    pub(crate) is_job: Cell<bool>,
+    /// Whether it gives computations as counts of operations.
+    pub(crate) needs_flops: bool,
 }
 
 impl<'a> Blueprint<'a> {
     pub(crate) fn new(keys: Keys<'a>, entry: Entry, fabric: Fabric<'a>, inputs: &'a mut dyn Inputs) -> Self {
         let Entry { name, start, members, is_counted, random, seed } = entry;
         let scope = Scope { start, seed, selections: vec![members.clone()] };
-        Self { keys, members, is_counted, start, random, inputs, name, fabric, scope }
+        let (is_job, needs_flops) = Default::default();
+        Self { keys, members, is_counted, start, random, inputs, name, fabric, scope, is_job, needs_flops }
     }
 
     /// What sentences call the entry: its `name`, or its number.
@@ -84,11 +91,13 @@ impl<'a> Blueprint<'a> {
     }
 
     pub(super) fn host_costs(&self) -> &'a HostCosts {
+        self.is_job.set(true);
         self.fabric.host
     }
 
     /// For an entry that gives its computations as counts of operations.
     pub(super) fn warn_without_flops(&mut self) {
+        self.needs_flops = true;
         if self.fabric.host.flops.is_none() {
             let problem = "its computations take no time, since the scenario has no `host.flops`";
             self.inputs.warn(self.keys.invalid("kind", problem, "give that, as in `host.flops = 4e14`"));

@@ -31,6 +31,26 @@ fn keys_that_do_nothing_are_reported() {
 }
 
 #[test]
+fn so_are_the_costs_and_algorithms_of_work_that_no_entry_does() {
+    let host = switch(4).with("host = { flops = 1e12, reduce_rate = '1Gbps', copy_rate = '1Gbps' }");
+    let training = |algorithm: &str| {
+        let model = "hidden = 256, sequence = 128, layers = 1, batch = 4, parallel.data = 4";
+        host.traffic(&format!("kind = 'training', {model}, algorithm = '{algorithm}'"))
+    };
+    let cases: [(Study, &[&str]); 4] = [
+        (host.uniform(1, 0.5), &["host.reduce_rate", "host.copy_rate", "host.flops"]),
+        (host.traffic("kind = 'allreduce', size = '1KiB'"), &["host.flops"]),
+        (training("bruck"), &["traffic.0.algorithm"]),
+        (training("tree"), &[]),
+    ];
+    for (mut study, expected) in cases {
+        study.build().unwrap();
+        study.ignored.retain(|key| !key.starts_with("links.latency"));
+        assert_eq!(study.ignored, expected, "in\n{study}");
+    }
+}
+
+#[test]
 fn the_buffer_of_a_tier_that_has_no_links_changes_nothing() {
     let study = mesh("[4, 4]").with("topology.kind = 'hyperx'\nrouting.kind = 'ugal'").uniform(100, 0.9);
     let with = |global: &str| {

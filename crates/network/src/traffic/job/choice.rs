@@ -23,6 +23,17 @@ pub fn preferring(
     }
 }
 
+/// Reports a `wanted` algorithm that is none of those that the job's collectives have `taken`.
+pub fn ignore_unless_taken(
+    wanted: Option<Algorithm>,
+    mut taken: impl Iterator<Item = Algorithm>,
+    entry: &mut Blueprint,
+) {
+    if let Some(wanted) = wanted.filter(|&wanted| !taken.any(|it| it == wanted)) {
+        entry.ignore("algorithm", &format!("none of the job's collectives can use {}", quoted(wanted)));
+    }
+}
+
 /// Refuses an algorithm that the operation lacks, or that does not suit groups of so many ranks.
 pub fn check(
     algorithm: Algorithm,

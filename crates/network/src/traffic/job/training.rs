@@ -95,6 +95,11 @@ impl Training {
             iterations,
             stragglers,
         };
+        let taken = training.forward.iter().chain(&training.reductions).filter_map(|work| match work {
+            Work::Collective(collective, _) => Some(collective.algorithm),
+            Work::Compute(_) => None,
+        });
+        choice::ignore_unless_taken(given.algorithm, taken, entry);
         let ranks = training.model.ranks;
         let volume = training.estimate(entry)?.volume(ranks, ["hidden", "iterations"], entry)?;
         Ok(Job::new(training, ranks, iterations, volume, entry))

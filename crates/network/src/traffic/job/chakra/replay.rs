@@ -31,6 +31,11 @@ pub fn job(path: &str, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Job<
     let files = Files::find(path, entry)?;
     let graph = linking::link(&files, given, entry)?;
     files.check_count(entry)?;
+    let taken = graph.nodes.iter().filter_map(|node| match node.task {
+        Task::Collective { collective, .. } => Some(collective.algorithm),
+        _ => None,
+    });
+    choice::ignore_unless_taken(given.algorithm, taken, entry);
     let mut estimate = Estimate::default();
     for node in &graph.nodes {
         match node.task {
