@@ -52,7 +52,9 @@ impl EpochTask {
         let task = work.context.clone().spawn(async move {
             let Some(rank) = rank else {
                 scrub::await_head_start(&work.context).await;
-                return work.context.tell(Input::Started(epoch, own_pids(Vec::new())));
+                work.context.tell(Input::Started(epoch, own_pids(Vec::new())));
+                let failure = replication::await_lost_pieces(&work.context).await;
+                return work.context.tell(Input::Failed(epoch, failure));
             };
             let Err(failure) = work.run(rank, &wanted).await;
             tracing::warn!(?failure);

@@ -22,6 +22,8 @@ const LOADS: usize = 16;
 /// How many lost copies it makes at once. Each spends most of its time waiting for a sync.
 const REPAIRS: usize = 8;
 
+const LOST_PIECES: &str = "stored rows have vanished from its disk";
+
 /// The disks on which a host puts its new files. There are none if the run has a shared store.
 pub(crate) fn holders_for(context: &Context, plan: &Plan, writer: HostId) -> Vec<HostId> {
     let member = plan.member(writer).filter(|_| context.shared.is_none());
@@ -54,10 +56,21 @@ pub(crate) async fn put(context: &Context, file: &DataFile) -> Result<(), Failur
         let look = hangs::limit(context, "list its rows", 0, context.disk.has_lost_pieces());
         let has_lost = look.await.map_err(|hung| hung.blame(context))?;
         if has_lost.map_err(|error| Failure::Transient(error.to_string()))? {
-            return Err(Failure::Transient("stored rows have vanished from its disk".into()));
+            return Err(Failure::Transient(LOST_PIECES.into()));
         }
     }
     Ok(())
+}
+
+/// Returns once a piece has vanished from this host's disk. It is for a spare, which may never be sent a checkpoint.
+pub(crate) async fn await_lost_pieces(context: &Context) -> Failure {
+    loop {
+        tokio::time::sleep(timeouts::SCRUB).await;
+        if let Ok(Ok(true)) = hangs::limit(context, "list its rows", 0, context.disk.has_lost_pieces()).await
+        {
+            return Failure::Transient(LOST_PIECES.into());
+        }
+    }
 }
 
 /// Waits for the `call` that writes a file to a store.

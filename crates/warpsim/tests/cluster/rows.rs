@@ -93,6 +93,39 @@ fn a_piece_that_vanishes_under_a_running_host_is_copied_again() {
 }
 
 #[test]
+fn a_spare_that_is_sent_no_checkpoints_notices_that_its_pieces_have_vanished() {
+    let mut site = Site::new(Wiring::loopback(4));
+    site.overrides =
+        vec![r#"output.records=["messages"]"#, "traffic.0.messages=1000000", "traffic.0.load=0.002"];
+    site.start_all();
+    site.wait_until("each has rows", |site| {
+        (0..4).all(|host| !pieces_in(&site.disk(host)).is_empty()).then_some(())
+    });
+    (0..2).for_each(|_| site.await_commit());
+    // So thin a run is left to one host. Two keep its copies, and the fourth has only the pieces from before.
+    site.cut_power();
+    (site.workers, site.is_paced) = (None, false);
+    (0..4).for_each(|host| site.start(host));
+    let newest = |disk: &PathBuf| {
+        checkpoint_files_in(disk).iter().filter_map(|file| fs::metadata(file).ok()?.modified().ok()).max()
+    };
+    // Any other new epoch would find the loss too, as when the run tries more hosts. The fault is then done again.
+    let is_noticed = (0..10).any(|_| {
+        site.wait_until("one host works", |site| {
+            let count = |key: &str| site.roster()[key].as_array().unwrap().len();
+            ((count("workers"), count("hosts")) == (1, 4)).then_some(())
+        });
+        let (roster, said) = (site.roster(), site.stderr().len());
+        (0..3).for_each(|_| site.await_commit());
+        let idle = (0..4).map(|host| site.disk(host)).min_by_key(newest).unwrap();
+        pieces_in(&idle).iter().for_each(|file| drop(fs::remove_file(file)));
+        let next = site.wait_until("an epoch starts", |site| Some(site.roster()).filter(|it| *it != roster));
+        next["workers"].as_array().unwrap().len() == 1 && site.stderr()[said..].contains("rows have vanished")
+    });
+    assert!(is_noticed, "no spare noticed the loss");
+}
+
+#[test]
 fn a_damaged_piece_is_named_and_another_copy_is_used() {
     let mut site = under_way(3);
     let copies = copies_of_first_piece(&site).into_iter();

@@ -41,6 +41,8 @@ pub struct Site {
     /// Changes to the scenario that leave its events alone, each as `KEY=VALUE`.
     pub overrides: Vec<&'static str>,
     pub checkpoint_every: &'static str,
+    /// Whether runs have the [`PACE`] and the leash, which keep them from changing their number of hosts.
+    pub is_paced: bool,
     /// The `--workers` of hosts that are started by hand. With none, each may use one core.
     pub workers: Option<&'static str>,
     root: TempDir,
@@ -73,6 +75,7 @@ impl Site {
             flags: String::new(),
             overrides: Vec::new(),
             checkpoint_every: "200ms",
+            is_paced: true,
             workers: Some("8"),
             root,
         };
@@ -156,9 +159,13 @@ impl Site {
 
     pub fn spawn(&mut self, mut command: Command, out: PathBuf) {
         let errors = File::options().create(true).append(true).open(self.path("stderr")).unwrap();
-        command.args(PACE.split(' ')).args(self.flags.split_whitespace()).arg("--out").arg(&out);
+        match self.is_paced {
+            true => command.args(PACE.split(' ')).arg("--leash").arg(self.path("leash")),
+            false => command.arg("--json"),
+        };
+        command.args(self.flags.split_whitespace()).arg("--out").arg(&out);
         command.args(self.overrides.iter().flat_map(|change| ["--set", change]));
-        command.args(["--checkpoint-every", self.checkpoint_every, "--leash"]).arg(self.path("leash"));
+        command.args(["--checkpoint-every", self.checkpoint_every]);
         command.env("HOME", self.root.path()).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(errors);
         let mut child = command.spawn().unwrap();
         let (stdout, lines, source) =
