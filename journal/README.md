@@ -258,6 +258,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [An empty trace passed `check` with no warning](bugs/empty-trace-passes-in-silence.md)
 - [Host costs and algorithms that did nothing were accepted in silence](bugs/unused-costs-and-algorithms.md)
 - [An idle spare never noticed that its pieces of rows had vanished](bugs/idle-spare-misses-lost-pieces.md)
+- [Three leads that needed no change to the program](bugs/three-leads-that-are-no-bugs.md)
 - [A sequential run hung when a handler's stack overflowed in the allocator](bugs/overflow-in-the-allocator.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
