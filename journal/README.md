@@ -251,6 +251,16 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A run's memory was not flat](bugs/memory-grows-with-the-time-series.md)
 - [An old copy of a launcher's folder took a commit back](bugs/old-copy-of-a-launchers-folder.md)
 - [A call on one file could hang for ever](bugs/one-file-hangs.md)
+- [Python's `until` gave later figures in silence, if its `out` was past that time](bugs/python-until-in-a-later-folder.md)
+- [Python's `keep_checkpoints` kept nothing after a plain call](bugs/python-keeps-no-checkpoints.md)
+- [Python's `run` refused its own folder once a trace had been edited](bugs/python-refuses-an-edited-trace.md)
+- [A host that was started by hand kept the `partial.json` of an earlier `--until`](bugs/host-keeps-an-earlier-partial-result.md)
+- [A launcher said that nothing was saved, just after its commit at `--until`](bugs/preempted-forgets-the-commit-at-until.md)
+- [An edge list's heading `router1,router2` became a link](bugs/heading-becomes-a-link.md)
+- [An empty trace passed `check` with no warning](bugs/empty-trace-passes-in-silence.md)
+- [Host costs and algorithms that did nothing were accepted in silence](bugs/unused-costs-and-algorithms.md)
+- [An idle spare never noticed that its pieces of rows had vanished](bugs/idle-spare-misses-lost-pieces.md)
+- [Three leads that needed no change to the program](bugs/three-leads-that-are-no-bugs.md)
 - [A sequential run hung when a handler's stack overflowed in the allocator](bugs/overflow-in-the-allocator.md)
 - [After a crash, a run took its own commit for another run's](bugs/own-commit-taken-for-anothers.md)
 - [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)

@@ -59,6 +59,28 @@ def test_until_gives_its_own_time_although_the_scenario_has_been_further(design,
     assert late.result["until_ps"] == 5_000_000
 
 
+@pytest.mark.parametrize("early", [{"until": "2us"}, {"flags": ["--until", "0.002ms"]}])
+@pytest.mark.parametrize("late", ["5us", None])
+def test_until_warns_if_its_folder_is_past_that_time(design, early, late, recwarn):
+    warpsim.run(design, "day1", **early, workers=1)
+    warpsim.run(design, "day1", until=late, workers=1)
+    assert not [warning for warning in recwarn if "is past" in str(warning.message)]
+    with pytest.warns(UserWarning, match="is past"):
+        warpsim.run(design, "day1", **early, workers=1)
+
+
+def test_checkpoints_are_kept_although_the_scenario_has_been_run_without(design):
+    assert warpsim.run(design, workers=1).folder != warpsim.run(design, keep_checkpoints=True, workers=1).folder
+
+
+def test_an_edited_trace_gets_a_folder_of_its_own(design):
+    design, sent = design.set({"traffic": [{"kind": "trace", "file": Path("trace.csv")}]}), []
+    for messages in 1, 2, 1:
+        Path("trace.csv").write_text("0,0,1,100\n" * messages)
+        sent.append(warpsim.run(design, workers=1).result["network"]["messages"]["sent"])
+    assert sent == [1, 2, 1] and len(list(Path("design-runs").iterdir())) == 2
+
+
 def test_a_sweeps_report_draws_that_sweep_or_is_refused(design):
     loads, buffers = {"traffic.0.load": [0.1, 0.2]}, {"router.buffer": ["16KiB", "64KiB"]}
     with ThreadPoolExecutor() as threads:

@@ -1,11 +1,14 @@
 """One function for each of the program's commands."""
 
 import hashlib
+import itertools
 import json
+import re
 import shutil
 import tempfile
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -83,20 +86,33 @@ def run(
         flags = ["--keep-checkpoints", *flags]
     if start_from is not None:
         flags = [f"--from={Path(start_from)}", *flags]
+    folders: Iterable[StrPath]
     if out is None:
-        out = _own_folder(scenario, "runs", _options(until=until) + _deciding(flags))
-    try:
-        done = execute(
-            "run", [*_arguments(scenario, out=out, workers=workers, until=until), *flags], progress
-        )
-    except ImpossibleState as error:
-        error.diagnostic = _read(Path(out, "diagnostic.json"))
-        raise
+        # A run that has finished without keeping its checkpoints would not make them again.
+        keeping = [flag for flag in flags if flag == "--keep-checkpoints"]
+        first = _own_folder(scenario, "runs", _options(until=until) + _deciding(flags) + keeping)
+        # Only the program knows which files a scenario reads. Each version of those gets a numbered folder.
+        folders = itertools.chain([first], (f"{first}-{number}" for number in itertools.count(2)))
+    else:
+        folders = [out]
+    for folder in folders:
+        arguments = _arguments(scenario, out=folder, workers=workers, until=until)
+        try:
+            done = execute("run", [*arguments, *flags], progress)
+            break
+        except BadInput as error:
+            is_taken = "holds the run of another scenario" in " ".join(re.findall(r"\w+", str(error)))
+            if out is not None or not (is_taken and Path(folder).exists()):
+                raise
+        except ImpossibleState as error:
+            error.diagnostic = _read(Path(folder, "diagnostic.json"))
+            raise
     if done.get("outcome", "completed") != "completed":
         warnings.warn(f"the run's outcome is {done['outcome']}", stacklevel=2)
     for warning in done.get("warnings", ()):
         warnings.warn(f"{warning['code']}: {warning['text']}", stacklevel=2)
-    return Run(out)
+    _warn_if_past(Run(folder), _options(until=until) + _deciding(flags))
+    return Run(folder)
 
 
 def sweep(
@@ -180,6 +196,19 @@ def report(*studies: StrPath | pandas.DataFrame) -> Path:
     folders = [_folder_of(one) if isinstance(one, pandas.DataFrame) else Path(one) for one in studies]
     execute("report", ["--", *map(str, folders)])
     return folders[0] / "report.html"
+
+
+def _warn_if_past(run: Run, options: Sequence[str]) -> None:
+    """A run does not go back, so a folder that has been further than `--until` keeps its later figures."""
+    for option in options:
+        plain = re.sub(r"[\s_]", "", re.sub("[µμ]", "u", option))
+        found = re.fullmatch(r"--until=([\d.]+)([pnum]?)s", plain)
+        if found and any((run.folder / name).exists() for name in ("result.json", "partial.json")):
+            until = Decimal(found[1]) * 1000 ** ["p", "n", "u", "m", ""].index(found[2])
+            result = run.result
+            if result.get("until_ps", result["end_time_ps"] + 1) > until:
+                text = f"the run in {run.folder} is past {option}, and so are its figures; give another `out`"
+                warnings.warn(text, stacklevel=3)
 
 
 def _folder_of(table: pandas.DataFrame) -> Path:
