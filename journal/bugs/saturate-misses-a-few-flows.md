@@ -23,3 +23,6 @@ The FIFO switch and the dragonfly under Valiant have the answers that they had.
 
 **Plain runs.** One with an overloaded link had no warning beside a job either, however small. Now jobs count only if all that they send could take up 1% of the busiest link's time,
 which raised [the model's version](../version-25.md). Test: `a_small_job_elsewhere_does_not_hide_an_overloaded_link`. A larger job still silences the warning, wherever it runs.
+
+**Checked independently.** On lossy links, one packet that was lost three times passed for an overload in 3 of 8 searches, and gave 0.496 for 0.92. Where packets are lost at any load, p99.9 is now used and not the slowest message:
+`one_packet_that_is_lost_again_and_again_is_no_overload`. A flow with under a thousandth of the messages is then not seen. The fix for other streams also made a brief burst at time zero last for ever: `but_a_burst_at_the_start_does_not`.

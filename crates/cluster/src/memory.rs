@@ -47,7 +47,7 @@ fn hash(value: &impl Serialize) -> u64 {
 
 /// Names the launcher's folder on this disk.
 fn launchers_folder(out: &Path) -> Option<u64> {
-    Seal::of(out).name_of_folder(out).ok()
+    Seal::read(out).unwrap_or_else(Seal::draw).name_of_folder(out).ok()
 }
 
 /// Ports are left out of its name, since a launcher may draw others each time.

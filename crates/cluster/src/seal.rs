@@ -8,7 +8,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use warpsim_store::own;
+use warpsim_model::Time;
+use warpsim_store::{Store, is_absent, own};
 use warpsim_transport::Secret;
 
 use crate::Folder;
@@ -31,24 +32,40 @@ fn provenance(out: &Path, seal: &File) -> io::Result<String> {
 }
 
 impl Seal {
-    /// The folder's seal, or a new one if it has none that was made where it is.
-    pub fn of(out: &Path) -> Self {
+    /// The folder's seal, if it has one that was made where it is, and has lost no record since.
+    pub fn read(out: &Path) -> Option<Self> {
+        let folder = Folder::of_launcher(out);
         let read = || {
-            let file = own::open(&Folder::of_launcher(out).join(SEAL)).ok()?;
+            let file = own::open(&folder.join(SEAL)).ok()?;
             let text = io::read_to_string(&file).ok()?;
-            let (number, made) = text.split_once('\n')?;
-            number.parse().ok().filter(|_| provenance(out, &file).is_ok_and(|found| found == made))
+            let [number, made, records, time] = Vec::from_iter(text.split('\n')).try_into().ok()?;
+            let has_records = Store::last_recorded(&folder.join(records)).ok()? >= Time(time.parse().ok()?);
+            number
+                .parse()
+                .ok()
+                .filter(|_| has_records && provenance(out, &file).is_ok_and(|found| found == made))
         };
-        Self(read().unwrap_or_else(warpsim_transport::random))
+        // A launcher may just have replaced it.
+        read().or_else(read).map(Self)
     }
 
-    /// Syncs it to a new file.
-    pub fn renew(self, out: &Path) -> io::Result<()> {
+    /// One for a folder that has none.
+    pub fn draw() -> Self {
+        Self(warpsim_transport::random())
+    }
+
+    /// Syncs it to a new file. It vouches for a record of this `time` in the subfolder `records`.
+    pub fn renew(self, out: &Path, records: &str, time: Time) -> io::Result<()> {
+        let folder = Folder::of_launcher(out);
         let fill = |file: &mut File| {
-            let text = format!("{}\n{}", self.0, provenance(out, file)?);
+            let text = format!("{}\n{}\n{records}\n{}", self.0, provenance(out, file)?, time.0);
             file.write_all(text.as_bytes())
         };
-        write_and_place(&Folder::of_launcher(out), SEAL, fill, |draft, file| fs::rename(draft, file))
+        let former = (!is_absent(&folder.join(SEAL))).then(|| own::overwrite(&folder.join(SEAL)));
+        write_and_place(&folder, SEAL, fill, |draft, file| fs::rename(draft, file))?;
+        // A backup of hard links has that very file.
+        _ = former.map(|former| former?.set_len(0));
+        Ok(())
     }
 
     /// Names the folder. Its secret is made with it, and lost with it.
@@ -70,13 +87,13 @@ mod tests {
             let script = format!("sleep 0.05; {script}");
             assert!(Command::new("sh").args(["-c", &script]).current_dir(&out).status().unwrap().success())
         };
-        shell("mkdir launcher; touch launcher/secret");
-        let seal = Seal::of(out.path());
+        shell("mkdir -p launcher/job/commits; touch launcher/secret launcher/job/commits/5-1");
+        let seal = Seal::draw();
         for script in [backup, "true", then] {
-            seal.renew(out.path()).unwrap();
+            seal.renew(out.path(), "job", Time(5)).unwrap();
             shell(script);
         }
-        Seal::of(out.path()).0 == seal.0
+        Seal::read(out.path()).is_some_and(|found| found.0 == seal.0)
     }
 
     #[test]
@@ -84,6 +101,8 @@ mod tests {
         assert!(!is_kept("cp -a launcher old", "cp -a old/seal launcher"));
         assert!(!is_kept("cp -a launcher old", "mv old/seal launcher"));
         assert!(!is_kept("cp -al launcher old", "rm -r launcher; mv old launcher"));
+        assert!(!is_kept("cp -al launcher old", "mv old/seal launcher"));
+        assert!(!is_kept("true", "mv launcher/job/commits/5-1 launcher/job/commits/4-1"));
     }
 
     #[test]

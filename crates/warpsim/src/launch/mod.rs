@@ -112,8 +112,13 @@ pub(crate) fn run(
     let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
     let is_relaunch = directory::secret(out).exists();
-    let seal = Seal::of(out);
+    let found = Seal::read(out);
+    let seal = found.unwrap_or_else(Seal::draw);
     let mut config = host_config(&fleet, settings, out, seal)?;
+    if found.is_none() && !fleet.is_local() {
+        let sealed = seal.renew(out, "", Time::ZERO);
+        sealed.while_(format_args!("sealing {}", directory::of_launcher(out).display()))?;
+    }
     let recorder =
         (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job, seal)).transpose()?;
     drop(starting);
@@ -152,8 +157,8 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, seal: Seal) -> Res
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
         warpsim_cluster::require_etcd()?;
     }
-    let folder = (!is_local).then(|| seal.renew(out).and_then(|()| seal.name_of_folder(out))).transpose();
-    let folder = folder.while_(format_args!("sealing {}", directory::of_launcher(out).display()))?;
+    let folder = (!is_local).then(|| seal.name_of_folder(out)).transpose();
+    let folder = folder.while_(format_args!("reading {}", directory::secret(out).display()))?;
     // Hosts of a launch with other flags, or from a copy of the folder, get another secret, so the two never mix.
     let flags = postcard::to_io(&(&settings, &fleet.hosts, folder), blake3::Hasher::new()).map_err(|_| {
         Failure::BadInput(miette::miette!(

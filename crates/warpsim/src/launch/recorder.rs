@@ -81,7 +81,7 @@ impl Recorder {
             }
             runtime.block_on(store.record(commit)).map_err(|error| error.to_string())?;
             // A folder that has lost its secret is a new one, whatever its seal.
-            unless_absent(seal.renew(&out)).map(drop).map_err(|error| error.to_string())
+            unless_absent(seal.renew(&out, &name, commit.time())).map(drop).map_err(|error| error.to_string())
         };
         let serve = move || {
             let mut next = to_record.recv().ok();

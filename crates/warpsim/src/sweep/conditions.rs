@@ -15,6 +15,8 @@ use crate::failure::Failure;
 
 /// A search waits for up to so many usual runs at full load.
 const LONGEST_WAIT: u64 = 16;
+/// A stream is brief if it lasts for less than one part in so many of such a run.
+const BRIEF: u64 = 32;
 
 pub(super) struct Conditions {
     /// From then on no link fails or is repaired, no entry starts, and no burst is left.
@@ -32,9 +34,11 @@ impl Conditions {
         let (mut lasting, mut jobs) = (vec![(0, start)], Vec::new());
         let mut changes = vec![(start, String::new()), (network.last_link_change(), "faults".to_owned())];
         for (number, (Range { start: begins, end }, load)) in network.entries().enumerate().skip(1) {
-            // A stream that begins later and soon ends is a burst. It is waited for, and as long again for its queues.
+            // A stream that is brief, or begins later and soon ends, is a burst. It is waited for, and as long again for its queues.
             let drained = if load.is_some() { end.saturating_add(end - begins) } else { begins };
-            let lasts = load.is_some_and(|load| load.period.contains(&start) || drained > latest);
+            let is_brief = (end - begins).0 < usual.0 / BRIEF;
+            let lasts =
+                load.is_some_and(|load| load.period.contains(&start) && !is_brief || drained > latest);
             lasting.extend(lasts.then_some((number, begins)));
             jobs.extend(load.is_none().then_some(number));
             changes.push((if lasts { begins } else { drained }, format!("traffic.{number}")));

@@ -6,6 +6,7 @@
 mod axis;
 mod beginnings;
 mod child;
+#[cfg(feature = "network")]
 mod conditions;
 mod designs;
 mod flags;
@@ -23,6 +24,7 @@ mod scheduler;
 mod status;
 mod summary;
 mod table;
+#[cfg(feature = "network")]
 mod tail;
 mod validation;
 

@@ -155,6 +155,27 @@ fn a_second_stream_lasts_as_long_as_the_first() {
     }
 }
 
+const EIGHT: &str = r#"
+    topology = { kind = "mesh", dimensions = [1], endpoints_per_router = 8 }
+    links = { bandwidth = "100Gbps", latency = { endpoint = "200ns" } }
+"#;
+
+#[test]
+fn but_a_burst_at_the_start_does_not() {
+    let rest = r#"router = { delay = "100ns", buffer = "64KiB" }
+        traffic = [{ kind = "uniform", messages = 4000, size = "4KiB", load = 0.4 },
+            { kind = "incast", to = [0], size = "4KiB", load = 0.5, duration = "5us" }]"#;
+    assert_limit(&format!("{EIGHT}{rest}"), "--messages 2000", 0.9..1.01);
+}
+
+#[test]
+fn one_packet_that_is_lost_again_and_again_is_no_overload() {
+    let rest = r#"router = { kind = "ethernet", delay = "300ns", ecn = true, trimming = true }
+        transport.kind = "uet"
+        traffic = [{ kind = "incast", to = [1, 0, 3, 2, 5, 4, 7, 6], messages = 100, size = "4KiB", load = 0.4 }]"#;
+    assert_limit(&format!("{EIGHT}{rest}"), "--messages 1000 --set seed=4 --set links.loss=0.01", 0.8..0.96);
+}
+
 #[test]
 fn a_limit_is_that_after_the_last_change_or_is_refused() {
     let burst =
