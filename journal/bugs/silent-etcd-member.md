@@ -13,3 +13,12 @@ doubles the next learner's time. Hosts, machines and racks where no member has f
 
 **Cost.** Up to five small reads a second, on connections that stay open. While members move, etcd has one voter more for a moment, where it had one fewer. A new leader forgets which hosts have failed.
 A firewalled host that would be a better place is tried again as a learner, in the end every 11 to 27 minutes. A second loss within about 15 s of a member's falling silent can still cost the quorum, and a learner that needs over 640 s is never promoted.
+
+**A bug that this fix caused.** Found by an independent tester of the fix. A rack that was paused for 20 s, or that refused only incoming connections and so still voted, lost its voters to the other two racks (2/2/1 became 3/2/0).
+The loss of the rack with three then stopped commits for good. A silent voter was removed whatever its place, and its rack was then avoided.
+Now it stays until a successor has been promoted, and only a host that leaves the spread over machines and racks no worse can be that successor. Of six voters, the one leaves whose absence gives the best spread.
+It still leaves first if every host is a voter, or if etcd has removed a voter whose removal went unanswered: without that exception no successor could join, as `a_removal_whose_answer_is_lost_does_not_hold_up_the_next` showed.
+The tests are `a_rack_or_machine_that_is_all_silent_keeps_a_voter` and `commits_outlive_the_loss_of_a_rack_just_after_another_was_silent`. The test of a firewalled rack had demanded 3/2/0, and now forbids it.
+
+**Its cost.** A silent voter with no fit successor, such as the only host of a third rack, is kept without a notice while the run has spare hosts. If it really does not vote, the loss of another rack stops commits, as before the first fix.
+Where every host is a voter, one that refuses only incoming connections is still removed, and etcd is a voter short until its successor catches up.

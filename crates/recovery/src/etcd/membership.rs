@@ -3,7 +3,10 @@
 //! While etcd has a quorum, a member that has stopped is removed and replaced through a learner, since its
 //! disk may be old. So is a voter that [does not answer](super::health), and a learner that does not catch up. Each such
 //! failure doubles the time that the next member on that host gets, so that slow members are not replaced for ever.
+//!
+//! A silent voter may still vote, or wake up. So it stays until another has joined in a place that is no worse.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -23,6 +26,8 @@ pub(crate) struct Membership {
     /// The hosts whose learners have failed since one was last promoted. Every host may be slow to start one.
     failed_learners: BTreeSet<HostId>,
     dismissal: Option<Dismissal>,
+    /// Whether etcd has removed a voter that is still listed, because the answer was lost. None can join until it is struck off.
+    pub(super) lists_removed_voter: bool,
 }
 
 #[derive(Default)]
@@ -62,6 +67,16 @@ fn crowding(host: HostId, hosts: impl Iterator<Item = HostId> + Clone, config: &
     (
         others().filter(|at| at.rack == here.rack).count(),
         others().filter(|at| at.machine == here.machine).count(),
+    )
+}
+
+/// How badly voters on these hosts are spread: how much they share machines, and whether the loss of one rack would
+/// cost the quorum.
+fn exposure(hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> (usize, bool) {
+    let crowds = Vec::from_iter(hosts.clone().map(|host| crowding(host, hosts.clone(), config)));
+    (
+        crowds.iter().map(|(_, on_machine)| on_machine).sum(),
+        crowds.iter().any(|(in_rack, _)| in_rack * 2 >= crowds.len()),
     )
 }
 
@@ -144,8 +159,26 @@ impl Membership {
         let best = |offers: Vec<_>| best_offer(offers, &etcd.voters, evictions, |_| false, config);
         let mut offers = offers(&etcd.voters, followers);
         let suspicion = |member: &EtcdMember| self.suspicion(member.host, etcd, config);
-        let least_suspicion = offers.iter().map(suspicion).min();
         let is_short = etcd.voters.len() < wanted_size(config);
+        let hosts = || etcd.voters.iter().map(|voter| voter.host);
+        let others = |voter: EtcdMember| hosts().filter(move |host| *host != voter.host);
+        let is_silent = |voter: &EtcdMember| {
+            health.lateness(voter) >= doubled(timeouts::ETCD_MEMBER_SILENT, self.strikes(voter.host))
+        };
+        if !is_short {
+            offers.retain(|offer| self.suspects.get(&offer.host).is_none_or(|it| now >= it.shunned_until));
+        }
+        let present = exposure(hosts(), config);
+        let can_succeed = |offer: &EtcdMember| {
+            etcd.voters.iter().filter(|voter| is_silent(voter)).any(|voter| {
+                let then = exposure(others(*voter).chain([offer.host]), config);
+                then.0 <= present.0 && then.1 <= present.1
+            })
+        };
+        // The offers that would fill a gap, or could take the place of a silent voter.
+        let mut needed = Vec::from_iter(offers.iter().copied().filter(|it| is_short || can_succeed(it)));
+        let least_suspicion = needed.iter().map(suspicion).min();
+        needed.retain(|offer| Some(suspicion(offer)) == least_suspicion);
         let is_overdue = |member: &&EtcdMember| {
             let (lateness, strikes) = (health.lateness(member), self.strikes(member.host));
             if etcd.learner != Some(**member) {
@@ -153,9 +186,12 @@ impl Membership {
                 let can_spare =
                     (etcd.running_voters(followers).iter().filter(|it| !health.doubts(it)).count())
                         > etcd.voters.len() / 2;
-                return can_spare && lateness >= doubled(timeouts::ETCD_MEMBER_SILENT, strikes);
+                // It leaves first only if no successor could join before that.
+                let has_no_spare_host = etcd.voters.len() <= wanted_size(config)
+                    && followers.keys().all(|follower| hosts().any(|host| host == *follower));
+                return can_spare && (has_no_spare_host || self.lists_removed_voter) && is_silent(member);
             }
-            let is_in_the_way = is_short && least_suspicion.is_some_and(|least| least < suspicion(member));
+            let is_in_the_way = least_suspicion.is_some_and(|least| least < suspicion(member));
             let doublings = if is_in_the_way { 0 } else { strikes + self.failed_learners.len() as u32 };
             lateness >= doubled(timeouts::ETCD_LEARNER, doublings)
         };
@@ -168,26 +204,26 @@ impl Membership {
             }
         } else if let Some(learner) = next.learner.take() {
             next.voters.push(learner);
-        } else if is_short {
-            offers.retain(|offer| Some(suspicion(offer)) == least_suspicion);
-            next.learner = Some(best(offers)?);
+        } else if is_short || etcd.voters.len() == wanted_size(config) && !needed.is_empty() {
+            next.learner = Some(best(needed)?);
         } else {
             // How bad a host's place would be, if it took that voter's.
             let rank = |host, voter: &EtcdMember| {
-                let others = etcd.voters.iter().filter(|other| *other != voter).map(|other| other.host);
-                let (in_rack, on_machine) = crowding(host, others, config);
+                let (in_rack, on_machine) = crowding(host, others(*voter), config);
                 (on_machine, in_rack, evictions.contains(host))
             };
             if etcd.voters.len() > wanted_size(config) {
-                let is_doubtful = |voter| !is_running(voter, followers) || health.doubts(voter);
-                let worst =
-                    etcd.voters.iter().max_by_key(|voter| (is_doubtful(voter), rank(voter.host, voter)));
-                next.voters.retain(|voter| Some(voter) != worst);
+                let &member = etcd.voters.iter().max_by_key(|voter| {
+                    let spread = Reverse(exposure(others(**voter), config));
+                    (!is_running(voter, followers), spread, health.doubts(voter), rank(voter.host, voter))
+                })?;
+                next.voters.retain(|voter| *voter != member);
+                if health.doubts(&member) && is_running(&member, followers) {
+                    self.dismissal = Some(Dismissal { member, was_learner: false, has_stopped: false });
+                }
             } else {
                 // An offered member may be in a better place than one that runs, for example when a rack has come back.
                 // It joins before the other leaves, since it may never catch up.
-                offers
-                    .retain(|offer| self.suspects.get(&offer.host).is_none_or(|it| now >= it.shunned_until));
                 let is_better = |offer: &EtcdMember| {
                     etcd.voters.iter().any(|voter| rank(offer.host, voter) < rank(voter.host, voter))
                 };

@@ -269,6 +269,9 @@ impl Session {
     }
 
     pub fn hear_reconfigured(&mut self, request: u64, has_all_voters: Option<bool>) {
+        if let Some(all) = has_all_voters {
+            self.membership.lists_removed_voter = !all;
+        }
         // An earlier removal may have been made though its answer was lost. That must not hold up this one.
         let count = self.cluster.as_ref().map_or(0, |etcd| etcd.members().count());
         let is_done =

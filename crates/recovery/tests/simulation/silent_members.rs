@@ -92,23 +92,24 @@ fn a_learner_that_never_catches_up_gives_way_to_another() {
 }
 
 #[test]
-fn a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended() {
+fn a_firewalled_rack_costs_no_voter_and_holds_up_no_replacement() {
     let mut world = run_on(9);
     let rack = [6, 7, 8].map(HostId);
     rack.into_iter().for_each(|host| firewall(&mut world, host));
     world.run_for(30 * SECOND);
     let before = etcd(&world);
-    assert!(before.voters.len() == 5 && !rack.iter().any(|host| voters(&world).contains(host)));
+    assert!(before.voters.len() == 5 && !is_badly_spread(&world));
     assert!(!world.run_until(600 * SECOND, |world| etcd(world).voters != before.voters));
     assert!(etcd(&world).version < before.version + 12);
 
     // The learner that is being tried there does not hold up a replacement.
-    world.destroy(before.voters[0].host);
+    let lost = before.voters.iter().find(|voter| !rack.contains(&voter.host)).unwrap();
+    world.destroy(lost.host);
     world.run_for(30 * SECOND);
-    assert!(voters(&world).len() == 5 && !etcd(&world).voters.contains(&before.voters[0]));
+    assert!(voters(&world).len() == 5 && !etcd(&world).voters.contains(lost));
 
     world.machines.iter_mut().for_each(|machine| machine.sickness = None);
-    assert!(world.run_until(130 * SECOND, |world| rack.iter().any(|host| voters(world).contains(host))));
+    assert!(world.run_until(130 * SECOND, |world| !is_badly_spread(world)));
 }
 
 #[test]
@@ -169,4 +170,60 @@ fn a_learner_that_is_slow_to_start_is_promoted_in_the_end() {
     world.destroy(lost);
     world.run_for(10 * SECOND);
     assert!(world.run_until(300 * SECOND, |world| voters(world).len() == 5));
+}
+
+/// Nine hosts in three racks, or on three machines. Returns the three of a group that has this many voters.
+fn run_in_groups(of_machines: bool, voters_there: usize) -> (World, [HostId; 3]) {
+    let mut setup = Setup { end: Time(1 << 40), ..Setup::of(9) };
+    let groups = Vec::from_iter((0..9).map(|host| host / 3 * 3));
+    *(if of_machines { &mut setup.machines } else { &mut setup.racks }) = groups;
+    let world = under_way(setup);
+    let mut groups = [6, 3, 0].map(|first| [first, first + 1, first + 2].map(HostId)).into_iter();
+    let group =
+        groups.find(|it| voters(&world).iter().filter(|host| it.contains(host)).count() == voters_there);
+    (world, group.unwrap())
+}
+
+fn is_badly_spread(world: &World) -> bool {
+    let voters = voters(world);
+    (0..3).any(|group| {
+        voters.iter().filter(|host| host.0 / 3 == group).count() * 2 >= voters.len() && voters.len() <= 5
+    })
+}
+
+#[test]
+fn a_rack_or_machine_that_is_all_silent_keeps_a_voter() {
+    for (of_machines, voters_there) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let (mut world, group) = run_in_groups(of_machines, voters_there);
+        // The leader can't read through its members, which vote all the same.
+        group.iter().for_each(|host| world.machines[host.index()].etcd_delay = 60 * SECOND);
+        assert!(
+            !world.run_until(300 * SECOND, |world| is_badly_spread(world)),
+            "{of_machines}, {voters_there}"
+        );
+    }
+}
+
+#[test]
+fn commits_outlive_the_loss_of_a_rack_just_after_another_was_silent() {
+    for (voters_there, lost) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+        let (mut world, rack) = run_in_groups(false, voters_there);
+        rack.into_iter().for_each(|host| firewall(&mut world, host));
+        world.run_for(100 * SECOND);
+        world.machines.iter_mut().for_each(|machine| machine.sickness = None);
+        rack.into_iter().for_each(|host| world.destroy(HostId((host.0 + 3 * lost) % 9)));
+        world.run_for(SECOND);
+        assert!(world.commits_within(15 * SECOND), "{voters_there}, {lost}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the paused member is kept")]
+fn a_paused_member_on_the_only_host_of_a_third_rack_is_replaced() {
+    let mut world = run_on(7);
+    let before = etcd(&world);
+    let paused = before.voters.iter().find(|voter| voter.host == HostId(6)).unwrap();
+    world.pause_etcd_member(paused.host);
+    world.run_for(60 * SECOND);
+    assert!(!etcd(&world).voters.contains(paused), "the paused member is kept");
 }
