@@ -227,13 +227,18 @@ impl<'a> Launcher<'a> {
                 if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
                     let parts = self.await_partial_result(checkpoint);
                     self.check_not_overtaken(checkpoint.time)?;
-                    partial::publish_checkpoint(
+                    let published = partial::publish_checkpoint(
                         checkpoint,
                         (parts, false),
                         &self.claim.localise(config.settings.clone()),
                         simulation,
                         self.display,
-                    )?;
+                    );
+                    // A signal cuts the wait for the parts short, but all the work has been committed.
+                    if let Err(Failure::Other(_)) = published {
+                        self.preemption.signals.answer(self.display, Some(checkpoint.time));
+                    }
+                    published?;
                 }
                 partial::withdraw_if_over(self.out);
                 return self.display.ending(self.out, ending);
@@ -399,6 +404,10 @@ impl<'a> Launcher<'a> {
 
     /// Decides whether the end of one host is the end of the run.
     fn on_finished(&mut self, host: HostId, outcome: Result<Ending, Error>) -> Result<Option<Ending>, Error> {
+        // Another start may have passed that commit since. The hosts are started again, and find out.
+        if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit)) && self.is_catching_up() {
+            return Ok(None);
+        }
         let supervisor = &mut self.supervisors[host.index()];
         match outcome {
             Ok(Ending::Failed(why)) => {
