@@ -18,7 +18,8 @@ A firewalled host that would be a better place is tried again as a learner, in t
 The loss of the rack with three then stopped commits for good. A silent voter was removed whatever its place, and its rack was then avoided.
 Now it stays until a successor has been promoted, and only a host that leaves the spread over machines and racks no worse can be that successor. Of six voters, the one leaves whose absence gives the best spread.
 It still leaves first if every host is a voter, or if etcd has removed a voter whose removal went unanswered: without that exception no successor could join, as `a_removal_whose_answer_is_lost_does_not_hold_up_the_next` showed.
+That alone failed with a real etcd: a learner asks every member for its version, and waited for ever for a paused one. The member's proxy now ends that request after 4 s.
 The tests are `a_rack_or_machine_that_is_all_silent_keeps_a_voter` and `commits_outlive_the_loss_of_a_rack_just_after_another_was_silent`. The test of a firewalled rack had demanded 3/2/0, and now forbids it.
 
-**Its cost.** A silent voter with no fit successor, such as the only host of a third rack, is kept without a notice while the run has spare hosts. If it really does not vote, the loss of another rack stops commits, as before the first fix.
+**Its cost.** Replacing a paused member takes up to 14 s longer, while its successor waits for it. A silent voter with no fit successor, such as the only host of a third rack, is kept without a notice while the run has spare hosts. If it really does not vote, the loss of another rack stops commits, as before the first fix.
 Where every host is a voter, one that refuses only incoming connections is still removed, and etcd is a voter short until its successor catches up.

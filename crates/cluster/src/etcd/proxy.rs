@@ -19,6 +19,9 @@ const CONNECT_BY_NAME: [u8; 4] = [VERSION, 1, 0, 3];
 const CONNECTED: [u8; 10] = [VERSION, 0, 0, 1, 0, 0, 0, 0, 0, 0];
 const UNREACHABLE: [u8; 10] = [VERSION, 4, 0, 1, 0, 0, 0, 0, 0, 0];
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+/// A member that joins asks each peer for its version, and would wait for ever for one that is paused. One answer is enough.
+const VERSION_REQUEST: &[u8] = b"GET /version ";
+const VERSION_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub fn peer_url(member: &EtcdMember) -> String {
     format!("unix://host{}:{}", member.host.0, member.ports.peer)
@@ -42,6 +45,14 @@ async fn connect(mut member: UnixStream, network: Arc<Network>) -> io::Result<()
         return member.write_all(&UNREACHABLE).await;
     };
     member.write_all(&CONNECTED).await?;
+    let mut first = [0; 1024];
+    let length = member.read(&mut first).await?;
+    peer.write_all(&first[..length]).await?;
+    peer.flush().await?;
+    if first[..length].starts_with(VERSION_REQUEST) {
+        let length = tokio::time::timeout(VERSION_TIMEOUT, peer.read(&mut first)).await??;
+        member.write_all(&first[..length]).await?;
+    }
     copy_bidirectional(&mut member, &mut peer).await.map(drop)
 }
 
