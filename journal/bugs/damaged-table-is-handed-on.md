@@ -9,8 +9,12 @@ The launcher took that host's files, though two others had sound ones, and exite
 A launched host whose copy fails says so and goes on as if it had none, so another's is used, or the files are computed again. One that was started by hand says so, and is done: the change may be its user's.
 A table that was left by a crash is replaced, since its receipt covers only its end.
 
+The fix caused a bug, which an independent tester found. A host that woke in a shared folder, where the run had finished and a file had been edited, saw no result. It computed the run again, and then failed or wrote over files.
+So did the others if the user moved a table just as the leader published. Now a host that was started by hand says so and is done whenever it sees that: while it is idle, and before and after it publishes (`leave_if_over`).
+And a follower that has the files already counts as a keeper only once all their bytes are checked.
+
 **Test.** `cluster/handing_on.rs`, `damage_that_no_receipt_shows_is_neither_sent_nor_taken_nor_kept`, and `nor_is_one_that_has_gone_and_none_that_has_changed_is_handed_on`.
 `a_user_may_edit_a_file_the_moment_that_the_result_is_there` guards what was legal before.
 
-**Cost.** Each folder's tables are read once more as its verdict is written, and again when a host of several machines starts in a finished folder (twice, if by hand). A publication on the wire has a hash for each table.
+**Cost.** Each folder's tables are read once more as its verdict is written, and again when a host of several machines starts in a finished folder (twice, if by hand). A keeper that has them already reads them once more. A publication on the wire has a hash for each table.
 A damaged file can't be told from an edited one, and is never replaced. If every host has one, the launcher names it and keeps trying, for 15 minutes or until it is moved.

@@ -10,7 +10,11 @@ So a link that is made to lead elsewhere splits nothing either. A relative name 
 
 At first a run whose working folder was removed then recovered again and again, since no checkpoint could be written. Now it stops with status 2.
 
+The fix caused a bug, which an independent tester found. If a folder such as `../out` was wiped, the launcher looked for the result in the removed one that it held, and restarted its hosts for ever. A sweep failed likewise.
+Now a launcher follows the name before it looks, and so does a sweep before it claims, starts or judges a run. Such a run also stops if its working folder is removed, since no host could start again.
+
 **Test.** `folders/renaming.rs`.
 
 **Cost.** A run whose `--out` is relative and has `..` stops with "was moved" if that name comes to lead elsewhere; it used to take that for a lost disk. A run whose `--out` is a link to a folder that is then removed fails at its next checkpoint, and not only when it publishes.
 `--store` and the hosts that `--launch` starts still go by the full path that they were given at the start, and take a rename for a wipe.
+A notice that a launcher relays from a host may show a held folder by its path in `/proc`.

@@ -65,6 +65,8 @@ pub(crate) enum Event {
     Collected(EpochId, Outcome),
     /// The writing of that outcome is overdue.
     PublishingHangs(Failure),
+    /// The run is over in this host's folder, whose files have been changed since.
+    OverAndChanged,
     Show(Status),
     Fatal(Error),
 }
@@ -103,6 +105,7 @@ pub(crate) struct Context {
     pub confirm_claim: Arc<ConfirmClaim>,
     /// Whether another host or a launcher may have another folder, and so need a copy of the run's files.
     pub hands_on_files: bool,
+    pub has_launcher: bool,
     pub tenancy: Arc<Tenancy>,
     pub disk: Store,
     pub memory: Memory,

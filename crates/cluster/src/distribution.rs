@@ -35,9 +35,18 @@ pub(crate) async fn publish(
 ) {
     let here = context.clone();
     let mut publish = pin!(offload(move || {
+        // Another host in this folder may have published meanwhile, and what its user has done since must stay.
+        if Publication::is_in(&here.settings.out)
+            && let Err(why) = read_files(&here, Publication::read)
+            && leave_if_over(&here, &why)
+        {
+            return Err(Error::other(why));
+        }
         write().map_err(Error::Other)?;
-        let advise =
-            |why| Error::Other(format!("{}; move it away", cannot_hand_on(&here.settings.out, &why)));
+        let advise = |why| {
+            leave_if_over(&here, &why);
+            Error::Other(format!("{}; move it away", cannot_hand_on(&here.settings.out, &why)))
+        };
         show_published(&here, read_files(&here, Publication::read).map_err(advise)?)
     }));
     let task = "write the run's files";
@@ -86,6 +95,19 @@ fn read_files(context: &Context, read: fn(&Path) -> io::Result<Publication>) -> 
     Publication::read(out).or_else(|why| Publication::is_in(out).then(Publication::default).ok_or(why))
 }
 
+/// Ends a host that was started by hand, if its folder has the verdict but the files can't be handed on. The change may be
+/// its user's, so the run is over there all the same. A launcher needs the files, so its hosts go on. Returns
+/// whether it leaves.
+fn leave_if_over(context: &Context, why: &io::Error) -> bool {
+    let out = &context.settings.out;
+    let leaves = !context.has_launcher && Publication::is_in(out) && (context.confirm_claim)().is_ok();
+    if leaves {
+        context.notice(cannot_hand_on(out, why));
+        context.raise(Event::OverAndChanged);
+    }
+    leaves
+}
+
 /// Shows the files that are published in this host's folder.
 fn show_published(context: &Context, files: Publication) -> Result<Completion, Error> {
     (context.confirm_claim)()?;
@@ -100,7 +122,10 @@ fn show_published(context: &Context, files: Publication) -> Result<Completion, E
 /// files.
 pub(crate) fn look_for_result(context: Arc<Context>, told: Option<Completion>) -> JoinHandle<()> {
     let look = move || {
-        let files = read_files(&context, Publication::read_checked).ok();
+        // The verdict is looked for first, so that one which comes meanwhile is not taken for a changed one.
+        let files = Publication::is_in(&context.settings.out)
+            .then(|| read_files(&context, Publication::read_checked))
+            .and_then(|files| files.inspect_err(|why| _ = leave_if_over(&context, why)).ok());
         if let Some(found) = files.and_then(|files| show_published(&context, files).ok()).or(told) {
             context.tell(Input::Published(found.to_bytes()));
         }
@@ -134,14 +159,15 @@ impl Completion {
         let (me, all, out) = (context.me, context.config.locations.len(), context.settings.out.clone());
         let others = self.keepers.iter().chain(&self.fetchers).filter(|&&host| host != source && host != me);
         let mut sources = Vec::from_iter([&source].into_iter().chain(others).take(KEEPERS + 1).copied());
-        let found = offload(move || Publication::is_in(&out).then(|| Publication::read(&out))).await;
+        let mut is_keeper = me.index() < self.quota() || self.fetchers.contains(&me);
+        let is_relied_on = is_keeper && context.hands_on_files;
+        let found = offload(move || own_copy(&out, is_relied_on)).await;
         transfer::confirm_claim(context).await.map_err(Failure::Disk)?;
         // The changes may be its user's, so they stay, but this host is no keeper.
         if let Some(Err(_)) = found {
             return Ok(());
         }
         let has_files = found.is_some();
-        let mut is_keeper = me.index() < self.quota() || self.fetchers.contains(&me);
         while !is_keeper {
             if has_files || context.config.is_spread_out(self.keepers.iter().copied()) {
                 return Ok(());
@@ -191,6 +217,13 @@ impl Completion {
         }
         Err(Failure::Sender)
     }
+}
+
+/// The files that a follower has already, if it has the verdict. All their bytes are checked only if others will rely on
+/// them, since a hundred hosts may share the folder.
+pub(crate) fn own_copy(out: &Path, is_relied_on: bool) -> Option<io::Result<Publication>> {
+    let read = if is_relied_on { Publication::read_checked } else { Publication::read };
+    Publication::is_in(out).then(|| read(out))
 }
 
 /// Waits for a keeper's verdict on this host. There is none if the keeper is lost, or fails to get the files.

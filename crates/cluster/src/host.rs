@@ -156,6 +156,7 @@ impl Host {
                 Some(_) => place.launchers_folder.is_some(),
                 None => config.locations.len() > 1,
             },
+            has_launcher: place.launcher_floor.is_some(),
             config,
             settings: settings.clone(),
             simulation: simulation.clone(),
@@ -234,7 +235,13 @@ impl Supervisor {
                     self.host.place.completion.clone(),
                 ));
             }
-            input = inbox.recv_timeout(tick).map_or(Ok(Input::Tick), |event| self.receive(event))?;
+            input = match inbox.recv_timeout(tick) {
+                // It has nothing to offer the others, so it leaves without a word to them.
+                Ok(Event::OverAndChanged) if self.ending.is_none() => {
+                    return Ok(Ending::Published(Vec::new()));
+                }
+                event => event.map_or(Ok(Input::Tick), |event| self.receive(event))?,
+            };
         }
     }
 
@@ -258,6 +265,7 @@ impl Supervisor {
                 return Ok(input);
             }
             Event::Fatal(error) => return Err(error),
+            Event::OverAndChanged => {}
             Event::Show(status) => self.show(status),
             Event::HostResult(epoch, host, result) => self.collector.add(&self.context, epoch, host, *result),
             // The outcome is complete, so it is published even if the epoch fails from now on.

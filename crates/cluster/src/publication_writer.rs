@@ -255,6 +255,7 @@ pub(crate) mod tests {
         let (sound, damaged, to) = (published_with(&sizes), published_with(&sizes), claimed());
         own::overwrite(&damaged.path().join("tables/a.parquet")).unwrap().write_all(b"rot").unwrap();
         assert!(Publication::read_checked(damaged.path()).is_err());
+        assert!(crate::distribution::own_copy(damaged.path(), true).unwrap().is_err());
 
         let publication = Publication::read(damaged.path()).unwrap();
         let mut chunks = publication.table_chunks(damaged.path());

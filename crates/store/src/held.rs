@@ -86,7 +86,7 @@ pub(crate) fn follow(path: &Path) -> io::Result<()> {
 /// Fails if `out` is held, and its name no longer leads to it. If it has been removed, which no other user can do, its
 /// path is made to lead to a new folder of that name. Nothing can be made in a working folder that has been removed, so that fails too.
 pub fn confirm(out: &Path) -> io::Result<()> {
-    if out.is_relative()
+    if name_of(out).is_relative()
         && std::env::current_dir().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
     {
         return own::refuse(out, "has been removed, with the folder in which the command was given");
@@ -109,6 +109,13 @@ pub fn confirm(out: &Path) -> io::Result<()> {
         }
         // A disk that fails is found out by whoever writes.
         _ => Ok(()),
+    }
+}
+
+/// Makes a path inside a held folder lead to the new one, if that was removed. Any failure is left for [`confirm`] to report.
+pub fn renew_if_removed(path: &Path) {
+    if let Some(held) = find(|held| path.starts_with(&held.path)) {
+        _ = confirm(&held.path);
     }
 }
 

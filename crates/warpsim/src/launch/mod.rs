@@ -399,6 +399,10 @@ impl<'a> Launcher<'a> {
 
     /// Decides whether the end of one host is the end of the run.
     fn on_finished(&mut self, host: HostId, outcome: Result<Ending, Error>) -> Result<Option<Ending>, Error> {
+        if let Ok(Ending::Published(_)) = outcome {
+            // If the folder was removed, the files are in a new one of its name.
+            held::confirm(self.out).map_err(Error::of_lost_folder)?;
+        }
         let supervisor = &mut self.supervisors[host.index()];
         match outcome {
             Ok(Ending::Failed(why)) => {

@@ -67,6 +67,7 @@ impl ChildRun {
         resources: Resources,
         flags: &[OsString],
     ) -> Result<Option<Self>, Failure> {
+        held::renew_if_removed(folder);
         // The run reads the scenario again, and is so refused if that has been edited meanwhile.
         Claim::new(folder, &point.job)?;
         // Not the program's path, at which another build may have been installed since.
@@ -117,7 +118,12 @@ impl ChildRun {
     /// Whether it has exited, and all its lines have been read.
     pub fn has_ended(&mut self) -> bool {
         self.give_way_if_waiting();
-        self.listener.is_finished() && !matches!(self.child.try_wait(), Ok(None))
+        let has_ended = self.listener.is_finished() && !matches!(self.child.try_wait(), Ok(None));
+        if has_ended {
+            // It goes by the folder's name, so its files may be in one that it has made anew.
+            held::renew_if_removed(&self.folder);
+        }
+        has_ended
     }
 
     /// Ends it if it waits for processes, and is not the only run. It would [give way](warpsim_runtime::give_way)

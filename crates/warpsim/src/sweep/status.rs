@@ -88,6 +88,7 @@ pub(super) fn record_failure(folder: &Path, why: &str) -> Result<(), Failure> {
 
 /// Takes a run for this process, until the lock is dropped, unless another has it.
 pub(super) fn claim(folder: &Path) -> io::Result<Option<Lock>> {
+    held::renew_if_removed(folder);
     folder.parent().into_iter().chain([folder]).try_for_each(own::make)?;
     Ok(try_lock(folder)?.inspect(|_| _ = withdraw_output(folder, FAILURE)))
 }

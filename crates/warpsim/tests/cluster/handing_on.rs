@@ -2,10 +2,12 @@
 
 use std::fs;
 
+use rustix::process::Signal;
+
 use crate::files::flip_a_bit;
 use crate::launcher::{launch, own_disk};
 use crate::promises;
-use crate::site::{Site, has_root};
+use crate::site::{Site, has_root, signal};
 use crate::wiring::Wiring;
 
 const TABLE: &str = "tables/links.parquet";
@@ -54,4 +56,21 @@ fn a_host_whose_copy_has_changed_is_done_and_a_late_one_gets_anothers() {
     });
     assert_eq!(site.await_exit(2), Some(0));
     promises::check_files(&[site.disk(1), site.disk(2)], &[]);
+}
+
+#[test]
+fn a_paused_host_that_wakes_in_a_finished_folder_is_done_though_a_file_was_edited() {
+    let mut site = Site::new(Wiring::loopback(3));
+    fs::create_dir(site.disk(0)).unwrap();
+    (1..3).for_each(|host| std::os::unix::fs::symlink(site.disk(0), site.disk(host)).unwrap());
+    site.start_all();
+    signal(&site.pid(2), Signal::STOP);
+    site.unleash();
+    assert_eq!([site.await_exit(0), site.await_exit(1)], [Some(0); 2]);
+    let (summary, metrics) = (site.disk(0).join("summary.txt"), site.disk(0).join("run.json"));
+    fs::write(&summary, "a note").unwrap();
+    let before = fs::read(&metrics).unwrap();
+    signal(&site.pid(2), Signal::CONT);
+    assert_eq!(site.await_exit(2), Some(0));
+    assert!(fs::read(summary).unwrap() == b"a note" && fs::read(metrics).unwrap() == before);
 }

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::desk::{Desk, Running, WARPSIM};
+use crate::desk::{Desk, Running, WARPSIM, wait_until};
 
 fn start_in(desk: &Desk, folder: &str, flags: &str) -> Running {
     let mut command = Command::new("env");
@@ -63,4 +63,35 @@ fn a_run_whose_working_folder_is_removed_stops() {
         run.finish().ends_with(2, "the folder in which the command was given");
         assert!(!desk.path("top").exists(), "{flags}");
     }
+}
+
+#[test]
+fn a_launcher_finds_the_result_though_the_folder_that_it_held_was_removed() {
+    let desk = Desk::new();
+    let wipe = "for try in 1 2 3 4 5; do rm -rf top/out && break; done";
+    run_across(&desk, "--out ../out --hosts 1", wipe).finish().ends_with(0, "");
+    assert!(desk.path("top/out/result.json").exists());
+}
+
+#[test]
+fn a_sweep_goes_on_though_the_folder_that_it_held_was_removed() {
+    let desk = Desk::new();
+    desk.shell("mkdir study");
+    desk.write("leash", "10us");
+    let mut command = Command::new("env");
+    command.args(["-C", "study", WARPSIM, "sweep"]).arg(desk.path("design.toml"));
+    let held = format!("--checkpoint-every 1h -- --leash {}", desk.path("leash").display());
+    let sweep = desk.spawn(command, &format!("--out ../out --vary seed=1,2 --workers 1 --no-sharing {held}"));
+    let has_begun = |run: std::fs::DirEntry| run.path().join("hosts/0/probe").exists();
+    wait_until("a run has begun", || {
+        std::fs::read_dir(desk.path("out/runs")).ok()?.flatten().any(has_begun).then_some(())
+    });
+    desk.shell("for try in 1 2 3 4 5; do rm -rf out && break; done; rm leash");
+    sweep.finish().ends_with(0, "");
+}
+
+#[test]
+fn a_run_stops_if_its_working_folder_is_removed_though_its_own_is_outside() {
+    let desk = Desk::new();
+    run_across(&desk, "--out ../out --hosts 1", "rmdir top/study").finish().ends_with(2, "has been removed");
 }
