@@ -10,8 +10,8 @@ So a link that is made to lead elsewhere splits nothing either. A relative name 
 
 At first a run whose working folder was removed then recovered again and again, since no checkpoint could be written. Now it stops with status 2.
 
-The fix caused a bug, which an independent tester found. If a folder such as `../out` was wiped, the launcher looked for the result in the removed one that it held, and restarted its hosts for ever. A sweep failed likewise.
-Now a launcher follows the name before it looks, and so does a sweep before it claims, starts or judges a run. Such a run also stops if its working folder is removed, since no host could start again.
+The fix caused a bug, which an independent tester found. If a folder such as `../out` was wiped, the launcher looked for the result in the removed one that it held, and restarted its hosts for ever. A sweep failed likewise, and so did any run that ended with no commit since the wipe.
+Now a launcher follows the name before it looks, and so does a sweep before it claims, starts or judges a run, and a leader before it sorts the rows. Such a run also stops if its working folder is removed, since no host could start again.
 
 **Test.** `folders/renaming.rs`.
 

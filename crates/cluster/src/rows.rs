@@ -103,6 +103,7 @@ pub(crate) async fn gather(
     let task = format!("sort rows in {}", out.display());
     let last_bytes = last_rows.iter().map(|piece| piece.len() as u64).sum();
     let start = move || {
+        warpsim_store::held::renew_if_removed(&out);
         warpsim_store::make_folder(&out)?;
         warpsim_runtime::start_rayon();
         let mut sorter = Sorter::new(tables, &out)?;
