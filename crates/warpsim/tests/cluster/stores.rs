@@ -184,6 +184,26 @@ fn nor_if_it_is_told_to_end() {
     wake_a_launcher(&[Signal::TERM, Signal::CONT]);
 }
 
+#[test]
+fn nor_its_last_if_the_run_has_since_been_taken_past_its_until() {
+    for is_passed in [true, false] {
+        let mut site = with_store(1);
+        start_and_pause(&mut site, "run --workers 1 --hosts 1 --run-name one --until 400us");
+        let host = format!("/proc/{}/stat", site.roster()["hosts"][0]["pid"]);
+        site.unleash();
+        site.wait_until("its host has ended", |_| {
+            fs::read_to_string(&host).ok()?.contains(") Z ").then_some(())
+        });
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        if is_passed {
+            run(&mut site, 1, "run --workers 1 --run-name one --until 450us");
+        }
+        signal(&site.pid(0), Signal::CONT);
+        assert_eq!(site.await_exit(0), Some(if is_passed { 2 } else { 0 }));
+        assert_eq!(times(&site, 0, "commit").contains(&400), !is_passed);
+    }
+}
+
 fn wake_a_launcher(signals: &[Signal]) {
     let mut site = with_store(1);
     start_and_pause(&mut site, "run --workers 1 --hosts 1");
@@ -339,6 +359,44 @@ fn hosts_that_were_started_by_hand_write_the_partial_result_though_the_first_is_
     site.unleash();
     (1..3).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
     assert!((0..3).any(|host| site.disk(host).join("partial.json").exists()));
+}
+
+#[test]
+fn a_host_that_writes_no_partial_result_does_not_keep_an_earlier_one() {
+    let mut site = Site::new(Wiring::loopback(3));
+    for machine in 0..3 {
+        run(&mut site, machine, "run --sequential --until 10us");
+        fs::remove_dir_all(site.disk(machine).join("hosts")).unwrap();
+    }
+    site.flags = format!("--store {} --until 600us", site.path("store").display());
+    site.skip_lines();
+    site.start_all();
+    site.unleash();
+    (0..3).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
+    for host in (0..3).filter(|&host| site.disk(host).join("partial.json").exists()) {
+        assert_eq!(partial_time(&site, host), 600);
+    }
+}
+
+#[test]
+fn a_launcher_that_is_stopped_as_it_waits_for_the_partial_result_names_its_commit() {
+    let mut site = Site::new(Wiring::loopback(2));
+    site.flags = "--store /proc/self/cwd/store --until 20us".into();
+    fs::create_dir(site.path("mounted")).unwrap();
+    // No `Partial` message arrives, nor the second host's `Finished`. Each is known by its first byte, in base 64.
+    let script = r#"lost='A[w-z0-9+/]'; [ $1 = 1 ] && lost="$lost|B[g-v]"; shift
+        env -C mounted "$@" | LC_ALL=C grep --line-buffered -avE "^warpsim>($lost)"
+        while read -r line; do :; done"#;
+    fs::write(site.path("ssh"), script).unwrap();
+    let mut launcher = Command::new(WARPSIM);
+    launcher.args(["run", SCENARIO, "--workers", "2", "--hosts", "hosts", "--launch", "sh ssh {index}"]);
+    launcher.current_dir(site.path(""));
+    site.spawn(launcher, site.disk(0));
+    site.wait_until("it waits", |site| site.stderr().contains("parts of the partial result").then_some(()));
+    signal(&site.pid(0), Signal::TERM);
+    assert_eq!(site.await_exit(0), Some(1));
+    let last = site.lines_by(0).pop().unwrap();
+    assert_eq!(last, serde_json::json!({ "type": "preempted", "time_ps": 20 * MICROSECOND }));
 }
 
 #[test]
