@@ -409,6 +409,10 @@ impl<'a> Launcher<'a> {
 
     /// Decides whether the end of one host is the end of the run.
     fn on_finished(&mut self, host: HostId, outcome: Result<Ending, Error>) -> Result<Option<Ending>, Error> {
+        if let Ok(Ending::Published(_)) = outcome {
+            // If the folder was removed, the files are in a new one of its name.
+            held::confirm(self.out).map_err(Error::of_lost_folder)?;
+        }
         // Another start may have passed that commit since. The hosts are started again, and find out.
         if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit)) && self.is_catching_up() {
             return Ok(None);
