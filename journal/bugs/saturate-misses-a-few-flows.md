@@ -26,3 +26,4 @@ which raised [the model's version](../version-25.md). Test: `a_small_job_elsewhe
 
 **Checked independently.** On lossy links, one packet that was lost three times passed for an overload in 3 of 8 searches, and gave 0.496 for 0.92. Where packets are lost at any load, p99.9 is now used and not the slowest message:
 `one_packet_that_is_lost_again_and_again_is_no_overload`. A flow with under a thousandth of the messages is then not seen. The fix for other streams also made a brief burst at time zero last for ever: `but_a_burst_at_the_start_does_not`.
+And a job that sent in one burst counted as small, so that a light stream beside it was warned of. A job's bytes are now spread over ten of the stream's windows at most; that has no test of its own.

@@ -53,3 +53,4 @@ It costs an open file, and two in a sequential run. A launcher whose `job.json` 
 
 **Checked independently.** In 28 restarts while publishing in a shared folder, with removals and copies, no result lacked its files. But a sequential run whose folder was moved to another disk now took the copied lock for another run's,
 and threw its result away. It now signs its lock's file, and locks a copy that has the signature: `but_a_sequential_run_follows_a_folder_that_is_replaced_by_its_copy`.
+A second test found that it also followed a copy which another run had taken further, and printed a lower commit there. Whoever takes the lock now wipes the signature: `unless_another_run_has_used_the_copy`.

@@ -50,7 +50,9 @@ impl Tenancy {
             return false;
         }
         let mut lock = self.new_lock.lock().unwrap_or_else(PoisonError::into_inner);
-        *lock = lock.take().or_else(|| Lock::try_take(&self.lock, true).ok()?);
+        // The one that it has may be that of an earlier copy.
+        *lock = None;
+        *lock = Lock::try_take(&self.lock, true).ok().flatten();
         lock.is_some()
     }
 

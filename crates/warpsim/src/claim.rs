@@ -181,6 +181,11 @@ impl Claim {
             Err(_) if Publication::is_in(&self.out) && !self.out.join(LOCK).exists() => Ok(None),
             lock => {
                 let lock = lock?;
+                // If this is a copy of a sequential run's folder, that run must no longer follow it.
+                let file = self.out.join(LOCK);
+                if fs::metadata(&file).is_ok_and(|found| found.len() > 0) {
+                    _ = own::overwrite(&file).and_then(|file| file.set_len(0));
+                }
                 // Whoever shares the lock has one of these. Without them the run begins afresh, though `job.json` is there.
                 directory::revoke_drafts(&self.out, &[HOSTS, LAUNCHER]);
                 Ok(Some(lock))

@@ -7,7 +7,7 @@
 use warpsim_model::Time;
 
 use super::bottleneck::{BusyLink, FULL, LinkName};
-use super::totals::Totals;
+use super::totals::{Messages, Totals};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::traffic::OfferedLoad;
@@ -16,6 +16,8 @@ use crate::traffic::OfferedLoad;
 const DEVIATIONS: f64 = 2.0;
 /// Jobs explain no overload if all that they send would take less than this share of a link's time while they last.
 const NEGLIGIBLE: f64 = 0.01;
+/// A job counts as lasting for no more than so many times the stream's window.
+const SPREAD: f64 = 10.0;
 
 /// A link that was offered as much as it can carry, for all that the run can tell.
 pub struct LinkAtLimit {
@@ -67,12 +69,16 @@ fn length_of_all(totals: &Totals, network: &Network) -> f64 {
 /// link that it can, and its queues are bounded.
 pub fn has_job(entry: EntryId, totals: &Totals, network: &Network) -> bool {
     let edges = network.recording.quarters[entry.index()].edges;
-    let jobs = totals.entries.iter().filter_map(|(other, its)| {
+    let share = |(other, its): (&EntryId, &Messages)| {
         let pattern = &network.traffic[other.index()];
-        let lasts = pattern.volume().start < edges[1] && its.last_delivery > edges[3];
-        (pattern.offered_load().is_none() && lasts)
-            .then(|| pattern.volume().wire_time / (its.last_delivery - pattern.volume().start).0 as f64)
-    });
+        let volume = pattern.volume();
+        let lasts = volume.start < edges[1] && its.last_delivery > edges[3];
+        // It may send in bursts, so it is not taken to spread its bytes over a much longer time than the stream's.
+        let length =
+            || ((its.last_delivery - volume.start).0 as f64).min(SPREAD * (edges[4] - edges[0]).0 as f64);
+        (pattern.offered_load().is_none() && lasts).then(|| volume.wire_time / length())
+    };
     let slowness = |link: BusyLink| network.injection_bandwidth.0 as f64 / link.bandwidth.0 as f64;
-    jobs.sum::<f64>() * totals.bottleneck.busiest.map_or(1.0, slowness).max(1.0) > NEGLIGIBLE
+    let shares = totals.entries.iter().filter_map(share).sum::<f64>();
+    shares * totals.bottleneck.busiest.map_or(1.0, slowness).max(1.0) > NEGLIGIBLE
 }

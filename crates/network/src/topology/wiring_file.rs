@@ -137,13 +137,15 @@ impl Wiring {
     }
 }
 
-/// Whether the first line is like `router1,router2`, where all the others give their routers as bare numbers.
+/// Whether the first line is like `router1,router2`, where none of the others spells a router that way.
 fn may_be_heading<N>(lines: &[(N, &str)]) -> bool {
-    let is_spelt = |field: &str| field.trim().starts_with('r');
     let [(_, first), others @ ..] = lines else { return false };
-    first.split(',').map(is_spelt).eq([true, true])
-        && others.iter().all(|(_, line)| !line.split(',').any(is_spelt))
-        && !others.is_empty()
+    ["r", "router"].into_iter().any(|word| {
+        let is_spelt = |field: &str| field.trim().starts_with(word);
+        first.trim_end_matches([',', ' ']).split(',').map(is_spelt).eq([true, true])
+            && others.iter().all(|(_, line)| !line.split(',').any(is_spelt))
+            && !others.is_empty()
+    })
 }
 
 enum Named {

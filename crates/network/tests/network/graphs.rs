@@ -125,6 +125,7 @@ fn a_first_line_that_may_be_a_heading_or_a_link_is_refused() {
             graph(&format!("{heading}\n0,1\n0,2\n2,e0\n1,e1\n")).build().err().expect("it is refused");
         assert!(invalid.problem.contains("line 1: it may be a heading or a link"), "{invalid}");
     }
+    assert!(graph("router1,router2,\nr0,r1\nr0,r2\nr2,e0\nr1,e1\n").build().is_err());
     for links in ["r0,r1\n", "r0,r1\n1,r2\n", "r0,r1,5ns\n1,2\n", "r0,r1\ne0,r0\ne1,r1\n"] {
         graph(links).build().unwrap();
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 /// A launcher that has not looked at its hosts for this long has been held up.
 const HELD_UP: Duration = Duration::from_secs(2);
-/// The time that it then takes to read what has piled up.
+/// It reads what has piled up in a quarter of the time for which it was, and in this at most.
 const CATCHING_UP: Duration = Duration::from_secs(2);
 
 pub(super) struct Backlog {
@@ -22,8 +22,9 @@ impl Backlog {
     /// Takes note that the launcher is running, and returns whether what it reads now may be old.
     pub fn look(&mut self) -> bool {
         let now = Instant::now();
-        if now - std::mem::replace(&mut self.last_look, now) > HELD_UP {
-            self.ends = now + CATCHING_UP;
+        let pause = now - std::mem::replace(&mut self.last_look, now);
+        if pause > HELD_UP {
+            self.ends = self.ends.max(now + CATCHING_UP.min(pause / 4));
         }
         now < self.ends
     }

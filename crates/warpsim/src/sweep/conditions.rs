@@ -15,7 +15,7 @@ use crate::failure::Failure;
 
 /// A search waits for up to so many usual runs at full load.
 const LONGEST_WAIT: u64 = 16;
-/// A stream is brief if it lasts for less than one part in so many of such a run.
+/// A stream is brief if it lasts for less than one part in so many of the first, as the scenario gives that.
 const BRIEF: u64 = 32;
 
 pub(super) struct Conditions {
@@ -31,12 +31,13 @@ impl Conditions {
     /// The first stream has this `start`, and by default it lasts for the `usual` time at full load.
     pub fn new(network: &Network, start: Time, usual: Time) -> Result<Self, Failure> {
         let latest = start.saturating_add(Time(usual.0.saturating_mul(LONGEST_WAIT)));
+        let first_length = network.entries().next().map_or(0, |(first, _)| (first.end - first.start).0);
         let (mut lasting, mut jobs) = (vec![(0, start)], Vec::new());
         let mut changes = vec![(start, String::new()), (network.last_link_change(), "faults".to_owned())];
         for (number, (Range { start: begins, end }, load)) in network.entries().enumerate().skip(1) {
             // A stream that is brief, or begins later and soon ends, is a burst. It is waited for, and as long again for its queues.
             let drained = if load.is_some() { end.saturating_add(end - begins) } else { begins };
-            let is_brief = (end - begins).0 < usual.0 / BRIEF;
+            let is_brief = (end - begins).0 < first_length / BRIEF;
             let lasts =
                 load.is_some_and(|load| load.period.contains(&start) && !is_brief || drained > latest);
             lasting.extend(lasts.then_some((number, begins)));

@@ -273,6 +273,18 @@ fn but_a_sequential_run_follows_a_folder_that_is_replaced_by_its_copy() {
 }
 
 #[test]
+fn unless_another_run_has_used_the_copy() {
+    let (desk, run) = (desk(), "run design.toml --sequential --keep-checkpoints --out out");
+    desk.write(
+        "meanwhile",
+        &format!("mv out old; cp -a old out; '{WARPSIM}' run design.toml --workers 1 --until 9us --out out; cp -an old/. out"),
+    );
+    call_with_fault(&desk, run, ("pause", "/checkpoints/"), 1)
+        .unwrap()
+        .ends_with(1, "another run has taken it");
+}
+
+#[test]
 fn nor_if_the_removal_has_spared_the_job() {
     assert_a_fresh_run_gets_no_old_file("r*.json");
 }
