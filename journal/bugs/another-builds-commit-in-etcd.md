@@ -10,3 +10,5 @@ since the digest of a checkpoint differed from the one in the site's etcd.
 **Test.** `site_etcd::another_builds_commit_there_is_not_taken_for_the_runs_own`.
 
 **Cost.** The key has changed, and each build leaves a small one of its own in the site's etcd.
+
+**Checked independently.** Only by reading.

@@ -9,3 +9,5 @@
 **Test.** `traces::an_empty_trace_has_a_warning`, in the network suite.
 
 **Cost.** None.
+
+**Checked independently.** Empty traces warn, and others don't.

@@ -14,3 +14,5 @@ the followers of a quarantined leader now pass over its rivals. And with every h
 
 **Cost.** A failure that recurs is acted on about 0.5 s later (0.8 s with 100 hosts), and a refused connection no sooner than a silent link. A host that was sick for long may wait 320 s after it is mended, unless commits need it.
 Statuses and heartbeats have new fields.
+
+**Checked independently.** Ten random runs of 5 to 9 hosts held, with firewalls, broken links and killed workers, and so did rejecting racks and a rack without `--store`. Commits returned within 2 s of mending.

@@ -9,3 +9,5 @@
 **Test.** `graphs::a_first_line_that_may_be_a_heading_or_a_link_is_refused`, in the network suite.
 
 **Cost.** A file that meant such a line as a link must be edited.
+
+**Checked independently.** The heading still became a link above rows like `r0,r1`, or with a trailing comma. Both are refused now.

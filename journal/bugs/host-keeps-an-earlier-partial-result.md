@@ -9,3 +9,5 @@
 **Test.** `stores::a_host_that_writes_no_partial_result_does_not_keep_an_earlier_one`.
 
 **Cost.** None. Where a folder is, or once was, shared and none of its hosts writes the file, the old one stays, and its `until_ps` tells its time.
+
+**Checked independently.** The file is removed. If its user has edited it, the host exits with 2.

@@ -9,3 +9,5 @@
 **Test.** `relay::tests::a_relay_is_reached_whatever_its_machine_is_called`.
 
 **Cost.** None.
+
+**Checked independently.** The finder's case holds.

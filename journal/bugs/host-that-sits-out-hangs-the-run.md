@@ -9,3 +9,5 @@
 **Test.** `hung_files::nor_are_the_rows_of_a_relieved_host_waited_for_once_its_disk_hangs`. The deadline itself, which matters only if no member has a sound copy, has no test.
 
 **Cost.** None.
+
+**Checked independently.** Six runs gave the sequential files, in four of which such a host had the only sound copy. None met the new deadline.

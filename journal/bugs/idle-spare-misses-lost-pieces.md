@@ -9,3 +9,5 @@
 **Test.** `rows::a_spare_that_is_sent_no_checkpoints_notices_that_its_pieces_have_vanished`.
 
 **Cost.** Each spare lists its pieces every 10 s. A loss can go unseen for that long, while commits go on.
+
+**Checked independently.** Two runs gave no false alarm, noticed the loss and had the right tables.

@@ -9,3 +9,5 @@
 **Test.** `stores::so_it_does_if_every_third_host_is_down`.
 
 **Cost.** None. If all three die between the commit and the sending, the command still fails, and works when it is given again.
+
+**Checked independently.** `partial.json` was right in six launches with three or four of nine hosts down.

@@ -10,3 +10,5 @@ It exited with status 2, since the commit in the store might be another run's.
 **Test.** `one_host_with_an_old_disk_does_not_refuse_the_runs_own_commit_past_until`, and that seed.
 
 **Cost.** Such a minority waits for as long as the others are away, also if the commit really is another run's.
+
+**Checked independently.** In four cases the minority waited, and then ended with 0 or 2 as it should. SIGTERM ends the wait.

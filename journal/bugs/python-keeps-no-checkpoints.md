@@ -9,3 +9,5 @@
 **Test.** `test_checkpoints_are_kept_although_the_scenario_has_been_run_without`, in `python/tests`.
 
 **Cost.** Calls with and without it no longer share a default folder.
+
+**Checked independently.** It held, in about 25 calls that covered the three fixes to Python's folders.

@@ -9,3 +9,5 @@
 **Test.** `test_an_edited_trace_gets_a_folder_of_its_own`, in `python/tests`.
 
 **Cost.** The scenario is read once more for each earlier version.
+
+**Checked independently.** It held.

@@ -9,3 +9,5 @@
 **Test.** `test_until_warns_if_its_folder_is_past_that_time`, in `python/tests`.
 
 **Cost.** None.
+
+**Checked independently.** It held.

@@ -9,3 +9,5 @@
 **Test.** `settings::tests::an_empty_table_is_a_setting`, in the report's crate.
 
 **Cost.** None. The list says what the scenarios have, and not which build ran them.
+
+**Checked independently.** The finder's case holds.

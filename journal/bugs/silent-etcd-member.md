@@ -21,5 +21,10 @@ It still leaves first if every host is a voter, or if etcd has removed a voter w
 That alone failed with a real etcd: a learner asks every member for its version, and waited for ever for a paused one. The member's proxy now ends that request after 4 s.
 The tests are `a_rack_or_machine_that_is_all_silent_keeps_a_voter` and `commits_outlive_the_loss_of_a_rack_just_after_another_was_silent`. The test of a firewalled rack had demanded 3/2/0, and now forbids it.
 
-**Its cost.** Replacing a paused member takes up to 14 s longer, while its successor waits for it. A silent voter with no fit successor, such as the only host of a third rack, is kept without a notice while the run has spare hosts. If it really does not vote, the loss of another rack stops commits, as before the first fix.
+**Its cost.** Replacing a paused member takes longer, while its successor waits for it: two that were paused together took 63 and 100 s, and not 14. A silent voter with no fit successor, such as the only host of a third rack, is kept without a notice while the run has spare hosts. If it really does not vote, the loss of another rack stops commits, as before the first fix.
 Where every host is a voter, one that refuses only incoming connections is still removed, and etcd is a voter short until its successor catches up.
+
+**Checked independently, and open.** One firewalled voter was replaced in 18 s, and commits then outlived two machines. But a voter that really does not vote is now kept if no fit successor can join, as in a rack that is firewalled
+both ways. The loss of two more voters then stops commits, as it did before either fix. The second fix had changed the test of that case to one that the tester judged weaker, so its old demand is back, as an expected failure:
+`a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended`. The fix was kept, since what it mends takes two faults and this takes three.
+Left to try: have a member's own host read through it, which tells one that does not vote from one that only the leader can't reach.

@@ -9,3 +9,5 @@
 **Test.** `ignored_keys::so_are_the_costs_and_algorithms_of_work_that_no_entry_does`, in the network suite.
 
 **Cost.** A `--set` of such a key is now refused without `--lenient`. Any job counts as using the costs of collectives, even one that reduces or copies nothing.
+
+**Checked independently.** No key that matters was found to be called ignored, and the shipped scenarios have no new warnings.

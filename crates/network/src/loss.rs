@@ -22,6 +22,11 @@ impl Network {
         let mut outages = self.faults.outages().flat_map(|(.., outages)| outages);
         self.links.given.loss > 0.0 || outages.any(|outage| outage.start <= time)
     }
+
+    /// The chance that a lossy link loses a packet.
+    pub fn loss(&self) -> f64 {
+        self.links.given.loss
+    }
 }
 
 /// Records that this LP drops a packet at `time`, which is now or when the packet's turn comes.

@@ -71,10 +71,22 @@ fn and_one_of_over_a_hundred_messages_that_shows_no_trend() {
 
 #[test]
 fn a_small_job_elsewhere_does_not_hide_an_overloaded_link() {
+    assert_is_warned_beside_a_client("20us", "64B");
+}
+
+#[test]
+#[should_panic(expected = "the overload has no warning")]
+fn nor_does_a_light_job_that_lasts_far_longer_than_the_stream() {
+    assert_is_warned_beside_a_client("1ms", "4KiB");
+}
+
+fn assert_is_warned_beside_a_client(think_time: &str, response_size: &str) {
     let to = Vec::from_iter((0..128).map(|from| if from == 2 || from == 4 { 0 } else { from ^ 1 }));
     let stream = format!("{{ kind = 'incast', to = {to:?}, size = '1200B', load = 0.4, messages = 1000 }}");
-    let client = "{ kind = 'rpc', endpoints = { list = [126] }, servers = { list = [127] }, exponent = 0, requests = 100, \
-        think_time = '20us', request_size = '64B', response_size = '64B' }";
+    let client = format!(
+        "{{ kind = 'rpc', endpoints = {{ list = [126] }}, servers = {{ list = [127] }}, exponent = 0, requests = 100, \
+        think_time = '{think_time}', request_size = '64B', response_size = '{response_size}' }}"
+    );
     let study = switch(128).with(STEADY);
     assert!(study.with(&format!("traffic = [{stream}]")).run().warns_of("saturated"));
     let outcome = study.with(&format!("traffic = [{stream}, {client}]")).run();

@@ -176,6 +176,33 @@ fn one_packet_that_is_lost_again_and_again_is_no_overload() {
     assert_limit(&format!("{EIGHT}{rest}"), "--messages 1000 --set seed=4 --set links.loss=0.01", 0.8..0.96);
 }
 
+/// One flow of 1,152 is held back by its window from a load of 0.25.
+fn assert_one_slow_flow_is_found(flags: &str) {
+    let to = Vec::from_iter((0..1152).map(|from| if from == 0 { 1151 } else { from ^ 1 }));
+    let scenario = format!(
+        r#"topology = {{ kind = "fat-tree", radix = 48, tiers = 2 }}
+        links = {{ bandwidth = "100Gbps", latency = {{ endpoint = "200ns", global = "500ns" }} }}
+        router = {{ delay = "300ns", buffer = "64KiB" }}
+        transport.window = "16KiB"
+        traffic = [{{ kind = "incast", to = {to:?}, size = "4KiB", load = 0.1, messages = 10 }}]"#
+    );
+    let workdir = study_of(&scenario);
+    expect(0, &workdir, "saturate", flags);
+    let load = json(&workdir, "saturation.json")["load"].as_f64().unwrap();
+    assert!(load < 0.33, "the slow flow is missed: {load}");
+}
+
+#[test]
+fn a_fault_does_not_hide_one_slow_flow_among_a_thousand() {
+    assert_one_slow_flow_is_found("--set faults.0={kind='link-down',random=1,at='1ns',repair_at='2ns'}");
+}
+
+#[test]
+#[should_panic(expected = "the slow flow is missed")]
+fn nor_do_lossy_links_hide_that_flow() {
+    assert_one_slow_flow_is_found("--set links.loss=0.0001");
+}
+
 #[test]
 fn a_limit_is_that_after_the_last_change_or_is_refused() {
     let burst =
