@@ -94,6 +94,18 @@ fn every_run_gets_on_and_ends_in_time_and_sends_nothing_twice_in_silence() {
     });
 }
 
+/// Failed links cut off 220 Ethernet messages, and each has its 100 retries.
+#[test]
+#[should_panic(expected = "delivered nothing")]
+fn flows_that_are_cut_off_are_given_up_within_a_million_events() {
+    let check = |trial: &Trial| {
+        let run = trial.run("sequential", "--sequential");
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| endings::check(&trial.scenario, &run)))
+    };
+    // The panic is passed on only now, so that the trial's folder is not kept.
+    Trial::attempt(3_343_311, check).unwrap().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+}
+
 /// By default it takes the mixed seeds and a quarter of the others. With `WARPSIM_SEEDS` it takes all of those.
 #[test]
 fn an_idle_network_gives_the_figures_that_are_known_beforehand() {
