@@ -40,3 +40,6 @@ It is looser in one way: any recovery makes a second epoch, so the test can't te
 **Large tables.** At a load of over 400, `large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing` found the files on a fourth host. Host 0 was leading, stalled at the run's end, gave up its work, and yet finished publishing.
 The others published too, with host 3 in its place. The test allows for a relieved host, but looked for one only in host 0's `run.json`. It now reads those of the first three.
 **Checked independently**, by reading the logs. The run was right, and the test is as strict as it was. It can still fail if one of the first three hosts misses the last epoch and is not relieved.
+
+**A pause that came too late.** `the_others_keep_to_their_memory_while_one_worker_is_paused` once found its worker gone when it came to continue it. The run takes 0.4 s, so by all appearances it had ended as the signal came.
+It is now on a leash until the worker is paused. Its workload, its pause and its limits are the same.

@@ -62,9 +62,14 @@ fn peak_of(run: &Finished) -> u64 {
 
 #[test]
 fn the_others_keep_to_their_memory_while_one_worker_is_paused() {
-    let mut run = Program::phold(LOOSELY_COUPLED).start(FAR_AHEAD);
+    // The run is so short that on a busy machine it could be over before the pause.
+    let leash = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&leash, "10us").unwrap();
+    let flags = format!("{FAR_AHEAD} --leash {}", leash.path().display());
+    let mut run = Program::phold(LOOSELY_COUPLED).start(&flags);
     let paused = workers(&mut run)[2];
     kill_process(paused, Signal::STOP).unwrap();
+    drop(leash);
     sleep(Duration::from_secs(10));
     kill_process(paused, Signal::CONT).unwrap();
     let run = run.finish();
