@@ -74,14 +74,17 @@ impl Epoch {
     fn should_admit(&self, followers: &Followers, evictions: &Evictions, cx: &mut Context) -> bool {
         let has_enough =
             self.plan.sharing.most_working.is_some_and(|most| self.plan.working().count() >= most);
+        // A host that has not been asked may have the checkpoint that is being computed again.
+        let is_recomputing = self.plan.lost() > self.recorded_time();
         // A host that is still busy with an earlier listing would only be left out again.
         let ready = followers.iter().filter(|(_, follower)| !follower.status.is_listing);
         let mut waiting =
-            ready.filter(|&(&host, _)| match (evictions.penalty(host), self.plan.member(host)) {
-                (None, member) if has_enough => member.is_none() && !self.is_durable,
+            ready.filter(|&(&host, it)| match (evictions.penalty(host), self.plan.member(host)) {
+                (None, member) if has_enough => member.is_none() && (!self.is_durable || is_recomputing),
                 (None, member) => member.is_none_or(|member| member.workers == 0),
                 (Some(penalty), member) => {
-                    penalty == Penalty::Evicted && member.is_none() && !self.is_durable
+                    let is_wanted = !self.is_durable || is_recomputing && it.arrived > self.began;
+                    penalty == Penalty::Evicted && member.is_none() && is_wanted
                 }
             });
         let waited: Duration = waiting.clone().map(|(_, host)| cx.now - host.arrived.max(self.began)).sum();

@@ -287,3 +287,18 @@ fn a_few_hosts_that_lose_far_more_time_than_the_rest_only_stand_in_for_others() 
 fn all_hosts_work_where_all_lose_time_to_other_vms() {
     assert_eq!(among_contended_hosts(usize::MAX, [8, 9, 12, 25, 11, 10, 12, 30, 7, 20]).working().len(), 10);
 }
+
+#[test]
+fn a_run_with_enough_workers_goes_back_to_its_lost_checkpoint_when_the_holders_return() {
+    let mut world = under_way(Setup { most_working: 1, ..Setup::of(7) });
+    world.run_for(100 * SECOND);
+    let writer = world.last_plan().working().next().unwrap().clone();
+    world.cut_off(&[&[writer.host][..], &writer.replicas].concat());
+    world.run_for(SECOND);
+    [writer.host].iter().chain(&writer.replicas).for_each(|&host| world.crash(host));
+    assert!(world.run_until(10 * SECOND, |world| world.last_plan().lost().is_some()));
+    world.run_for(5 * SECOND);
+    world.heal();
+    world.boot_all();
+    assert!(world.commits_within(15 * SECOND));
+}

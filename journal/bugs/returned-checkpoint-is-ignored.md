@@ -1,0 +1,12 @@
+# A run computed everything again, though its lost checkpoint had come back
+
+**How it showed.** Found by an independent tester of the core. On seven machines, most of them spares, the three that held a checkpoint file were cut off for 4 s. The others rightly began again from zero,
+but went on so after the mend, and announced nothing until they had computed the whole run again.
+
+**Cause.** A run that had enough workers and could commit admitted no further host, so nobody listed the disks that had returned.
+
+**Fix.** While a lost commit is being computed again, a host that returns is admitted, after a checkpoint as usual.
+
+**Test.** `a_run_with_enough_workers_goes_back_to_its_lost_checkpoint_when_the_holders_return`, in the recovery simulation.
+
+**Cost.** One more epoch for each host that returns in that time.
