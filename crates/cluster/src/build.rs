@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::path::PathBuf;
 use std::sync::OnceLock;
 
 use warpsim_runtime::Job;
@@ -12,8 +13,16 @@ pub fn build_hash() -> io::Result<&'static str> {
     if let Some(hash) = HASH.get() {
         return Ok(hash);
     }
-    let hash = blake3::Hasher::new().update_reader(File::open("/proc/self/exe")?)?.finalize();
+    let hash = blake3::Hasher::new().update_reader(File::open(program())?)?.finalize();
     Ok(HASH.get_or_init(|| hash.to_hex()[..32].to_owned()))
+}
+
+/// If the program was started as `ld-linux.so PROGRAM`, the kernel knows only the loader, which is the same for all builds.
+fn program() -> PathBuf {
+    let running = PathBuf::from("/proc/self/exe");
+    let name = running.read_link().ok().and_then(|path| Some(path.file_name()?.to_str()?.to_owned()));
+    let is_loader = name.is_some_and(|name| name.starts_with("ld-") && name.contains(".so"));
+    std::env::args_os().next().filter(|_| is_loader).map_or(running, PathBuf::from)
 }
 
 /// The name under which this build saves a job's work in a run's folder, so that no other scenario or build finds it.

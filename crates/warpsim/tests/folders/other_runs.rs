@@ -92,6 +92,21 @@ fn another_build_neither_reuses_nor_replays_a_run_and_can_report_on_it() {
 }
 
 #[test]
+fn builds_are_told_apart_though_the_dynamic_loader_starts_them() {
+    let desk = Desk::new();
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+    let loader = maps.split_whitespace().find(|path| path.contains("/ld-")).unwrap();
+    let call = |program: &std::path::Path| {
+        let mut command = Command::new(loader);
+        command.arg(program);
+        desk.spawn(command, "run design.toml --sequential --out out").finish()
+    };
+    call(env!("CARGO_BIN_EXE_warpsim").as_ref()).ends_with(0, "");
+    call(&desk.another_build()).ends_with(2, "another build");
+    desk.run("--sequential --out out");
+}
+
+#[test]
 fn another_build_computes_a_sweep_afresh_and_keeps_the_old_runs() {
     let desk = Desk::new();
     let sweep = "sweep design.toml --seeds 1 --workers 1 --out out";
