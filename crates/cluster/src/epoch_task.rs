@@ -53,7 +53,7 @@ impl EpochTask {
             let Some(rank) = rank else {
                 scrub::await_head_start(&work.context).await;
                 work.context.tell(Input::Started(epoch, own_pids(Vec::new())));
-                let failure = replication::await_lost_pieces(&work.context).await;
+                let failure = replication::await_lost_files(&work.context).await;
                 return work.context.tell(Input::Failed(epoch, failure));
             };
             let Err(failure) = work.run(rank, &wanted).await;
@@ -143,6 +143,11 @@ impl Work {
         let is_reported = self.report_start(workers.pids());
         let log = self.start_storing(rank as u32, owners, is_reported.clone());
         self.workers = Some(workers);
+        // A lone host has no other copy, and with a shared store its disk has none at all.
+        if self.plan.members.len() > 1 && self.context.shared.is_none() {
+            let context = self.context.clone();
+            self.subtasks.spawn(async move { Err(replication::await_lost_files(&context).await) });
+        }
         self.relay(events, log, is_reported, checkpoint_wanted).await
     }
 

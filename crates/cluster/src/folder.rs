@@ -261,6 +261,12 @@ fn inode_of(folder: &Path) -> io::Result<String> {
     Ok(fs::metadata(folder)?.ino().to_string())
 }
 
+/// Whether a host's folder is a copy that no host has used yet.
+pub(crate) fn is_copy(folder: &Path) -> bool {
+    let noted = own::read_to_string(&folder.join(INODE)).ok();
+    noted.zip(inode_of(folder).ok()).is_some_and(|(noted, inode)| noted != inode)
+}
+
 /// The epochs that a copy of a host's folder has [claimed](Store::claim) are the original's, which may still be working in
 /// them, and still needs their checkpoints.
 fn forget_claims_if_copied(folder: &Path, job: &str) -> io::Result<()> {

@@ -13,7 +13,7 @@ use warpsim_runtime::{Simulation, start_threads};
 use crate::context::{ConfirmClaim, Context, Event, THREADS};
 use crate::epoch_task::EpochTask;
 use crate::etcd::Etcd;
-use crate::memory::Memory;
+use crate::memory::{Memory, mark_outdated_copies};
 use crate::peers::{Listener, Peers};
 use crate::results::Collector;
 use crate::shared_store::open_store;
@@ -137,6 +137,7 @@ impl Host {
     ) -> Result<Supervisor, Error> {
         let Self { settings, place, simulation, .. } = &self;
         let (me, job) = (place.me, saved_name(&settings.job));
+        mark_outdated_copies(&settings.out, &job, me);
         let disk = folder.store(&settings.out, &job, me, place.cluster.as_ref().map(|(hosts, _)| hosts))?;
         let all_runs = settings.store.as_ref().map(|url| open_store(url, &settings.job)).transpose()?;
         let notify =
@@ -146,7 +147,8 @@ impl Host {
             (listener.is_none() && !settings.etcd.is_empty()).then(|| Etcd::of_site(settings)).transpose()?;
         let etcd = listener.as_ref().map(|listener| &listener.etcd).or(lone_etcd.as_ref());
         let mut config = settings.config(place, &**simulation, etcd.map_or(EtcdMode::None, |etcd| etcd.mode));
-        let memory = Memory::recall(settings, place, &job, &mut config, notify)?;
+        let shared = settings.own_store()?;
+        let memory = Memory::recall(settings, place, &job, shared.as_ref(), &mut config, notify)?;
         // A launcher that knows of a later commit has looked at its own folder.
         let until = config.until.filter(|&until| place.launcher_floor.is_none_or(|floor| floor <= until));
         refuse_removed_run(&settings.out, until, config.floor)?;
@@ -164,7 +166,7 @@ impl Host {
             tenancy: folder.tenancy(),
             disk,
             memory,
-            shared: settings.own_store()?,
+            shared,
             all_runs,
             store_health: Default::default(),
             hangs: Default::default(),

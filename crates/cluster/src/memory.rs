@@ -8,9 +8,11 @@ use std::{fs, io, thread};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
-use warpsim_recovery::{Config, EtcdCluster, HostsFile, HostsFiles};
-use warpsim_store::{Store, own, unless_absent};
+use warpsim_recovery::{Config, EtcdCluster, HostId, HostsFile, HostsFiles};
+use warpsim_store::{Lock, Store, own, unless_absent};
 
+use crate::folder::is_copy;
+use crate::removal::LOCK;
 use crate::{Error, Folder, Place, Seal, Settings, write_atomically};
 
 const FILE: &str = "etcd.json";
@@ -113,12 +115,42 @@ pub fn last_recorded(folder: &Path, job: &str) -> Result<Time, Error> {
         .map_err(|error| Error::Other(format!("can't list {}: {error}", store.display())))
 }
 
+/// Marks the copies of hosts' folders on this disk that the run has left behind, as a folder that is no copy shows. They
+/// are no witnesses for the machines that they came from. A host does this before it takes any folder over.
+pub(crate) fn mark_outdated_copies(out: &Path, job: &str, me: HostId) {
+    let (copies, originals): (Vec<_>, Vec<_>) =
+        Folder::all(out).into_iter().flatten().partition(|(_, folder)| is_copy(folder));
+    if copies.is_empty() {
+        return;
+    }
+    let times = |folder: &Path| Store::recorded_times(&folder.join(job)).unwrap_or_default();
+    // A power cut may leave an epoch's last record on one disk alone, but not the one before.
+    let originals = Vec::from_iter(
+        originals
+            .iter()
+            .map(|(_, it)| (Contents::read(it, job, drop).past, times(it).into_iter().nth_back(1))),
+    );
+    for (host, copy) in copies.iter().filter(|(_, copy)| own::require(copy, 1).is_ok()) {
+        let (mut contents, last) = (Contents::read(copy, job, drop), times(copy).pop_last());
+        let is_behind =
+            originals.iter().any(|(past, settled)| contents.past.is_behind(past, *settled > last));
+        if is_behind && contents.past.note_outdated() {
+            // Where hosts share a restored folder, one may have begun to use this copy meanwhile.
+            let idle = (*host != me).then(|| Lock::try_take(&copy.join(LOCK), true));
+            if matches!(idle, None | Some(Ok(Some(_)))) && is_copy(copy) {
+                _ = contents.write(copy);
+            }
+        }
+    }
+}
+
 impl Memory {
     /// Reads every folder of the run on this disk, whichever host it was for, and tells `config` what they say.
     pub fn recall(
         settings: &Settings,
         place: &Place,
         job: &str,
+        shared: Option<&Store>,
         config: &mut Config,
         notify: impl Fn(String),
     ) -> Result<Self, Error> {
@@ -130,6 +162,7 @@ impl Memory {
             .map_err(|error| Error::Other(format!("can't list {}: {error}", out.display())))?;
         let mut own = Contents::read(&Folder::of(out, place.me), job, &notify);
         let is_first_start = !own.past.contains(current.id);
+        let has_store_had = |id| shared.is_some_and(|store| store.has_had_hosts_file(id));
         config.floor = announced;
         for (host, folder) in folders {
             // One bad folder of a shared DIR must not stop every host. But under a new hosts file and with no launcher's
@@ -143,12 +176,14 @@ impl Memory {
             };
             config.floor = config.floor.max(recorded.unwrap_or_default());
             let contents = if host == place.me { own.clone() } else { Contents::read(&folder, job, &notify) };
-            contents.past.tell(config, &current, recorded.map(|_| host), (announced, found));
+            contents.past.tell(config, &current, recorded.map(|_| host), (announced, found), has_store_had);
         }
 
         let (folder, id) = (Folder::of(out, place.me), current.id);
         if is_first_start {
             own.past.add(current.clone());
+            // Without the note, a later hosts file only has to wait for this one's machines.
+            _ = shared.map(|store| store.note_hosts_file(id));
         }
         let has_other_launcher = own.past.note_launcher(&current);
         // This machine is to count among these hosts even if it never hears of their etcd. A disk that can't be

@@ -62,13 +62,18 @@ pub(crate) async fn put(context: &Context, file: &DataFile) -> Result<(), Failur
     Ok(())
 }
 
-/// Returns once a piece has vanished from this host's disk. It is for a spare, which may never be sent a checkpoint.
-pub(crate) async fn await_lost_pieces(context: &Context) -> Failure {
+/// Returns once a piece, or a file of the last checkpoint, has vanished from this host's disk. The next checkpoint may be
+/// far off, and a spare may never be sent one.
+pub(crate) async fn await_lost_files(context: &Context) -> Failure {
     loop {
         tokio::time::sleep(timeouts::SCRUB).await;
         if let Ok(Ok(true)) = hangs::limit(context, "list its rows", 0, context.disk.has_lost_pieces()).await
         {
             return Failure::Transient(LOST_PIECES.into());
+        }
+        let look = hangs::limit(context, "list its files", 0, context.disk.has_lost_checkpoint());
+        if let Ok(Ok(true)) = look.await {
+            return Failure::Transient("a file of the last checkpoint has vanished from its disk".into());
         }
     }
 }

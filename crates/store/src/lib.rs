@@ -13,6 +13,8 @@
 //! Every file is checksummed, and has its name only once it is synced. None changes, except that a pruned checkpoint's
 //! record may be [abridged](Store::prune). There is no index to go stale: a listing says all there is to know.
 
+#[cfg(feature = "s3")]
+mod bucket;
 mod checksum;
 mod error;
 mod file;

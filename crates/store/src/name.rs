@@ -14,6 +14,7 @@ pub const EPOCHS: &str = "epochs";
 pub const ANNOUNCED: &str = "announced";
 /// The folders of a store.
 pub const FOLDERS: [&str; 5] = [KEPT, EPOCHS, CHECKPOINTS, ROWS, COMMITS];
+pub const HOSTS_FILES: &str = "hosts-files";
 pub const JOINED: &str = "joined";
 
 fn stem(CheckpointId { time, epoch }: CheckpointId) -> String {

@@ -46,13 +46,11 @@ impl SharedStore {
             }
             #[cfg(feature = "s3")]
             ("s3", rest) => {
-                use object_store::{aws::AmazonS3Builder, prefix::PrefixStore};
-
                 let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
-                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
-                let bucket = bucket.map_err(|error| Error::Other(url.into(), error.into()))?;
-                let objects = PrefixStore::new(bucket, format!("{path}/{job}/{build}"));
-                Ok(Self(Store::new(objects, None, format!("{}/{job}/{build}", url.trim_end_matches('/')))))
+                let place = format!("{}/{job}/{build}", url.trim_end_matches('/'));
+                crate::bucket::open(bucket, &format!("{path}/{job}/{build}"), place)
+                    .map_err(|error| Error::Other(url.into(), error.into()))
+                    .map(Self)
             }
             _ => Err(Error::Other(url.into(), "a store is a folder, or s3://BUCKET/PATH".into())),
         }

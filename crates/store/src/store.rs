@@ -33,11 +33,15 @@ const PAUSES: [Duration; 4] = [
 const PAUSES_ON_A_BAD_DISK: usize = 2;
 /// A record with no more ranges of rows than this fits in one block of a disk, so abridging it would gain nothing.
 const SHORT_RECORD: usize = 256;
+/// A file of more bytes than this may take long to reach a bucket that is sound.
+const LARGE: usize = 1 << 20;
 
 /// A place for checkpoints. Clones are the same place.
 #[derive(Clone)]
 pub struct Store {
     objects: Arc<dyn ObjectStore>,
+    /// The same objects, through a client that waits for a [large](LARGE) file to be written.
+    uploads: Option<Arc<dyn ObjectStore>>,
     /// Where it is, if it is a folder.
     pub(crate) folder: Option<PathBuf>,
     /// How users know it.
@@ -45,6 +49,8 @@ pub struct Store {
     synced_marks: Arc<Mutex<BTreeSet<Path>>>,
     /// The pieces that others count on this place to have.
     expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,
+    /// Likewise the files of the last recorded checkpoint, and of any later one.
+    expected_files: Arc<Mutex<BTreeSet<CheckpointFileId>>>,
     /// The files that are left out of listings, until they are written again.
     passed_over: Arc<Mutex<BTreeSet<FileId>>>,
     records: Arc<Mutex<Records>>,
@@ -64,10 +70,12 @@ impl Store {
     pub(crate) fn new(objects: impl ObjectStore, folder: Option<PathBuf>, place: String) -> Self {
         Self {
             objects: Arc::new(objects),
+            uploads: None,
             folder,
             place: place.into(),
             synced_marks: Arc::default(),
             expected_pieces: Arc::default(),
+            expected_files: Arc::default(),
             passed_over: Arc::default(),
             records: Arc::default(),
         }
@@ -113,6 +121,11 @@ impl Store {
     pub(crate) fn part(&self, name: &str) -> Self {
         let folder = self.folder.as_ref().map(|folder| folder.join(name));
         Self::new(PrefixStore::new(self.objects.clone(), name), folder, format!("{}/{name}", self.place))
+            .with_uploads(self.uploads.clone().map(|uploads| PrefixStore::new(uploads, name)))
+    }
+
+    pub(crate) fn with_uploads(self, uploads: Option<impl ObjectStore>) -> Self {
+        Self { uploads: uploads.map(|uploads| Arc::new(uploads) as _), ..self }
     }
 
     /// The names of the stores inside this one, and of anything else at its top.
@@ -167,9 +180,14 @@ impl Store {
 
     /// The latest time that a commit record in this folder is named for, even one that is damaged.
     pub fn last_recorded(folder: &std::path::Path) -> io::Result<Time> {
+        Ok(Self::recorded_times(folder)?.pop_last().unwrap_or_default())
+    }
+
+    /// All the times that its commit records are named for.
+    pub fn recorded_times(folder: &std::path::Path) -> io::Result<BTreeSet<Time>> {
         let names = entries_of(&folder.join(name::COMMITS))?.into_iter().map(|entry| entry.file_name());
         let recorded = names.filter_map(|file| name::to_checkpoint(&Path::from(file.to_str()?)));
-        Ok(recorded.map(|checkpoint| checkpoint.time).max().unwrap_or_default())
+        Ok(recorded.map(|checkpoint| checkpoint.time).collect())
     }
 
     /// Moves the files of one folder into another on the same disk. Two hosts may race to do so.
@@ -214,9 +232,10 @@ impl Store {
     pub async fn put(&self, file: &DataFile) -> Result<(), Error> {
         self.write(&name::of_file(file.id()), file.bytes().clone()).await?;
         lock(&self.passed_over).remove(&file.id());
-        if let FileId::Piece(id) = file.id() {
-            lock(&self.expected_pieces).insert(id);
-        }
+        match file.id() {
+            FileId::Piece(id) => lock(&self.expected_pieces).insert(id),
+            FileId::Checkpoint(id) => lock(&self.expected_files).insert(id),
+        };
         Ok(())
     }
 
@@ -228,6 +247,7 @@ impl Store {
             records.discarded.remove(&commit.checkpoint);
             records.synced = records.synced.max(Some(commit.checkpoint));
         }
+        lock(&self.expected_files).retain(|file| file.checkpoint.time >= commit.time());
         self.note_if_long(commit);
         self.remove_discarded_records().await;
         Ok(())
@@ -254,6 +274,21 @@ impl Store {
         for record in superseded {
             _ = self.objects.delete(&name::of_commit(record)).await;
         }
+    }
+
+    /// Notes in a shared folder that the run has begun to use it under this hosts file. A folder that takes its place, as
+    /// when it is not mounted, has the same path but no such note.
+    pub fn note_hosts_file(&self, id: u64) -> io::Result<()> {
+        self.note_of_hosts_file(id).map_or(Ok(()), |note| make_folder_with(&note, &[]))
+    }
+
+    /// Whether that has been noted here. A bucket is known by its name alone.
+    pub fn has_had_hosts_file(&self, id: u64) -> bool {
+        self.note_of_hosts_file(id).is_none_or(|note| note.is_dir())
+    }
+
+    fn note_of_hosts_file(&self, id: u64) -> Option<PathBuf> {
+        Some(self.folder.as_ref()?.join(name::HOSTS_FILES).join(id.to_string()))
     }
 
     /// Notes that this disk's host has worked in the run, and returns once that is synced.
@@ -384,6 +419,13 @@ impl Store {
         Ok(!expected.is_empty() && !expected.is_subset(&self.pieces().await?))
     }
 
+    /// Likewise for the files of the last recorded checkpoint and later ones, but for those that this process has removed.
+    pub async fn has_lost_checkpoint(&self) -> Result<bool, Error> {
+        let expected = lock(&self.expected_files).clone();
+        let found = self.checkpoint_files().await?;
+        Ok(expected.difference(&found).any(|file| lock(&self.expected_files).contains(file)))
+    }
+
     /// The checkpoints that are recorded here, including those whose files are gone.
     pub async fn checkpoints(&self) -> Result<BTreeSet<CheckpointId>, Error> {
         self.list(name::COMMITS, name::to_checkpoint).await
@@ -412,6 +454,8 @@ impl Store {
                 }
             }
         }
+        let needed = inventory.files.iter().filter(|file| file.checkpoint.time >= inventory.recorded);
+        *lock(&self.expected_files) = needed.copied().collect();
         Ok(inventory)
     }
 
@@ -450,6 +494,8 @@ impl Store {
 
     /// Removes files as far as it can. One that stays does no harm.
     pub async fn remove(&self, files: impl IntoIterator<Item = FileId>) {
+        let files = BTreeSet::from_iter(files);
+        lock(&self.expected_files).retain(|&file| !files.contains(&FileId::Checkpoint(file)));
         let paths: Vec<_> = files.into_iter().map(|id| Ok(name::of_file(id))).collect();
         self.objects.delete_stream(stream::iter(paths).boxed()).count().await;
     }
@@ -461,7 +507,8 @@ impl Store {
             let followed = followed.unwrap_or_else(|error| Err(io::Error::other(error)));
             followed.map_err(|error| explain(self.place.to_string(), error.into()))?;
         }
-        self.objects.put(path, file.into()).await.map(drop).map_err(|error| self.failure(path, error))
+        let objects = self.uploads.as_ref().filter(|_| file.len() > LARGE).unwrap_or(&self.objects);
+        objects.put(path, file.into()).await.map(drop).map_err(|error| self.failure(path, error))
     }
 
     async fn read<T>(&self, path: &Path, open: impl FnOnce(Bytes) -> Result<T, Damaged>) -> Result<T, Error> {

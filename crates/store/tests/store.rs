@@ -123,6 +123,27 @@ async fn a_piece_that_vanishes_is_missed_until_the_next_inventory() {
 }
 
 #[tokio::test]
+async fn so_is_a_file_of_the_last_checkpoint_but_not_one_that_is_older_or_removed_on_purpose() {
+    let (folder, store) = new_store();
+    let vanish = || {
+        let files = fs::read_dir(folder.path().join("checkpoints")).unwrap();
+        fs::remove_file(files.map(|file| file.unwrap().path()).min().unwrap()).unwrap()
+    };
+    for time in 1..=3 {
+        store.put(&file(time)).await.unwrap();
+    }
+    store.record(&commit(2)).await.unwrap();
+    vanish();
+    store.remove([FileId::Checkpoint(id(3))]).await;
+    assert!(!store.has_lost_checkpoint().await.unwrap());
+    store.inventory(drop).await.unwrap();
+    vanish();
+    assert!(store.has_lost_checkpoint().await.unwrap());
+    store.inventory(drop).await.unwrap();
+    assert!(!store.has_lost_checkpoint().await.unwrap());
+}
+
+#[tokio::test]
 async fn long_records_do_not_pile_up_even_across_restarts_unless_their_checkpoints_are_kept() {
     let rows = Vec::from_iter((0..10_000).map(|rank| PieceRange { rank, ..LOG }));
     let long = |time| Commit { rows: rows.clone(), ..commit(time) };

@@ -46,12 +46,32 @@ pub struct HostsFiles {
     hosts_files: Vec<(HostsFile, Founding)>,
     /// All the others. A machine that has been away for long may need witnesses of one.
     earlier: Vec<(HostsFile, Founding)>,
+    /// The hosts files under which this folder does not stand for its machine, since it is an outdated copy of that one's.
+    outdated: BTreeSet<u64>,
 }
 
 impl HostsFiles {
     /// Whether the host has recently been started under this hosts file.
     pub fn contains(&self, id: u64) -> bool {
         self.hosts_files.iter().any(|(file, _)| file.id == id)
+    }
+
+    fn all(&self) -> impl Iterator<Item = &(HostsFile, Founding)> {
+        self.hosts_files.iter().chain(&self.earlier)
+    }
+
+    /// Whether the run has gone on since this copy of a folder was made, going by an `original` folder on the same disk.
+    /// Later records there show that only if they can't be of a hosts file that the copy's machine had no part in.
+    pub fn is_behind(&self, original: &Self, has_later_records: bool) -> bool {
+        let known = |file: &HostsFile| self.all().find(|(own, _)| own.id == file.id).map(|(_, last)| last);
+        original.all().any(|(file, last)| known(file).is_some_and(|own| own.generation < last.generation))
+            || has_later_records && original.all().all(|(file, _)| known(file).is_some())
+    }
+
+    /// Notes that the machine from which this folder was copied may know of later commits. Returns whether that is news.
+    pub fn note_outdated(&mut self) -> bool {
+        let all = BTreeSet::from_iter(self.all().map(|(file, _)| file.id));
+        std::mem::replace(&mut self.outdated, all) != self.outdated
     }
 
     /// Notes the host's start under a hosts file that is not a recent one.
@@ -84,6 +104,7 @@ impl HostsFiles {
     pub fn remember(&mut self, id: u64, etcd: &EtcdCluster) {
         (self.etcd, self.etcd_hosts_file) = (Some(etcd.clone()), id);
         self.agreed.merge(&etcd.agreed());
+        self.outdated.remove(&id);
         for (_, last) in self.hosts_files.iter_mut().filter(|(file, _)| file.id == id) {
             last.raise_to(etcd.founding());
         }
@@ -92,21 +113,27 @@ impl HostsFiles {
     /// Adds what the folder remembers to the settings of a host that starts under `current`. `host` is the one that the
     /// folder was for, if its records have been seen. `announced` is the last commit in any launcher's record that the host
     /// knows. `found` names the launcher's folder on this disk, if that has a record. It may be a former launcher's.
+    /// `has_store_had` says whether the shared store is the very one that a hosts file had, and not only at the same path.
     pub fn tell(
         &self,
         config: &mut Config,
         current: &HostsFile,
         host: Option<HostId>,
         (announced, found): (Time, Option<u64>),
+        has_store_had: impl Fn(u64) -> bool,
     ) {
         let mut all = config.former_hosts.to_vec();
         config.agreed.merge(&self.agreed);
-        for (file, last) in self.hosts_files.iter().chain(&self.earlier) {
+        for (file, last) in self.all() {
+            let host = host.filter(|_| !self.outdated.contains(&file.id));
             config.floor = config.floor.max(last.floor);
             if all.iter().all(|former| former.id != file.id) && file.id != current.id {
                 let folders = file.launchers_folder.zip(current.launchers_folder);
                 let had_other_launcher = file.had_launcher && folders.is_some_and(|(then, now)| then != now);
                 let is_found = found.is_some() && found == file.launchers_folder;
+                // A record in a folder that can't be named may be an old copy's.
+                let is_same_folder =
+                    file.launchers_folder.is_none_or(|then| Some(then) == current.launchers_folder);
                 all.push(FormerHosts {
                     id: file.id,
                     last: *last,
@@ -117,9 +144,8 @@ impl HostsFiles {
                     had_site_etcd: file.site_etcd.is_some(),
                     had_other_launcher,
                     launchers_folder: file.launchers_folder,
-                    is_in_record: file.had_launcher
-                        && (is_found || !had_other_launcher && announced > Time::ZERO),
-                    is_covered: file.store.is_some() && file.store == current.store
+                    is_in_record: file.had_launcher && (is_found || is_same_folder && announced > Time::ZERO),
+                    is_covered: file.store.is_some() && file.store == current.store && has_store_had(file.id)
                         || file.site_etcd.is_some() && file.site_etcd == current.site_etcd,
                     is_recent: false,
                 });

@@ -91,6 +91,31 @@ fn a_commit_is_on_three_disks_old_ones_go_and_lost_copies_are_made_again() {
 }
 
 #[test]
+fn copies_that_vanish_under_a_running_host_are_made_again_before_the_next_checkpoint() {
+    let mut site = Site::under_way(Wiring::loopback(4));
+    site.cut_power();
+    site.checkpoint_every = "1h";
+    site.skip_lines();
+    (0..4).for_each(|host| site.start(host));
+    // Any other new epoch would find the loss too. The fault is then done again.
+    let is_noticed = (0..5).any(|_| {
+        site.await_line("resumed", |_| true);
+        let (roster, said) = (site.roster(), site.stderr().len());
+        checkpoint_files_in(&site.disk(2)).iter().for_each(|file| drop(fs::remove_file(file)));
+        site.wait_until("an epoch starts", |site| (site.roster() != roster).then_some(()));
+        site.stderr()[said..].contains("checkpoint has vanished")
+    });
+    assert!(is_noticed, "no host noticed the loss");
+    site.wait_until("the lost copies are made again", |site| {
+        let last = whole(records_in(&site.path(""))).into_iter().max()?;
+        let copies = copies(site, last.split('-').next()?.parse().ok()?);
+        (!copies.is_empty() && copies.iter().all(|&count| count >= 3)).then_some(())
+    });
+    site.finish();
+    assert!(!site.has_recomputed());
+}
+
+#[test]
 fn a_commit_is_on_three_disks_though_a_host_is_relieved() {
     let mut site = Site::new(Wiring::loopback(5));
     site.start_all_on_own_cores();

@@ -98,6 +98,83 @@ fn under_another_hosts_file_commits_wait_for_half_of_the_former_machines() {
     });
 }
 
+/// Puts copies of the other hosts' folders beside the last one's, over any earlier copies.
+fn gather_on_the_last_machine(site: &Site, hosts: usize) {
+    let into = site.disk(hosts - 1).join("hosts");
+    for host in 0..hosts - 1 {
+        // A host that runs may rename or prune a file meanwhile.
+        shell(&format!("cp -a {:?} {into:?} || true", site.disk(host).join(format!("hosts/{host}"))));
+    }
+}
+
+fn run_on_one_machine(site: &mut Site, machine: usize) {
+    let mut command = Command::new(WARPSIM);
+    command.args(["run", SCENARIO, "--workers", "2"]);
+    site.spawn(command, site.disk(machine));
+}
+
+/// The last machine's own folder shows that the run has gone on since the copies were made.
+fn assert_old_copies_are_no_witnesses(go_past_them: impl FnOnce(&mut Site)) {
+    let mut site = Site::under_way(Wiring::loopback(4));
+    let await_own_commits = |site: &mut Site| {
+        let commits = |site: &Site| site.lines_by(3).iter().filter(|line| line["type"] == "commit").count();
+        let before = commits(site);
+        site.wait_until("the last host prints commits", |site| (commits(site) >= before + 4).then_some(()));
+    };
+    await_own_commits(&mut site);
+    go_past_them(&mut site);
+    await_own_commits(&mut site);
+    site.kill(3);
+    (0..3).for_each(|_| site.await_commit());
+    go_on(&mut site, |site| {
+        // The first start takes the copies over as its own, so the second must remember what they were.
+        for _ in 0..2 {
+            run_on_one_machine(site, 3);
+            assert_commits_wait(site, "only 1 of the former 4 machines", 3);
+            site.cut_power();
+        }
+        gather_on_the_last_machine(site, 4);
+        run_on_one_machine(site, 3);
+    });
+}
+
+#[test]
+fn old_copies_of_other_hosts_folders_do_not_stand_in_for_their_machines_but_fresh_ones_do() {
+    assert_old_copies_are_no_witnesses(|site| {
+        site.cut_power();
+        gather_on_the_last_machine(site, 4);
+        site.start_all();
+    });
+}
+
+#[test]
+fn nor_do_copies_that_were_made_while_the_run_went_on() {
+    assert_old_copies_are_no_witnesses(|site| gather_on_the_last_machine(site, 4));
+}
+
+#[test]
+fn a_store_that_is_not_mounted_does_not_stand_in_for_the_former_machines_until_it_is() {
+    let mut site = Site::new(Wiring::loopback(4));
+    let (store, away) = (site.path("store"), site.path("away"));
+    site.flags = format!("--store {} --run-name day1", store.display());
+    site.start_all();
+    site.wait_until("the last host prints a commit", |site| {
+        site.lines_by(3).iter().any(|line| line["type"] == "commit").then_some(())
+    });
+    site.kill(3);
+    (0..3).for_each(|_| site.await_commit());
+    go_on(&mut site, |site| {
+        fs::rename(&store, &away).unwrap();
+        for _ in 0..2 {
+            run_on_one_machine(site, 3);
+            assert_commits_wait(site, "only 1 of the former 4 machines", 3);
+            site.cut_power();
+        }
+        shell(&format!("rm -r {store:?}; mv {away:?} {store:?}"));
+        run_on_one_machine(site, 3);
+    });
+}
+
 #[test]
 fn a_launchers_record_outlives_every_hosts_disk_and_binds_a_plain_run_too() {
     let mut site = Site::new(Wiring::loopback(3));
@@ -172,6 +249,23 @@ fn an_old_copy_of_a_launchers_folder_does_not_stand_in_for_its_hosts() {
         list(site, &[5, 0, 1, 2]);
         launch(site, "6", &prelude);
     });
+}
+
+#[test]
+fn nor_does_one_that_lacks_its_secret() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(4));
+    launch_on_own_disks(&mut site);
+    let last_disk = site.path(&format!("disk-of-{}", site.wiring.address(3)));
+    site.await_commit();
+    site.wait_until("the last machine has recorded commits", |_| records_in(&last_disk).get(2).map(drop));
+    kill_launch(&mut site);
+    let (launcher, out) = (site.disk(0).join("launcher"), site.disk(3));
+    shell(&format!("cp -a {last_disk:?} {out:?}; cp -a {launcher:?} {out:?}; rm {out:?}/launcher/secret"));
+    run_on_one_machine(&mut site, 3);
+    assert_commits_wait(&mut site, "only 1 of the former 4 machines", 3);
 }
 
 /// As when a job is queued again, and its new nodes include the one on which it was launched before.

@@ -1,0 +1,78 @@
+//! A store in S3. Its client would give a whole request 30 s, in which a large file may never get through a slow link.
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, Result};
+
+use crate::Store;
+
+/// For how long a request may go unanswered, unless it is still sending a large file.
+const SILENCE: &str = "30s";
+/// How long any request may take. A run has a shorter deadline of its own, which grows until its files fit.
+const LONGEST: &str = "1h";
+
+/// It is set up by the usual `AWS_*` variables. Those for timeouts override the ones here.
+pub(crate) fn open(bucket: &str, path: &str, place: String) -> Result<Store> {
+    let or_else = |variable, default: &str| std::env::var(variable).unwrap_or(default.into());
+    let silence = or_else("AWS_READ_TIMEOUT", &or_else("AWS_TIMEOUT", SILENCE));
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    open_with(builder, path, place, [&silence, &or_else("AWS_TIMEOUT", LONGEST)])
+}
+
+fn open_with(
+    builder: AmazonS3Builder,
+    path: &str,
+    place: String,
+    [silence, longest]: [&str; 2],
+) -> Result<Store> {
+    let uploads = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest);
+    let others =
+        uploads.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), silence);
+    let uploads = PrefixStore::new(uploads.build()?, path);
+    Ok(Store::new(PrefixStore::new(others.build()?, path), None, place).with_uploads(Some(uploads)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Write, copy, sink};
+    use std::net::TcpListener;
+    use std::thread;
+    use std::time::Duration;
+
+    use object_store::RetryConfig;
+    use warpsim_catalog::{EpochId, PieceRange};
+    use warpsim_model::Random;
+
+    use super::*;
+    use crate::DataFile;
+
+    /// A bucket that accepts any file two seconds after it has all arrived, or else never answers.
+    fn slow_bucket(answers: bool) -> Store {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_skip_signature(true)
+            .with_bucket_name("bucket")
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        thread::spawn(move || {
+            let (mut client, _) = listener.accept().unwrap();
+            client.peek(&mut [0]).unwrap();
+            client.set_read_timeout(answers.then_some(Duration::from_secs(2))).unwrap();
+            _ = copy(&mut client, &mut sink());
+            _ = client.write_all(b"HTTP/1.1 200 OK\r\nETag: x\r\nContent-Length: 0\r\n\r\n");
+            client.set_read_timeout(None).unwrap();
+            _ = copy(&mut client, &mut sink());
+        });
+        open_with(builder, "path", "s3://bucket".into(), ["200ms", LONGEST]).unwrap().part("run")
+    }
+
+    #[tokio::test]
+    async fn a_large_file_may_take_longer_than_a_silent_bucket_is_waited_for() {
+        let id = PieceRange { epoch: EpochId(1), rank: 0, first: 0, end: 1 }.ids().next().unwrap();
+        let mut random = Random::new(1, 0);
+        let mut piece = |bytes| DataFile::of_rows(id, (0..bytes).map(|_| random.bits() as u8).collect());
+        slow_bucket(true).put(&piece(2 << 20)).await.unwrap();
+        assert!(slow_bucket(false).put(&piece(100)).await.is_err());
+    }
+}

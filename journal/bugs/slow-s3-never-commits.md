@@ -1,0 +1,11 @@
+# A run on a slow S3 never committed
+
+**How it showed.** Found by an independent tester of the clients. With a checkpoint of 38 MB and a bucket that took 1.1 MB/s, each upload was dropped after 30 s and sent again, for ever.
+
+**Cause.** S3's client gives a whole request 30 s. The run's own deadline for a file, which doubles, could not stretch that.
+
+**Fix.** A request is given up after 30 s without an answer, and a download goes on while bytes arrive. A file of over 1 MiB is written through a second client that waits for an hour, so the run's own deadline decides. `AWS_TIMEOUT` still overrides both.
+
+**Test.** `bucket::tests::a_large_file_may_take_longer_than_a_silent_bucket_is_waited_for`, in the store's crate.
+
+**Cost.** A large upload whose connection falls silent now costs a recovery, where the client used to try again by itself. A file is still sent in one request, which S3 limits to 5 GB.
