@@ -25,7 +25,7 @@ use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic}
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 25;
+    const VERSION: u32 = 26;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {

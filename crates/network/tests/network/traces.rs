@@ -126,6 +126,27 @@ fn a_cpu_and_a_nic_each_serve_one_operation_at_a_time() {
 }
 
 #[test]
+fn a_computation_goes_after_a_send_that_something_else_makes_ready_at_the_same_moment() {
+    let rest = "c: calc 1000; s: send 1b to 1; c requires a; s requires b";
+    for first in ["a: calc 100 cpu 1; b: calc 100 cpu 2", "b: calc 100 cpu 2; a: calc 100 cpu 1"] {
+        assert_eq!(sent(&goal(&[&format!("{first}; {rest}"), ""])), [[100, 0, 1]], "{first}");
+        assert_eq!(sent(&goal(&[&format!("{first}; calc 300; {rest}"), ""])), [[300, 0, 1]], "{first}");
+    }
+    let by_message = format!("a: calc {TRIP} cpu 1; b: recv 1b from 1 cpu 2; {rest}");
+    assert_eq!(sent(&goal(&[&by_message, "send 1200b to 0"])), [[0, 1, 0], [TRIP, 0, 1]]);
+    assert_eq!(sent(&goal(&["calc 1000; b: calc 0; s: send 1b to 1; s requires b", ""])), [[0, 0, 1]]);
+}
+
+#[test]
+fn a_send_that_has_waited_for_its_nic_needs_its_cpu_too() {
+    let sends = "calc 1000; send 1200b to 1; send 1200b to 2; send 1200b to 3 cpu 1; send 1200b to 4";
+    assert_eq!(sent(&goal(&[sends, "", "", "", ""])), [[0, 0, 1], [100, 0, 3], [1000, 0, 2], [1100, 0, 4]]);
+    // It keeps its place ahead of what became ready later.
+    let sends = "send 1200b to 1; send 1200b to 2; calc 1000; a: calc 50 cpu 1; c: calc 500; c requires a";
+    assert_eq!(sent(&goal(&[sends, "", ""])), [[0, 0, 1], [1000, 0, 2]]);
+}
+
+#[test]
 fn receives_match_by_source_and_tag_and_the_oldest_wins() {
     let late = "c: calc 1000; s: send 1200b to 0 tag 8; s requires c";
     let answers = |first: &str, second: &str| {

@@ -19,6 +19,7 @@ mod operation;
 mod outcome;
 mod rank;
 mod remains;
+mod resources;
 mod schedule;
 mod signal;
 

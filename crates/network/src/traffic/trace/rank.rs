@@ -3,7 +3,7 @@
 //! It remembers only the operations that are under way: nothing of those that have finished, nor of those
 //! that have had no input. So its state does not grow with the trace's length.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -12,9 +12,9 @@ use warpsim_model::{Bytes, Impossible, Portable, Time};
 use super::matching::Matching;
 use super::operation::{Action, Milestone, OpId};
 use super::remains::{Unsettled, note, note_end};
+use super::resources::{Needs, Precedence, Resource, Resources, Ticket};
 use super::schedule::Schedule;
-use super::signal::{Resource, Signal};
-use crate::capacity::ReleaseSpare;
+use super::signal::Signal;
 use crate::traffic::tally::Tally;
 
 /// What a rank runs on: an endpoint, or the ideal network of a dry run.
@@ -56,19 +56,15 @@ pub struct Rank {
     roots: Range<usize>,
     /// How many inputs each operation has had, if some but not all.
     inputs: BTreeMap<OpId, u32>,
-    resources: BTreeMap<Resource, Queue>,
+    resources: Resources,
+    /// When the next [`Signal::Free`] comes, and whether a [`Signal::Settled`] is on its way.
+    wake_at: Option<Time>,
+    is_settling: bool,
     matching: Matching,
     /// The flows whose end something waits for, by the sequence number after that of their last packet.
     unacknowledged: BTreeMap<u32, Awaited>,
     /// When an operation last finished here, or a message arrived.
     latest: Time,
-}
-
-/// A timer is set for `free_at` whenever any are waiting.
-#[derive(Debug, Default, Serialize, Deserialize, Portable)]
-struct Queue {
-    free_at: Time,
-    waiting: VecDeque<OpId>,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -107,11 +103,15 @@ impl Rank {
         schedule: &Schedule,
         world: &mut impl Surroundings,
     ) -> Result<(), Impossible> {
-        let mut turn =
-            Turn { rank: self, schedule, world, ready: VecDeque::new(), computations: VecDeque::new() };
+        let now = world.now();
+        let is_settled = stimulus == Stimulus::Signal(Signal::Settled) || world.must_let_time_pass();
+        let candidates =
+            self.resources.heads().filter(|&(_, needs)| self.resources.free_at(needs) <= now).collect();
+        let mut turn = Turn { rank: self, schedule, world, ready: VecDeque::new(), candidates, is_settled };
         match stimulus {
             Stimulus::Signal(Signal::Due) => turn.on_due(),
-            Stimulus::Signal(Signal::Free(resource)) => turn.on_free(resource)?,
+            Stimulus::Signal(Signal::Free) => turn.rank.wake_at = turn.rank.wake_at.filter(|&at| at > now),
+            Stimulus::Signal(Signal::Settled) => turn.rank.is_settling = false,
             // Ranks with no latency between them can finish each other's sends in turn, any number of times.
             Stimulus::Signal(finish @ Signal::Finish(_)) if turn.world.must_let_time_pass() => {
                 turn.world.set_timer(Time(1), finish)
@@ -122,15 +122,16 @@ impl Rank {
             Stimulus::Message(op) => turn.on_message(op),
             Stimulus::Acknowledged(sequence) => turn.on_acknowledged(sequence),
         }
-        while let Some(op) = turn.ready.pop_front().or_else(|| turn.computations.pop_front()) {
-            match schedule.action(op) {
-                Action::Send { cpu, .. } | Action::Receive { cpu, .. } | Action::Compute { cpu, .. } => {
-                    turn.request(Resource::Cpu(cpu), op)?
-                }
-                _ => turn.start(op)?,
+        loop {
+            if let Some(op) = turn.ready.pop_front() {
+                turn.request(op)?;
+            } else if let Some((ticket, needs)) = turn.candidates.pop_first() {
+                turn.serve(ticket, needs)?;
+            } else {
+                turn.set_wake();
+                return Ok(());
             }
         }
-        Ok(())
     }
 
     /// Adds what it still waits for when nothing more can happen.
@@ -149,8 +150,11 @@ struct Turn<'a, W> {
     schedule: &'a Schedule,
     world: &'a mut W,
     ready: VecDeque<OpId>,
-    /// Ready too. They go last, so that the order of lines does not decide what they hold up.
-    computations: VecDeque<OpId>,
+    /// The waiting operations that may be able to start.
+    candidates: BTreeSet<(Ticket, Needs)>,
+    /// Whether no other stimulus of this moment is waited for. Computations go last, so that the order of lines does not
+    /// decide what they hold up.
+    is_settled: bool,
 }
 
 impl<W: Surroundings> Turn<'_, W> {
@@ -161,23 +165,7 @@ impl<W: Surroundings> Turn<'_, W> {
                 return self.world.set_timer(due - self.world.now(), Signal::Due);
             }
             self.rank.roots.start += 1;
-            self.make_ready(op);
-        }
-    }
-
-    fn on_free(&mut self, resource: Resource) -> Result<(), Impossible> {
-        let now = self.world.now();
-        loop {
-            let queue = self.rank.resources.entry(resource).or_default();
-            if let Some(op) = queue.waiting.pop_front_if(|_| queue.free_at <= now) {
-                queue.waiting.release_spare();
-                self.grant(resource, op)?;
-                continue;
-            }
-            if !queue.waiting.is_empty() {
-                self.world.set_timer(queue.free_at - now, Signal::Free(resource));
-            }
-            return Ok(());
+            self.ready.push_back(op);
         }
     }
 
@@ -218,45 +206,71 @@ impl<W: Surroundings> Turn<'_, W> {
         }
         match self.schedule.released_by(op, nth) {
             Some(other) if other != op => self.give_input(other),
-            Some(_) => self.make_ready(op),
+            Some(_) => self.ready.push_back(op),
             None => {}
         }
     }
 
-    fn make_ready(&mut self, op: OpId) {
-        match self.schedule.action(op) {
-            Action::Compute { .. } => self.computations.push_back(op),
-            _ => self.ready.push_back(op),
-        }
-    }
-
-    fn request(&mut self, resource: Resource, op: OpId) -> Result<(), Impossible> {
-        let (queue, now) = (self.rank.resources.entry(resource).or_default(), self.world.now());
-        if queue.waiting.is_empty() {
-            if queue.free_at <= now {
-                return self.grant(resource, op);
+    /// Starts an operation that is ready, or puts it in its line.
+    fn request(&mut self, op: OpId) -> Result<(), Impossible> {
+        let (cpu, port, precedence) = match self.schedule.action(op) {
+            Action::Send { cpu, nic, to, size, .. } => {
+                let port =
+                    self.world.scale_up_time(to, size).map_or(Resource::Nic(nic), |_| Resource::ScaleUp);
+                (cpu, Some(port), Precedence::Communication)
             }
-            self.world.set_timer(queue.free_at - now, Signal::Free(resource));
+            Action::Receive { cpu, .. } => (cpu, None, Precedence::Communication),
+            Action::Compute { cpu, time: Time::ZERO } => (cpu, None, Precedence::EmptyComputation),
+            Action::Compute { cpu, .. } => (cpu, None, Precedence::Computation),
+            _ => return self.start(op),
+        };
+        let (needs, now, resources) = (Needs { cpu, port }, self.world.now(), &mut self.rank.resources);
+        if precedence == Precedence::Communication
+            && !resources.has_waiting()
+            && resources.free_at(needs) <= now
+        {
+            return self.grant(op, needs);
         }
-        queue.waiting.push_back(op);
+        self.candidates.insert((resources.join(op, needs, now, precedence), needs));
         Ok(())
     }
 
-    fn grant(&mut self, resource: Resource, op: OpId) -> Result<(), Impossible> {
-        let held_for = match (self.schedule.action(op), resource) {
-            (Action::Send { nic, to, size, .. }, Resource::Cpu(_)) => {
-                let port =
-                    self.world.scale_up_time(to, size).map_or(Resource::Nic(nic), |_| Resource::ScaleUp);
-                return self.request(port, op);
+    /// Starts a waiting operation, if it is the first in its line and all that it needs is free.
+    fn serve(&mut self, ticket: Ticket, needs: Needs) -> Result<(), Impossible> {
+        let (now, resources) = (self.world.now(), &mut self.rank.resources);
+        if resources.free_at(needs) > now {
+            return Ok(());
+        }
+        if ticket.precedence == Precedence::Computation && ticket.ready_at == now && !self.is_settled {
+            if !std::mem::replace(&mut self.rank.is_settling, true) {
+                self.world.set_timer(Time::ZERO, Signal::Settled);
             }
-            (Action::Send { to, size, .. }, Resource::ScaleUp) => {
-                self.world.scale_up_time(to, size).unwrap_or_default()
+            return Ok(());
+        }
+        let Some(op) = resources.leave(ticket, needs) else { return Ok(()) };
+        self.candidates.extend(resources.head(needs).map(|next| (next, needs)));
+        self.grant(op, needs)
+    }
+
+    /// Arranges to be woken when the next waiting operation can start.
+    fn set_wake(&mut self) {
+        let (now, Rank { resources, wake_at, .. }) = (self.world.now(), &mut *self.rank);
+        let next = resources.heads().map(|(_, needs)| resources.free_at(needs)).filter(|&at| at > now).min();
+        if let Some(next) = next.filter(|&next| wake_at.is_none_or(|at| next < at)) {
+            *wake_at = Some(next);
+            self.world.set_timer(next - now, Signal::Free);
+        }
+    }
+
+    fn grant(&mut self, op: OpId, needs: Needs) -> Result<(), Impossible> {
+        let held_for = match self.schedule.action(op) {
+            Action::Send { to, size, .. } => {
+                self.world.scale_up_time(to, size).unwrap_or_else(|| self.world.wire_time(size))
             }
-            (Action::Send { size, .. }, Resource::Nic(_)) => self.world.wire_time(size),
-            (Action::Compute { time, .. }, _) => time,
-            _ => Time::ZERO,
+            Action::Compute { time, .. } => time,
+            _ => return self.start(op),
         };
-        self.rank.resources.entry(resource).or_default().free_at = self.world.now() + held_for;
+        self.rank.resources.hold(needs.port.unwrap_or(Resource::Cpu(needs.cpu)), self.world.now() + held_for);
         self.start(op)
     }
 
