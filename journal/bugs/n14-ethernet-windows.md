@@ -30,3 +30,7 @@ With no congestion control, a flow that had sent all its packets counted as fill
 
 **Still open.** Of 168 warned, 5 gain under 3%, mostly because a larger window brings trims, which a run with the small one can't see. The text now says that only another run can tell. That and a missed warning are expected failures in `warnings_at_the_margin.rs`.
 Asking for 10% to gain lost 16 true warnings to remove one false one. Excusing a window that covers all the ways out of its first router lost two and removed none. Blaming every full window while no link is busy for 75% of the time found three and added a false one.
+
+**A third attempt.** 1,621 new jobs were run with windows of 2, 4 and 16 times the size. Of 760 warned, 29 gain under 3%, and 33 of the 737 that gain over 10% have no warning.
+Blaming congested waits too, in a lone job whose messages all start together while no link is busy for 80% of the time, found 7 of the 33 and added no false one. It was left out, since it would blame an incast that a loss or a rendezvous draws out, and those jobs had neither.
+No rule removed false warnings without losing true ones. Eleven of the 29 are beside `buffer_limited`, but silence there loses 7. Silence where congestion control held senders for longer removes 3 and loses 1. On 745 of the jobs, silence after marks removed 2 and lost 5.
