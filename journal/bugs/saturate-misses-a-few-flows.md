@@ -22,12 +22,12 @@ each source put Valiant 2.6% too low, and allowing two put a hot link 9% too hig
 The FIFO switch and the dragonfly under Valiant have the answers that they had.
 
 **Plain runs.** One with an overloaded link had no warning beside a job either, however small. Now jobs count only if all that they send could take up 1% of the busiest link's time,
-which raised [the model's version](../version-25.md). Test: `a_small_job_elsewhere_does_not_hide_an_overloaded_link`. A larger job still silences the warning, wherever it runs.
+which raised [the model's version](../version-25.md). Test: `a_small_job_elsewhere_does_not_hide_an_overloaded_link`. A larger job still silenced the warning, wherever it ran.
 
 **Checked independently.** On lossy links, one packet that was lost three times passed for an overload in 3 of 8 searches, and gave 0.496 for 0.92. Where packets are lost at any load, p99.9 is now used and not the slowest message:
 `one_packet_that_is_lost_again_and_again_is_no_overload`. A flow with under a thousandth of the messages is then not seen. The fix for other streams also made a brief burst at time zero last for ever: `but_a_burst_at_the_start_does_not`.
 And a job that sent in one burst counted as small, so that a light stream beside it was warned of. A job's bytes are now spread over ten of the stream's windows at most; that has no test of its own.
 
 **Checked independently, and open.** At first any fault switched to p99.9, which hid one slow flow among 1,152 (0.684 for 0.278). Now only a loss of 0.0001 or more does: `a_fault_does_not_hide_one_slow_flow_among_a_thousand`.
-With such a loss the flow is still missed: `nor_do_lossy_links_hide_that_flow`. And the ten windows make a light job that lasts very long count again: `nor_does_a_light_job_that_lasts_far_longer_than_the_stream`.
-Left to try: judge the slowest source's median wait, and count the bytes that a job delivered in the window.
+With such a loss the flow is still missed: `nor_do_lossy_links_hide_that_flow`. The ten windows made a light job that lasts very long count again, which [is fixed](overload-beside-a-job.md).
+Left to try: judge the slowest source's median wait.

@@ -4,7 +4,7 @@
 //! for which the stream lasts, is the load that it was offered, whatever the wires and the queues held meanwhile. Messages
 //! come at random, so that load is known only to within the square root of their number.
 
-use warpsim_model::Time;
+use warpsim_model::{Bytes, Time};
 
 use super::bottleneck::{BusyLink, FULL, LinkName};
 use super::totals::{Messages, Totals};
@@ -76,7 +76,15 @@ pub fn has_job(entry: EntryId, totals: &Totals, network: &Network) -> bool {
         // It may send in bursts, so it is not taken to spread its bytes over a much longer time than the stream's.
         let length =
             || ((its.last_delivery - volume.start).0 as f64).min(SPREAD * (edges[4] - edges[0]).0 as f64);
-        (pattern.offered_load().is_none() && lasts).then(|| volume.wire_time / length())
+        // No more than this can have crossed any link in the window. Messages that failed are not in that count.
+        let at_most = || match its.delivered == its.sent {
+            true => {
+                network.injection_bandwidth.time_for(Bytes(its.bytes_under_way)).0 as f64
+                    / (edges[4] - edges[0]).0 as f64
+            }
+            false => f64::MAX,
+        };
+        (pattern.offered_load().is_none() && lasts).then(|| (volume.wire_time / length()).min(at_most()))
     };
     let slowness = |link: BusyLink| network.injection_bandwidth.0 as f64 / link.bandwidth.0 as f64;
     let shares = totals.entries.iter().filter_map(share).sum::<f64>();

@@ -57,13 +57,13 @@ impl Saturation {
 
     pub fn of(entry: EntryId, messages: &Messages, totals: &Totals, network: &Network) -> Option<Self> {
         let load = network.traffic[entry.index()].offered_load()?;
-        let edges = network.recording.quarters[entry.index()].edges;
-        // Any network fills up at first, so growth is counted from the end of the first quarter.
-        let ages = [edges[1], edges[4]].map(|edge| (edge - load.period.start).0 as f64);
+        let ages = ages(entry, load, network);
         let full_link = totals.bottleneck.full_link(network.recording.window.length(totals.last_delivery));
         let fills_a_link = full_link.is_some() && !has_job(entry, totals, network);
         let sign = shortfall(&messages.quarters, ages, load)
-            .or_else(|| slower_tail(&messages.quarters, ages, load).filter(|_| fills_a_link))
+            .or_else(|| {
+                slower_tail(&messages.quarters, ages, load).filter(|_| fills_a_link).map(Sign::SlowerTail)
+            })
             .filter(|_| !is_filling_wires(entry, messages, totals, network))?;
         Some(Self { entry, sign, full_link })
     }
@@ -151,19 +151,39 @@ fn grows(quarters: &[Quarter]) -> bool {
         && quarters.iter().map(Quarter::growth).sum::<f64>() >= LEAST_GROWTH * created as f64
 }
 
-/// `ages` are the picoseconds for which the stream had run when the first quarter ended, and when the last did.
+/// The picoseconds for which a stream had run when its first quarter ended, and when its last did. Any network fills up at
+/// first, so growth is counted between the two.
+fn ages(entry: EntryId, load: &OfferedLoad, network: &Network) -> [f64; 2] {
+    let edges = network.recording.quarters[entry.index()].edges;
+    [edges[1], edges[4]].map(|edge| (edge - load.period.start).0 as f64)
+}
+
+/// The latency of a stream's slowest messages in the first and the last quarter, if only a job keeps their growth from
+/// being called saturation.
+pub fn growth_beside_a_job(
+    entry: EntryId,
+    messages: &Messages,
+    totals: &Totals,
+    network: &Network,
+) -> Option<[f64; 2]> {
+    let load = network.traffic[entry.index()].offered_load()?;
+    totals.bottleneck.full_link(network.recording.window.length(totals.last_delivery))?;
+    slower_tail(&messages.quarters, ages(entry, load, network), load)
+        .filter(|_| has_job(entry, totals, network))
+}
+
 fn shortfall(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<Sign> {
     let Growth { carried, backlog } = Growth::of(quarters, load).filter(|_| quarters.chunks(1).all(grows))?;
     let [before, after] = ages.map(|age| (age / load.gap).sqrt());
     (backlog >= WALKS_OF_A_SOURCE * (after - before)).then_some(Sign::Shortfall(carried))
 }
 
-fn slower_tail(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<Sign> {
+fn slower_tail(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<[f64; 2]> {
     let slowest = quarters.each_ref().map(|quarter| quarter.slowest.0 as f64);
     let span = ages[1] - ages[0];
     let chance = DEVIATIONS_OF_A_LINK * (span * load.wire_time * load.burstiness).sqrt();
     let rise = chance.max(LEAST_GROWTH * span);
     // A single step up is a burst or a fault. An overload adds its part in every quarter.
     let is_gradual = slowest[0] > 0.0 && slowest.windows(2).all(|pair| pair[1] - pair[0] >= rise / 6.0);
-    (is_gradual && slowest[3] - slowest[0] >= rise).then_some(Sign::SlowerTail([slowest[0], slowest[3]]))
+    (is_gradual && slowest[3] - slowest[0] >= rise).then_some([slowest[0], slowest[3]])
 }

@@ -5,7 +5,7 @@
 use warpsim_model::{Time, Warning};
 
 use super::link_load::LinkAtLimit;
-use super::saturation::{Growth, LEAST_GROWTH, Saturation, is_filling_wires, is_short};
+use super::saturation::{Growth, LEAST_GROWTH, Saturation, growth_beside_a_job, is_filling_wires, is_short};
 use super::totals::{Messages, Totals};
 use super::window::Window;
 use crate::Network;
@@ -30,7 +30,26 @@ pub fn warning(totals: &Totals, network: &Network) -> Option<Warning> {
         }
         _ => misplaced_window(messages, totals.last_delivery, network),
     };
-    Some(Warning { code: "not_steady", text: text? })
+    Some(Warning { code: "not_steady", text: text.or_else(|| slower_beside_a_job(totals, network))? })
+}
+
+/// The run can't tell whether the stream or the job fills the link, but it does show that the stream has not settled.
+fn slower_beside_a_job(totals: &Totals, network: &Network) -> Option<String> {
+    if Saturation::find(totals, network).is_some() {
+        return None;
+    }
+    totals.entries.iter().find_map(|(&entry, messages)| {
+        let load = network.traffic[entry.index()].offered_load()?;
+        // A fault would explain the rise too.
+        let period = network.recording.quarters[entry.index()].period();
+        if network.faults.due.iter().any(|time| period.contains(time)) {
+            return None;
+        }
+        let [first, last] = growth_beside_a_job(entry, messages, totals, network)?.map(roughly);
+        Some(Stream { entry, load, messages, totals, network }.near_the_limit(&format!(
+            "the slowest messages of {entry:?} took {first} in its first quarter and {last} in its last, beside a job"
+        )))
+    })
 }
 
 fn overload(totals: &Totals, network: &Network) -> Option<String> {

@@ -69,6 +69,8 @@ statistics! {
         pub latency: Distribution,
         /// The payload of those that `latency` counts.
         pub measured_bytes: Sum,
+        /// For a job: the bytes, with headers, of the messages that were under way at any time in the measuring window.
+        pub bytes_under_way: Sum,
         /// For RPCs: of the requests that were created in the measuring window.
         pub response_time: Distribution,
         /// For a stream: its messages in each quarter of the window.
@@ -82,7 +84,7 @@ impl Messages {
         Bytes(self.measured_bytes / self.latency.count().max(1))
     }
 
-    /// Adds the messages of another entry. Each entry has its own quarters and response times, so those are left out.
+    /// Adds the messages of another entry. What only makes sense for one entry, such as its quarters, is left out.
     pub fn add(&mut self, other: &Self) {
         self.sent += other.sent;
         self.delivered += other.delivered;
@@ -173,6 +175,13 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
                 if let Some(quarter) = quarters.containing(message.created) {
                     messages.quarters[quarter].add_created(latency);
                 }
+            }
+            if quarters.period().is_empty()
+                && message.created < recording.window.end()
+                && message.delivered >= recording.window.from()
+            {
+                let headers = network.transport.packets(message.size) * u64::from(network.transport.header);
+                messages.bytes_under_way += message.size.0 + headers;
             }
             if recording.messages && network.ethernet.is_none() {
                 records::record_message(&message, Time::MAX, network, output);

@@ -71,16 +71,58 @@ fn and_one_of_over_a_hundred_messages_that_shows_no_trend() {
 
 #[test]
 fn a_small_job_elsewhere_does_not_hide_an_overloaded_link() {
-    assert_is_warned_beside_a_client("20us", "64B");
+    assert!(assert_is_warned_beside_a_client("20us", "64B").warns_of("saturated"));
 }
 
 #[test]
-#[should_panic(expected = "the overload has no warning")]
 fn nor_does_a_light_job_that_lasts_far_longer_than_the_stream() {
-    assert_is_warned_beside_a_client("1ms", "4KiB");
+    assert!(assert_is_warned_beside_a_client("1ms", "4KiB").warns_of("saturated"));
 }
 
-fn assert_is_warned_beside_a_client(think_time: &str, response_size: &str) {
+#[test]
+fn nor_does_a_job_that_fills_a_link_of_its_own() {
+    assert_is_warned_beside_a_client("0us", "64KiB");
+}
+
+#[test]
+fn nor_one_that_is_most_of_what_the_window_measures() {
+    let flood = "{ kind = 'incast', endpoints = { first = 1, count = 3 }, to = [0], size = '1200B', load = 0.4, messages = 1000 }";
+    let ring = "{ kind = 'allreduce', endpoints.first = 4, size = '4MB' }";
+    let study = switch(16).with(STEADY);
+    for study in with_seeds(&study.with(&format!("traffic = [{flood}, {ring}]"))) {
+        let outcome = study.run();
+        assert!(outcome.warns_of("not_steady") || outcome.warns_of("saturated"), "{study}");
+    }
+}
+
+/// This is still open. The fault is on a link that nothing uses.
+#[test]
+#[should_panic(expected = "the overload has no warning")]
+fn nor_such_a_job_and_a_fault_together() {
+    let flood = "{ kind = 'incast', endpoints = { first = 1, count = 3 }, to = [0], size = '1200B', load = 0.4, messages = 1000 }";
+    let ring = "{ kind = 'allreduce', endpoints = { first = 4, count = 12 }, size = '4MB' }";
+    let study = switch(16).with(STEADY).with("seed = 0\ntopology.dimensions = [2]");
+    let study = study.fault("kind = 'link-down', routers = [0, 1], at = '180us'");
+    let outcome = study.with(&format!("traffic = [{flood}, {ring}]")).run();
+    assert!(outcome.warns_of("not_steady") || outcome.warns_of("saturated"), "the overload has no warning");
+}
+
+#[test]
+fn a_light_stream_has_no_warning_where_a_job_fills_its_link() {
+    let light =
+        "{ kind = 'incast', endpoints.list = [1], to = [0], size = '1200B', load = 0.1, messages = 400 }";
+    for size in ["3MB", "1500kB"] {
+        let job = format!(
+            "{{ kind = 'incast', endpoints.first = 2, to = [0], arrivals = 'together', messages = 2, size = '{size}' }}"
+        );
+        for study in with_seeds(&switch(4).with(STEADY).with(&format!("traffic = [{light}, {job}]"))) {
+            let outcome = study.run();
+            assert!(!outcome.warns_of("not_steady") && !outcome.warns_of("saturated"), "{study}");
+        }
+    }
+}
+
+fn assert_is_warned_beside_a_client(think_time: &str, response_size: &str) -> Outcome {
     let to = Vec::from_iter((0..128).map(|from| if from == 2 || from == 4 { 0 } else { from ^ 1 }));
     let stream = format!("{{ kind = 'incast', to = {to:?}, size = '1200B', load = 0.4, messages = 1000 }}");
     let client = format!(
@@ -91,6 +133,7 @@ fn assert_is_warned_beside_a_client(think_time: &str, response_size: &str) {
     assert!(study.with(&format!("traffic = [{stream}]")).run().warns_of("saturated"));
     let outcome = study.with(&format!("traffic = [{stream}, {client}]")).run();
     assert!(outcome.warns_of("not_steady") || outcome.warns_of("saturated"), "the overload has no warning");
+    outcome
 }
 
 #[test]

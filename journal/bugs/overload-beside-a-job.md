@@ -1,0 +1,16 @@
+# An overloaded link had no warning beside a job (open with a fault, or a very short stream)
+
+**How it showed.** The independent check offered one link 1.2 times its rate. Alone that run was `saturated`. Beside a light, long job elsewhere it had no warning.
+
+**Cause.** A job may fill any link, so one that might have done so silenced the warning. Its share was worked out from all that it ever sends, wherever and whenever that was.
+
+**Fix.** A job counts for no more than the messages that it had under way in the window. Beside one that still counts, the growth that would be `saturated` is `not_steady`: the run can't tell who fills the link, but the stream has not settled.
+
+**Test.** `nor_does_a_light_job_that_lasts_far_longer_than_the_stream` and the two after it, and `a_light_stream_has_no_warning_where_a_job_fills_its_link`, in `warnings_at_the_margin.rs`.
+
+**Cost.** Only warnings change. Of 300 light streams beside jobs, many on the same link, none gained one. Of 150 overloads, the two that had none now have one.
+
+**What failed.** Asking that each quarter add much the same, since a job makes latencies vary widely, lost real overloads.
+
+**Still open.** With a fault in the window the rise may be the fault's, so there is no warning: `nor_such_a_job_and_a_fault_together` is expected to fail. Nor is there one for a stream that is too short to show a trend.
+Both need each link's bytes by traffic entry, which packets do not carry.
