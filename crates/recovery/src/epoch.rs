@@ -256,7 +256,8 @@ impl Epoch {
 
     /// The epoch that the site's etcd has shut out for this one may be of the absent hosts, or of another start, and may
     /// not know it yet. Another start shows by a commit that this host has not heard of, or by having shut this epoch out.
-    pub fn note_granted(&mut self, state: &RunState, cx: &Context) {
+    /// Since the time that is given, etcd has granted only this leader's epochs.
+    pub fn note_granted(&mut self, state: &RunState, since: Option<Duration>, cx: &Context) {
         let before = self.number.replace(state.number);
         let is_news = state.commit.as_ref().is_some_and(|it| Some(it.checkpoint) != cx.me.last_commit);
         let lacks_hosts = cx.config.needs_leases() && self.plan.members.len() < self.host_count;
@@ -264,7 +265,8 @@ impl Epoch {
             && (lacks_hosts || is_news || before.is_some())
             && let Some(leases) = cx.out.lease.after_shutting_out(cx.config)
         {
-            (self.leases_end, self.are_lines_out) = (Some(cx.now + leases), false);
+            let end = since.unwrap_or(cx.now) + leases;
+            (self.leases_end, self.are_lines_out) = (self.leases_end.max(Some(end)), false);
         }
     }
 

@@ -15,6 +15,7 @@ use crate::eviction::{Evictions, Offender, max_outliers};
 use crate::failure_policy::{FailureCounts, FailurePolicy};
 use crate::followers::{Follower, Followers};
 use crate::lapses::Lapses;
+use crate::lease::Tenure;
 use crate::message::{Activity, Claim, Heartbeat, Orders, Stage, Status};
 use crate::parts::Assembly;
 use crate::reach::Answers;
@@ -37,6 +38,7 @@ pub(crate) struct Leader {
     phase: Phase,
     pub etcd: Session,
     store_lease: StoreLease,
+    tenure: Tenure,
     policy: FailurePolicy,
     /// How the next epoch is to share the work, unless it is the first.
     sharing: Option<Arc<Sharing>>,
@@ -63,6 +65,7 @@ impl Leader {
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             etcd: Session::default(),
             store_lease: StoreLease::new(cx.out.unique()),
+            tenure: Tenure::default(),
             policy: FailurePolicy::new(cx.me.failure_counts.clone()),
             sharing: cx.me.plan.as_ref().map(|plan| plan.sharing.clone()),
             next_review: cx.now,
@@ -307,10 +310,11 @@ impl Leader {
                 plan.working().count()
             ));
         }
+        let since = self.tenure.note_epoch(cx.now, &plan, &self.followers);
         let mut epoch = Epoch::new(cx.now, plan, cx.config);
         epoch.is_up_to_date &= self.etcd.has_former_hosts(&self.followers, cx.config);
         if let Some(end) = epoch.leases_end.as_mut().filter(|_| members < all) {
-            *end += cx.out.lease.until_last_line(cx.config);
+            *end = since + cx.out.lease.until_last_line(cx.config);
         }
         if !epoch.is_durable {
             let need = match cx.config.etcd {
@@ -461,7 +465,7 @@ impl Leader {
             cx.config.needs_etcd_lease() && !self.etcd.grants_lease(epoch.plan.epoch, cx);
         let granted = self.etcd.state.clone().filter(|state| state.epoch == epoch.plan.epoch);
         if let Some(state) = granted {
-            epoch.note_granted(&state, cx);
+            epoch.note_granted(&state, self.etcd.granted_since, cx);
             let (mine, others) = match state.commit {
                 Some(commit) if commit.checkpoint.epoch == epoch.plan.epoch => (Some(commit), Time::ZERO),
                 commit => (None, commit.map_or(Time::ZERO, |commit| commit.time())),

@@ -33,6 +33,8 @@ pub(crate) struct Session {
     pub state: Option<RunState>,
     /// When the lease of that answer ends, by the real clock.
     lease_end: Duration,
+    /// Since when it has granted no epochs but this leader's.
+    pub granted_since: Option<Duration>,
     pub outage: Option<Outage>,
     membership: Membership,
     health: Health,
@@ -190,6 +192,11 @@ impl Session {
                 self.lease_end = clock + allowance + timeouts::ETCD_LEASE;
                 // The leader of another start may have the same index.
                 let is_shut_out = Some(state.epoch) != self.started;
+                let is_next = |last: &RunState| {
+                    state.number.checked_sub(last.number) == Some((state.epoch != last.epoch).into())
+                };
+                let unbroken = self.granted_since.filter(|_| self.state.as_ref().is_some_and(is_next));
+                self.granted_since = (!is_shut_out).then(|| unbroken.unwrap_or(cx.now));
                 (self.state, self.given_up) = (Some(state), 0);
                 if self.outage.take().is_some_and(|outage| outage.reported.is_some()) {
                     cx.out.notice("etcd answers again".into());

@@ -55,6 +55,35 @@ fn no_host_that_is_cut_off_as_it_prints_is_overtaken_by_the_next_epoch() {
     });
 }
 
+/// One leader's epochs follow each other quickly, and a host is cut off from one of them as it prints.
+#[test]
+fn no_host_is_overtaken_though_the_wait_for_its_lease_runs_on_through_epochs() {
+    for_each_seed(|world| {
+        start_by_hand(world);
+        (world.setup.checkpoint_every, world.late_lines) = (Some(STEP), 0.4);
+        world.boot_all();
+        for _ in 0..40 {
+            let host = world.pick_host();
+            match world.random.below(6) {
+                0 => world.heal(),
+                1 => {
+                    let span = STEP * world.random.below(40) as u32;
+                    world.pause(host, span);
+                    world.run_for(STEP);
+                    world.cut_off(&[host]);
+                }
+                2 => {
+                    world.crash(host);
+                    world.boot(host);
+                }
+                _ => world.kill_worker(host),
+            }
+            let wait = STEP * world.random.below(50) as u32;
+            world.run_for(wait);
+        }
+    });
+}
+
 /// Each group has its own leader and grants it a lease, so only etcd can tell it of the other.
 #[test]
 fn no_group_that_the_sites_etcd_has_shut_out_prints_a_line_below_the_others_commit() {

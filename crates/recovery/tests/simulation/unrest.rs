@@ -333,6 +333,24 @@ fn no_hosts_that_come_and_go_stop_the_commits_of_enough_sound_ones() {
     });
 }
 
+/// A leader that no etcd has answered has only its experience to keep the lead by, and each new one would wait afresh.
+#[test]
+fn no_first_host_that_keeps_restarting_puts_off_the_replacement_of_a_silent_etcd() {
+    for_each_seed(|world| {
+        if world.setup.has_site_etcd || !world.is_enough_to_commit(&Vec::from_iter(world.hosts().skip(1))) {
+            return;
+        }
+        world.boot_all();
+        assert!(world.commits_within(20 * SECOND));
+        world.hosts().for_each(|host| world.pause_etcd_member(host));
+        world.crash(HostId(0));
+        world.run_for(2 * SECOND);
+        let spans = [5, 15].map(|least| SECOND * least + STEP * world.random.below(250) as u32);
+        let habit = Habit { host: HostId(0), spans, phase: Duration::ZERO, restarts: true };
+        assert!(world.keeps_committing(&[habit], 80 * SECOND), "commits stop");
+    });
+}
+
 /// Each span is of so many steps at most.
 fn draw_habit(world: &mut World, host: HostId, longest: [u64; 2]) -> Habit {
     let spans = longest.map(|steps| STEP * (5 + world.random.below(steps) as u32));
@@ -372,4 +390,21 @@ fn a_launched_host_that_has_left_for_good_gets_no_etcd_proposed_that_would_later
     world.cut_power();
     (0..6).for_each(|host| world.boot(HostId(host)));
     assert!(world.commits_within(120 * SECOND));
+}
+
+/// Each epoch is over before the absent host's lease would have run out, if that were counted from the epoch's start.
+#[test]
+fn workers_that_keep_being_killed_do_not_stop_the_commits_while_a_host_is_away() {
+    for (has_site_etcd, has_store) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut world = under_way(Setup { starter: Starter::Hand, has_site_etcd, has_store, ..endless(5) });
+        world.crash(HostId(4));
+        for _ in 0..6 {
+            let before = world.promises.announced;
+            for kill in 0..20 {
+                world.kill_worker(HostId(kill % 4));
+                world.run_for(SECOND * 3 / 5);
+            }
+            assert!(world.promises.announced > before, "{has_site_etcd}, {has_store}");
+        }
+    }
 }
