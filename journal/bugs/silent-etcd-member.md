@@ -27,4 +27,10 @@ Where every host is a voter, one that refuses only incoming connections is still
 **Checked independently, and open.** One firewalled voter was replaced in 18 s, and commits then outlived two machines. But a voter that really does not vote is now kept if no fit successor can join, as in a rack that is firewalled
 both ways. The loss of two more voters then stops commits, as it did before either fix. The second fix had changed the test of that case to one that the tester judged weaker, so its old demand is back, as an expected failure:
 `a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended`. The fix was kept, since what it mends takes two faults and this takes three.
-Left to try: have a member's own host read through it, which tells one that does not vote from one that only the leader can't reach.
+
+**A member that hangs.** The independent check paused the member on the only host of a third rack, and the loss of another rack then stopped commits. No spare host was fit to succeed it, so it was kept in case it still voted.
+Now the leader tells a member that hangs from one that it can't reach. The member's host holds its ports, so it accepts a connection, and a member that runs serves a serializable read even if it has no peers.
+One that fails this in two rounds, and has been silent for the usual 12 s, leaves first, as if it had stopped. Its host is passed over only for one in as good a place, and gets twice as long for the next member.
+So paused members no longer hold up their successors either. A host does not end its member by itself: if most members were paused, that would lose an etcd which may yet wake up.
+The tests are `a_paused_member_on_the_only_host_of_a_third_rack_is_replaced` and the three after it, and `a_paused_member_on_the_only_host_of_a_third_rack_is_replaced_there` with a real etcd.
+It costs one more read on each new connection for checks, and etcd is a voter short until the successor has caught up.

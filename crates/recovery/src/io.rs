@@ -56,8 +56,8 @@ pub enum Input {
     Failed(EpochId, Failure),
     /// Answers [`Action::Propose`] with what etcd holds now, or with why it did not answer.
     Proposed(u64, Result<RunState, String>),
-    /// Answers [`Action::CheckEtcdMember`] with whether the read succeeded.
-    EtcdMemberChecked(u64, bool),
+    /// Answers [`Action::CheckEtcdMember`] with what came of the read.
+    EtcdMemberChecked(u64, CheckResult),
     /// Answers [`Action::Reconfigure`] with whether etcd has all those voters. If not, it may only have removed members.
     Reconfigured(u64, Result<bool, String>),
     /// Answers [`Action::RememberEtcd`] once it is synced. At the start, it gives what was remembered.
@@ -115,6 +115,17 @@ pub enum Action {
     End(Ending),
     /// Nothing is left to do.
     Exit,
+}
+
+/// What came of a read through a member of the run's own etcd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckResult {
+    /// It succeeded.
+    Answered,
+    /// It failed, perhaps because of the network. The member may still vote.
+    Silent,
+    /// The member's host answered promptly on its port, and the member did not even serve a read that needs no peer.
+    Hung,
 }
 
 /// What a leader asks of the shared store.

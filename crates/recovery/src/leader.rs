@@ -156,9 +156,7 @@ impl Leader {
             }
             (Input::StoreMarked(mark, marks), _) => self.store_lease.hear_answer(mark, marks, cx),
             (Input::Proposed(request, answer), _) => self.etcd.hear_answer(request, answer, cx),
-            (Input::EtcdMemberChecked(request, has_answered), _) => {
-                self.etcd.hear_checked(request, has_answered, cx)
-            }
+            (Input::EtcdMemberChecked(request, result), _) => self.etcd.hear_checked(request, result, cx),
             (Input::Reconfigured(request, answer), _) => self.etcd.hear_reconfigured(request, answer.ok()),
             _ => {}
         }

@@ -46,7 +46,7 @@ pub use etcd::{
     Ports, Predecessors, Proposal, RunState, Succession,
 };
 pub use failure_policy::Failure;
-pub use io::{Action, Input, Mark, Marks};
+pub use io::{Action, CheckResult, Input, Mark, Marks};
 pub use message::{Message, Stored};
 pub use node::Node;
 pub use plan::{Member, Origin, Plan};

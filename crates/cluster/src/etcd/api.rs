@@ -47,6 +47,9 @@ pub struct Token {
 pub struct Range {
     #[prost(string, tag = 1)]
     pub key: String,
+    /// Whether the member answers from what it has, and asks no peer.
+    #[prost(bool, tag = 7)]
+    pub serializable: bool,
 }
 
 #[derive(Message)]

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use warpsim_recovery::{EtcdCluster, EtcdMember, Proposal, RunState};
+use warpsim_recovery::{CheckResult, EtcdCluster, EtcdMember, Proposal, RunState};
 use warpsim_transport::{Hosts, Network};
 
 use super::api::{AddMember, ListMembers, Member, PromoteMember, Range, RemoveMember, Transaction};
@@ -68,16 +68,17 @@ impl Client {
     /// Applies the proposal by compare-and-swap. Returns the state that etcd holds then.
     pub async fn propose(&self, cluster: Option<&EtcdCluster>, proposal: &Proposal) -> Answer<RunState> {
         let (etcd, key) = (self.connect(cluster).await?, &self.key);
-        let (current, revision) = match etcd.call(Range { key: key.clone() }).await?.entries.pop() {
-            Some(entry) => {
-                let state = serde_json::from_slice(&entry.value);
-                (
-                    state.map_err(|_| format!("{key} holds something that is not a run's state"))?,
-                    entry.mod_revision,
-                )
-            }
-            None => (RunState::default(), 0),
-        };
+        let (current, revision) =
+            match etcd.call(Range { key: key.clone(), serializable: false }).await?.entries.pop() {
+                Some(entry) => {
+                    let state = serde_json::from_slice(&entry.value);
+                    (
+                        state.map_err(|_| format!("{key} holds something that is not a run's state"))?,
+                        entry.mod_revision,
+                    )
+                }
+                None => (RunState::default(), 0),
+            };
         let Some(next) = proposal.apply(&current) else { return Ok(current) };
         match etcd.call(Transaction::swap(key, revision, serde_json::to_vec(&next)?)).await?.succeeded {
             true => Ok(next),
@@ -85,26 +86,37 @@ impl Client {
         }
     }
 
-    /// Whether a linearizable read through this member succeeds in time.
-    pub async fn check(&self, member: &EtcdMember, limit: Duration) -> bool {
+    /// Makes a linearizable read through this member. After a failure, the next check also finds out whether it hangs.
+    pub async fn check(&self, member: &EtcdMember, limit: Duration) -> CheckResult {
         let checked = || self.checked.lock().unwrap_or_else(PoisonError::into_inner);
         let kept = {
             let mut checked = checked();
             checked.iter().position(|(to, _)| to == member).and_then(|index| checked.remove(index))
         };
+        // This key has no value, whereas the run's may have a large one.
+        let range = |serializable| Range { key: format!("{}/check", self.key), serializable };
+        let (began, mut failure) = (Instant::now(), CheckResult::Silent);
         let read = async {
             let etcd = match kept.filter(|(_, open)| open.leads_to(&client_url(&self.hosts, member))) {
                 Some((_, open)) => open,
-                None => self.dial(member).await?,
+                None => {
+                    // It is the member's host that accepts the connection.
+                    let etcd = self.dial(member).await?;
+                    if began.elapsed() < limit / 4 {
+                        failure = CheckResult::Hung;
+                    }
+                    etcd.call(range(true)).await?;
+                    failure = CheckResult::Silent;
+                    etcd
+                }
             };
-            // This key has no value, whereas the run's may have a large one.
-            etcd.call(Range { key: format!("{}/check", self.key) }).await.map(|_| etcd)
+            etcd.call(range(false)).await.map(|_| etcd)
         };
-        let Ok(Ok(etcd)) = tokio::time::timeout(limit, read).await else { return false };
+        let Ok(Ok(etcd)) = tokio::time::timeout(limit, read).await else { return failure };
         let mut checked = checked();
         checked.push_front((*member, etcd));
         checked.truncate(CHECKED_MEMBERS);
-        true
+        CheckResult::Answered
     }
 
     /// Removes the members that are not wanted, promotes the learner that is to vote, and adds the new learner.

@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::{Action, EtcdCluster, EtcdMember, timeouts};
+use crate::{Action, CheckResult, EtcdCluster, EtcdMember, timeouts};
 
 /// A member gets at least this many times as long to answer as most voters have taken.
 const MARGIN: u32 = 4;
+/// A member may seem hung in one round because a connection was cut just after it was made.
+const HUNG_ROUNDS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Health {
@@ -21,10 +23,18 @@ pub(super) struct Health {
     usual: Duration,
     /// Whether the last round counted.
     has_counted: bool,
-    /// For how much counted time each voter has not answered.
-    silences: BTreeMap<u64, Duration>,
+    /// The voters that have failed in a round that counted, and have not answered since.
+    silences: BTreeMap<u64, Silence>,
     /// The learner, and how much counted time it has had.
     learner: Option<(EtcdMember, Duration)>,
+}
+
+#[derive(Default)]
+struct Silence {
+    /// How much counted time it has lasted.
+    length: Duration,
+    /// In how many of the last rounds that counted the member was found [hung](CheckResult::Hung).
+    hung_rounds: u32,
 }
 
 struct Round {
@@ -35,7 +45,7 @@ struct Round {
     awaited: BTreeMap<u64, u64>,
     /// How many more answers make a majority.
     lacking: usize,
-    failed: Vec<u64>,
+    failed: Vec<(u64, CheckResult)>,
 }
 
 impl Health {
@@ -59,17 +69,17 @@ impl Health {
         self.round = Some(Round { began, timeout, awaited, lacking, failed: Vec::new() });
     }
 
-    pub fn hear(&mut self, request: u64, has_answered: bool, cx: &Context) {
+    pub fn hear(&mut self, request: u64, result: CheckResult, cx: &Context) {
         let Some(round) = &mut self.round else { return };
         let Some(member) = round.awaited.remove(&request) else { return };
-        if has_answered {
+        if result == CheckResult::Answered {
             self.silences.remove(&member);
             if round.lacking == 1 {
                 self.usual = cx.out.lease.clock - round.began.1;
             }
             round.lacking = round.lacking.saturating_sub(1);
         } else {
-            round.failed.push(member);
+            round.failed.push((member, result));
         }
         let Some(round) = self.round.take_if(|round| round.awaited.is_empty()) else { return };
         self.next_round = cx.now + timeouts::ETCD_CHECK_PAUSE;
@@ -77,7 +87,11 @@ impl Health {
         if self.has_counted {
             // A long round counts for no more than a usual one, so it always takes several to blame a member.
             let span = (cx.now - round.began.0).min(timeouts::ETCD_CHECK[0]) + timeouts::ETCD_CHECK_PAUSE;
-            round.failed.into_iter().for_each(|member| *self.silences.entry(member).or_default() += span);
+            for (member, result) in round.failed {
+                let silence = self.silences.entry(member).or_default();
+                silence.length += span;
+                silence.hung_rounds = if result == CheckResult::Hung { silence.hung_rounds + 1 } else { 0 };
+            }
             self.learner.iter_mut().for_each(|(_, waited)| *waited += span);
         }
     }
@@ -87,13 +101,18 @@ impl Health {
         self.silences.contains_key(&voter.id)
     }
 
+    /// Whether the trouble is with the member's own process, so that it does not vote and a new one there may well work.
+    pub fn is_hung(&self, voter: &EtcdMember) -> bool {
+        self.silences.get(&voter.id).is_some_and(|silence| silence.hung_rounds >= HUNG_ROUNDS)
+    }
+
     /// For how long a voter has been silent, or the learner has been one. It is zero unless most voters have just
     /// answered, since only then is it known that etcd can do without that member.
     pub fn lateness(&self, member: &EtcdMember) -> Duration {
         match self.learner {
             _ if self.round.is_some() || !self.has_counted => Duration::ZERO,
             Some((learner, waited)) if learner == *member => waited,
-            _ => self.silences.get(&member.id).copied().unwrap_or_default(),
+            _ => self.silences.get(&member.id).map_or(Duration::ZERO, |silence| silence.length),
         }
     }
 }

@@ -5,6 +5,7 @@
 //! failure doubles the time that the next member on that host gets, so that slow members are not replaced for ever.
 //!
 //! A silent voter may still vote, or wake up. So it stays until another has joined in a place that is no worse.
+//! One whose process hangs does not vote, and leaves first, like one that has stopped. Its place is not held against it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,8 @@ pub(crate) struct Membership {
     last_seen: BTreeMap<u64, Duration>,
     /// The hosts on which a voter has been silent, or a learner has failed.
     suspects: BTreeMap<HostId, Suspect>,
+    /// How many voters have hung on each host.
+    hangs: BTreeMap<HostId, u32>,
     learner: Option<EtcdMember>,
     /// The hosts whose learners have failed since one was last promoted. Every host may be slow to start one.
     failed_learners: BTreeSet<HostId>,
@@ -43,6 +46,7 @@ struct Dismissal {
     member: EtcdMember,
     was_learner: bool,
     has_stopped: bool,
+    has_hung: bool,
 }
 
 fn doubled(wait: Duration, times: u32) -> Duration {
@@ -92,7 +96,7 @@ fn offers(members: &[EtcdMember], followers: &Followers) -> Vec<EtcdMember> {
 fn best_offer(
     offers: Vec<EtcdMember>,
     members: &[EtcdMember],
-    evictions: &Evictions,
+    is_unfit: impl Fn(HostId) -> bool,
     is_shunned: impl Fn(HostId) -> bool,
     config: &Config,
 ) -> Option<EtcdMember> {
@@ -104,7 +108,7 @@ fn best_offer(
             on_machine,
             is_shunned(offer.host),
             in_rack,
-            evictions.contains(offer.host),
+            is_unfit(offer.host),
             offer.host.index().abs_diff(ideal),
         )
     })
@@ -120,7 +124,7 @@ pub(super) fn first_members(followers: &Followers, config: &Config) -> Option<Ve
     let mut members = Vec::new();
     for _ in 0..wanted_size(config) {
         let offers = offers(&members, followers);
-        members.extend(best_offer(offers, &members, &Evictions::default(), is_latecomer, config));
+        members.extend(best_offer(offers, &members, |_| false, is_latecomer, config));
     }
     (members.len() * 2 >= wanted_size(config)).then_some(members)
 }
@@ -156,14 +160,16 @@ impl Membership {
             !is_running(member, followers)
         };
         let failed = etcd.members().filter(&mut has_failed).last();
-        let best = |offers: Vec<_>| best_offer(offers, &etcd.voters, evictions, |_| false, config);
+        let is_unfit = |host| evictions.contains(host) || self.hangs.contains_key(&host);
+        let best = |offers: Vec<_>| best_offer(offers, &etcd.voters, is_unfit, |_| false, config);
         let mut offers = offers(&etcd.voters, followers);
         let suspicion = |member: &EtcdMember| self.suspicion(member.host, etcd, config);
         let is_short = etcd.voters.len() < wanted_size(config);
         let hosts = || etcd.voters.iter().map(|voter| voter.host);
         let others = |voter: EtcdMember| hosts().filter(move |host| *host != voter.host);
         let is_silent = |voter: &EtcdMember| {
-            health.lateness(voter) >= doubled(timeouts::ETCD_MEMBER_SILENT, self.strikes(voter.host))
+            let failures = self.strikes(voter.host) + self.hangs.get(&voter.host).unwrap_or(&0);
+            health.lateness(voter) >= doubled(timeouts::ETCD_MEMBER_SILENT, failures)
         };
         if !is_short {
             offers.retain(|offer| self.suspects.get(&offer.host).is_none_or(|it| now >= it.shunned_until));
@@ -186,10 +192,11 @@ impl Membership {
                 let can_spare =
                     (etcd.running_voters(followers).iter().filter(|it| !health.doubts(it)).count())
                         > etcd.voters.len() / 2;
-                // It leaves first only if no successor could join before that.
+                // One that may still vote leaves first only if no successor could join before that.
                 let has_no_spare_host = etcd.voters.len() <= wanted_size(config)
                     && followers.keys().all(|follower| hosts().any(|host| host == *follower));
-                return can_spare && (has_no_spare_host || self.lists_removed_voter) && is_silent(member);
+                let leaves_first = health.is_hung(member) || has_no_spare_host || self.lists_removed_voter;
+                return can_spare && leaves_first && is_silent(member);
             }
             let is_in_the_way = least_suspicion.is_some_and(|least| least < suspicion(member));
             let doublings = if is_in_the_way { 0 } else { strikes + self.failed_learners.len() as u32 };
@@ -200,7 +207,8 @@ impl Membership {
             next.voters.retain(|voter| *voter != member);
             let was_learner = next.learner.take_if(|learner| *learner == member).is_some();
             if failed.is_none() || was_learner && followers.contains_key(&member.host) {
-                self.dismissal = Some(Dismissal { member, was_learner, has_stopped: failed.is_some() });
+                let (has_stopped, has_hung) = (failed.is_some(), health.is_hung(&member));
+                self.dismissal = Some(Dismissal { member, was_learner, has_stopped, has_hung });
             }
         } else if let Some(learner) = next.learner.take() {
             next.voters.push(learner);
@@ -219,7 +227,12 @@ impl Membership {
                 })?;
                 next.voters.retain(|voter| *voter != member);
                 if health.doubts(&member) && is_running(&member, followers) {
-                    self.dismissal = Some(Dismissal { member, was_learner: false, has_stopped: false });
+                    self.dismissal = Some(Dismissal {
+                        member,
+                        was_learner: false,
+                        has_stopped: false,
+                        has_hung: health.is_hung(&member),
+                    });
                 }
             } else {
                 // An offered member may be in a better place than one that runs, for example when a rack has come back.
@@ -240,12 +253,17 @@ impl Membership {
         }
         self.dismissal.take_if(|it| etcd.voters.contains(&it.member) && !health.doubts(&it.member));
         let done = self.dismissal.take_if(|it| etcd.members().all(|member| *member != it.member));
-        let Some(Dismissal { member: EtcdMember { host, .. }, was_learner, has_stopped }) = done else {
+        let Some(Dismissal { member: EtcdMember { host, .. }, was_learner, has_stopped, has_hung }) = done
+        else {
             return;
         };
-        let suspect = self.suspects.entry(host).or_default();
-        suspect.shunned_until = cx.now + doubled(timeouts::ETCD_HOST_SHUNNED, suspect.strikes);
-        suspect.strikes += 1;
+        if has_hung {
+            *self.hangs.entry(host).or_default() += 1;
+        } else {
+            let suspect = self.suspects.entry(host).or_default();
+            suspect.shunned_until = cx.now + doubled(timeouts::ETCD_HOST_SHUNNED, suspect.strikes);
+            suspect.strikes += 1;
+        }
         self.failed_learners.extend(was_learner.then_some(host));
         // The host of one that has stopped says why.
         if !has_stopped {

@@ -11,7 +11,7 @@ use super::{Membership, Term, former_hosts, founding};
 use crate::context::Context;
 use crate::eviction::Evictions;
 use crate::followers::Followers;
-use crate::{Action, Config, EtcdCluster, EtcdMode, Plan, Proposal, RunState, timeouts};
+use crate::{Action, CheckResult, Config, EtcdCluster, EtcdMode, Plan, Proposal, RunState, timeouts};
 
 /// A leader is to blame once this many of its requests have failed after another host's has succeeded.
 const LONE_FAILURES: u32 = 3;
@@ -271,8 +271,8 @@ impl Session {
         }
     }
 
-    pub fn hear_checked(&mut self, request: u64, has_answered: bool, cx: &Context) {
-        self.health.hear(request, has_answered, cx);
+    pub fn hear_checked(&mut self, request: u64, result: CheckResult, cx: &Context) {
+        self.health.hear(request, result, cx);
     }
 
     pub fn hear_reconfigured(&mut self, request: u64, has_all_voters: Option<bool>) {

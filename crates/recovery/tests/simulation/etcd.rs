@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use warpsim_recovery::{EtcdCluster, EtcdMember, HostId, Input, Proposal, RunState};
+use warpsim_recovery::{CheckResult, EtcdCluster, EtcdMember, HostId, Input, Proposal, RunState};
 
 use crate::machine::Sickness;
 use crate::world::{STEP, World};
@@ -160,10 +160,16 @@ impl World {
         let quorum =
             machine.disk.etcd_member.as_ref().and_then(|data| self.quorum(from, data.cluster, member));
         let answers = quorum.is_some_and(|(_, logs)| logs.iter().any(|log| log.voters.contains(&member)))
-            && !self.suffers(from, Sickness::CannotReachEtcd)
             && machine.etcd_delay < timeout;
-        let delay = if answers { STEP + machine.etcd_delay } else { timeout };
-        self.deliver_after(delay, from, Input::EtcdMemberChecked(id, answers));
+        let serves = machine.disk.etcd_member.as_ref().is_some_and(|data| data.ready_at <= self.now);
+        let host_answers = self.is_awake(member.host) && self.reaches_member(from, member.host);
+        let (delay, result) = match (answers, host_answers && !serves) {
+            _ if self.suffers(from, Sickness::CannotReachEtcd) => (timeout, CheckResult::Silent),
+            (true, _) => (STEP + machine.etcd_delay, CheckResult::Answered),
+            (false, true) => (timeout, CheckResult::Hung),
+            (false, false) => (timeout, CheckResult::Silent),
+        };
+        self.deliver_after(delay, from, Input::EtcdMemberChecked(id, result));
     }
 
     /// Stops the member that runs there for good, as a signal would. Its host does not notice.

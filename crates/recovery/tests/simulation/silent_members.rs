@@ -228,7 +228,6 @@ fn commits_outlive_the_loss_of_a_rack_just_after_another_was_silent() {
 }
 
 #[test]
-#[should_panic(expected = "the paused member is kept")]
 fn a_paused_member_on_the_only_host_of_a_third_rack_is_replaced() {
     let mut world = run_on(7);
     let before = etcd(&world);
@@ -236,4 +235,42 @@ fn a_paused_member_on_the_only_host_of_a_third_rack_is_replaced() {
     world.pause_etcd_member(paused.host);
     world.run_for(60 * SECOND);
     assert!(!etcd(&world).voters.contains(paused), "the paused member is kept");
+}
+
+#[test]
+fn commits_outlive_the_loss_of_either_rack_once_the_member_of_a_third_has_been_paused() {
+    for rack in [0, 3] {
+        let mut world = run_on(7);
+        world.pause_etcd_member(HostId(6));
+        world.run_for(20 * SECOND);
+        (rack..rack + 3).for_each(|host| world.destroy(HostId(host)));
+        world.run_for(SECOND);
+        assert!(world.commits_within(15 * SECOND), "{rack}");
+    }
+}
+
+/// A real learner waits for each paused member as it joins.
+#[test]
+fn paused_members_leave_before_their_successors_join() {
+    let mut world = run_on(9);
+    let paused = voters(&world)[..2].to_vec();
+    paused.iter().for_each(|&host| world.pause_etcd_member(host));
+    world.etcd_start = 10 * SECOND;
+    assert!(world.run_until(20 * SECOND, |world| paused.iter().all(|host| !voters(world).contains(host))));
+    assert!(world.run_until(40 * SECOND, |world| voters(world).len() == 5) && !is_badly_spread(&world));
+}
+
+#[test]
+fn a_host_whose_members_keep_hanging_gets_new_ones_ever_more_rarely() {
+    let mut world = run_on(7);
+    let before = etcd(&world).version;
+    for _ in 0..60 {
+        if voters(&world).contains(&HostId(6)) {
+            world.pause_etcd_member(HostId(6));
+        }
+        assert!(world.commits_within(10 * SECOND));
+        world.run_for(10 * SECOND);
+    }
+    // Each replacement is three changes.
+    assert!(etcd(&world).version <= before + 3 * 6 && etcd(&world).generation == 1);
 }

@@ -125,6 +125,24 @@ fn a_paused_member_is_replaced_so_that_commits_outlive_the_loss_of_another() {
 }
 
 #[test]
+fn a_paused_member_on_the_only_host_of_a_third_rack_is_replaced_there() {
+    let mut site = Site::new(Wiring::loopback(4));
+    site.list_racks(&["rack=a", "rack=b", "rack=a", "rack=c"]);
+    site.start_all();
+    await_voters(&mut site, 3, &[]);
+    let member = |site: &Site| {
+        let voters = remembered(site, site.leader())["voters"].as_array()?.clone();
+        voters.into_iter().find(|voter| voter["host"] == 3)
+    };
+    let pid = |site: &Site| site.etcd_members().into_iter().find(|(host, _)| *host == 3);
+    let (paused, (_, pid)) = site.wait_until("host 3 has a voter", |site| member(site).zip(pid(site)));
+    signal(&pid, Signal::STOP);
+    site.wait_until("it has another", |site| member(site).filter(|new| *new != paused));
+    site.await_commit();
+    site.finish();
+}
+
+#[test]
 fn commits_go_on_when_the_machines_of_two_etcd_members_are_destroyed() {
     let mut site = Site::under_way(Wiring::loopback(5));
     site.survive(3, |site| site.etcd_members()[..2].iter().for_each(|&(host, _)| site.destroy(host)));
