@@ -98,6 +98,9 @@ impl Network {
             outcome = attempt(expected) => outcome,
             Some(link) = early_scan, if channel != Channel::Control => return Ok(link),
         };
+        if outcome.is_err() {
+            location.address.doubt();
+        }
         let mut error = match outcome {
             Err(DialError::NotRunning) if was_scanned(SCAN_INTERVAL) => return outcome,
             // Control links also go to machines that are off, so they try the other ports only now and then.
@@ -185,8 +188,11 @@ impl Network {
         // Each loopback host dials from its own address, so that a firewall can tell them apart.
         let own = self.interface().address;
         let is_alias = own.is_loopback() && own != IpAddr::from([127, 0, 0, 1]);
-        let address = self.resolve(peer).await?;
+        let known = &self.locations[peer.index()].address;
+        // The first look-up does not count against the limit.
+        known.get().await?;
         let knock = || async move {
+            let address = known.get().await?;
             let socket = self.socket((is_alias && address.is_loopback()).then_some(0))?;
             socket.connect((address, port).into()).await
         };
@@ -201,6 +207,7 @@ impl Network {
             let mut patience = least();
             tokio::time::sleep(patience).await;
             loop {
+                known.doubt();
                 patience = patience.max(least());
                 match timeout(patience, knock()).await {
                     Ok(Ok(stream)) => return stream,
@@ -215,16 +222,6 @@ impl Network {
             outcome = timeout(limit, knock()) => outcome?,
             stream = knock_again, if is_expected => Ok(stream),
         }
-    }
-
-    async fn resolve(&self, peer: HostId) -> io::Result<IpAddr> {
-        let known = &self.locations[peer.index()].address;
-        if let Some(address) = known.get() {
-            return Ok(*address);
-        }
-        let name = self.hosts[peer].name.clone();
-        let found = tokio::task::spawn_blocking(move || name.resolve()).await??;
-        Ok(*known.get_or_init(|| found))
     }
 
     async fn handshake(&self, stream: TcpStream, ours: Hello) -> io::Result<Result<Link, Mismatch>> {

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, Ipv6Addr, ToSocketAddrs};
 use std::str::FromStr;
+use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,8 @@ use warpsim_engine::HostId;
 
 /// Where the ports begin for lines that give none.
 const DEFAULT_PORT: u16 = 7411;
+/// How long the check for aliases may spend on names that can't be looked up.
+const FAILED_LOOKUPS: Duration = Duration::from_secs(3);
 
 /// A machine's name or IP address. It is validated so that it can't be mistaken for an option, a path or shell syntax,
 /// so it is safe to put into a command.
@@ -52,10 +55,15 @@ impl HostName {
 
     /// Looks the name up, which may block. It prefers an address that other machines can reach, and then IPv4.
     pub(crate) fn resolve(&self) -> io::Result<IpAddr> {
+        self.resolve_preferring(None)
+    }
+
+    /// Likewise, but of several that are as good it takes this one, since a name server may list them in turn.
+    pub(crate) fn resolve_preferring(&self, last: Option<IpAddr>) -> io::Result<IpAddr> {
         let addresses = (self.as_str(), 0).to_socket_addrs()?.map(|address| address.ip());
         let best = addresses.min_by_key(|address| {
             let is_link_local = matches!(address, IpAddr::V6(address) if address.is_unicast_link_local());
-            (is_link_local, address.is_loopback(), address.is_ipv6())
+            (is_link_local, address.is_loopback(), address.is_ipv6(), Some(*address) != last)
         });
         best.ok_or_else(|| io::Error::other("the name has no address"))
     }
@@ -116,6 +124,34 @@ impl Hosts {
     pub fn machines(&self) -> Vec<HostId> {
         let mut first = HashMap::new();
         (0..).zip(&self.0).map(|(index, host)| *first.entry(&host.name).or_insert(HostId(index))).collect()
+    }
+
+    /// Fails if two names stand for one address, which may block. That machine would count as two, and might be given
+    /// all copies of a file. They can't be counted as one instead, since not every host need find the same addresses.
+    pub fn refuse_aliases(&self) -> Result<(), String> {
+        let (mut seen, mut found, mut wasted) = (HashSet::new(), Vec::new(), Duration::ZERO);
+        for name in self.0.iter().map(|host| &host.name).filter(|&name| seen.insert(name)) {
+            let began = Instant::now();
+            match name.resolve() {
+                Ok(address) => found.push((address.to_canonical(), name)),
+                Err(_) => wasted += began.elapsed(),
+            }
+            if wasted > FAILED_LOOKUPS {
+                break;
+            }
+        }
+        // Such a file makes one machine stand in for several on purpose.
+        if found.iter().all(|(address, _)| address.is_loopback()) {
+            return Ok(());
+        }
+        let mut names = HashMap::new();
+        found.into_iter().try_for_each(|(address, name)| match names.insert(address, name) {
+            Some(first) => Err(format!(
+                "{first} and {name} both stand for {address}, so one disk would count as two: write a machine's name \
+                 the same way on each of its lines"
+            )),
+            None => Ok(()),
+        })
     }
 }
 
@@ -190,6 +226,15 @@ mod tests {
         let hosts: Hosts = "a rack=r1\nb:9000 slots=8 rack=r2 # new\nc # rack=r3\na".parse().unwrap();
         let racks = Vec::from_iter(hosts.0.iter().map(|host| host.rack.as_deref()));
         assert_eq!(racks, [Some("r1"), Some("r2"), None, Some("r1")]);
+    }
+
+    #[test]
+    fn one_machine_may_not_be_listed_under_two_names() {
+        let is_refused = |text: &str| text.parse::<Hosts>().unwrap().refuse_aliases().is_err();
+        assert!(is_refused("10.1.0.1\n10.1.0.2\n10.1.1:9000"));
+        assert!(is_refused("localhost\nLOCALHOST\n10.1.0.2"));
+        assert!(!is_refused("10.1.0.1\n10.1.0.2\n10.1.0.1:9000"));
+        assert!(!is_refused("localhost\n127.0.0.1"));
     }
 
     #[test]

@@ -21,6 +21,7 @@ mod listen;
 mod mesh;
 mod messenger;
 mod network;
+mod peer_address;
 mod relay;
 mod round_trip;
 mod secret;

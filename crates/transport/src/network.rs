@@ -1,9 +1,8 @@
 //! What a host needs both to dial (`dial.rs`) and to listen (`listen.rs`).
 
 use std::io;
-use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
@@ -14,6 +13,7 @@ use warpsim_engine::HostId;
 use crate::gate::{Allowance, Gate};
 use crate::handshake::Hello;
 use crate::link::Counters;
+use crate::peer_address::{LookupTurn, PeerAddress};
 use crate::{Channel, Credentials, Hosts, Identity, Interface, PassKey};
 
 /// A host needs most of its files for its workers, its checkpoints and its links. All its peers have passes.
@@ -38,9 +38,8 @@ pub struct Network {
 }
 
 /// Where a peer was last found.
-#[derive(Default)]
 pub(crate) struct PeerLocation {
-    pub address: OnceLock<IpAddr>,
+    pub address: Arc<PeerAddress>,
     pub port: AtomicU16,
     /// Whether its spare ports are being tried now.
     pub is_searched: AtomicBool,
@@ -60,12 +59,13 @@ impl Network {
     ) -> io::Result<Arc<Self>> {
         let (client, server) = credentials.tls();
         let interface = Interface::find(&hosts, me)?;
-        let locations = Vec::from_iter(
-            hosts.0.iter().map(|host| PeerLocation { port: host.ports[0].into(), ..Default::default() }),
-        );
-        for (location, _) in locations.iter().zip(&hosts.0).filter(|(_, host)| host.name == hosts[me].name) {
-            location.address.get_or_init(|| interface.address);
-        }
+        let turn = LookupTurn::default();
+        let locations = Vec::from_iter(hosts.0.iter().map(|host| {
+            let own = (host.name == hosts[me].name).then_some(interface.address);
+            let address = PeerAddress::new(host.name.clone(), own, turn.clone());
+            let (is_searched, has_called, failed_scan) = Default::default();
+            PeerLocation { address, port: host.ports[0].into(), is_searched, has_called, failed_scan }
+        }));
         Ok(Arc::new(Self {
             me,
             hosts,

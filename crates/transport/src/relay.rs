@@ -24,7 +24,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Ends TLS, and passes each connection that has shown the secret on to a Unix socket.
-pub struct Relay(TcpListener);
+pub struct Relay(pub(crate) TcpListener);
 
 impl Relay {
     /// Takes the port, if it is free.
@@ -61,13 +61,16 @@ impl Network {
     ) -> io::Result<TlsStream<TcpStream>> {
         self.hosts.0.get(peer.index()).ok_or(io::ErrorKind::NotFound)?;
         let name = CERTIFICATE_NAME.try_into().expect("it is a valid name");
-        let stream = self.connect(peer, port, CONNECT_TIMEOUT, true).await?;
-        stream.set_nodelay(true)?;
-        keep_alive(&stream);
-        _ = sockopt::set_tcp_user_timeout(&stream, SILENCE_TIMEOUT.as_millis() as u32);
-        let protocols = protocols.iter().map(|&protocol| protocol.into()).chain([self.passes.issue()]);
-        timeout(HANDSHAKE_TIMEOUT, self.connector.with_alpn(protocols.collect()).connect(name, stream))
-            .await?
+        let dial = async {
+            let stream = self.connect(peer, port, CONNECT_TIMEOUT, true).await?;
+            stream.set_nodelay(true)?;
+            keep_alive(&stream);
+            _ = sockopt::set_tcp_user_timeout(&stream, SILENCE_TIMEOUT.as_millis() as u32);
+            let protocols = protocols.iter().map(|&protocol| protocol.into()).chain([self.passes.issue()]);
+            timeout(HANDSHAKE_TIMEOUT, self.connector.with_alpn(protocols.collect()).connect(name, stream))
+                .await?
+        };
+        dial.await.inspect_err(|_| self.locations[peer.index()].address.doubt())
     }
 }
 

@@ -96,7 +96,8 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
 
 pub(crate) fn read_hosts(file: &Path) -> Result<Hosts, Failure> {
     let text = warpsim_runtime::read_input("hosts", || crate::scenario::read_text(file));
-    let hosts = text.map_err(|error| error.to_string()).and_then(|text| text.parse());
+    let hosts = text.map_err(|error| error.to_string()).and_then(|text| text.parse::<Hosts>());
+    let hosts = hosts.and_then(|hosts| hosts.refuse_aliases().map(|()| hosts));
     let help = "a hosts file has one name, or name:port, on each line, which may end in rack=NAME";
     hosts.map_err(|why| Failure::BadInput(miette!(help = help, "can't use {}: {why}", file.display())))
 }

@@ -135,6 +135,16 @@ fn a_host_with_another_scenario_takes_no_part_and_says_why() {
     site.finish();
 }
 
+/// It would count as two machines, so that a commit might have too few copies.
+#[test]
+fn a_machine_that_is_listed_under_two_names_is_refused() {
+    let mut site = Site::new(Wiring::loopback(3));
+    std::fs::write(site.path("hosts"), "192.0.2.1\n192.0.2.2\n192.0.513:9000\n").unwrap();
+    site.start(1);
+    assert_eq!(site.await_exit(1), Some(2));
+    assert!(site.stderr().contains("192.0.513"), "{}", site.stderr());
+}
+
 #[test]
 fn a_rack_of_a_third_of_the_machines_may_be_lost_with_its_disks() {
     for lost in [0, 2] {

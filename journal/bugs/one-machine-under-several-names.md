@@ -1,0 +1,13 @@
+# One machine under several names held all copies of a file
+
+**How it showed.** Found by an independent tester. A hosts file listed one machine as `node0`, as `node0.lab` and by its address. Commits were announced with a file on that machine alone, and the loss of its disk made the run compute them again.
+
+**Cause.** Machines are told apart by the text of their names.
+
+**Fix.** `warpsim host` and the launcher look all names up as they read the file, and refuse it with status 2 if two stand for one address. They are not counted as one machine instead, since all hosts must agree on the machines,
+and not all need find the same addresses. A file of loopback addresses alone is let through: there one machine stands in for several on purpose.
+
+**Test.** `one_machine_may_not_be_listed_under_two_names`, and `a_machine_that_is_listed_under_two_names_is_refused` in the cluster suite.
+
+**Cost.** One look-up for each machine, at the start. The check ends once failed look-ups have taken 3 s. It can't see a machine that is listed by two different addresses, or names that the launcher can't look up.
+A host does not start while a stale record gives a dead machine's name the address of another that is listed.
