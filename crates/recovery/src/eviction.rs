@@ -18,6 +18,8 @@ pub(crate) struct Evictions(BTreeMap<HostId, Record>);
 struct Record {
     incarnation: u64,
     offences: u32,
+    /// How many of those have had it evicted.
+    evictions: u32,
     penalty: Option<Penalty>,
     /// When the penalty ends, or else when the last offence was.
     until: Duration,
@@ -91,8 +93,8 @@ impl Evictions {
     fn offend(&mut self, (host, incarnation): Offender, age: Duration) -> &mut Record {
         let record = self.0.entry(host).or_default();
         let last = if record.incarnation == incarnation { *record } else { Record::default() };
-        let offences = last.offences.saturating_add(1);
-        *record = Record { incarnation, offences, until: age, served: last.served, ..Record::default() };
+        let (offences, Record { evictions, served, .. }) = (last.offences.saturating_add(1), last);
+        *record = Record { incarnation, offences, evictions, until: age, served, ..Record::default() };
         record
     }
 
@@ -104,7 +106,9 @@ impl Evictions {
     /// Leaves a host out, for twice as long as the last time. Returns what to tell the user.
     #[must_use]
     pub fn evict(&mut self, offender: Offender, why: &str, age: Duration) -> Announcement {
-        self.offend(offender, age).punish(Penalty::Evicted, timeouts::EVICTION, 5);
+        let record = self.offend(offender, age);
+        record.punish(Penalty::Evicted, timeouts::EVICTION * (1 << record.evictions.min(5)));
+        record.evictions = record.evictions.saturating_add(1);
         Announcement::Moving(Move::Evict(offender.0, why.into()))
     }
 
@@ -131,7 +135,7 @@ impl Evictions {
     /// Keeps a host out of the run for a while, unless it is out already.
     pub fn quarantine(&mut self, offender: Offender, age: Duration) {
         if self.penalty(offender.0) != Some(Penalty::Quarantined) {
-            self.offend(offender, age).punish(Penalty::Quarantined, timeouts::QUARANTINE, 0);
+            self.offend(offender, age).punish(Penalty::Quarantined, timeouts::QUARANTINE);
         }
     }
 
@@ -204,8 +208,7 @@ impl Record {
         (self.term, self.is_dispensable) = (Some(term), is_dispensable);
     }
 
-    fn punish(&mut self, penalty: Penalty, first_term: Duration, most_doublings: u32) {
-        let term = first_term * (1 << (self.offences - 1).min(most_doublings));
+    fn punish(&mut self, penalty: Penalty, term: Duration) {
         (self.penalty, self.until) = (Some(penalty), self.until.saturating_add(term));
     }
 }

@@ -282,6 +282,7 @@ impl Leader {
                 }
             }
         }
+        plan.evicted = self.evictions.evicted();
         let uncontended = cx.config.host_count() - plan.contended_count();
         plan.sharing = self
             .sharing

@@ -46,6 +46,21 @@ fn a_host_that_keeps_pausing_is_left_out_even_if_it_leads() {
 }
 
 #[test]
+fn a_host_that_has_fallen_silent_twice_is_tried_again_after_30_s_and_the_user_is_told() {
+    let mut world = under_way(Setup::of(6));
+    for _ in 0..2 {
+        assert!(world.run_until(10 * SECOND, |world| world.working().len() == 6));
+        world.run_for(SECOND);
+        world.pause(HostId(3), 2 * SECOND);
+        world.run_for(SECOND);
+    }
+    assert!(world.has_said("it keeps falling silent"));
+    assert!(!world.run_until(29 * SECOND, |world| world.working().len() == 6));
+    assert!(world.run_until(5 * SECOND, |world| world.working().len() == 6), "it is left out for too long");
+    assert!(world.has_said("Retry"));
+}
+
+#[test]
 fn commits_go_on_under_pauses_that_move_from_host_to_host() {
     for (disk_delay, least_speed) in [(Duration::ZERO, 0.4), (SECOND / 8, 0.15)] {
         let mut world = under_way(Setup { checkpoint_every: None, ..Setup::of(7) });

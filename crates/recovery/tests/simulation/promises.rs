@@ -105,6 +105,7 @@ impl Promises {
                 assert!(time >= floor, "{host} resumed from {time} after {floor} was announced");
             }
             Announcement::Notice(text) => self.notices.push(text),
+            Announcement::Moving(why) => self.notices.push(format!("{why:?}")),
             _ => {}
         }
     }
