@@ -82,7 +82,17 @@ impl WorkerProcess {
 impl Drop for WorkerProcess {
     fn drop(&mut self) {
         self.kill();
-        self.wait(WaitOptions::empty());
+        let pid = self.pid;
+        let is_traced =
+            || crate::procfs::field(format!("/proc/{}/status", self.id()), "TracerPid:") > Some(0);
+        if self.status.is_none() && is_traced() {
+            // Its debugger hears of its death first, and may keep that to itself for any time.
+            let reap =
+                move || rustix::io::retry_on_intr(|| process::waitpid(Some(pid), WaitOptions::empty()));
+            _ = thread::Builder::new().stack_size(64 << 10).spawn(reap);
+        } else {
+            self.wait(WaitOptions::empty());
+        }
     }
 }
 

@@ -106,7 +106,8 @@ impl Sample {
     fn of(pid: u32) -> Option<Self> {
         let stat = procfs::stat(pid)?;
         Some(Self {
-            is_stopped: stat.state == 'T',
+            // By a signal, or by a debugger.
+            is_stopped: matches!(stat.state, 'T' | 't'),
             // A wait for a disk has another state.
             is_asleep: stat.state == 'S',
             cpu: procfs::from_ticks(stat.utime + stat.stime),

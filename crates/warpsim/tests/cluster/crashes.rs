@@ -1,10 +1,12 @@
 //! Hosts started by hand, whose processes are killed or paused.
 
+use std::process::{Command, Stdio};
+
 use rustix::process::Signal;
 
 use crate::files::{checkpoint_files_in, files_in, records_in};
 use crate::floors::assert_commits_wait;
-use crate::site::{Site, signal};
+use crate::site::{Site, has_root, signal};
 use crate::wiring::Wiring;
 
 #[test]
@@ -132,6 +134,26 @@ fn a_host_with_another_scenario_takes_no_part_and_says_why() {
                 .all(|line| line["type"] != "started" || line["hosts"][2]["pid"] != site.pid(2))
     );
     site.kill(2);
+    site.finish();
+}
+
+/// This debugger never collects the worker's death either.
+#[test]
+fn a_lone_host_replaces_a_worker_that_a_debugger_has_stopped() {
+    const ATTACH: &str =
+        "import ctypes, sys; ctypes.CDLL(None).ptrace(16, int(sys.argv[1]), 0, 0); sys.stdin.read()";
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(1));
+    site.run(&["--workers", "2"]);
+    site.await_commit();
+    let (mut debugger, worker) = (Command::new("python3"), site.roster()["workers"][1]["pid"].to_string());
+    let mut debugger = debugger.args(["-c", ATTACH, &worker]).stdin(Stdio::piped()).spawn().unwrap();
+    let words = format!("its worker with pid {worker} is stopped");
+    site.wait_until("the worker is named", |site| site.stderr().contains(&words).then_some(()));
+    (0..2).for_each(|_| site.await_commit());
+    debugger.wait().unwrap();
     site.finish();
 }
 

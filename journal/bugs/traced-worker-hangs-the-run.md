@@ -1,0 +1,11 @@
+# A worker that a debugger had stopped hung a lone host in silence
+
+**How it showed.** Found by an independent tester. After `PTRACE_ATTACH` to a worker, a run on one host printed nothing for 30 s. After `SIGSTOP` it recovers in 1 s.
+
+**Cause.** The watchdog knew only the state `T`, and such a process has the state `t`.
+
+**Fix.** Both count as stopped. A debugger may also keep the worker's death from its host, so a thread of its own waits for a worker that is traced.
+
+**Test.** `a_lone_host_replaces_a_worker_that_a_debugger_has_stopped`, which needs root.
+
+**Cost.** To debug a worker, raise `--pause-limit`, or use `--sequential`. A worker that waits for a disk without end is still not named on a lone host.
