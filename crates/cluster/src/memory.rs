@@ -13,7 +13,7 @@ use warpsim_store::{Store, own, unless_absent};
 
 use crate::{Error, Folder, Place, Seal, Settings, write_atomically};
 
-const FILE: &str = "etcd.json";
+pub(crate) const FILE: &str = "etcd.json";
 /// The pauses between the tries to read.
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 

@@ -1,16 +1,18 @@
 //! A host's dealings with other hosts and with etcd. A lone host has none of this, though it may use the site's etcd.
 
 use std::collections::HashSet;
+use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
+use warpsim_model::Time;
 use warpsim_recovery::{Action, Input, Message, timeouts};
 use warpsim_transport::{BindError, Channel, Credentials, Delivery, DialError, Messenger, Network, Port};
 
 use crate::context::{Context, Event};
 use crate::etcd::Etcd;
-use crate::{Error, Place, Settings, bulk_server};
+use crate::{Error, Place, Settings, bulk_server, memory};
 
 pub(crate) struct Peers {
     messenger: Arc<Messenger<Message>>,
@@ -27,7 +29,7 @@ pub(crate) struct Listener {
 impl Listener {
     pub fn open(
         settings: &Settings,
-        Place { me, cluster, .. }: &Place,
+        Place { me, cluster, launcher_floor, .. }: &Place,
         folder: &Path,
         inbox: &mpsc::Receiver<Event>,
         notify: impl Fn(String),
@@ -37,9 +39,10 @@ impl Listener {
         };
         let (credentials, identity) =
             (Credentials::derive(secret), settings.identity(hosts).map_err(Error::other)?);
-        let network = Network::new(*me, hosts.clone(), &credentials, identity).map_err(|error| {
-            Error::BadInput(format!("{me} can't use the address {}: {error}", hosts[*me].name))
-        })?;
+        let has_run = folder.join(memory::FILE).exists() || *launcher_floor > Some(Time::ZERO);
+        let make = || Network::new(*me, hosts.clone(), &credentials, identity.clone());
+        let problem = format!("{me} can't use the address {}", hosts[*me].name);
+        let network = wait_for_name(make, has_run, &problem, inbox, &notify)?;
         network.interface().warning.iter().cloned().for_each(&notify);
         let port = wait_for_port(&network, inbox, &notify)?;
         if let (Some(named), Some(spare)) = (hosts[*me].named_port(), network.spare_port_in_use()) {
@@ -94,6 +97,37 @@ fn wait_for_port(
             Err(error) => _ = notify.take().map(|notify| notify(format!("waiting to listen: {error}"))),
         }
         if let Ok(Event::Fatal(error)) = inbox.recv_timeout(timeouts::heartbeat(1)) {
+            return Err(error);
+        }
+    }
+}
+
+/// After a power cut, the name server may be slower to return than the machines. In a new run, the name is more likely
+/// to be misspelt, which looks the same where there is no name server.
+fn wait_for_name(
+    make: impl Fn() -> io::Result<Arc<Network>>,
+    has_run: bool,
+    problem: &str,
+    inbox: &mpsc::Receiver<Event>,
+    notify: impl Fn(String),
+) -> Result<Arc<Network>, Error> {
+    let (began, mut notify) = (Instant::now(), Some(notify));
+    loop {
+        let why = match make() {
+            Ok(network) => return Ok(network),
+            Err(error) => format!("{problem}: {error}"),
+        };
+        // The standard library passes on only the words for `EAI_AGAIN`. These are glibc's and musl's.
+        let may_pass =
+            ["Temporary failure in name resolution", "Try again"].iter().any(|it| why.ends_with(it));
+        if !(has_run && may_pass) {
+            return Err(Error::BadInput(why));
+        } else if began.elapsed() > timeouts::GIVE_UP {
+            return Err(Error::Other(why));
+        } else if let Some(notify) = notify.take() {
+            notify(format!("waiting for the name server: {why}"));
+        }
+        if let Ok(Event::Fatal(error)) = inbox.recv_timeout(Duration::from_secs(1)) {
             return Err(error);
         }
     }

@@ -157,6 +157,39 @@ fn a_lone_host_replaces_a_worker_that_a_debugger_has_stopped() {
     site.finish();
 }
 
+#[test]
+fn a_host_that_starts_again_waits_for_the_name_server() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    let lines = format!("{}\n{}\nlocalhost\n", site.wiring.address(0), site.wiring.address(1));
+    std::fs::write(site.path("hosts"), lines).unwrap();
+    site.start_all();
+    site.kill(2);
+    // The host alone sees these files in `/etc`. Nothing answers at that name server's address.
+    let mut script = String::new();
+    for (name, text) in
+        [("hosts", ""), ("resolv.conf", "nameserver 127.0.9.54"), ("nsswitch.conf", "hosts: files dns")]
+    {
+        let file = site.path(&format!("etc-{name}"));
+        std::fs::write(&file, format!("{text}\n")).unwrap();
+        script += &format!("mount --bind {} /etc/{name}; ", file.display());
+    }
+    let (host, mut command) = (site.host_command(2), Command::new("unshare"));
+    command
+        .args(["-m", "sh", "-c", &(script + r#"exec "$@""#), "-"])
+        .arg(host.get_program())
+        .args(host.get_args());
+    site.spawn(command, site.disk(2));
+    site.wait_until("it says why it waits", |site| {
+        site.stderr().contains("waiting for the name server").then_some(())
+    });
+    std::fs::write(site.path("etc-hosts"), std::fs::read("/etc/hosts").unwrap()).unwrap();
+    (0..2).for_each(|_| site.await_commit());
+    site.finish();
+}
+
 /// It would count as two machines, so that a commit might have too few copies.
 #[test]
 fn a_machine_that_is_listed_under_two_names_is_refused() {

@@ -1,0 +1,12 @@
+# A name server that was late after a power cut ended the run as bad input
+
+**How it showed.** Found by an independent tester. The machines were back 10 s before their name server. Each host, and a new launcher, exited at once with status 2.
+
+**Cause.** Every failure to look up a host's own name counted as bad input.
+
+**Fix.** If the look-up has failed only for now (`EAI_AGAIN`), and the host's folder or its launcher shows that the run has been at work, the host says so and tries for two minutes. It then exits with status 1.
+A new run is still refused at once, since a misspelt name gives the same error on a network that has no name server.
+
+**Test.** `a_host_that_starts_again_waits_for_the_name_server`, which needs root.
+
+**Cost.** On such a network, a name that is misspelt in a resumed run's hosts file is reported at once, but ends its host only after two minutes.
