@@ -34,3 +34,11 @@ One that fails this in two rounds, and has been silent for the usual 12 s, leave
 So paused members no longer hold up their successors either. A host does not end its member by itself: if most members were paused, that would lose an etcd which may yet wake up.
 The tests are `a_paused_member_on_the_only_host_of_a_third_rack_is_replaced` and the three after it, and `a_paused_member_on_the_only_host_of_a_third_rack_is_replaced_there` with a real etcd.
 It costs one more read on each new connection for checks, and etcd is a voter short until the successor has caught up.
+
+**A rack that is firewalled.** Five voters can't meet both demands. With none in that rack, one of the other two has three, and its loss stops commits even once the firewall is mended. With one there, the loss of two others does.
+So the expected failure, which demanded five voters outside the rack, contradicted two tests that passed. Now two stand-ins join once no untried host is fit to succeed the silent voter, which gives 3/3/1.
+They leave when all have answered for 30 s. With a real etcd there were seven voters 28 s after the firewall came, and commits then outlived two machines. Where the rack refused only incoming connections, they outlived another rack.
+`a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended` now demands that commits outlive any two voters. The test against churn now expects seven voters, on twelve hosts so that one is left to replace a lost voter.
+
+**Its cost, and what is left.** Meanwhile a commit needs four voters and not three. While the second stand-in joins, which took 3 s, and for 20 s if it can't, the loss of the rack with three voters stops commits even if the silent one votes.
+A host where a member has failed is not tried as a stand-in. With too few machines for both there are none: `a_firewalled_rack_costs_no_voter_though_only_five_machines_are_outside_it` is expected to fail.

@@ -118,6 +118,8 @@ pub const ETCD_LEARNER: Duration = millis(20_000);
 pub const ETCD_HOST_SHUNNED: Duration = millis(30_000);
 /// Those three waits double with each such failure, up to this many times.
 pub(crate) const ETCD_MOST_DOUBLINGS: u32 = 5;
+/// Voters that stand in for a silent one stay until all have answered for this long.
+pub const ETCD_STAND_INS: Duration = millis(30_000);
 /// The least and the most that a host waits before it offers an etcd member, once two have stopped on it.
 pub const ETCD_MEMBER_BACKOFF: [Duration; 2] = [millis(1_000), millis(30_000)];
 /// The run's own etcd is replaced if it is silent for this long although its members run. It doubles until one answers.

@@ -16,7 +16,7 @@ use super::site::Site;
 use crate::{Error, Settings, build_hash};
 
 /// How many connections are kept for checks: one for each voter that the run's own etcd can have.
-const CHECKED_MEMBERS: usize = 6;
+const CHECKED_MEMBERS: usize = 8;
 
 pub struct Client {
     key: String,

@@ -25,6 +25,8 @@ pub(super) struct Health {
     has_counted: bool,
     /// The voters that have failed in a round that counted, and have not answered since.
     silences: BTreeMap<u64, Silence>,
+    /// For how much counted time all have answered.
+    pub calm: Duration,
     /// The learner, and how much counted time it has had.
     learner: Option<(EtcdMember, Duration)>,
 }
@@ -87,6 +89,7 @@ impl Health {
         if self.has_counted {
             // A long round counts for no more than a usual one, so it always takes several to blame a member.
             let span = (cx.now - round.began.0).min(timeouts::ETCD_CHECK[0]) + timeouts::ETCD_CHECK_PAUSE;
+            self.calm = if round.failed.is_empty() { self.calm + span } else { Duration::ZERO };
             for (member, result) in round.failed {
                 let silence = self.silences.entry(member).or_default();
                 silence.length += span;

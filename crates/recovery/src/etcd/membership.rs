@@ -6,6 +6,9 @@
 //!
 //! A silent voter may still vote, or wake up. So it stays until another has joined in a place that is no worse.
 //! One whose process hangs does not vote, and leaves first, like one that has stopped. Its place is not held against it.
+//!
+//! If no successor can join in such a place, two *stand-ins* join elsewhere and the silent voter stays. Seven voters outlive
+//! the loss of two machines if it does not vote, and the loss of a rack if it does.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,6 +51,9 @@ struct Dismissal {
     has_stopped: bool,
     has_hung: bool,
 }
+
+/// How many voters there are with stand-ins.
+const WITH_STAND_INS: usize = 7;
 
 fn doubled(wait: Duration, times: u32) -> Duration {
     wait * (1 << times.min(timeouts::ETCD_MOST_DOUBLINGS))
@@ -112,6 +118,29 @@ fn best_offer(
             offer.host.index().abs_diff(ideal),
         )
     })
+}
+
+/// The next stand-in to join, if there are enough on machines of their own, in racks whose voters all answer, and if no
+/// rack would then have most voters.
+fn next_stand_in(
+    offers: &[EtcdMember],
+    etcd: &EtcdCluster,
+    health: &Health,
+    is_unfit: impl Fn(HostId) -> bool + Copy,
+    config: &Config,
+) -> Option<EtcdMember> {
+    let silent = etcd.voters.iter().filter(|voter| health.doubts(voter)).map(|voter| voter.host);
+    let mut voters = etcd.voters.clone();
+    while voters.len() < WITH_STAND_INS {
+        let is_apart = |offer: &EtcdMember| {
+            crowding(offer.host, silent.clone(), config).0 == 0
+                && crowding(offer.host, voters.iter().map(|voter| voter.host), config).1 == 0
+        };
+        let apart = offers.iter().copied().filter(is_apart).collect();
+        voters.push(best_offer(apart, &voters, is_unfit, |_| false, config)?);
+    }
+    let (_, is_exposed) = exposure(voters.iter().map(|voter| voter.host), config);
+    voters.get(etcd.voters.len()).copied().filter(|_| !is_exposed)
 }
 
 /// The members of a new etcd, if half of those that it should have are offered.
@@ -183,6 +212,27 @@ impl Membership {
         };
         // The offers that would fill a gap, or could take the place of a silent voter.
         let mut needed = Vec::from_iter(offers.iter().copied().filter(|it| is_short || can_succeed(it)));
+        // How bad a host's place would be, if it took that voter's.
+        let rank = |host, voter: &EtcdMember| {
+            let (in_rack, on_machine) = crowding(host, others(*voter), config);
+            (on_machine, in_rack, evictions.contains(host))
+        };
+        let most_dispensable = *etcd.voters.iter().max_by_key(|voter| {
+            let spread = Reverse(exposure(others(**voter), config));
+            (!is_running(voter, followers), spread, health.doubts(voter), rank(voter.host, voter))
+        })?;
+        let lacks_successor = match etcd.voters.len() {
+            5 => etcd.voters.iter().any(is_silent) && needed.iter().all(|it| suspicion(it) != (0, 0, 0)),
+            6 => etcd.voters.iter().any(|it| health.doubts(it)) && !health.doubts(&most_dispensable),
+            _ => false,
+        };
+        // Six voters may not outlive a rack, so the seventh is not tried again where a member has failed.
+        let untried = Vec::from_iter(offers.iter().copied().filter(|offer| self.strikes(offer.host) == 0));
+        let stand_in =
+            lacks_successor.then(|| next_stand_in(&untried, etcd, health, is_unfit, config)).flatten();
+        needed = stand_in.map_or(needed, |offer| vec![offer]);
+        let keeps_stand_ins = etcd.voters.len() >= WITH_STAND_INS && health.calm < timeouts::ETCD_STAND_INS;
+        let size = if keeps_stand_ins { WITH_STAND_INS } else { wanted_size(config) };
         let least_suspicion = needed.iter().map(suspicion).min();
         needed.retain(|offer| Some(suspicion(offer)) == least_suspicion);
         let is_overdue = |member: &&EtcdMember| {
@@ -212,36 +262,22 @@ impl Membership {
             }
         } else if let Some(learner) = next.learner.take() {
             next.voters.push(learner);
-        } else if is_short || etcd.voters.len() == wanted_size(config) && !needed.is_empty() {
+        } else if is_short || stand_in.is_some() || etcd.voters.len() == size && !needed.is_empty() {
             next.learner = Some(best(needed)?);
-        } else {
-            // How bad a host's place would be, if it took that voter's.
-            let rank = |host, voter: &EtcdMember| {
-                let (in_rack, on_machine) = crowding(host, others(*voter), config);
-                (on_machine, in_rack, evictions.contains(host))
-            };
-            if etcd.voters.len() > wanted_size(config) {
-                let &member = etcd.voters.iter().max_by_key(|voter| {
-                    let spread = Reverse(exposure(others(**voter), config));
-                    (!is_running(voter, followers), spread, health.doubts(voter), rank(voter.host, voter))
-                })?;
-                next.voters.retain(|voter| *voter != member);
-                if health.doubts(&member) && is_running(&member, followers) {
-                    self.dismissal = Some(Dismissal {
-                        member,
-                        was_learner: false,
-                        has_stopped: false,
-                        has_hung: health.is_hung(&member),
-                    });
-                }
-            } else {
-                // An offered member may be in a better place than one that runs, for example when a rack has come back.
-                // It joins before the other leaves, since it may never catch up.
-                let is_better = |offer: &EtcdMember| {
-                    etcd.voters.iter().any(|voter| rank(offer.host, voter) < rank(voter.host, voter))
-                };
-                next.learner = Some(best(offers).filter(is_better)?);
+        } else if etcd.voters.len() > size {
+            let member = most_dispensable;
+            next.voters.retain(|voter| *voter != member);
+            if health.doubts(&member) && is_running(&member, followers) {
+                let has_hung = health.is_hung(&member);
+                self.dismissal = Some(Dismissal { member, was_learner: false, has_stopped: false, has_hung });
             }
+        } else {
+            // An offered member may be in a better place than one that runs, for example when a rack has come back.
+            // It joins before the other leaves, since it may never catch up.
+            let is_better = |offer: &EtcdMember| {
+                etcd.voters.iter().any(|voter| rank(offer.host, voter) < rank(voter.host, voter))
+            };
+            next.learner = Some(best(offers).filter(is_better)?);
         }
         Some(next)
     }

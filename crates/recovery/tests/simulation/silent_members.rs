@@ -91,27 +91,42 @@ fn a_learner_that_never_catches_up_gives_way_to_another() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a voter that does not vote is kept")]
-fn a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended() {
-    let mut world = run_on(9);
-    let rack = [6, 7, 8].map(HostId);
+/// Firewalls etcd's ports in a rack that has this many voters. Returns the voters that are elsewhere, 45 s later.
+fn firewall_rack(voters_there: usize) -> (World, [HostId; 3], Vec<HostId>) {
+    let (mut world, rack) = run_in_groups(false, voters_there);
     rack.into_iter().for_each(|host| firewall(&mut world, host));
-    world.run_for(30 * SECOND);
-    let has_member = |world: &World| rack.iter().any(|host| voters(world).contains(host));
-    assert!(voters(&world).len() == 5 && !has_member(&world), "a voter that does not vote is kept");
-    world.machines.iter_mut().for_each(|machine| machine.sickness = None);
-    assert!(world.run_until(130 * SECOND, |world| has_member(world)));
+    world.run_for(45 * SECOND);
+    let sound = voters(&world).into_iter().filter(|host| !rack.contains(host)).collect();
+    (world, rack, sound)
+}
+
+#[test]
+fn a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended() {
+    for voters_there in [1, 2] {
+        for (one, other) in (0..6).flat_map(|one| (0..one).map(move |other| (one, other))) {
+            let (mut world, _, sound) = firewall_rack(voters_there);
+            assert!(sound.len() >= voters(&world).len() / 2 + 3, "a voter that does not vote is missed");
+            [one, other].into_iter().for_each(|lost| world.destroy(sound[lost]));
+            world.run_for(SECOND);
+            assert!(world.commits_within(15 * SECOND), "{voters_there}, {one}, {other}");
+        }
+        let (mut world, rack, _) = firewall_rack(voters_there);
+        world.machines.iter_mut().for_each(|machine| machine.sickness = None);
+        assert!(world.run_until(130 * SECOND, |world| voters(world).len() == 5));
+        assert!(rack.iter().any(|host| voters(&world).contains(host)) && !is_badly_spread(&world));
+    }
 }
 
 #[test]
 fn a_firewalled_rack_sets_off_no_churn_and_holds_up_no_replacement() {
-    let mut world = run_on(9);
-    let rack = [6, 7, 8].map(HostId);
+    let racks = (0..12).map(|host| host / 4).collect();
+    let mut world = under_way(Setup { racks, end: Time(1 << 40), ..Setup::of(0) });
+    let rack = [8, 9, 10, 11].map(HostId);
     rack.into_iter().for_each(|host| firewall(&mut world, host));
-    world.run_for(30 * SECOND);
+    world.run_for(45 * SECOND);
     let before = etcd(&world);
-    assert!(before.voters.len() == 5 && !is_badly_spread(&world));
+    let in_rack = |rack| before.voters.iter().filter(|voter| voter.host.0 / 4 == rack).count();
+    assert_eq!([0, 1, 2].map(in_rack), [3, 3, 1]);
     assert!(!world.run_until(600 * SECOND, |world| etcd(world).voters != before.voters));
     assert!(etcd(&world).version < before.version + 12);
 
@@ -119,7 +134,50 @@ fn a_firewalled_rack_sets_off_no_churn_and_holds_up_no_replacement() {
     let lost = before.voters.iter().find(|voter| !rack.contains(&voter.host)).unwrap();
     world.destroy(lost.host);
     world.run_for(30 * SECOND);
-    assert!(voters(&world).len() == 5 && !etcd(&world).voters.contains(lost));
+    assert!(voters(&world).len() == 7 && !etcd(&world).voters.contains(lost));
+}
+
+/// There are too few for stand-ins. Without the silent voter, one rack would have most of the others.
+#[test]
+#[should_panic(expected = "a voter that does not vote is kept")]
+fn a_firewalled_rack_costs_no_voter_though_only_five_machines_are_outside_it() {
+    let mut world = run_on(8);
+    (0..3).for_each(|host| firewall(&mut world, HostId(host)));
+    world.run_for(120 * SECOND);
+    assert!(voters(&world).iter().all(|host| host.0 >= 3), "a voter that does not vote is kept");
+}
+
+#[test]
+fn a_stand_in_that_cannot_join_leaves_five_voters_well_spread() {
+    let (mut world, rack) = run_in_groups(false, 1);
+    let spare = world.hosts().find(|host| !voters(&world).contains(host)).unwrap();
+    rack.into_iter().chain([spare]).for_each(|host| firewall(&mut world, host));
+    world.run_for(120 * SECOND);
+    assert!(!world.run_until(600 * SECOND, |world| voters(world).len() != 5 || is_badly_spread(world)));
+}
+
+#[test]
+fn no_faults_take_a_commit_back_or_keep_stand_ins_for_ever() {
+    for_each_seed(|world| {
+        // These runs are long, so they are fewer.
+        if !world.random.chance(0.15) {
+            return;
+        }
+        let setup = Setup { racks: (0..9).map(|host| host / 3).collect(), end: Time::MAX, ..Setup::of(0) };
+        *world = World::new(world.random.bits(), setup);
+        world.boot_all();
+        world.run_for(3 * SECOND);
+        let rack = world.random.below(3) as u32;
+        (0..3).for_each(|index| firewall(world, HostId(rack * 3 + index)));
+        let calm = SECOND * 30 + SECOND * world.random.below(150) as u32 / 10;
+        world.run_for(calm);
+        world.suffer(15 * SECOND);
+        world.machines.iter_mut().for_each(|machine| machine.sickness = None);
+        world.heal();
+        let before = world.promises.announced;
+        let is_well = |world: &World| world.promises.announced > before && voters(world).len() == 5;
+        assert!(keep_running(world, is_well), "commits never resume, or stand-ins stay");
+    });
 }
 
 #[test]
