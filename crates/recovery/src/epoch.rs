@@ -67,6 +67,8 @@ pub(crate) struct Epoch {
     pub migration: Option<Migration>,
     /// Its first failure, and until when the leader waits to hear of more.
     pub failure: Option<(HostId, Failure, Duration)>,
+    /// Whether it can announce nothing until it has more of a former hosts file's machines.
+    pub lacks_former_hosts: bool,
     pub slow_hosts: SlowHostDetector,
     pub balancer: Balancer,
     /// Whether the user has been told that fewer hosts would be quicker.
@@ -108,6 +110,7 @@ impl Epoch {
             slow_hosts: SlowHostDetector::default(),
             balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
             has_advised: false,
+            lacks_former_hosts: false,
             failure: None,
             encoded_plan: Encoded::new(plan.epoch.0, &plan),
             may_begin: false,

@@ -487,7 +487,8 @@ impl Leader {
                 self.change_view(false, cx);
                 return false;
             }
-            if !self.etcd.has_taken_over(&epoch.plan, &self.followers, cx) {
+            epoch.lacks_former_hosts = !self.etcd.has_taken_over(&epoch.plan, &self.followers, cx);
+            if epoch.lacks_former_hosts {
                 return false;
             }
             (epoch.is_up_to_date, epoch.floor) = (true, epoch.floor.max(floor));

@@ -24,7 +24,9 @@ impl Epoch {
                 ((cx.now - self.recorded_at) / 4, None)
             } else if self.migration.is_some() {
                 return;
-            } else if self.should_admit(followers, evictions, cx) {
+            } else if self.should_admit(followers, evictions, cx)
+                || self.may_gain_former_host(followers, evictions, cx.now)
+            {
                 // New hosts wait for the next checkpoint, however long it takes, so a host that comes and goes can't
                 // stop all progress.
                 (Duration::MAX, None)
@@ -45,6 +47,18 @@ impl Epoch {
             deadline: cx.now.saturating_add(checkpoint_wait.max(least)),
             sharing,
         });
+    }
+
+    /// Whether a host has come that may be the former machine which commits wait for. Only members count for that, so it
+    /// is admitted even if there is no work for it.
+    fn may_gain_former_host(&self, followers: &Followers, evictions: &Evictions, now: Duration) -> bool {
+        self.lacks_former_hosts
+            && followers.iter().any(|(&host, follower)| {
+                self.plan.member(host).is_none()
+                    && !evictions.contains(host)
+                    && !follower.status.is_listing
+                    && now - follower.arrived.max(self.began) >= timeouts::ADMISSION
+            })
     }
 
     /// Announces a better way to share the work, if the hosts' `loads` show one that is worth a move.

@@ -66,6 +66,19 @@ fn a_launchers_record_is_the_floor_though_only_a_host_whose_disk_hangs_has_read_
 }
 
 #[test]
+fn a_former_machine_that_comes_late_is_counted_though_there_is_no_work_for_it() {
+    let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(3) });
+    let mut site = Site::of(3);
+    site.list(&mut world, (0..5).collect());
+    site.give_etcd(&mut world, Some(0));
+    world.setup.most_working = 2;
+    site.boot_without(&mut world, &[2]);
+    assert!(!world.commits_within(12 * SECOND) && world.has_said("only 2 of the former 3 machines"));
+    world.boot_all();
+    assert!(world.commits_within(10 * SECOND), "it is never counted");
+}
+
+#[test]
 fn one_launchers_record_does_not_stand_in_for_the_machines_of_another() {
     for starter in [Starter::Launcher, Starter::Hand] {
         let mut world = under_way(Setup { starter: Starter::Launcher, ..Setup::of(7) });

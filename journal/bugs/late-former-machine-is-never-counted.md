@@ -1,0 +1,12 @@
+# A former machine that started late was never counted
+
+**How it showed.** Found by an independent tester. A run on three machines was started again on five, with `--etcd`, and one of the three came 12 s late. No `commit` line came,
+and the notice still said that only two of the former three were there.
+
+**Cause.** Only an epoch's members count as former machines. The epoch had as many working hosts as the scenario could use, so it admitted no more.
+
+**Fix.** An epoch that waits for former machines admits any host that comes.
+
+**Test.** `a_former_machine_that_comes_late_is_counted_though_there_is_no_work_for_it`.
+
+**Cost.** A new epoch for each host that comes meanwhile.
