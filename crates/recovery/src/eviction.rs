@@ -103,6 +103,11 @@ impl Evictions {
         self.evicted().len() < max_outliers(working + self.evicted().len())
     }
 
+    /// Whether this many more may be evicted, where so many hosts are `present`.
+    pub fn has_room_for(&self, more: usize, present: usize) -> bool {
+        self.evicted().len() + more <= max_outliers(present)
+    }
+
     /// Leaves a host out, for twice as long as the last time. Returns what to tell the user.
     #[must_use]
     pub fn evict(&mut self, offender: Offender, why: &str, age: Duration) -> Announcement {

@@ -261,10 +261,12 @@ impl Leader {
     }
 
     fn start_epoch(&mut self, mut plan: Plan, cx: &mut Context) {
-        // If commits need the hosts that were too slow, they are admitted as soon as they have listed their disks.
+        // If commits need the hosts that were too slow, or they are many, they are admitted as soon as they have listed their
+        // disks.
         let can_commit = cx.config.can_commit(plan.members.iter().map(|member| member.host));
         for (&host, follower) in self.followers.iter().filter(|(host, _)| plan.member(**host).is_none()) {
-            if can_commit && follower.report.value().is_none() && !self.evictions.contains(host) {
+            let may_evict = can_commit && self.evictions.has_room_for(1, self.followers.len());
+            if may_evict && follower.report.value().is_none() && !self.evictions.contains(host) {
                 let offender = (host, follower.incarnation);
                 cx.out.announce(self.evictions.evict(offender, "its disk does not answer", cx.out.age));
             }

@@ -117,7 +117,11 @@ impl ViewChange {
         let is_short = plan.lost().is_some() || !config.can_commit(reports.keys().copied());
         let may_return = followers.len() < config.host_count()
             && now - self.began < timeouts::suspicion(config.host_count()) * 2;
-        let should_wait = is_short && !self.unlisted.is_empty() || plan.lost().is_some() && may_return;
+        // Slow ones are also waited for if they are too many to evict.
+        let slow = self.unlisted.iter().filter(|&&host| !evictions.contains(host)).count();
+        let are_many = slow > 0 && !evictions.has_room_for(slow, followers.len());
+        let should_wait =
+            are_many || is_short && !self.unlisted.is_empty() || plan.lost().is_some() && may_return;
         Ok((!should_wait).then_some(plan))
     }
 

@@ -97,6 +97,20 @@ fn an_evicted_host_is_called_back_when_commits_need_it_and_tried_again_later() {
 }
 
 #[test]
+fn of_five_hosts_only_one_is_evicted_for_listing_its_disk_slowly() {
+    for slow in [2, 3] {
+        let mut world = World::new(1, Setup::of(5));
+        world.machines[5 - slow..].iter_mut().for_each(|machine| machine.listing_delay = SECOND * 18 / 5);
+        world.boot_all();
+        world.run_for(28 * SECOND);
+        assert!(world.working().len() >= 4 && world.commits_within(2 * SECOND), "{slow}");
+        world.run_for(100 * SECOND);
+        assert!(world.promises.plans.iter().all(|plan| plan.evicted.len() <= 1), "{slow}");
+        assert!(world.promises.plans.len() < 10, "{slow}");
+    }
+}
+
+#[test]
 fn nobody_is_evicted_when_many_are_slow() {
     let mut world = under_way(Setup::of(5));
     for machine in &mut world.machines[..3] {
