@@ -30,6 +30,13 @@ pub(crate) fn holders_for(context: &Context, plan: &Plan, writer: HostId) -> Vec
     member.map_or(Vec::new(), |member| [&[writer][..], &member.replicas].concat())
 }
 
+/// Names the storing of these `files`, for a user who is kept waiting.
+pub(crate) fn describe(context: &Context, files: &str, holders: &[HostId]) -> String {
+    let names = Vec::from_iter(holders.iter().map(HostId::to_string));
+    let place = if names.is_empty() { "in --store".into() } else { format!("on {}", names.join(", ")) };
+    format!("{} to store {files} {place}", context.me)
+}
+
 /// Returns once the file is synced to the disks of these hosts, or with none, to the shared store.
 pub(crate) async fn replicate(context: &Context, file: &DataFile, holders: &[HostId]) -> Result<(), Failure> {
     let copy = async |holder: HostId| {
@@ -212,7 +219,9 @@ pub(crate) async fn repair(
         let copy = async |id| {
             replicate(context, &fetch(context, plan, id, holders, None).await?, &new_holders).await
         };
-        stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(REPAIRS).try_collect::<()>().await?;
+        let copies =
+            stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(REPAIRS).try_collect::<()>();
+        context.say_if_slow(describe(context, "files that lack copies", &new_holders), copies).await?;
     }
     Ok(())
 }

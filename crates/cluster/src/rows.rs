@@ -68,8 +68,9 @@ pub(crate) async fn write_log<M>(
         while let Some((rows, marker)) = to_store.recv().await {
             if let Some(packed) = pack(context, rows).await {
                 let piece = offload(move || DataFile::of_rows(log.next(), packed.into_vec())).await;
-                replication::replicate(context, &piece, &replication::holders_for(context, plan, context.me))
-                    .await?;
+                let holders = replication::holders_for(context, plan, context.me);
+                let what = replication::describe(context, "its rows", &holders);
+                context.say_if_slow(what, replication::replicate(context, &piece, &holders)).await?;
                 log.end += 1;
             }
             marker.into_iter().for_each(|(marker, last_rows)| pass_on(marker, log, last_rows));

@@ -30,6 +30,30 @@ fn finish_without_host_0(site: &mut Site) {
     site.finish();
 }
 
+/// A checkpoint is not begun on until the rows before it are stored.
+#[test]
+fn a_copy_of_rows_that_is_stuck_is_not_waited_for_in_silence() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::namespaces(3));
+    site.overrides.push("output.records=[\"messages\"]");
+    site.start_all();
+    // The firewall may come just after the rows have been copied, and is then tried again.
+    site.wait_until("the run says what it waits for", |site| {
+        site.await_commit();
+        let earlier = site.stderr().len();
+        site.wiring.drop_connections_to(2);
+        let has_told = site.wait_until("it says anything", |site| {
+            let said = &site.stderr()[earlier..];
+            let has_told = said.contains("to store its rows on");
+            (has_told || said.contains("recovering")).then_some(has_told)
+        });
+        site.wiring.heal();
+        has_told.then_some(())
+    });
+}
+
 #[test]
 fn a_leader_whose_firewall_drops_incoming_connections_is_replaced() {
     if !has_root() {
