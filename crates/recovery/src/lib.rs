@@ -35,6 +35,7 @@ mod slow_hosts;
 mod slowdown;
 mod store_lease;
 mod suspects;
+mod tenure;
 pub mod timeouts;
 mod view_change;
 mod waiting;
