@@ -15,7 +15,7 @@ use crate::folder::is_copy;
 use crate::removal::LOCK;
 use crate::{Error, Folder, Place, Seal, Settings, write_atomically};
 
-const FILE: &str = "etcd.json";
+pub(crate) const FILE: &str = "etcd.json";
 /// The pauses between the tries to read.
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 

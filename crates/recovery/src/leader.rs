@@ -20,6 +20,7 @@ use crate::parts::Assembly;
 use crate::reach::Answers;
 use crate::store_lease::StoreLease;
 use crate::suspects::Suspects;
+use crate::tenure::Tenure;
 use crate::view_change::ViewChange;
 use crate::waiting::WaitNotice;
 use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, Proposal, timeouts};
@@ -37,6 +38,7 @@ pub(crate) struct Leader {
     phase: Phase,
     pub etcd: Session,
     store_lease: StoreLease,
+    tenure: Tenure,
     policy: FailurePolicy,
     /// How the next epoch is to share the work, unless it is the first.
     sharing: Option<Arc<Sharing>>,
@@ -63,6 +65,7 @@ impl Leader {
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             etcd: Session::default(),
             store_lease: StoreLease::new(cx.out.unique()),
+            tenure: Tenure::default(),
             policy: FailurePolicy::new(cx.me.failure_counts.clone()),
             sharing: cx.me.plan.as_ref().map(|plan| plan.sharing.clone()),
             next_review: cx.now,
@@ -153,9 +156,7 @@ impl Leader {
             }
             (Input::StoreMarked(mark, marks), _) => self.store_lease.hear_answer(mark, marks, cx),
             (Input::Proposed(request, answer), _) => self.etcd.hear_answer(request, answer, cx),
-            (Input::EtcdMemberChecked(request, has_answered), _) => {
-                self.etcd.hear_checked(request, has_answered, cx)
-            }
+            (Input::EtcdMemberChecked(request, result), _) => self.etcd.hear_checked(request, result, cx),
             (Input::Reconfigured(request, answer), _) => self.etcd.hear_reconfigured(request, answer.ok()),
             _ => {}
         }
@@ -260,10 +261,12 @@ impl Leader {
     }
 
     fn start_epoch(&mut self, mut plan: Plan, cx: &mut Context) {
-        // If commits need the hosts that were too slow, they are admitted as soon as they have listed their disks.
+        // If commits need the hosts that were too slow, or they are many, they are admitted as soon as they have listed their
+        // disks.
         let can_commit = cx.config.can_commit(plan.members.iter().map(|member| member.host));
         for (&host, follower) in self.followers.iter().filter(|(host, _)| plan.member(**host).is_none()) {
-            if can_commit && follower.report.value().is_none() && !self.evictions.contains(host) {
+            let may_evict = can_commit && self.evictions.has_room_for(1, self.followers.len());
+            if may_evict && follower.report.value().is_none() && !self.evictions.contains(host) {
                 let offender = (host, follower.incarnation);
                 cx.out.announce(self.evictions.evict(offender, "its disk does not answer", cx.out.age));
             }
@@ -281,6 +284,7 @@ impl Leader {
                 }
             }
         }
+        plan.evicted = self.evictions.evicted();
         let uncontended = cx.config.host_count() - plan.contended_count();
         plan.sharing = self
             .sharing
@@ -307,10 +311,11 @@ impl Leader {
                 plan.working().count()
             ));
         }
+        let since = self.tenure.note_epoch(cx.now, &plan, &self.followers);
         let mut epoch = Epoch::new(cx.now, plan, cx.config);
         epoch.is_up_to_date &= self.etcd.has_former_hosts(&self.followers, cx.config);
         if let Some(end) = epoch.leases_end.as_mut().filter(|_| members < all) {
-            *end += cx.out.lease.until_last_line(cx.config);
+            *end = since + cx.out.lease.until_last_line(cx.config);
         }
         if !epoch.is_durable {
             let need = match cx.config.etcd {
@@ -461,7 +466,7 @@ impl Leader {
             cx.config.needs_etcd_lease() && !self.etcd.grants_lease(epoch.plan.epoch, cx);
         let granted = self.etcd.state.clone().filter(|state| state.epoch == epoch.plan.epoch);
         if let Some(state) = granted {
-            epoch.note_granted(&state, cx);
+            epoch.note_granted(&state, self.etcd.granted_since, cx);
             let (mine, others) = match state.commit {
                 Some(commit) if commit.checkpoint.epoch == epoch.plan.epoch => (Some(commit), Time::ZERO),
                 commit => (None, commit.map_or(Time::ZERO, |commit| commit.time())),
@@ -484,7 +489,8 @@ impl Leader {
                 self.change_view(false, cx);
                 return false;
             }
-            if !self.etcd.has_taken_over(&epoch.plan, &self.followers, cx) {
+            epoch.lacks_former_hosts = !self.etcd.has_taken_over(&epoch.plan, &self.followers, cx);
+            if epoch.lacks_former_hosts {
                 return false;
             }
             (epoch.is_up_to_date, epoch.floor) = (true, epoch.floor.max(floor));

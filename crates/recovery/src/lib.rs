@@ -35,6 +35,7 @@ mod slow_hosts;
 mod slowdown;
 mod store_lease;
 mod suspects;
+mod tenure;
 pub mod timeouts;
 mod view_change;
 mod waiting;
@@ -46,7 +47,7 @@ pub use etcd::{
     Ports, Predecessors, Proposal, RunState, Succession,
 };
 pub use failure_policy::Failure;
-pub use io::{Action, Input, Mark, Marks};
+pub use io::{Action, CheckResult, Input, Mark, Marks};
 pub use message::{Message, Stored};
 pub use node::Node;
 pub use plan::{Member, Origin, Plan};

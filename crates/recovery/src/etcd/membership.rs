@@ -5,6 +5,10 @@
 //! failure doubles the time that the next member on that host gets, so that slow members are not replaced for ever.
 //!
 //! A silent voter may still vote, or wake up. So it stays until another has joined in a place that is no worse.
+//! One whose process hangs does not vote, and leaves first, like one that has stopped. Its place is not held against it.
+//!
+//! If no successor can join in such a place, two *stand-ins* join elsewhere and the silent voter stays. Seven voters outlive
+//! the loss of two machines if it does not vote, and the loss of a rack if it does.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +26,8 @@ pub(crate) struct Membership {
     last_seen: BTreeMap<u64, Duration>,
     /// The hosts on which a voter has been silent, or a learner has failed.
     suspects: BTreeMap<HostId, Suspect>,
+    /// How many voters have hung on each host.
+    hangs: BTreeMap<HostId, u32>,
     learner: Option<EtcdMember>,
     /// The hosts whose learners have failed since one was last promoted. Every host may be slow to start one.
     failed_learners: BTreeSet<HostId>,
@@ -43,7 +49,11 @@ struct Dismissal {
     member: EtcdMember,
     was_learner: bool,
     has_stopped: bool,
+    has_hung: bool,
 }
+
+/// How many voters there are with stand-ins.
+const WITH_STAND_INS: usize = 7;
 
 fn doubled(wait: Duration, times: u32) -> Duration {
     wait * (1 << times.min(timeouts::ETCD_MOST_DOUBLINGS))
@@ -92,7 +102,7 @@ fn offers(members: &[EtcdMember], followers: &Followers) -> Vec<EtcdMember> {
 fn best_offer(
     offers: Vec<EtcdMember>,
     members: &[EtcdMember],
-    evictions: &Evictions,
+    is_unfit: impl Fn(HostId) -> bool,
     is_shunned: impl Fn(HostId) -> bool,
     config: &Config,
 ) -> Option<EtcdMember> {
@@ -104,10 +114,33 @@ fn best_offer(
             on_machine,
             is_shunned(offer.host),
             in_rack,
-            evictions.contains(offer.host),
+            is_unfit(offer.host),
             offer.host.index().abs_diff(ideal),
         )
     })
+}
+
+/// The next stand-in to join, if there are enough on machines of their own, in racks whose voters all answer, and if no
+/// rack would then have most voters.
+fn next_stand_in(
+    offers: &[EtcdMember],
+    etcd: &EtcdCluster,
+    health: &Health,
+    is_unfit: impl Fn(HostId) -> bool + Copy,
+    config: &Config,
+) -> Option<EtcdMember> {
+    let silent = etcd.voters.iter().filter(|voter| health.doubts(voter)).map(|voter| voter.host);
+    let mut voters = etcd.voters.clone();
+    while voters.len() < WITH_STAND_INS {
+        let is_apart = |offer: &EtcdMember| {
+            crowding(offer.host, silent.clone(), config).0 == 0
+                && crowding(offer.host, voters.iter().map(|voter| voter.host), config).1 == 0
+        };
+        let apart = offers.iter().copied().filter(is_apart).collect();
+        voters.push(best_offer(apart, &voters, is_unfit, |_| false, config)?);
+    }
+    let (_, is_exposed) = exposure(voters.iter().map(|voter| voter.host), config);
+    voters.get(etcd.voters.len()).copied().filter(|_| !is_exposed)
 }
 
 /// The members of a new etcd, if half of those that it should have are offered.
@@ -120,7 +153,7 @@ pub(super) fn first_members(followers: &Followers, config: &Config) -> Option<Ve
     let mut members = Vec::new();
     for _ in 0..wanted_size(config) {
         let offers = offers(&members, followers);
-        members.extend(best_offer(offers, &members, &Evictions::default(), is_latecomer, config));
+        members.extend(best_offer(offers, &members, |_| false, is_latecomer, config));
     }
     (members.len() * 2 >= wanted_size(config)).then_some(members)
 }
@@ -156,14 +189,16 @@ impl Membership {
             !is_running(member, followers)
         };
         let failed = etcd.members().filter(&mut has_failed).last();
-        let best = |offers: Vec<_>| best_offer(offers, &etcd.voters, evictions, |_| false, config);
+        let is_unfit = |host| evictions.contains(host) || self.hangs.contains_key(&host);
+        let best = |offers: Vec<_>| best_offer(offers, &etcd.voters, is_unfit, |_| false, config);
         let mut offers = offers(&etcd.voters, followers);
         let suspicion = |member: &EtcdMember| self.suspicion(member.host, etcd, config);
         let is_short = etcd.voters.len() < wanted_size(config);
         let hosts = || etcd.voters.iter().map(|voter| voter.host);
         let others = |voter: EtcdMember| hosts().filter(move |host| *host != voter.host);
         let is_silent = |voter: &EtcdMember| {
-            health.lateness(voter) >= doubled(timeouts::ETCD_MEMBER_SILENT, self.strikes(voter.host))
+            let failures = self.strikes(voter.host) + self.hangs.get(&voter.host).unwrap_or(&0);
+            health.lateness(voter) >= doubled(timeouts::ETCD_MEMBER_SILENT, failures)
         };
         if !is_short {
             offers.retain(|offer| self.suspects.get(&offer.host).is_none_or(|it| now >= it.shunned_until));
@@ -177,6 +212,27 @@ impl Membership {
         };
         // The offers that would fill a gap, or could take the place of a silent voter.
         let mut needed = Vec::from_iter(offers.iter().copied().filter(|it| is_short || can_succeed(it)));
+        // How bad a host's place would be, if it took that voter's.
+        let rank = |host, voter: &EtcdMember| {
+            let (in_rack, on_machine) = crowding(host, others(*voter), config);
+            (on_machine, in_rack, evictions.contains(host))
+        };
+        let most_dispensable = *etcd.voters.iter().max_by_key(|voter| {
+            let spread = Reverse(exposure(others(**voter), config));
+            (!is_running(voter, followers), spread, health.doubts(voter), rank(voter.host, voter))
+        })?;
+        let lacks_successor = match etcd.voters.len() {
+            5 => etcd.voters.iter().any(is_silent) && needed.iter().all(|it| suspicion(it) != (0, 0, 0)),
+            6 => etcd.voters.iter().any(|it| health.doubts(it)) && !health.doubts(&most_dispensable),
+            _ => false,
+        };
+        // Six voters may not outlive a rack, so the seventh is not tried again where a member has failed.
+        let untried = Vec::from_iter(offers.iter().copied().filter(|offer| self.strikes(offer.host) == 0));
+        let stand_in =
+            lacks_successor.then(|| next_stand_in(&untried, etcd, health, is_unfit, config)).flatten();
+        needed = stand_in.map_or(needed, |offer| vec![offer]);
+        let keeps_stand_ins = etcd.voters.len() >= WITH_STAND_INS && health.calm < timeouts::ETCD_STAND_INS;
+        let size = if keeps_stand_ins { WITH_STAND_INS } else { wanted_size(config) };
         let least_suspicion = needed.iter().map(suspicion).min();
         needed.retain(|offer| Some(suspicion(offer)) == least_suspicion);
         let is_overdue = |member: &&EtcdMember| {
@@ -186,10 +242,11 @@ impl Membership {
                 let can_spare =
                     (etcd.running_voters(followers).iter().filter(|it| !health.doubts(it)).count())
                         > etcd.voters.len() / 2;
-                // It leaves first only if no successor could join before that.
+                // One that may still vote leaves first only if no successor could join before that.
                 let has_no_spare_host = etcd.voters.len() <= wanted_size(config)
                     && followers.keys().all(|follower| hosts().any(|host| host == *follower));
-                return can_spare && (has_no_spare_host || self.lists_removed_voter) && is_silent(member);
+                let leaves_first = health.is_hung(member) || has_no_spare_host || self.lists_removed_voter;
+                return can_spare && leaves_first && is_silent(member);
             }
             let is_in_the_way = least_suspicion.is_some_and(|least| least < suspicion(member));
             let doublings = if is_in_the_way { 0 } else { strikes + self.failed_learners.len() as u32 };
@@ -200,35 +257,27 @@ impl Membership {
             next.voters.retain(|voter| *voter != member);
             let was_learner = next.learner.take_if(|learner| *learner == member).is_some();
             if failed.is_none() || was_learner && followers.contains_key(&member.host) {
-                self.dismissal = Some(Dismissal { member, was_learner, has_stopped: failed.is_some() });
+                let (has_stopped, has_hung) = (failed.is_some(), health.is_hung(&member));
+                self.dismissal = Some(Dismissal { member, was_learner, has_stopped, has_hung });
             }
         } else if let Some(learner) = next.learner.take() {
             next.voters.push(learner);
-        } else if is_short || etcd.voters.len() == wanted_size(config) && !needed.is_empty() {
+        } else if is_short || stand_in.is_some() || etcd.voters.len() == size && !needed.is_empty() {
             next.learner = Some(best(needed)?);
-        } else {
-            // How bad a host's place would be, if it took that voter's.
-            let rank = |host, voter: &EtcdMember| {
-                let (in_rack, on_machine) = crowding(host, others(*voter), config);
-                (on_machine, in_rack, evictions.contains(host))
-            };
-            if etcd.voters.len() > wanted_size(config) {
-                let &member = etcd.voters.iter().max_by_key(|voter| {
-                    let spread = Reverse(exposure(others(**voter), config));
-                    (!is_running(voter, followers), spread, health.doubts(voter), rank(voter.host, voter))
-                })?;
-                next.voters.retain(|voter| *voter != member);
-                if health.doubts(&member) && is_running(&member, followers) {
-                    self.dismissal = Some(Dismissal { member, was_learner: false, has_stopped: false });
-                }
-            } else {
-                // An offered member may be in a better place than one that runs, for example when a rack has come back.
-                // It joins before the other leaves, since it may never catch up.
-                let is_better = |offer: &EtcdMember| {
-                    etcd.voters.iter().any(|voter| rank(offer.host, voter) < rank(voter.host, voter))
-                };
-                next.learner = Some(best(offers).filter(is_better)?);
+        } else if etcd.voters.len() > size {
+            let member = most_dispensable;
+            next.voters.retain(|voter| *voter != member);
+            if health.doubts(&member) && is_running(&member, followers) {
+                let has_hung = health.is_hung(&member);
+                self.dismissal = Some(Dismissal { member, was_learner: false, has_stopped: false, has_hung });
             }
+        } else {
+            // An offered member may be in a better place than one that runs, for example when a rack has come back.
+            // It joins before the other leaves, since it may never catch up.
+            let is_better = |offer: &EtcdMember| {
+                etcd.voters.iter().any(|voter| rank(offer.host, voter) < rank(voter.host, voter))
+            };
+            next.learner = Some(best(offers).filter(is_better)?);
         }
         Some(next)
     }
@@ -240,12 +289,17 @@ impl Membership {
         }
         self.dismissal.take_if(|it| etcd.voters.contains(&it.member) && !health.doubts(&it.member));
         let done = self.dismissal.take_if(|it| etcd.members().all(|member| *member != it.member));
-        let Some(Dismissal { member: EtcdMember { host, .. }, was_learner, has_stopped }) = done else {
+        let Some(Dismissal { member: EtcdMember { host, .. }, was_learner, has_stopped, has_hung }) = done
+        else {
             return;
         };
-        let suspect = self.suspects.entry(host).or_default();
-        suspect.shunned_until = cx.now + doubled(timeouts::ETCD_HOST_SHUNNED, suspect.strikes);
-        suspect.strikes += 1;
+        if has_hung {
+            *self.hangs.entry(host).or_default() += 1;
+        } else {
+            let suspect = self.suspects.entry(host).or_default();
+            suspect.shunned_until = cx.now + doubled(timeouts::ETCD_HOST_SHUNNED, suspect.strikes);
+            suspect.strikes += 1;
+        }
         self.failed_learners.extend(was_learner.then_some(host));
         // The host of one that has stopped says why.
         if !has_stopped {

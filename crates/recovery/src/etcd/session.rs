@@ -11,7 +11,7 @@ use super::{Membership, Term, former_hosts, founding};
 use crate::context::Context;
 use crate::eviction::Evictions;
 use crate::followers::Followers;
-use crate::{Action, Config, EtcdCluster, EtcdMode, Plan, Proposal, RunState, timeouts};
+use crate::{Action, CheckResult, Config, EtcdCluster, EtcdMode, Plan, Proposal, RunState, timeouts};
 
 /// A leader is to blame once this many of its requests have failed after another host's has succeeded.
 const LONE_FAILURES: u32 = 3;
@@ -33,6 +33,8 @@ pub(crate) struct Session {
     pub state: Option<RunState>,
     /// When the lease of that answer ends, by the real clock.
     lease_end: Duration,
+    /// Since when it has granted no epochs but this leader's.
+    pub granted_since: Option<Duration>,
     pub outage: Option<Outage>,
     membership: Membership,
     health: Health,
@@ -190,6 +192,11 @@ impl Session {
                 self.lease_end = clock + allowance + timeouts::ETCD_LEASE;
                 // The leader of another start may have the same index.
                 let is_shut_out = Some(state.epoch) != self.started;
+                let is_next = |last: &RunState| {
+                    state.number.checked_sub(last.number) == Some((state.epoch != last.epoch).into())
+                };
+                let unbroken = self.granted_since.filter(|_| self.state.as_ref().is_some_and(is_next));
+                self.granted_since = (!is_shut_out).then(|| unbroken.unwrap_or(cx.now));
                 (self.state, self.given_up) = (Some(state), 0);
                 if self.outage.take().is_some_and(|outage| outage.reported.is_some()) {
                     cx.out.notice("etcd answers again".into());
@@ -264,8 +271,8 @@ impl Session {
         }
     }
 
-    pub fn hear_checked(&mut self, request: u64, has_answered: bool, cx: &Context) {
-        self.health.hear(request, has_answered, cx);
+    pub fn hear_checked(&mut self, request: u64, result: CheckResult, cx: &Context) {
+        self.health.hear(request, result, cx);
     }
 
     pub fn hear_reconfigured(&mut self, request: u64, has_all_voters: Option<bool>) {

@@ -1,10 +1,12 @@
 //! Hosts started by hand, whose processes are killed or paused.
 
+use std::process::{Command, Stdio};
+
 use rustix::process::Signal;
 
 use crate::files::{checkpoint_files_in, files_in, records_in};
 use crate::floors::assert_commits_wait;
-use crate::site::{Site, signal};
+use crate::site::{Site, has_root, signal};
 use crate::wiring::Wiring;
 
 #[test]
@@ -133,6 +135,69 @@ fn a_host_with_another_scenario_takes_no_part_and_says_why() {
     );
     site.kill(2);
     site.finish();
+}
+
+/// This debugger never collects the worker's death either.
+#[test]
+fn a_lone_host_replaces_a_worker_that_a_debugger_has_stopped() {
+    const ATTACH: &str =
+        "import ctypes, sys; ctypes.CDLL(None).ptrace(16, int(sys.argv[1]), 0, 0); sys.stdin.read()";
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(1));
+    site.run(&["--workers", "2"]);
+    site.await_commit();
+    let (mut debugger, worker) = (Command::new("python3"), site.roster()["workers"][1]["pid"].to_string());
+    let mut debugger = debugger.args(["-c", ATTACH, &worker]).stdin(Stdio::piped()).spawn().unwrap();
+    let words = format!("its worker with pid {worker} is stopped");
+    site.wait_until("the worker is named", |site| site.stderr().contains(&words).then_some(()));
+    (0..2).for_each(|_| site.await_commit());
+    debugger.wait().unwrap();
+    site.finish();
+}
+
+#[test]
+fn a_host_that_starts_again_waits_for_the_name_server() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    let lines = format!("{}\n{}\nlocalhost\n", site.wiring.address(0), site.wiring.address(1));
+    std::fs::write(site.path("hosts"), lines).unwrap();
+    site.start_all();
+    site.kill(2);
+    // The host alone sees these files in `/etc`. Nothing answers at that name server's address.
+    let mut script = String::new();
+    for (name, text) in
+        [("hosts", ""), ("resolv.conf", "nameserver 127.0.9.54"), ("nsswitch.conf", "hosts: files dns")]
+    {
+        let file = site.path(&format!("etc-{name}"));
+        std::fs::write(&file, format!("{text}\n")).unwrap();
+        script += &format!("mount --bind {} /etc/{name}; ", file.display());
+    }
+    let (host, mut command) = (site.host_command(2), Command::new("unshare"));
+    command
+        .args(["-m", "sh", "-c", &(script + r#"exec "$@""#), "-"])
+        .arg(host.get_program())
+        .args(host.get_args());
+    site.spawn(command, site.disk(2));
+    site.wait_until("it says why it waits", |site| {
+        site.stderr().contains("waiting for the name server").then_some(())
+    });
+    std::fs::write(site.path("etc-hosts"), std::fs::read("/etc/hosts").unwrap()).unwrap();
+    (0..2).for_each(|_| site.await_commit());
+    site.finish();
+}
+
+/// It would count as two machines, so that a commit might have too few copies.
+#[test]
+fn a_machine_that_is_listed_under_two_names_is_refused() {
+    let mut site = Site::new(Wiring::loopback(3));
+    std::fs::write(site.path("hosts"), "192.0.2.1\n192.0.2.2\n192.0.513:9000\n").unwrap();
+    site.start(1);
+    assert_eq!(site.await_exit(1), Some(2));
+    assert!(site.stderr().contains("192.0.513"), "{}", site.stderr());
 }
 
 #[test]
