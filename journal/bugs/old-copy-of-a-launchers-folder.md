@@ -19,5 +19,5 @@ it prints no `commit` line until every listed machine has come or lost its line,
 **What no program can mend.** A folder that goes back in time and keeps its very files, as when a disk is rolled back to a snapshot. It and the listed machine are then byte for byte those of a run
 that never went further, and whose other machines are dead. `floors::a_commit_outlives_an_old_record_and_a_hosts_file_that_drops_its_machines` is expected to fail.
 
-**Checked independently.** Two rarer restores still left a valid seal: `rsync -u`, which skips the newer file, and the contents of a backup of hard links. So the seal now names the last record, and a superseded one is emptied.
+**Checked independently.** Two rarer restores still left a valid seal: `rsync -u`, which skips the newer file, and the contents of a backup of hard links. So the seal now names the last record, and a superseded one [loses its stamp](hard-linked-copy-changes.md).
 And a launcher whose disk was full could no longer attach, since it wrote the seal at each start. It now does so only if there is none.

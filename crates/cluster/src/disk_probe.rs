@@ -3,6 +3,7 @@
 //! A run waits for disks in many places, and some of those waits are rightly long. One probe covers them all.
 
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -46,6 +47,10 @@ pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
 
 fn sync_a_byte(path: &Path) -> io::Result<()> {
     let mut file = own::overwrite(path)?;
+    // A backup of hard links is left as it is.
+    if file.metadata()?.nlink() > 1 {
+        file = own::create(path)?;
+    }
     file.write_all(b"\n")?;
     file.sync_data()
 }

@@ -28,13 +28,14 @@ use warpsim_runtime::{Job, start_threads};
 use warpsim_store::{Lock, Store, entries_of, is_absent, own};
 use warpsim_transport::Hosts;
 
+use crate::log_file::LogFile;
 use crate::removal::{INODE, LOCK};
 use crate::{Completion, Error, Place, Tenancy, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
 const PEERS: &str = "peers";
-const LOG: &str = "log";
+pub(crate) const LOG: &str = "log";
 const COMPLETION: &str = "completion";
 pub(crate) const ETCD_DATA: &str = "etcd";
 /// How far below a host's folder the folders of its checkpoints are.
@@ -141,7 +142,7 @@ impl Folder {
 
     /// Sends this process's log to the folder until the guard is dropped. A disk that hangs only loses lines.
     pub(crate) fn start_log(&self) -> Option<impl Drop + use<>> {
-        let file = own::append(&self.path.join(LOG)).ok()?;
+        let file = LogFile::open(&self.path).ok()?;
         let start = || Ok(NonBlockingBuilder::default().buffered_lines_limit(1024).finish(file.try_clone()?));
         let (writer, guard) = start_threads(1, start).ok()?;
         // Any crate in the build can turn colours on, and a file should have none.

@@ -21,6 +21,7 @@ mod hangs;
 mod host;
 mod job_hash;
 mod keepers;
+mod log_file;
 mod manifest;
 mod memory;
 mod outcome;

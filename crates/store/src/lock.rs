@@ -4,9 +4,10 @@
 //! share. A reader's lock can still be in the way. Then the next file is used, `NAME.1` and so on, which is new and closed to
 //! others. So whoever gets a lock also looks for a writer in all the other files.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use nix::errno::Errno;
@@ -21,6 +22,9 @@ const TO_THE_END: off_t = 0;
 /// `EACCES` may mean that another process was in the way. If none is seen for more files than this, it is the system that
 /// refuses every lock, as AppArmor may.
 const MOST_UNEXPLAINED: u32 = 8;
+
+/// A file that seems to have been replaced this often in a row is on a file system whose inode numbers mean nothing.
+const TRIES: u32 = 4;
 
 /// A lock, which lasts until it is dropped.
 pub struct Lock {
@@ -49,7 +53,20 @@ fn numbered(path: &Path, number: u32) -> PathBuf {
 
 impl Lock {
     /// Takes the lock at this path, unless it is held. A shared one is held only against those who want it `exclusive`.
+    ///
+    /// A copy of hard links has the very file, so its lock would be this one too. Whoever finds such a file idle puts a new
+    /// one in its place.
     pub fn try_take(path: &Path, exclusive: bool) -> io::Result<Option<Self>> {
+        if fs::symlink_metadata(path).is_ok_and(|found| found.nlink() > 1)
+            && let Ok(Some(idle)) = Self::try_take_as_it_is(path, true, TRIES)
+            && idle.is_enforced
+        {
+            _ = fs::remove_file(path);
+        }
+        Self::try_take_as_it_is(path, exclusive, TRIES)
+    }
+
+    fn try_take_as_it_is(path: &Path, exclusive: bool, tries: u32) -> io::Result<Option<Self>> {
         // Sharers keep off the first byte, so a lock on that is an exclusive one.
         let own_byte = (RandomState::new().hash_one(()) >> 2) as off_t + 1;
         let (wanted, rivals) = match exclusive {
@@ -79,6 +96,10 @@ impl Lock {
                 Err(_) => return Ok(Some(Self { _file: file, is_enforced: false })),
             }
         };
+        // Another process may have replaced it since it was opened.
+        if tries > 1 && own::has_lost_name(&file, &numbered(path, number)) {
+            return Self::try_take_as_it_is(path, exclusive, tries - 1);
+        }
         for other in (0..).filter(|&other| other != number) {
             let Some(other) = unless_absent(own::open(&numbered(path, other)))? else { break };
             if obstacle(&other, rivals)? == libc::F_WRLCK {
@@ -99,6 +120,18 @@ impl Lock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_copy_of_hard_links_has_a_lock_of_its_own_and_lets_no_rival_in() {
+        let folder = tempfile::tempdir().unwrap();
+        let [original, copy, later] = ["original", "copy", "later"].map(|name| folder.path().join(name));
+        let take = |path, exclusive| Lock::try_take(path, exclusive).unwrap();
+        drop(take(&original, true));
+        fs::hard_link(&original, &copy).unwrap();
+        let _both = [&original, &copy].map(|path| take(path, true).unwrap());
+        fs::hard_link(&original, later).unwrap();
+        assert!([false, true].iter().all(|&exclusive| take(&original, exclusive).is_none()));
+    }
 
     #[test]
     fn a_readers_lock_keeps_nobody_out_and_lets_no_rival_in_when_it_goes() {

@@ -161,6 +161,14 @@ pub fn append(path: &Path) -> io::Result<File> {
     open_with(path, OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND, 0o666)
 }
 
+/// Whether this path is seen to lead to no file, or to another than this one.
+pub fn has_lost_name(file: &File, path: &Path) -> bool {
+    match (file.metadata(), crate::unless_absent(fs::symlink_metadata(path))) {
+        (Ok(open), Ok(named)) => named.is_none_or(|named| named.ino() != open.ino()),
+        _ => false,
+    }
+}
+
 /// Opens a file that is there to be locked. Whoever can read a file can get in the way of its lock, so only its owner may.
 pub(crate) fn lock_file(path: &Path) -> io::Result<File> {
     // A finished run may be on a disk that can only be read.

@@ -4,6 +4,7 @@
 //! published to the promises. No test measures time: they wait for what the run says. How soon commits must come is
 //! tested in the recovery protocol's simulation, where time is exact.
 
+mod backups;
 mod crashes;
 #[path = "../deadline/mod.rs"]
 mod deadline;
