@@ -154,8 +154,7 @@ pub(crate) fn supervise(
         if !has_peers || writes_partial_result(me, led_last_commit, checkpoint, folder, &settings)? {
             let parts = (Parts::default(), has_peers && settings.store.is_none());
             partial::publish_checkpoint(checkpoint, parts, &settings, &*scenario.simulation, display)?;
-        } else if Folder::all(&settings.out).is_ok_and(|all| all.iter().all(|(host, _)| *host == me)) {
-            // In a folder that is shared, another host may be writing the new one.
+        } else {
             partial::withdraw_if_earlier(&settings.out, checkpoint.time)?;
         }
     }

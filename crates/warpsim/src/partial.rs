@@ -4,17 +4,17 @@
 //! files is boiled down to a small [`Part`] by whoever can read it, and the parts are then added up.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::path::Path;
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_catalog::CheckpointId;
-use warpsim_cluster::{Publication, Settings};
+use warpsim_cluster::{Publication, Settings, draft_of, is_written};
 use warpsim_model::Time;
 use warpsim_model::kernel::Rows;
 use warpsim_runtime::{Conclusion, Simulation, Verdict};
-use warpsim_store::{DataFile, FileId};
+use warpsim_store::{DataFile, FileId, is_absent, unless_absent};
 
 use crate::directory::{self, JOB, PARTIAL};
 use crate::display::Display;
@@ -124,7 +124,7 @@ pub(crate) fn publish(
 ) -> Result<(), Failure> {
     match conclusion {
         Ok(conclusion) => {
-            directory::publish_after(&[JOB], out, PARTIAL, json(&conclusion, until))?;
+            write(out, &json(&conclusion, until))?;
             display.partial_result(&conclusion.summary.text, &out.join(PARTIAL));
         }
         Err(why) => {
@@ -142,13 +142,39 @@ pub(crate) fn withdraw_if_over(out: &Path) {
     }
 }
 
-/// Removes a `partial.json` that is of a time before `until`, so that it is not taken for that time's.
-pub(crate) fn withdraw_if_earlier(out: &Path, until: Time) -> Result<(), Failure> {
-    let partial: serde_json::Value = directory::read_json(&out.join(PARTIAL)).unwrap_or_default();
-    match partial["until_ps"].as_u64() {
-        Some(time) if Time(time) < until => publish::withdraw(out, &[PARTIAL]),
-        _ => Ok(()),
+/// Writes the file so that no host which has seen an earlier one can still [take it away](withdraw_if_earlier).
+fn write(out: &Path, text: &str) -> Result<(), Failure> {
+    directory::publish_after(&[JOB], out, PARTIAL, text)?;
+    directory::remove_draft_folders(out, PARTIAL);
+    if is_absent(&out.join(PARTIAL)) && !is_absent(&out.join(JOB)) && !Publication::is_in(out) {
+        directory::publish_after(&[JOB], out, PARTIAL, text)?;
     }
+    Ok(())
+}
+
+/// Removes a `partial.json` that is of a time before `until`, so that it is not taken for that time's.
+///
+/// A host that shares the folder may replace it between the look and the removal. So the file is moved into a bin that was
+/// made before the look, and that host [removes all bins](write) before it makes sure that its file is there.
+pub(crate) fn withdraw_if_earlier(out: &Path, until: Time) -> Result<(), Failure> {
+    let is_earlier = || {
+        let partial: serde_json::Value = directory::read_json(&out.join(PARTIAL)).unwrap_or_default();
+        partial["until_ps"].as_u64().is_some_and(|time| Time(time) < until)
+    };
+    if !is_earlier() {
+        return Ok(());
+    }
+    let (file, bin) = (out.join(PARTIAL), draft_of(out, PARTIAL));
+    let withdraw = || {
+        fs::create_dir(&bin)?;
+        if is_earlier() && is_written(out, PARTIAL)? {
+            unless_absent(fs::rename(&file, bin.join(PARTIAL)))?;
+        }
+        io::Result::Ok(())
+    };
+    let withdrawn = withdraw();
+    _ = fs::remove_dir_all(&bin);
+    withdrawn.while_(format_args!("removing {}", file.display()))
 }
 
 /// The text of `partial.json`.
@@ -156,4 +182,24 @@ pub(crate) fn json(conclusion: &Conclusion, until: Time) -> String {
     let mut result = publish::result_value(conclusion);
     result["until_ps"] = until.0.into();
     directory::pretty(&result)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_that_was_paused_as_it_withdrew_an_earlier_partial_result_cannot_take_the_new_one() {
+        let out = tempfile::tempdir().unwrap();
+        let (out, job) = (out.path(), r#"{"model": "a", "version": 1, "scenario": "", "files": {}}"#);
+        fs::write(out.join(JOB), job).unwrap();
+        let bin = draft_of(out, PARTIAL);
+        fs::create_dir(&bin).unwrap();
+        write(out, r#"{"until_ps": 2}"#).unwrap();
+        assert!(fs::rename(out.join(PARTIAL), bin.join(PARTIAL)).is_err());
+        for (until, stays) in [(2, true), (3, false)] {
+            withdraw_if_earlier(out, Time(until)).unwrap();
+            assert_eq!(out.join(PARTIAL).exists(), stays);
+        }
+    }
 }

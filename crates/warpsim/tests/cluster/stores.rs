@@ -378,6 +378,26 @@ fn a_host_that_writes_no_partial_result_does_not_keep_an_earlier_one() {
     }
 }
 
+/// With a store, at most two hosts write it, so one of the three folders gets none.
+#[test]
+fn nor_do_hosts_that_share_a_folder() {
+    let mut site = Site::new(Wiring::loopback(6));
+    for machine in 0..3 {
+        run(&mut site, machine, "run --sequential --until 10us");
+        fs::remove_dir_all(site.disk(machine).join("hosts")).unwrap();
+    }
+    site.flags = format!("--store {} --until 400us", site.path("store").display());
+    site.skip_lines();
+    (0..6).for_each(|host| site.spawn(site.host_command(host), site.disk(host / 2)));
+    site.await_commit();
+    site.unleash();
+    (0..6).for_each(|host| assert_eq!(site.await_exit(host / 2), Some(0)));
+    assert_eq!(partial_time(&site, 0), 400);
+    for machine in (1..3).filter(|&machine| site.disk(machine).join("partial.json").exists()) {
+        assert_eq!(partial_time(&site, machine), 400);
+    }
+}
+
 #[test]
 fn a_launcher_that_is_stopped_as_it_waits_for_the_partial_result_names_its_commit() {
     let mut site = Site::new(Wiring::loopback(2));
