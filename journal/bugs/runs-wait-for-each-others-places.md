@@ -31,4 +31,7 @@ With the old set-up all of 12 trials finished, in 12 to 48 s at a load of severa
 
 **Checked independently.** Those mends held. Three more things came of that test, and are mended without tests of their own: a host could still panic for want of the thread that runs its etcd member (5 to 8 of 45 hosts);
 a wrapper's own `fcntl` lock was lost with the copies; and four launchers of local hosts took twice as long with the longer patience, which now applies only where peers are elsewhere.
-Of two sweeps under a tight limit one now often leaves with status 1, where both used to finish in the end. If all machines are short, a host that has given way can miss the end of its run, and exits with 1 as a latecomer does.
+Of two sweeps under a tight limit one now often leaves with status 1, where both used to finish in the end.
+
+**A host that had given way could miss the end of its run**, and then exited with status 1 as a latecomer does. It now notes on its disk that it has joined, so if it finds no majority it goes on alone after 30 s, and computes the result itself.
+Test: `a_host_that_has_given_way_gets_the_result_though_the_others_have_left`, which takes over a minute. The cost is that such a host works alone even if it never could have reached the others. Alone it can't commit, so at `--until` it still fails, as any host does that returns too late.

@@ -8,7 +8,8 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
-use warpsim_runtime::{Simulation, start_threads};
+use warpsim_runtime::{Simulation, has_given_way, start_threads};
+use warpsim_store::held;
 
 use crate::context::{ConfirmClaim, Context, Event, THREADS};
 use crate::epoch_task::EpochTask;
@@ -142,6 +143,10 @@ impl Host {
         let notify =
             |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)), None);
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
+        // The others may have finished while it made room for other runs. It then goes on alone, like one that has worked.
+        if listener.is_some() && has_given_way() {
+            _ = tokio::runtime::Handle::current().block_on(disk.note_joining());
+        }
         let lone_etcd =
             (listener.is_none() && !settings.etcd.is_empty()).then(|| Etcd::of_site(settings)).transpose()?;
         let etcd = listener.as_ref().map(|listener| &listener.etcd).or(lone_etcd.as_ref());

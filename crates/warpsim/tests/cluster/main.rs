@@ -16,6 +16,7 @@ mod failing_calls;
 mod files;
 mod first_checkpoint;
 mod floors;
+mod giving_way;
 mod handing_on;
 mod hung_files;
 mod keepers;
