@@ -108,7 +108,7 @@ fn serve(
     }
     let settings = claim.localise(settings);
     if settings.can_be_overtaken() {
-        launchers.replay_no_commit();
+        launchers.allow_for_overtaking();
     }
     let out = settings.out.clone();
     let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;

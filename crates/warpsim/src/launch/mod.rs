@@ -6,7 +6,7 @@
 //!
 //! | side | modules |
 //! | --- | --- |
-//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `shutdown`, `download`, `outage`, `waits`, `recorder` |
+//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `shutdown`, `download`, `outage`, `waits`, `recorder`, `backlog`, `link_lag` |
 //! | the host | `host_side`, `subscribers`, `control_socket`, `grace_period` |
 //! | both | `protocol` |
 
@@ -17,6 +17,7 @@ mod failures;
 mod fleet;
 mod grace_period;
 mod host_side;
+mod link_lag;
 mod outage;
 mod process;
 mod protocol;
@@ -414,7 +415,7 @@ impl<'a> Launcher<'a> {
             held::confirm(self.out).map_err(Error::of_lost_folder)?;
         }
         // Another start may have passed that commit since. The hosts are started again, and find out.
-        if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit)) && self.is_catching_up() {
+        if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit)) && self.may_be_old(host) {
             return Ok(None);
         }
         let supervisor = &mut self.supervisors[host.index()];
@@ -478,7 +479,7 @@ impl<'a> Launcher<'a> {
         }
         let has_time =
             matches!(status, Status::Announcement(Announcement::Commit(_) | Announcement::Resumed(_)));
-        let is_old = has_time && self.is_catching_up();
+        let is_old = has_time && self.may_be_old(host);
         if is_old || self.is_outdated(source, &status) || self.preemption.withholds(&status) {
             return;
         }
@@ -506,6 +507,11 @@ impl<'a> Launcher<'a> {
 
     fn is_catching_up(&mut self) -> bool {
         self.backlog.as_mut().is_some_and(Backlog::look)
+    }
+
+    /// Whether what a host has just said may have been held up, here or on its way.
+    fn may_be_old(&mut self, host: HostId) -> bool {
+        self.is_catching_up() || self.supervisors[host.index()].is_behind()
     }
 
     /// Whether a status is behind what has been shown, or comes from a minority while a quorum is at work.

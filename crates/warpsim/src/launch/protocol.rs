@@ -70,6 +70,8 @@ pub(super) enum HostMessage {
     Text(String),
     /// How the host has ended. This is its last message.
     Finished(Result<Ending, Error>),
+    /// The host's own clock, as it queued the next message. It shows whether the link has held that up.
+    Clock(Duration),
 }
 
 pub(super) fn encode(value: &impl Serialize) -> String {

@@ -57,8 +57,9 @@ struct State {
     queues: Vec<(mpsc::Sender<Output>, JoinHandle<()>)>,
     /// What a new subscriber gets first: a heartbeat, the epoch's processes, and the commit that it last made or resumed from.
     replay: [Option<Arc<str>>; 3],
-    /// Whether that commit is left out, since another start of the run may have passed it by then.
-    withholds_commit: bool,
+    /// Since when it is known that another start of the run may overtake this one. That commit is then left out, and messages
+    /// come with a [`HostMessage::Clock`] that counts from this.
+    overtakable_since: Option<Instant>,
 }
 
 impl Subscribers {
@@ -66,9 +67,9 @@ impl Subscribers {
         self.state.lock().expect("nothing panics with the lock")
     }
 
-    /// Has new subscribers wait for the next commit.
-    pub fn replay_no_commit(&self) {
-        self.state().withholds_commit = true;
+    /// Has new subscribers wait for the next commit, and lets all tell how old a message is.
+    pub fn allow_for_overtaking(&self) {
+        self.state().overtakable_since = Some(Instant::now());
     }
 
     pub fn add(&self, mut output: impl Write + Send + 'static) {
@@ -99,12 +100,17 @@ impl Subscribers {
     pub fn broadcast(&self, message: &HostMessage) {
         let line: Arc<str> = protocol::encode(message).into();
         let mut state = self.state();
-        state.queues.retain(|(lines, _)| lines.send(Output::Line(line.clone())).is_ok());
+        let clock =
+            state.overtakable_since.map(|since| protocol::encode(&HostMessage::Clock(since.elapsed())));
+        let sent = clock.map_or(line.clone(), |clock| (clock + &line).into());
+        state.queues.retain(|(lines, _)| lines.send(Output::Line(sent.clone())).is_ok());
         let place = match message {
             HostMessage::Heartbeat => HEARTBEAT,
             HostMessage::Status(StatusEvent { status: Status::Announcement(announcement), .. }) => {
                 match announcement {
-                    Announcement::Resumed(_) | Announcement::Commit(_) if state.withholds_commit => {
+                    Announcement::Resumed(_) | Announcement::Commit(_)
+                        if state.overtakable_since.is_some() =>
+                    {
                         return state.replay[LAST_COMMIT] = None;
                     }
                     Announcement::Started { .. } => PROCESSES,
@@ -172,7 +178,7 @@ mod tests {
     #[test]
     fn and_of_no_commit_that_another_start_may_have_passed() {
         let subscribers = Subscribers::default();
-        subscribers.replay_no_commit();
+        subscribers.allow_for_overtaking();
         for status in [started(100), resumed(100), commit(200)] {
             subscribers.broadcast_status(event(status), Path::new(""));
             assert_eq!(subscribers.state().replay.iter().flatten().count(), 1);

@@ -14,6 +14,7 @@ use warpsim_runtime::{
 };
 
 use super::failures::{Failures, WELL_AFTER};
+use super::link_lag::LinkLag;
 use super::process::{Process, ProcessEvent};
 use super::protocol::{CHECKPOINT_REQUEST, HostMessage, STOP_REQUEST};
 use crate::claim::Claim;
@@ -75,6 +76,8 @@ struct ProcessState {
     is_killed: bool,
     /// The signal that the host has received, and when it said so.
     stop_signal: Option<(StopSignal, Instant)>,
+    /// Only hosts that another start of the run can overtake send their clocks.
+    link: Option<LinkLag>,
 }
 
 impl Supervisor {
@@ -140,12 +143,21 @@ impl Supervisor {
                 self.state.stop_signal = Some((*signal, Instant::now()))
             }
             ProcessEvent::Message(HostMessage::Finished(_)) => self.state.has_finished = true,
+            ProcessEvent::Message(HostMessage::Clock(clock)) => {
+                let now = Instant::now();
+                self.state.link.get_or_insert_with(|| LinkLag::new(*clock, now)).note_clock(*clock, now)
+            }
             _ => {}
         }
         if self.state.is_connected {
             self.may_be_at_work = !self.state.has_finished;
             self.last_heard = Some(Instant::now());
         }
+    }
+
+    /// Whether the message that has just come may have been held up in the link.
+    pub fn is_behind(&self) -> bool {
+        self.state.link.as_ref().is_some_and(|link| link.is_behind(Instant::now()))
     }
 
     pub fn advance(&mut self, elapsed: Duration) {

@@ -204,9 +204,8 @@ fn nor_its_last_if_the_run_has_since_been_taken_past_its_until() {
     }
 }
 
-fn wake_a_launcher(signals: &[Signal]) {
-    let mut site = with_store(1);
-    start_and_pause(&mut site, "run --workers 1 --hosts 1");
+/// Waits until the hosts have handed on several commits, and returns the time of the last.
+fn await_marks(site: &mut Site) -> Option<u64> {
     let marked = |site: &Site| {
         let marks = files_in(&site.path("store"))
             .into_iter()
@@ -217,6 +216,56 @@ fn wake_a_launcher(signals: &[Signal]) {
     for _ in 0..5 {
         old = site.wait_until("the hosts commit", |site| Some(marked(site)).filter(|&latest| latest > old));
     }
+    old
+}
+
+/// Has a launcher's link hold back what its host says while the run is started again, and returns the commits that the
+/// launcher then prints below that start's. The link stalls at once, unless it `has_worked`.
+fn commits_after_a_stall(has_worked: bool) -> Vec<u64> {
+    let mut site = with_store(1);
+    let script = r#""$@" | while read -r line; do
+        while [ -e stall ]; do touch stalled; sleep 0.1; done; printf '%s\n' "$line"; done"#;
+    fs::write(site.path("ssh"), script).unwrap();
+    let stall = |site: &Site| fs::write(site.path("stall"), "").unwrap();
+    if !has_worked {
+        stall(&site);
+    }
+    let mut launcher = Command::new(WARPSIM);
+    launcher.args(["run", SCENARIO, "--workers", "1", "--run-name", "one"]);
+    launcher.args(["--hosts", "hosts", "--launch", "sh ssh"]).current_dir(site.path(""));
+    site.spawn(launcher, site.disk(0));
+    if has_worked {
+        site.await_commit();
+        stall(&site);
+    }
+    site.wait_until("the link stalls", |site| site.path("stalled").exists().then_some(()));
+    let later = await_marks(&mut site).unwrap() / MICROSECOND + 300;
+    // It is refused if the first start gets past that time before it, and then the store has a later commit all the same.
+    site.is_paced = false;
+    run_program(&mut site, WARPSIM.as_ref(), 1, &format!("run --workers 1 --run-name one --until {later}us"));
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let printed = times(&site, 0, "commit").len();
+    fs::remove_file(site.path("stall")).unwrap();
+    site.await_line("commit", |line| line["time_ps"].as_u64() > Some(later * MICROSECOND));
+    times(&site, 0, "commit").split_off(printed).into_iter().filter(|&time| time < later).collect()
+}
+
+#[test]
+fn nor_does_one_whose_link_has_stalled() {
+    assert_eq!(commits_after_a_stall(true), [0; 0]);
+}
+
+/// This is still open. Such a link looks like a slow login.
+#[test]
+#[should_panic(expected = "it printed late lines")]
+fn a_link_that_stalls_before_its_first_line_brings_no_late_commits() {
+    assert!(commits_after_a_stall(false).is_empty(), "it printed late lines");
+}
+
+fn wake_a_launcher(signals: &[Signal]) {
+    let mut site = with_store(1);
+    start_and_pause(&mut site, "run --workers 1 --hosts 1");
+    let old = await_marks(&mut site);
     std::thread::sleep(std::time::Duration::from_secs(3));
     let printed = times(&site, 0, "commit").len();
     signals.iter().for_each(|&how| signal(&site.pid(0), how));
