@@ -17,4 +17,4 @@ Now a launcher follows the name before it looks, and so does a sweep before it c
 
 **Cost.** A run whose `--out` is relative and has `..` stops with "was moved" if that name comes to lead elsewhere; it used to take that for a lost disk. A run whose `--out` is a link to a folder that is then removed fails at its next checkpoint, and not only when it publishes.
 `--store` and the hosts that `--launch` starts still go by the full path that they were given at the start, and take a rename for a wipe.
-A notice that a launcher relays from a host may show a held folder by its path in `/proc`.
+A notice that a launcher relayed could show a held folder by its path in `/proc`, which is [mended](notices-name-proc.md).

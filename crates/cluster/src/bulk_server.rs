@@ -9,7 +9,7 @@ use warpsim_store::DataFile;
 use warpsim_transport::Link;
 
 use crate::bulk::Request;
-use crate::context::{Context, Event, offload};
+use crate::context::{Context, Event, named, offload};
 use crate::{hangs, record_transfer, replication, transfer};
 
 pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -> io::Result<()> {
@@ -27,7 +27,7 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
                     Ok(read) => read.map_err(|error| Failure::Transient(error.to_string())),
                     Err(hung) => Err(hung.blame(&context)),
                 };
-            return record_transfer::send(&mut link, record).await;
+            return record_transfer::send(&mut link, record.map_err(named)).await;
         }
         Request::Verdict => return give_verdict(&context, from, link).await,
         request => (request, link.receive().await?),
@@ -63,7 +63,7 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
             }
         }
     };
-    let answer = answer.await;
+    let answer = answer.await.map_err(named);
     link.send_value(&answer.as_ref().map(drop)).await?;
     link.send(answer.iter().flatten().next().map_or(&[], |payload| &payload[..])).await
 }

@@ -135,13 +135,14 @@ impl Context {
     }
 
     pub fn tell(&self, input: Input) {
-        self.raise(Event::Input(input));
+        self.raise(Event::Input(match input {
+            Input::Failed(epoch, failure) => Input::Failed(epoch, named(failure)),
+            input => input,
+        }));
     }
 
     pub fn notice(&self, text: impl ToString) {
-        self.raise(Event::Show(Status::Announcement(Announcement::Notice(warpsim_store::held::named(
-            &text.to_string(),
-        )))));
+        self.raise(Event::Show(Status::Announcement(Announcement::Notice(text.to_string()))));
     }
 
     /// Waits for a task. If that takes seconds, it tells the user what the run is waiting for.
@@ -184,6 +185,25 @@ impl Context {
     pub fn network(&self) -> &Arc<Network> {
         self.network.as_ref().expect("a plan names other hosts only in a cluster")
     }
+}
+
+/// A failure for another process, which does not know the path of a folder that this one holds open.
+pub(crate) fn named(mut failure: Failure) -> Failure {
+    use Failure::{
+        Crashed, Disconnected, Fatal, Hung, Killed, Runaway, ShortOfProcesses, Transient, Unreachable,
+        Unshared,
+    };
+    match &mut failure {
+        Transient(why)
+        | Killed(why)
+        | Crashed(why)
+        | Runaway { why, .. }
+        | Fatal(why)
+        | Hung(.., why)
+        | ShortOfProcesses(why) => *why = warpsim_store::held::named(why),
+        Disconnected(_) | Unreachable(_) | Unshared(_) => {}
+    }
+    failure
 }
 
 /// How many threads the host's runtime has.

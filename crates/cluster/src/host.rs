@@ -11,7 +11,7 @@ use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, time
 use warpsim_runtime::{Simulation, has_given_way, start_threads};
 use warpsim_store::held;
 
-use crate::context::{ConfirmClaim, Context, Event, THREADS};
+use crate::context::{ConfirmClaim, Context, Event, THREADS, named};
 use crate::epoch_task::EpochTask;
 use crate::etcd::Etcd;
 use crate::memory::Memory;
@@ -201,7 +201,10 @@ impl Host {
         })
     }
 
-    fn show(&self, source: Source, status: Status, deadline: Option<Instant>) {
+    fn show(&self, source: Source, mut status: Status, deadline: Option<Instant>) {
+        if let Status::Announcement(Announcement::Notice(text)) = &mut status {
+            *text = held::named(text);
+        }
         if let Status::Announcement(announcement) = &status {
             tracing::info!("{announcement:?}");
         }
@@ -291,7 +294,7 @@ impl Supervisor {
                 self.is_publishing = false;
                 // Another epoch may have begun since, and its outcome been dropped.
                 if let Some(epoch) = self.epoch.as_ref().filter(|_| self.leads_epoch()) {
-                    return Ok(Input::Failed(epoch.plan.epoch, failure));
+                    return Ok(Input::Failed(epoch.plan.epoch, named(failure)));
                 }
             }
         }
