@@ -25,6 +25,7 @@ mod relay;
 mod round_trip;
 mod secret;
 mod spare_ports;
+mod udp_sockets;
 
 pub use credentials::Credentials;
 pub use dial::DialError;

@@ -6,9 +6,8 @@
 //!
 //! A port that the hosts file names may be the only one that a firewall leaves open, so its host takes it once it is free.
 
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
-use std::net::{Ipv4Addr, UdpSocket};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,7 +19,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use warpsim_engine::HostId;
 
-use crate::{BindError, Channel, DialError, Network};
+use crate::{BindError, Channel, DialError, Network, udp_sockets};
 
 /// The first few are among etcd's, which a firewall must leave open anyway.
 const NEAR: Range<u16> = 12_000..16_000;
@@ -34,16 +33,8 @@ const SEARCHED: u32 = 8;
 /// A host that has moved tries this many at once. It waits little for them, since a stranger's may be silent.
 const WALKED: usize = 32;
 const WALK_TIMEOUT: Duration = Duration::from_millis(500);
-/// The kernel's time to list UDP sockets grows with the square of their number, and a stranger can open any number. This many
-/// take a quarter of a second.
-const MOST_LISTED: usize = 1 << 14;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const CALL_PAUSE: Duration = Duration::from_millis(250);
-
-/// The first lines of the kernel's list of sockets.
-fn first_sockets(list: impl Read) -> io::Result<Vec<String>> {
-    BufReader::new(list).lines().take(MOST_LISTED).collect()
-}
 
 impl Network {
     fn spare_port(&self, host: HostId, number: u32) -> Option<u16> {
@@ -74,21 +65,18 @@ impl Network {
         let address = self.hosts[self.me].name.with_port(self.hosts[self.me].ports[0]);
         let host = format!("{address} {:?}", self.identity);
         let [a, b, c, d, e, ..] = *blake3::keyed_hash(&self.port_key, host.as_bytes()).as_bytes();
-        let (aim, aim_port) = ([127, a, b, c & 0xfe], u16::from_le_bytes([d, e]).max(1));
+        let aim = SocketAddrV4::new([127, a, b, c & 0xfe].into(), u16::from_le_bytes([d, e]).max(1));
         let make = || -> io::Result<_> {
             let mark = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
-            mark.connect((Ipv4Addr::from(aim), aim_port))?;
-            Ok((mark.local_addr()?.port(), first_sockets(File::open("/proc/net/udp")?)?, mark))
+            mark.connect(aim)?;
+            Ok((mark.local_addr()?.port(), udp_sockets::aimed_at(aim, geteuid().as_raw())?, mark))
         };
-        let Ok((own_port, sockets, mark)) = make() else { return Ok(None) };
-        let (own, aim) =
-            (format!(":{own_port:04X}"), format!("{:08X}:{aim_port:04X}", u32::from_ne_bytes(aim)));
-        let user = geteuid().as_raw().to_string();
-        let is_copy = |line: &String| {
-            matches!(Vec::from_iter(line.split_whitespace())[..],
-                [_, from, to, _, _, _, _, owner, ..] if to == aim && owner == user && !from.ends_with(&own))
-        };
-        if sockets.iter().any(is_copy) { Err(BindError::Duplicate(address)) } else { Ok(Some(mark)) }
+        let Ok((own_port, marks, mark)) = make() else { return Ok(None) };
+        if marks.iter().any(|&port| port != own_port) {
+            Err(BindError::Duplicate(address))
+        } else {
+            Ok(Some(mark))
+        }
     }
 
     /// Keeps all peers told of this host's spare port. It returns once the host has the port that its line names.
@@ -259,13 +247,6 @@ mod tests {
         for _ in 0..4200 {
             assert!(matches!(second.bind().await, Err(BindError::Duplicate(_))));
         }
-    }
-
-    #[test]
-    fn a_stranger_with_many_sockets_does_not_make_a_host_read_them_all() {
-        let mut list = io::repeat(b'\n').take(1 << 20);
-        first_sockets(&mut list).unwrap();
-        assert!(list.limit() > 1 << 19);
     }
 
     #[tokio::test]
