@@ -108,7 +108,9 @@ impl Host {
         let ((events, inbox), (disk_queue, disk_actions)) = (mpsc::channel(), unbounded_channel());
         on_start(StopHandle(events.clone()));
         let inside = runtime.enter();
-        let mut supervisor = self.prepare(folder, events, &inbox, disk_queue)?;
+        let mut supervisor = self
+            .prepare(folder, events, &inbox, disk_queue)
+            .inspect_err(|error| tracing::error!("{error}"))?;
         drop(starting);
         let context = &supervisor.context;
         let disk = context.spawn(disk_queue::serve(context.clone(), folder.path().into(), disk_actions));
