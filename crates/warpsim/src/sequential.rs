@@ -83,7 +83,9 @@ pub(crate) fn run(
                     .try_for_each(|checkpoints| checkpoints.inherit(&piece, &branch.commit))
                     .while_(&storing)?;
             }
-            display.show(Status::Announcement(Announcement::Resumed(branch.commit.time())));
+            if branch.commit.time() >= floor {
+                display.show(Status::Announcement(Announcement::Resumed(branch.commit.time())));
+            }
             (
                 scenario.simulation.resume(&branch.checkpoint()?).while_("loading the checkpoint")?,
                 branch.commit.time(),

@@ -306,6 +306,16 @@ fn a_sequential_run_goes_no_lower_than_its_folders_last_commit() {
 }
 
 #[test]
+fn nor_does_it_say_that_a_what_if_resumes_from_there() {
+    let mut site = Site::new(Wiring::loopback(1));
+    run(&mut site, 1, "run --sequential --until 10us");
+    for until in [20, 30] {
+        run(&mut site, 0, &format!("run --sequential --from machine1 --until {until}us"));
+    }
+    assert_eq!((times(&site, 0, "resumed"), times(&site, 0, "commit")), (vec![10], vec![20, 30]));
+}
+
+#[test]
 fn and_announces_none_that_a_store_or_an_etcd_was_to_keep() {
     let mut site = Site::new(Wiring::loopback(1));
     for flag in ["--store store", "--etcd http://127.0.0.1:1", "--store store --from earlier"] {
