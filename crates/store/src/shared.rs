@@ -21,7 +21,13 @@ pub struct SharedStore(Store);
 impl SharedStore {
     /// It is in `s3://BUCKET/PATH`, `file:///PATH` or a plain path. S3 is set up by the usual `AWS_*` variables.
     pub fn open(url: &str, job: &str, build: &str) -> Result<Self, Error> {
-        Self::open_with(url, job, build, |folder| Store::folder_with(folder, &[]))
+        Self::open_with(url, job, build, |folder| {
+            // Any error is met again, and reported, when the folders are made the usual way.
+            for level in folder.parent().into_iter().chain([folder]) {
+                _ = own::make_shared(level);
+            }
+            Store::folder_with(folder, &[])
+        })
     }
 
     /// The same, to read from. A folder that no such run has used is not made.

@@ -379,6 +379,35 @@ fn a_run_in_a_colleagues_project_folder_is_like_any_other() {
 }
 
 #[test]
+fn and_the_notices_of_its_launched_hosts_name_it() {
+    let desk = Desk::new();
+    desk.shell("mkdir -m 777 project");
+    desk.run("--workers 1 --hosts 1 --out project/out --until 5us");
+    desk.write("project/out/hosts/0/etcd.json", "rot");
+    let run = desk.run("--workers 1 --hosts 1 --out project/out");
+    run.ends_with(0, "project/out/hosts/0/etcd.json is damaged");
+}
+
+#[test]
+fn colleagues_share_a_store_that_all_of_them_may_write_in() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    let call_as = caller(&desk);
+    desk.shell("mkdir -m 1777 store");
+    for user in [STRANGER, STRANGER - 1] {
+        let run = call_as(
+            user,
+            &format!("run design.toml --workers 1 --until 5us --store store --out scratch/{user}"),
+        );
+        run.ends_with(0, "");
+    }
+    // Neither can move the other's part, or write in it.
+    desk.shell(r#"[ -k store/* ] && [ -k store/*/* ] && [ -z "$(find store/*/*/* -perm -o+w)" ]"#);
+}
+
+#[test]
 fn a_colleagues_run_is_explained_whatever_has_become_of_their_own_explanation() {
     if !has_root() {
         return;
