@@ -172,11 +172,15 @@ fn pieces_of(commit: &Commit) -> impl Iterator<Item = PieceId> {
 }
 
 /// Gives the run a copy of the latest checkpoint up to `--until` that another run has in the store, unless it has come
-/// as far itself. The other run may prune its own at any time. What can't be read there is only computed again.
+/// as far itself, or would skip a checkpoint that it was asked to take. The other run may prune its own at any time. What can't be read there is only computed again.
 pub(crate) async fn adopt(context: &Context, all: &SharedStore, own: &Store) -> Result<(), Error> {
     let recorded = persist(context, || own.checkpoints()).await?.last().map_or(Time::ZERO, |last| last.time);
+    let (cuts, passed) = (&context.settings.options.cut_at, recorded.max(context.config.floor));
+    let next_cut = cuts.iter().copied().filter(|&cut| cut > passed).min().unwrap_or(Time::MAX);
     let is_of_use = |commit: &Commit| {
-        recorded < commit.time() && commit.time() <= context.config.until.unwrap_or(Time::MAX)
+        recorded < commit.time()
+            && commit.time() < next_cut
+            && commit.time() <= context.config.until.unwrap_or(Time::MAX)
     };
     let mut offers = Vec::new();
     let others = persist(context, || all.runs()).await?;

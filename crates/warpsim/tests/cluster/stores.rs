@@ -351,6 +351,20 @@ fn kept_checkpoints_stay_when_the_run_goes_on_without_the_flag() {
     }
 }
 
+#[test]
+fn another_runs_checkpoint_makes_a_run_skip_none_that_it_is_to_keep() {
+    let mut site = with_store(1);
+    run(&mut site, 0, "run --workers 1 --until 30us");
+    let keeping = "run --workers 1 --keep-checkpoints --checkpoint-at 5us,10us";
+    run(&mut site, 1, &format!("{keeping} --until 40us"));
+    assert!([5, 10].iter().all(|&time| has_checkpoint(&site.path("store"), time * MICROSECOND)));
+    assert!([5, 10].iter().all(|time| times(&site, 1, "commit").contains(time)));
+    // A folder that is moved has a new name in the store, and is past those times.
+    fs::rename(site.disk(1), site.disk(2)).unwrap();
+    run(&mut site, 2, &format!("{keeping} --until 50us"));
+    assert!(times(&site, 2, "resumed").contains(&40) && !site.has_recomputed());
+}
+
 /// Whether a store has every file of a checkpoint at this time.
 fn has_checkpoint(store: &Path, time: u64) -> bool {
     let names = whole(checkpoint_files_in(store));
