@@ -3,6 +3,8 @@
 //! ```text
 //! <the scenario's fingerprint>/<the build's hash>/<a hash of the run's name>/
 //! ```
+//!
+//! Those folders may be another user's to rename, so each file also ends with a hash of the scenario and the build.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -13,6 +15,8 @@ use crate::{Error, Store, name, own};
 
 /// How many hexadecimal digits name a run's part.
 const DIGITS: usize = 32;
+/// How many bytes say whose a file is.
+const TRAILER: usize = 16;
 
 /// What a shared store holds of one scenario and one build. Any whole checkpoint there is right for any of its runs.
 #[derive(Clone)]
@@ -44,8 +48,9 @@ impl SharedStore {
         build: &str,
         open_folder: fn(&Path) -> Result<Store, Error>,
     ) -> Result<Self, Error> {
-        match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => open_folder(&Path::new(path).join(job).join(build)).map(Self),
+        let trailer = blake3::hash(format!("{job}/{build}").as_bytes()).as_bytes()[..TRAILER].to_vec();
+        let store = match url.split_once("://").unwrap_or(("file", url)) {
+            ("file", path) => open_folder(&Path::new(path).join(job).join(build)),
             #[cfg(not(feature = "s3"))]
             ("s3", _) => {
                 Err(Error::Other(url.into(), "this program was built without warpsim's `s3` feature".into()))
@@ -58,10 +63,11 @@ impl SharedStore {
                 let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
                 let bucket = bucket.map_err(|error| Error::Other(url.into(), error.into()))?;
                 let objects = PrefixStore::new(bucket, format!("{path}/{job}/{build}"));
-                Ok(Self(Store::new(objects, None, format!("{}/{job}/{build}", url.trim_end_matches('/')))))
+                Ok(Store::new(objects, None, format!("{}/{job}/{build}", url.trim_end_matches('/'))))
             }
             _ => Err(Error::Other(url.into(), "a store is a folder, or s3://BUCKET/PATH".into())),
-        }
+        };
+        Ok(Self(store?.with_trailer(trailer.into())))
     }
 
     /// The part of the run that has this name. It is made if need be, and must be the user's own.

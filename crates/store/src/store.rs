@@ -42,6 +42,8 @@ pub struct Store {
     pub(crate) folder: Option<PathBuf>,
     /// How users know it.
     place: Arc<str>,
+    /// What every file here ends with, after its checksum.
+    trailer: Bytes,
     synced_marks: Arc<Mutex<BTreeSet<Path>>>,
     /// The pieces that others count on this place to have.
     expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,
@@ -66,6 +68,7 @@ impl Store {
             objects: Arc::new(objects),
             folder,
             place: place.into(),
+            trailer: Bytes::new(),
             synced_marks: Arc::default(),
             expected_pieces: Arc::default(),
             passed_over: Arc::default(),
@@ -106,13 +109,23 @@ impl Store {
     pub fn held(self) -> Result<Self, Error> {
         let Some(name) = &self.folder else { return Ok(self) };
         let path = held::hold(name).map_err(|error| explain(self.place.to_string(), error.into()))?;
-        if path == *name { Ok(self) } else { Ok(Self { place: self.place, ..Self::existing(&path)? }) }
+        if path == *name {
+            Ok(self)
+        } else {
+            Ok(Self { place: self.place, trailer: self.trailer, ..Self::existing(&path)? })
+        }
+    }
+
+    /// The same store, in which a file that does not end with these bytes counts as damaged.
+    pub(crate) fn with_trailer(self, trailer: Bytes) -> Self {
+        Self { trailer, ..self }
     }
 
     /// A store inside this one.
     pub(crate) fn part(&self, name: &str) -> Self {
         let folder = self.folder.as_ref().map(|folder| folder.join(name));
         Self::new(PrefixStore::new(self.objects.clone(), name), folder, format!("{}/{name}", self.place))
+            .with_trailer(self.trailer.clone())
     }
 
     /// The names of the stores inside this one, and of anything else at its top.
@@ -461,7 +474,12 @@ impl Store {
             let followed = followed.unwrap_or_else(|error| Err(io::Error::other(error)));
             followed.map_err(|error| explain(self.place.to_string(), error.into()))?;
         }
-        self.objects.put(path, file.into()).await.map(drop).map_err(|error| self.failure(path, error))
+        let trailer = Some(self.trailer.clone()).filter(|trailer| !trailer.is_empty() && !file.is_empty());
+        self.objects
+            .put(path, [file].into_iter().chain(trailer).collect())
+            .await
+            .map(drop)
+            .map_err(|error| self.failure(path, error))
     }
 
     async fn read<T>(&self, path: &Path, open: impl FnOnce(Bytes) -> Result<T, Damaged>) -> Result<T, Error> {
@@ -480,7 +498,12 @@ impl Store {
                 error => error,
             });
         }
-        open(file?).map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place)))
+        let file = file?;
+        let contents = file.strip_suffix(&self.trailer[..]).map(|contents| file.slice(..contents.len()));
+        contents
+            .ok_or(Damaged)
+            .and_then(open)
+            .map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place)))
     }
 
     async fn list<T: Ord>(&self, part: &str, parse: fn(&Path) -> Option<T>) -> Result<BTreeSet<T>, Error> {

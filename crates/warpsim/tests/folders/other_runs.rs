@@ -176,3 +176,18 @@ fn a_run_that_commits_again_in_a_folder_that_was_removed_keeps_other_runs_out() 
         old.ends_with(0, "");
     }
 }
+
+/// Whoever has made those folders of a store can rename them, and any run's part within them.
+#[test]
+fn no_checkpoint_of_another_scenario_is_loaded_from_a_stores_folder_that_was_renamed() {
+    let desk = Desk::new();
+    desk.run("--sequential --out right");
+    desk.run("--workers 1 --store names --out named --until 1us");
+    desk.run("--workers 1 --store store --run-name one --out other --until 20us --set traffic.0.load=0.2");
+    desk.shell("mv store/* store/$(ls names); cp -a store copy");
+    for (store, name) in [("store", "one"), ("copy", "two")] {
+        let run = desk.run(&format!("--workers 1 --store {store} --run-name {name} --out {name}"));
+        assert!(!run.times("resumed").contains(&20));
+        assert_eq!(desk.read(&format!("{name}/result.json")), desk.read("right/result.json"));
+    }
+}
