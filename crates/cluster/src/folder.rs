@@ -170,9 +170,16 @@ impl Folder {
         };
     }
 
-    /// Whether any host here has noted so.
-    pub fn any_has_store(out: &Path) -> bool {
-        Self::all(out).iter().flatten().any(|(_, host)| host.join(USES_STORE).exists())
+    /// Notes that a sequential run has made the last commit, whose files are in the first host's folder.
+    pub fn note_no_store(out: &Path) {
+        _ = fs::remove_file(Self::of(out, HostId(0)).join(USES_STORE));
+    }
+
+    /// Whether any host here has noted so that may have recorded a commit as late as this.
+    pub fn any_has_store(out: &Path, job: &Job, commit: Time) -> bool {
+        let is_earlier =
+            |host: &Path| Store::last_recorded(&host.join(saved_name(job))).is_ok_and(|last| last < commit);
+        Self::all(out).iter().flatten().any(|(_, host)| host.join(USES_STORE).exists() && !is_earlier(host))
     }
 
     /// Notes which hosts the run has, so that `verify` knows whether their folders are all here. It lists none if they are

@@ -37,7 +37,7 @@ pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
 pub(crate) fn has_lost_checkpoints(out: &Path, job: &Job) -> Result<bool, Failure> {
     let stores = Stores::of_run(out, job, None)?;
     let (last, files) = (stores.last_commit().while_(OPENING)?, stores.listing().while_(OPENING)?);
-    Ok(!may_be_elsewhere(out) && last.is_some() && files.is_empty())
+    Ok(last.is_some_and(|last| !may_be_elsewhere(out, job, last.time)) && files.is_empty())
 }
 
 /// Whether any file of the last commit is gone, although the run has no store and all its hosts have their folders here.
@@ -45,7 +45,7 @@ pub(crate) fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failu
     // A run that is going on may commit meanwhile, so the last commit is read first.
     let stores = Stores::of_run(out, job, None)?;
     let Some(last) = stores.last_commit().while_(OPENING)? else { return Ok(false) };
-    if Folder::any_has_store(out) || !Folder::has_all_hosts_of(out, job, last.time) {
+    if Folder::any_has_store(out, job, last.time) || !Folder::has_all_hosts_of(out, job, last.time) {
         return Ok(false);
     }
     let whole = stores.whole_checkpoints().while_(OPENING)?;
@@ -57,8 +57,8 @@ pub(crate) fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failu
     Ok(!is_whole && stores.last_commit().while_(OPENING)?.is_some_and(|now| now.time == last.time))
 }
 
-fn may_be_elsewhere(out: &Path) -> bool {
-    directory::secret(out).exists() || Folder::any_has_store(out)
+fn may_be_elsewhere(out: &Path, job: &Job, commit: Time) -> bool {
+    directory::secret(out).exists() || Folder::any_has_store(out, job, commit)
 }
 
 async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> {

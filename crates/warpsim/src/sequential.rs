@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::{Status, Tenancy, refuse_removed_run};
+use warpsim_cluster::{Folder, Status, Tenancy, refuse_removed_run};
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
@@ -105,6 +105,9 @@ pub(crate) fn run(
             if matches!(pause, Ok(Pause::Reached)) {
                 claim.confirm()?;
                 checkpoints.keep(replay.cut(stop), replay.totals()).while_("storing a checkpoint")?;
+                if stop >= floor {
+                    Folder::note_no_store(&out);
+                }
             }
         }
         let committed = replay.totals().events();
