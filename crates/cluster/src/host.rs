@@ -55,7 +55,7 @@ impl StopHandle {
         _ = self.0.send(Event::Fatal(Error::Stopped));
     }
 
-    /// Says that the run will soon be stopped. From now on, if this host leads, it takes checkpoints without a pause.
+    /// Says that the run will soon be stopped. From now on, if this host leads, it takes one checkpoint after another.
     pub fn prepare_to_stop(&self) {
         _ = self.0.send(Event::Input(Input::PrepareToStop));
     }

@@ -53,6 +53,8 @@ pub(crate) struct Epoch {
     pub floor: Time,
     /// When a checkpoint was last asked for.
     pub requested: Option<Duration>,
+    /// When the last checkpoint that is recorded was last seen to wait for its line.
+    lacked_line: Duration,
     /// The last commit that members were told to record, and the last that all have.
     pub recording: Option<CommitDelta>,
     pub recorded: Option<CommitDelta>,
@@ -93,6 +95,7 @@ impl Epoch {
         Self {
             began: now,
             recorded_at: now,
+            lacked_line: now,
             floor: plan.floor,
             is_durable: config.can_commit(plan.members.iter().map(|member| member.host)),
             is_up_to_date: plan.has_every_record(config),
@@ -320,11 +323,23 @@ impl Epoch {
         // Where storing takes longer than the interval, checkpoints would queue up, and a stop would wait for them all.
         let is_pending = |at: Duration| self.recorded_at <= at && cx.now - at < timeouts::CHECKPOINT_REQUEST;
         let is_busy = self.requested.is_some_and(is_pending) || cx.me.storing.is_some();
-        if is_due && !is_busy && self.recording == self.recorded {
+        if !self.may_stop_here(cx) && is_due && !is_busy && self.recording == self.recorded {
             self.requested = Some(cx.now);
             self.slowdown.begin();
             cx.out.act(Action::Checkpoint);
         }
+    }
+
+    /// Whether the run is about to stop at the checkpoint that it has recorded for that. Its next start would go on from any
+    /// later one, though no line had named it.
+    fn may_stop_here(&mut self, cx: &Context) -> bool {
+        if self.uncommitted(cx.config).is_some() || !self.have_all_printed {
+            self.lacked_line = cx.now;
+        }
+        let [after_line, at_most] = timeouts::STOP_AT_CHECKPOINT;
+        let until = (self.lacked_line.max(self.recorded_at) + after_line).min(self.recorded_at + at_most);
+        let was_for_stop = |(since, requested)| since <= requested && requested < self.recorded_at;
+        cx.now < until && cx.me.stopping_since.zip(self.requested).is_some_and(was_for_stop)
     }
 
     fn interval_by_cost(&self, cx: &Context) -> Duration {

@@ -145,7 +145,10 @@ impl Node {
         }
         self.participant.etcd.renew_offer(self.now, &self.config, &mut self.out);
         match (input, &mut self.role) {
-            (Input::PrepareToStop, _) => self.config.checkpoint_every = Some(heartbeat),
+            (Input::PrepareToStop, _) => {
+                self.config.checkpoint_every = Some(heartbeat);
+                self.participant.stopping_since.get_or_insert(self.now);
+            }
             (Input::NetworkMeasured(round_trip, hosts), _) => {
                 self.out.lease.round_trip = round_trip;
                 (self.participant.round_trip, self.config.most_working) = (round_trip, hosts)

@@ -66,6 +66,8 @@ pub(crate) struct Participant {
     pub progress: Option<Reading>,
     /// When this host last recorded a checkpoint.
     pub recorded_at: Duration,
+    /// When it was told that the run will soon be stopped.
+    pub stopping_since: Option<Duration>,
     /// How many view changes there have been since the last checkpoint.
     pub recent_view_changes: u32,
     /// Counts view changes too, but only a commit lowers it, and only by half. Timeouts stretch with it.

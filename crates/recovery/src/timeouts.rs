@@ -80,6 +80,8 @@ pub const FIRST_CHECKPOINT: Duration = millis(1_000);
 pub const FIRST_CHECKPOINT_ALONE: Duration = millis(5_000);
 /// How long a checkpoint that has been asked for, and is not yet recorded, keeps the next from being asked for.
 pub const CHECKPOINT_REQUEST: Duration = millis(10_000);
+/// How long a run that is stopping takes no further checkpoint: after the line of the one that it has taken for that, and at most.
+pub const STOP_AT_CHECKPOINT: [Duration; 2] = [millis(500), millis(8_000)];
 /// Lost copies of a checkpoint are made again only if no newer one is taken within this time.
 pub const REPAIR: Duration = millis(2_000);
 /// How long the commit at `--until` may wait for hosts or for etcd: in one epoch, and in all.

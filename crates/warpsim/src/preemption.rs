@@ -184,7 +184,7 @@ impl Preemption {
         }
     }
 
-    /// Whether a status is not to be shown. A run that is stopping takes checkpoints without a pause, so only the
+    /// Whether a status is not to be shown. A run that is stopping takes one checkpoint after another, so only the
     /// first of those that fall short is announced.
     pub fn withholds(&self, status: &Status) -> bool {
         let Status::Announcement(Announcement::Commit(commit)) = status else { return false };
