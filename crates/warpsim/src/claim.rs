@@ -255,18 +255,27 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
 
 /// Writes the text of `job.json` a piece at a time, since it may hold a trace of many megabytes.
 fn print_job(job: &Job, to: impl Write) -> io::Result<()> {
+    print_job_of(build_hash()?, job, to)
+}
+
+fn print_job_of(build: &str, job: &Job, to: impl Write) -> io::Result<()> {
     let mut to = BufWriter::with_capacity(1 << 16, to);
-    serde_json::to_writer_pretty(&mut to, &JobFile { job: job.clone(), build: build_hash()?.to_owned() })?;
+    serde_json::to_writer_pretty(&mut to, &JobFile { job: job.clone(), build: build.to_owned() })?;
     writeln!(to).and_then(|()| to.flush())
 }
 
 /// Whether `job.json` is just what this build would write for this job. It takes far less memory than reading the file
 /// does.
 pub(crate) fn has_job(out: &Path, job: &Job) -> bool {
+    build_hash().is_ok_and(|build| has_job_of(build, out, job))
+}
+
+/// Likewise for any build.
+pub(crate) fn has_job_of(build: &str, out: &Path, job: &Job) -> bool {
     let is_same = || {
         let mut ours = blake3::Hasher::new();
         let theirs = blake3::Hasher::new().update_reader(own::open(&out.join(JOB))?)?.finalize();
-        print_job(job, &mut ours).map(|()| ours.finalize() == theirs)
+        print_job_of(build, job, &mut ours).map(|()| ours.finalize() == theirs)
     };
     is_same().unwrap_or(false)
 }

@@ -48,10 +48,11 @@ pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> 
     }
     launchers.broadcast(&HostMessage::Heartbeat);
 
-    // A host that works on another scenario in this folder is left alone, and this launch is refused.
+    // A host that works on another scenario in this folder is left alone, and this launch is refused. One of the
+    // launcher's build is attached to, even if another has been installed here since.
     let Settings { out, job, .. } = &config.settings;
     if !config.is_local
-        && claim::has_job(out, job)
+        && claim::has_job_of(&config.build, out, job)
         && let Ok(host) = ControlSocket::of(out, me).connect(&config.secret)
     {
         launchers.close();

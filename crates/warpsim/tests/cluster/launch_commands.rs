@@ -3,12 +3,12 @@
 use std::fs;
 use std::process::Command;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process_group};
 
 use crate::launcher::pid_of;
 use crate::sick_hosts::start_with_failing_disk;
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
-use crate::wiring::Wiring;
+use crate::wiring::{Wiring, shell};
 
 /// Launches through a script, which gets the host's index and then its command.
 fn launch_with(site: &mut Site, mut warpsim: Command, script: &str) {
@@ -86,6 +86,26 @@ fn the_program_may_have_a_space_in_its_path_and_be_installed_again() {
         install();
         site.survive(3, |_| signal(&victim, Signal::KILL));
     }
+}
+
+#[test]
+fn a_host_is_stopped_though_another_build_has_been_installed_since_its_connection_dropped() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let (program, draft) = (site.path("warpsim"), site.path("draft"));
+    shell(&format!("cp {WARPSIM:?} {program:?}; cp {WARPSIM:?} {draft:?}; echo >> {draft:?}"));
+    // Like `ssh`, it leaves the host behind when it is killed.
+    launch_with(&mut site, Command::new(&program), r#"echo $$ > login.$1; shift; cat | setsid "$@" | cat"#);
+    let host = pid_of(&mut site, 2);
+    site.await_commit();
+    fs::rename(draft, program).unwrap();
+    let login = fs::read_to_string(site.path("login.2")).unwrap().trim().parse().unwrap();
+    kill_process_group(Pid::from_raw(login).unwrap(), Signal::KILL).unwrap();
+    await_notice(&mut site, "host 2 has ended");
+    signal(&site.pid(0), Signal::INT);
+    assert_eq!(site.await_exit(0), Some(1));
+    site.wait_until("it has ended", |site| site.alive().iter().all(|(pid, _)| *pid != host).then_some(()));
+    let log = fs::read_to_string(site.disk(0).join("hosts/2/log")).unwrap();
+    assert!(log.contains("taken over by another launch"), "it was not told to stop");
 }
 
 fn await_notice(site: &mut Site, words: &str) {
