@@ -1,6 +1,6 @@
 //! What a run shows as it goes: a progress bar, or JSON lines.
 
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -18,11 +18,11 @@ use warpsim_runtime::Progress;
 use warpsim_store::held;
 use warpsim_transport::Hosts;
 
-use crate::directory;
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::outcome::Assessment;
 use crate::publish::RunMetrics;
+use crate::{directory, outlet};
 
 const JSON_PROGRESS_EVERY: Duration = Duration::from_millis(250);
 const BAR_STEPS: u64 = 1000;
@@ -32,7 +32,7 @@ static LOST_OUTPUT: OnceLock<io::Error> = OnceLock::new();
 
 /// Prints a line. An error is no reason to lose a run, so it is only [noted](check_output).
 pub(crate) fn print(line: &str) {
-    note_written(writeln!(io::stdout(), "{line}"));
+    note_written(outlet::print(line));
 }
 
 /// Takes the outcome of a write to standard output. A reader that has gone wanted no more of it.
@@ -51,7 +51,7 @@ pub(crate) fn check_output() -> Result<(), Failure> {
 
 /// Prints a line on standard error, and ignores errors.
 pub(crate) fn warn(line: &str) {
-    let _ = writeln!(io::stderr(), "{}", held::named(line));
+    _ = outlet::warn(&held::named(line));
 }
 
 /// Says that the disk of a folder is being waited for, unless the guard is dropped within seconds.
@@ -192,6 +192,9 @@ impl Display {
             Duration::try_from_secs_f64(seconds * (1.0 - share) / (share - began)).ok()
         });
         if let Some(bar) = &self.bar {
+            if outlet::is_terminal_stopped() {
+                return;
+            }
             let left = left.map(|left| format!(" · {} left", HumanDuration(left))).unwrap_or_default();
             let (time, rate, percent) = (progress.time.0 as f64 / 1e6, rate / 1e6, 100.0 * rolled_back);
             bar.set_message(format!("{time:.2} µs · {rate:.1} M events/s · {percent:.1}% rolled back{left}"));
@@ -336,12 +339,12 @@ impl Display {
 
     /// Prints a line above the bar, if there is one.
     pub fn note(&self, text: &str) {
-        self.bar.iter().for_each(|bar| bar.suspend(|| print(text)));
+        self.bar.iter().for_each(|bar| above(bar, || print(text)));
     }
 
     /// Prints a line on standard error, above the bar.
     pub fn warn(&self, text: &str) {
-        self.bar.as_ref().map_or_else(|| warn(text), |bar| bar.suspend(|| warn(text)));
+        self.bar.as_ref().map_or_else(|| warn(text), |bar| above(bar, || warn(text)));
     }
 
     fn print_json(&self, line: &Value) {
@@ -353,9 +356,20 @@ impl Display {
     /// Removes the bar, and prints a line in its place.
     fn print_final(&self, text: &str) {
         if let Some(bar) = &self.bar {
-            bar.finish_and_clear();
+            clear(bar);
             print(text);
         }
+    }
+}
+
+/// Drawing on a terminal that is stopped would keep a signal from being answered, so the bar then stays as it is.
+fn above(bar: &ProgressBar, print: impl FnOnce()) {
+    if outlet::is_terminal_stopped() { print() } else { bar.suspend(print) }
+}
+
+fn clear(bar: &ProgressBar) {
+    if !outlet::is_terminal_stopped() {
+        bar.finish_and_clear();
     }
 }
 
@@ -371,6 +385,9 @@ fn read_json<T: DeserializeOwned>(file: &Path) -> Result<T, Failure> {
 
 impl Drop for Display {
     fn drop(&mut self) {
-        self.bar.iter().for_each(ProgressBar::finish_and_clear);
+        if let Some(bar) = self.bar.take().inspect(clear).filter(|bar| !bar.is_finished()) {
+            // Dropping it would draw.
+            std::mem::forget(bar);
+        }
     }
 }

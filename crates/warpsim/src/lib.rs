@@ -17,6 +17,7 @@ mod host;
 mod kept_checkpoints;
 mod launch;
 mod outcome;
+mod outlet;
 mod partial;
 mod preemption;
 mod publish;
@@ -106,7 +107,9 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
 }
 
 fn exit_code(outcome: Result<(), Failure>) -> ExitCode {
-    outcome.map_or_else(display::report, |()| 0).into()
+    let status = outcome.map_or_else(display::report, |()| 0);
+    outlet::finish();
+    status.into()
 }
 
 /// Reads what follows `warpsim check`, for those who drive a model themselves. Returns the model and

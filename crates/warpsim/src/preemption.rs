@@ -65,6 +65,7 @@ impl StopSignals {
     /// [urgent](Self::is_urgent), and a third ends the process.
     pub fn catch_interrupt(&self) -> Result<(), Failure> {
         let signals = self.clone();
+        crate::outlet::heed(self);
         on_interrupt(move || {
             signals.record(StopSignal::Termination);
             if signals.interrupts.fetch_add(1, Relaxed) >= 2 {

@@ -1,9 +1,14 @@
 //! Signals that reach more than the launcher, and hosts that fail as the run stops.
 
+use std::io::{BufRead, BufReader, Read, Write};
+use std::process::Command;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::files::{records_in, whole};
 use crate::launcher::launch;
-use crate::site::Site;
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::Wiring;
 
 #[test]
@@ -22,5 +27,57 @@ fn sigterm_to_every_process_brings_a_commit_outside_slurm_too() {
         site.assert_no_process_is_left();
         start(&mut site);
         site.finish();
+    }
+}
+
+/// Its first line is held back for seconds, since the store has a former start's mark.
+#[test]
+fn a_run_that_is_stopped_just_after_it_has_resumed_from_a_store_records_nothing_past_its_last_line() {
+    let mut site = Site::new(Wiring::loopback(1));
+    (site.flags, site.checkpoint_every) = (format!("--store {}", site.path("store").display()), "1h");
+    site.run(&["--workers", "1", "--until", "10us"]);
+    assert_eq!(site.await_exit(0), Some(0));
+    site.skip_lines();
+    site.run(&["--workers", "1"]);
+    site.await_line("started", |_| true);
+    signal(&site.pid(0), Signal::TERM);
+    let stop = site.await_line("preempted", |_| true)["time_ps"].as_u64();
+    assert_eq!(site.await_exit(0), Some(1));
+    let records = whole(records_in(&site.path("store")));
+    assert_eq!(records.iter().filter_map(|name| name.split('-').next()?.parse().ok()).max(), stop);
+}
+
+#[test]
+fn a_signal_brings_a_checkpoint_while_nobody_reads_the_output_and_no_line_is_lost() {
+    for flags in [&["--workers", "1"][..], &["--workers", "1", "--hosts", "1"]] {
+        let mut site = Site::new(Wiring::loopback(1));
+        let (mut reader, mut writer) = std::io::pipe().unwrap();
+        let mut command = Command::new(WARPSIM);
+        command
+            .args(["run", SCENARIO, "--json", "--checkpoint-every", "1h", "--leash"])
+            .arg(site.path("leash"));
+        command.args(flags).arg("--out").arg(site.disk(0)).env("HOME", site.path("").components().as_path());
+        let mut run =
+            command.stderr(writer.try_clone().unwrap()).stdout(writer.try_clone().unwrap()).spawn().unwrap();
+        drop(command);
+        assert!(BufReader::new(&reader).lines().any(|line| line.unwrap().contains(r#""started""#)));
+        let (size, probe) = (rustix::pipe::fcntl_getpipe_size(&writer).unwrap(), writer.try_clone().unwrap());
+        std::thread::spawn(move || writer.write_all(&vec![b'\n'; 2 * size]));
+        site.wait_until("the pipe is full", |_| {
+            (poll(&mut [PollFd::new(&probe, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0))
+                .then_some(())
+        });
+        drop(probe);
+        signal(&run.id().into(), Signal::TERM);
+        site.wait_until("it takes a checkpoint", |site| whole(records_in(&site.disk(0))).pop());
+        let mut said = String::new();
+        reader.read_to_string(&mut said).unwrap();
+        assert_eq!(run.wait().unwrap().code(), Some(1));
+        let lines = [r#""commit""#, r#""preempted""#].map(|kind| said.find(kind));
+        assert!(
+            lines[0].is_some() && lines.is_sorted() && said.contains("with a checkpoint at"),
+            "{}",
+            said.trim()
+        );
     }
 }

@@ -1,0 +1,95 @@
+//! Standard output and standard error, for a run that must answer a signal though nobody reads them.
+//!
+//! The thread that prints is the one that follows signals. So it waits for room only until a signal comes, and from then on
+//! keeps what does not fit. That is written when the run has stopped, as far as its time allows.
+
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::sync::{Mutex, OnceLock, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FileType, fstat};
+use rustix::io::Errno;
+
+use crate::host::TICK;
+use crate::preemption::{LAST_COMMIT_TIMEOUT, StopSignals};
+
+/// A pipe that has any room takes this much at once.
+const PIPE_BUF: usize = 4096;
+
+static SIGNALS: OnceLock<StopSignals> = OnceLock::new();
+/// When a line was first kept.
+static BLOCKED_SINCE: OnceLock<Instant> = OnceLock::new();
+static UNWRITTEN_OUTPUT: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+static UNWRITTEN_ERRORS: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+
+/// From now on, no line waits for its reader once one of these has come.
+pub(crate) fn heed(signals: &StopSignals) {
+    _ = SIGNALS.set(signals.clone());
+}
+
+pub(crate) fn print(line: &str) -> io::Result<()> {
+    write_line(io::stdout(), &UNWRITTEN_OUTPUT, line)
+}
+
+pub(crate) fn warn(line: &str) -> io::Result<()> {
+    write_line(io::stderr(), &UNWRITTEN_ERRORS, line)
+}
+
+/// Whether whatever is drawn on standard error now would have to wait, as after Ctrl-S.
+pub(crate) fn is_terminal_stopped() -> bool {
+    SIGNALS.get().is_some() && !has_room(io::stderr(), Duration::ZERO)
+}
+
+/// Writes what has been kept, unless its reader stays away for as long as a run may take to stop.
+pub(crate) fn finish() {
+    let Some((signals, since)) = SIGNALS.get().zip(BLOCKED_SINCE.get()) else { return };
+    while since.elapsed() < LAST_COMMIT_TIMEOUT && !signals.is_urgent() {
+        if drain(io::stdout(), &UNWRITTEN_OUTPUT) & drain(io::stderr(), &UNWRITTEN_ERRORS) {
+            return;
+        }
+        thread::sleep(TICK);
+    }
+}
+
+/// Writes what fits, and returns whether nothing more is to be.
+fn drain(to: impl Write + AsFd, unwritten: &Mutex<Vec<u8>>) -> bool {
+    let mut unwritten = unwritten.lock().unwrap_or_else(PoisonError::into_inner);
+    write_until(to, &mut unwritten, || true).is_err() || unwritten.is_empty()
+}
+
+fn write_line(mut to: impl Write + AsFd, unwritten: &Mutex<Vec<u8>>, line: &str) -> io::Result<()> {
+    let is_file = |to| fstat(to).is_ok_and(|found| FileType::from_raw_mode(found.st_mode).is_file());
+    let Some(signals) = SIGNALS.get().filter(|_| !is_file(to.as_fd())) else { return writeln!(to, "{line}") };
+    let mut unwritten = unwritten.lock().unwrap_or_else(PoisonError::into_inner);
+    writeln!(unwritten, "{line}")?;
+    write_until(to, &mut unwritten, || signals.strongest().is_some())
+}
+
+fn write_until(
+    mut to: impl Write + AsFd,
+    bytes: &mut Vec<u8>,
+    is_hurried: impl Fn() -> bool,
+) -> io::Result<()> {
+    while !bytes.is_empty() {
+        let is_hurried = is_hurried();
+        if has_room(&to, if is_hurried { Duration::ZERO } else { TICK }) {
+            let most = &bytes[..bytes.len().min(PIPE_BUF)];
+            let length = most.iter().rposition(|&byte| byte == b'\n').map_or(most.len(), |last| last + 1);
+            to.write_all(&most[..length]).and_then(|()| to.flush()).inspect_err(|_| bytes.clear())?;
+            bytes.drain(..length);
+        } else if is_hurried {
+            BLOCKED_SINCE.get_or_init(Instant::now);
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Whatever can't be polled is left for the write to find out.
+fn has_room(to: impl AsFd, wait: Duration) -> bool {
+    let wait = Timespec::try_from(wait).unwrap_or_default();
+    !matches!(poll(&mut [PollFd::new(&to, PollFlags::OUT)], Some(&wait)), Ok(0) | Err(Errno::INTR))
+}

@@ -1,0 +1,11 @@
+# Signals did nothing while nobody read a run's output
+
+**How it showed.** Found by an independent tester of the operator's tools. With a full pipe on standard output, SIGTERM brought no checkpoint and no exit.
+
+**Cause.** The thread that prints is the one that follows signals.
+
+**Fix.** It waits for room only until a signal comes. From then on it keeps the lines that do not fit, and writes them when the run has stopped, for up to 60 s (`warpsim/src/outlet.rs`). The bar is not drawn on a terminal that is stopped.
+
+**Test.** `preemption::a_signal_brings_a_checkpoint_while_nobody_reads_the_output_and_no_line_is_lost`. The bar has none.
+
+**Cost.** Each line to a pipe or a terminal takes two more system calls. A reader that stays away for those 60 s loses the last lines.
