@@ -81,6 +81,9 @@ struct Launcher<'a> {
     last_commit: Option<Time>,
     /// The last commit that any launcher is known to have recorded. It may not have been shown, but no earlier one may be.
     floor: Time,
+    /// What that was at the launch. Hosts that have outlived an earlier launcher have not been told of it.
+    first_floor: Time,
+    until: Option<Time>,
     /// A commit that is to be shown once it is recorded.
     held_back: Option<CommitDelta>,
     /// It is watched only if another start of the run can overtake this one's hosts.
@@ -123,11 +126,19 @@ pub(crate) fn run(
     let recorder =
         (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job, seal)).transpose()?;
     drop(starting);
-    let floor = recorder.as_ref().map_or(Time::ZERO, Recorder::synced);
-    config.floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.hosts_floor);
-    refuse_removed_run(out, config.settings.options.until, floor.max(config.floor))?;
+    let floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.synced().max(recorder.hosts_floor));
+    config.floor = floor;
+    let until = config.settings.options.until;
+    refuse_removed_run(out, until, floor)?;
     let backlog = config.settings.can_be_overtaken().then(Backlog::new);
-    let mut launcher = Launcher { recorder, floor, backlog, ..Launcher::new(fleet, claim, display, signals) };
+    let mut launcher = Launcher {
+        recorder,
+        floor,
+        first_floor: floor,
+        until,
+        backlog,
+        ..Launcher::new(fleet, claim, display, signals)
+    };
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
@@ -199,6 +210,8 @@ impl<'a> Launcher<'a> {
             quorum_last_heard: None,
             last_commit: None,
             floor: Time::ZERO,
+            first_floor: Time::ZERO,
+            until: None,
             held_back: None,
             backlog: None,
             partial_result: Parts::default(),
@@ -414,6 +427,21 @@ impl<'a> Launcher<'a> {
             // If the folder was removed, the files are in a new one of its name.
             held::confirm(self.out).map_err(Error::of_lost_folder)?;
         }
+        if let Ok(Ending::Reached(commit)) = &outcome {
+            // The hosts are started again, and are then told how far to go.
+            if commit.time() < self.first_floor {
+                return Ok(None);
+            }
+            if self.is_of_another_run(commit.time()) {
+                return Err(Error::BadInput(format!(
+                    "the hosts have a run in {} that is at {}, past --until, and this machine's folder of that name has no \
+                     record of it. To start afresh, remove it on their machines too, or give --out another folder; or give a \
+                     later --until to go on with that run",
+                    self.out.display(),
+                    commit.time()
+                )));
+            }
+        }
         // Another start may have passed that commit since. The hosts are started again, and find out.
         if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit)) && self.may_be_old(host) {
             return Ok(None);
@@ -517,8 +545,14 @@ impl<'a> Launcher<'a> {
     /// Whether a status is behind what has been shown, or comes from a minority while a quorum is at work.
     fn is_outdated(&self, source: Source, status: &Status) -> bool {
         match status {
-            Status::Announcement(Announcement::Commit(commit)) => !self.is_news(commit),
-            Status::Announcement(Announcement::Resumed(time)) if *time < self.floor() => true,
+            Status::Announcement(Announcement::Commit(commit)) => {
+                !self.is_news(commit) || self.is_of_another_run(commit.time())
+            }
+            Status::Announcement(Announcement::Resumed(time))
+                if *time < self.floor() || self.is_of_another_run(*time) =>
+            {
+                true
+            }
             _ => {
                 source == Source::MinorityLeader
                     && self.quorum_last_heard.is_some_and(|heard| heard.elapsed() < QUORUM_TIMEOUT)
@@ -555,6 +589,14 @@ impl<'a> Launcher<'a> {
         Err(Error::Other(format!(
             "this launch reached {reached}, but another launcher has taken the run on to {floor}"
         )))
+    }
+
+    /// Whether a commit is past `--until` though the folder has none, as when its user has removed it to start afresh, but
+    /// not on the hosts' machines.
+    fn is_of_another_run(&self, commit: Time) -> bool {
+        self.recorder.is_some()
+            && self.floor() == Time::ZERO
+            && self.until.is_some_and(|until| until < commit)
     }
 
     fn is_news(&self, commit: &CommitDelta) -> bool {

@@ -370,3 +370,55 @@ fn nor_does_it_write_its_partial_result_over_the_later_one() {
     assert!(fs::read_to_string(site.disk(0).join("partial.json")).unwrap() == later, "it was written over");
     assert!(site.stderr().contains("another launcher has taken the run on"), "{}", site.stderr());
 }
+
+#[test]
+fn a_launcher_that_attaches_keeps_to_the_commit_of_a_plain_run_in_between() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(2));
+    site.flags = "--until 600us".into();
+    launch_on_own_disks(&mut site);
+    site.await_commit();
+    site.kill(0);
+    (site.flags, site.is_paced) = ("--until 700us".into(), false);
+    site.run(&["--workers", "2"]);
+    assert_eq!(site.await_exit(0), Some(0));
+
+    let earlier = site.lines().len();
+    site.skip_lines();
+    (site.flags, site.is_paced) = ("--until 600us".into(), true);
+    launch_on_own_disks(&mut site);
+    site.await_line("started", |_| true);
+    site.unleash();
+    assert_eq!(site.await_exit(0), Some(0));
+    let mut claims = site.lines().split_off(earlier);
+    claims.retain(|(_, line)| line["type"] == "commit" || line["type"] == "resumed");
+    assert!(
+        !claims.is_empty() && claims.iter().all(|(_, line)| line["time_ps"] == 700_000_000),
+        "{claims:?}"
+    );
+}
+
+#[test]
+fn a_folder_that_was_removed_only_at_the_launcher_does_not_answer_with_the_hosts_later_commit() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(2));
+    let launch_until = |site: &mut Site, until: &str| {
+        site.flags = format!("--until {until}");
+        launch_on_own_disks(site);
+        let status = site.await_exit(0);
+        site.assert_no_process_is_left();
+        status
+    };
+    assert_eq!(launch_until(&mut site, "100us"), Some(0));
+    fs::remove_dir_all(site.disk(0)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(launch_until(&mut site, "50us"), Some(2));
+        assert!(!site.disk(0).join("partial.json").exists());
+    }
+    // It may have been lost instead.
+    assert_eq!(["100us", "50us"].map(|until| launch_until(&mut site, until)), [Some(0); 2]);
+}
