@@ -315,6 +315,12 @@ pub(crate) fn die_with(parent: u32) -> io::Result<()> {
     }
 }
 
+/// Undoes an ignored SIGCHLD, which a process inherits. The kernel would reap its children, and none could be waited for.
+pub fn keep_ended_children() {
+    // SAFETY: it installs no handler.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -39,6 +39,7 @@ mod worker_stats;
 
 pub use compiled::{CompiledFiles, Location as CompiledLocation};
 pub use control::WORKER_COMMAND;
+pub use fork::keep_ended_children;
 pub use give_way::{
     Peers, allow_giving_way, come_back, files_read_before, give_way, has_given_way, has_tries_left,
     note_refusal, note_work, read_input, refuse_endless_turns, release_former_locks, stop_waiting_if,

@@ -56,6 +56,7 @@ static ALLOCATOR: warpsim_runtime::Allocator = warpsim_runtime::Allocator;
 /// Runs the command line. The first of `models` is the one for scenarios that name none.
 pub fn main(models: &[ModelKind]) -> ExitCode {
     warpsim_runtime::catch_failed_threads();
+    warpsim_runtime::keep_ended_children();
     // A launcher has three pipes for each host, and a host has files for each worker and for each other host.
     let files = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });

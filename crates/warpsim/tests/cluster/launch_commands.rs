@@ -161,3 +161,24 @@ fn more_hosts_than_a_machine_has_ports_for_are_bad_input() {
     assert_eq!(site.await_exit(0), Some(2));
     assert!(site.stderr().contains("that many hosts"), "{}", site.stderr());
 }
+
+#[test]
+fn a_host_that_cannot_start_says_why_in_its_log() {
+    let mut site = Site::new(Wiring::loopback(2));
+    let mut host = site.host_command(0);
+    host.env("PATH", site.path("nowhere"));
+    site.spawn(host, site.disk(0));
+    assert_eq!(site.await_exit(0), Some(1));
+    let log = fs::read_to_string(site.disk(0).join("hosts/0/log")).unwrap();
+    assert!(log.contains("needs etcd"), "{log}");
+}
+
+#[test]
+fn a_run_works_though_whoever_started_it_ignores_sigchld() {
+    for flags in [&["--workers=2"][..], &["--workers=2", "--hosts=2"]] {
+        let (mut site, mut command) = (Site::new(Wiring::loopback(1)), Command::new("env"));
+        command.args(["--ignore-signal=CHLD", WARPSIM, "run", SCENARIO, "--until=20us"]).args(flags);
+        site.spawn(command, site.disk(0));
+        assert_eq!(site.await_exit(0), Some(0));
+    }
+}
