@@ -51,7 +51,7 @@ pub use context::{ConfirmClaim, Source, Status, StatusEvent};
 pub use etcd::require_program as require_etcd;
 pub use folder::{Folder, lock};
 pub use host::{Host, StopHandle};
-pub use memory::last_recorded;
+pub use memory::{last_recorded, may_lack_a_commit};
 pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use output::{write_output, write_output_after};
 pub use parent_death::die_with_parent;

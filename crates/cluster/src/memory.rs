@@ -8,10 +8,11 @@ use std::{fs, io, thread};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
-use warpsim_recovery::{Config, EtcdCluster, HostsFile, HostsFiles};
+use warpsim_recovery::{Config, EtcdCluster, EtcdMode, HostId, HostsFile, HostsFiles};
+use warpsim_runtime::Simulation;
 use warpsim_store::{Store, own, unless_absent};
 
-use crate::{Error, Folder, Place, Seal, Settings, write_atomically};
+use crate::{Error, Folder, Place, Seal, Settings, saved_name, write_atomically};
 
 const FILE: &str = "etcd.json";
 /// The pauses between the tries to read.
@@ -111,6 +112,20 @@ pub fn last_recorded(folder: &Path, job: &str) -> Result<Time, Error> {
     let store = folder.join(job);
     persist(|| Store::last_recorded(&store))
         .map_err(|error| Error::Other(format!("can't list {}: {error}", store.display())))
+}
+
+/// Whether the run has had machines that may have committed more than its folder here knows of. It writes nothing.
+pub fn may_lack_a_commit(settings: &Settings, simulation: &dyn Simulation) -> Result<bool, Error> {
+    let place = Place {
+        me: HostId(0),
+        cluster: None,
+        completion: None,
+        launcher_floor: None,
+        launchers_folder: None,
+    };
+    let mut config = settings.config(&place, simulation, EtcdMode::None);
+    Memory::recall(settings, &place, &saved_name(&settings.job), &mut config, drop)?;
+    Ok(config.may_lack_a_commit())
 }
 
 impl Memory {

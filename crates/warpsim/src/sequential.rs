@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::{Folder, Status, Tenancy, refuse_removed_run};
+use warpsim_cluster::{Folder, Status, Tenancy, may_lack_a_commit, refuse_removed_run};
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
@@ -70,6 +70,17 @@ pub(crate) fn run(
             )
         });
     let mut checkpoints = checkpoints.transpose()?;
+    let has_lines = checkpoints.is_some() || branch.is_some();
+    let is_silent = has_lines
+        && may_lack_a_commit(
+            &claim.localise(arguments.common.settings(scenario, "")?),
+            &*scenario.simulation,
+        )?;
+    if is_silent {
+        display.warn(
+            "no commit is announced, because this run has had other machines, which may have a later one",
+        );
+    }
     let twin = arguments.check_handlers.then(|| scenario::rebuild(&scenario.job, models)).transpose()?;
     let witness = || WitnessProcess::start(&scenario.job, arguments.common.handler_limit).while_(WITNESSING);
     let check = twin.as_deref().map(|twin| witness().map(|witness| (twin, witness))).transpose()?;
@@ -83,7 +94,7 @@ pub(crate) fn run(
                     .try_for_each(|checkpoints| checkpoints.inherit(&piece, &branch.commit))
                     .while_(&storing)?;
             }
-            if branch.commit.time() >= floor {
+            if branch.commit.time() >= floor && !is_silent {
                 display.show(Status::Announcement(Announcement::Resumed(branch.commit.time())));
             }
             (
@@ -117,18 +128,22 @@ pub(crate) fn run(
                 display.progress(Progress { time, committed, processed, rolled_back: 0 })
             }
             Ok(Pause::Reached) if cuts.remove(&stop) => {
-                if stop >= floor {
+                if stop >= floor && !is_silent {
                     display.commit(stop, replay.totals())
                 }
             }
             Ok(Pause::Reached) => {
                 let totals = replay.totals();
-                display.commit(until, totals);
+                if !is_silent {
+                    display.commit(until, totals);
+                }
                 claim.confirm()?;
                 let conclusion = partial::unless_panicked(replay.conclude_partial(until));
                 partial::publish(&out, until, conclusion, display)?;
                 publish::metrics(claim, metrics(processed), launch)?;
-                display.stopped_at(until, totals);
+                if !is_silent {
+                    display.stopped_at(until, totals);
+                }
                 return Ok(());
             }
             Ok(Pause::Ended) => {

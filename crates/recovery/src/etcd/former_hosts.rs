@@ -104,6 +104,23 @@ pub(super) fn check(
     Ok(())
 }
 
+impl Config {
+    /// The [`check`] for a process that has no peers and no etcd: whether the machines that its disk remembers may have made
+    /// a commit that it lacks.
+    pub fn may_lack_a_commit(&self) -> bool {
+        self.former_hosts.iter().any(|former| {
+            let memories = self.former_hosts.iter().filter(|other| other.id == former.id);
+            let seen = BTreeSet::from_iter(memories.clone().flat_map(|other| &other.seen));
+            (former.last.generation > 0 || former.had_site_etcd)
+                && !self.agreed.has_taken_over_from(former.id, former.last)
+                && !memories
+                    .clone()
+                    .any(|other| other.is_covered || other.is_in_record && other.launchers_folder != SEVERAL)
+                && former.could_go_on(|machine| !seen.contains(machine))
+        })
+    }
+}
+
 impl FormerHosts {
     /// Whether some of its machines could print lines without the rest.
     fn could_go_on(&self, is_among: impl Fn(&HostId) -> bool) -> bool {

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::files::records_in;
+use crate::files::{json_in, records_in};
 use crate::launcher::{launch, launch_on_own_disks, own_disk};
 use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::{Wiring, shell};
@@ -421,4 +421,26 @@ fn a_folder_that_was_removed_only_at_the_launcher_does_not_answer_with_the_hosts
     }
     // It may have been lost instead.
     assert_eq!(["100us", "50us"].map(|until| launch_until(&mut site, until)), [Some(0); 2]);
+}
+
+#[test]
+fn a_sequential_run_announces_nothing_on_a_machine_that_may_have_missed_commits() {
+    let mut site = Site::new(Wiring::loopback(5));
+    site.flags = "--until 20us".into();
+    (0..5).for_each(|host| site.start(host));
+    (0..5).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
+    let run_alone = |site: &mut Site, until: u64| {
+        site.flags = format!("--until {until}ps");
+        site.run(&["--sequential"]);
+        assert_eq!(site.await_exit(0), Some(0));
+        assert_eq!(json_in(&site.disk(0).join("partial.json")).unwrap()["until_ps"], until);
+        site.committed() == until
+    };
+    assert!(!run_alone(&mut site, 30_000_000) && !run_alone(&mut site, 40_000_000));
+    // The rest could not have committed by themselves.
+    for host in [1, 2] {
+        let folder = format!("hosts/{host}");
+        fs::rename(site.disk(host).join(&folder), site.disk(0).join(folder)).unwrap();
+    }
+    assert!(run_alone(&mut site, 50_000_000));
 }
