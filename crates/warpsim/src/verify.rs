@@ -13,6 +13,7 @@ use warpsim_engine::{Diagnostic, Totals, check};
 use warpsim_model::Time;
 use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Progress, Replay, Simulation};
+use warpsim_store::{own, unless_absent};
 
 use crate::directory::{JOB, PARTIAL, SWEEP, TABLES};
 use crate::display::{self, Display};
@@ -22,6 +23,8 @@ use crate::scenario::{self, ModelKind};
 use crate::{arguments, claim, directory, partial, publish, records, sequential, tables};
 
 const STORING: &str = "writing the replay's tables to a temporary folder, which TMPDIR chooses";
+const EXTRA: &str = "is there, and the sequential run has none";
+const DIFFERS: &str = "differs from the sequential run's";
 
 pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
@@ -38,7 +41,8 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     let simulation = scenario::rebuild(&job, models)?;
     let mut commits = records::audit(out, &job)?;
     let has_result = Publication::look_in(out).while_("looking for a result")?;
-    let partial_until = time_of_partial(out)?;
+    // A run that goes on may replace or remove the file before the replay gets there.
+    let (partial_until, partial_text) = read_partial(out)?.unzip();
     if commits.is_empty() && !has_result {
         return Err(nothing_to_verify());
     }
@@ -74,7 +78,12 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
             )));
         }
         if partial_until == Some(time) {
-            compare_partial(out, time, reached.then_some(&*replay), &*simulation)?;
+            compare_partial(
+                out,
+                (time, partial_text.as_deref().unwrap_or_default()),
+                reached.then_some(&*replay),
+                &*simulation,
+            )?;
             bar.note("partial.json matches the sequential run, byte for byte");
         }
     }
@@ -121,30 +130,32 @@ fn advance(
     }
 }
 
-/// The time at which `partial.json` says that it ends, if there is one.
-fn time_of_partial(out: &Path) -> Result<Option<Time>, Failure> {
+/// The time at which `partial.json` says that it ends, and its text, if there is one.
+fn read_partial(out: &Path) -> Result<Option<(Time, Vec<u8>)>, Failure> {
     let file = out.join(PARTIAL);
-    match directory::read_json::<serde_json::Value>(&file).map(|partial| partial["until_ps"].as_u64()) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Ok(None) => Err(Failure::Other(miette!("{} has no until_ps", file.display()))),
-        until => Ok(until.while_(format_args!("reading {}", file.display()))?.map(Time)),
+    let reading = format!("reading {}", file.display());
+    let Some(text) = unless_absent(own::read(&file)).while_(&reading)? else { return Ok(None) };
+    match serde_json::from_slice::<serde_json::Value>(&text).while_(&reading)?["until_ps"].as_u64() {
+        Some(until) => Ok(Some((Time(until), text))),
+        None => Err(Failure::Other(miette!("{} has no until_ps", file.display()))),
     }
 }
 
 /// There is a `replay` unless the run ends before `until`.
 fn compare_partial(
     out: &Path,
-    until: Time,
+    (until, text): (Time, &[u8]),
     replay: Option<&dyn Replay>,
     simulation: &dyn Simulation,
 ) -> Result<(), Failure> {
     const DOING: &str = "summing up the replay";
-    let file = out.join(PARTIAL);
-    let Some(replay) = replay else { return refuse_extra(&file) };
+    let object = |problem| Err(Failure::Other(miette!("{} {problem}", out.join(PARTIAL).display())));
+    let Some(replay) = replay else { return object(EXTRA) };
     let (ledger, _) = simulation.partial_ledger(&replay.cut(until).shards, until).while_(DOING)?;
     match simulation.conclude_partial(&[&ledger], until).while_(DOING)? {
-        Ok(conclusion) => compare(&file, partial::json(&conclusion, until).as_bytes()),
-        Err(_) => refuse_extra(&file),
+        Ok(conclusion) if partial::json(&conclusion, until).as_bytes() == text => Ok(()),
+        Ok(_) => object(DIFFERS),
+        Err(_) => object(EXTRA),
     }
 }
 
@@ -186,15 +197,15 @@ fn list_tables(folder: &Path) -> BTreeSet<OsString> {
 
 fn refuse_extra(file: &Path) -> Result<(), Failure> {
     match file.exists() {
-        true => Err(Failure::Other(miette!("{} is there, and the sequential run has none", file.display()))),
+        true => Err(Failure::Other(miette!("{} {EXTRA}", file.display()))),
         false => Ok(()),
     }
 }
 
 fn compare(file: &Path, expected: impl Read) -> Result<(), Failure> {
-    let problem = match warpsim_store::own::open(file).and_then(|published| are_equal(published, expected)) {
+    let problem = match own::open(file).and_then(|published| are_equal(published, expected)) {
         Ok(true) => return Ok(()),
-        Ok(false) => "differs from the sequential run's".into(),
+        Ok(false) => DIFFERS.into(),
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             "is missing, and the sequential run has one".into()
         }

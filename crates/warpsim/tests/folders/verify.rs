@@ -4,6 +4,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use crate::desk::{Desk, WARPSIM, wait_until};
 
 #[test]
@@ -83,4 +85,26 @@ fn a_store_that_a_run_has_left_does_not_excuse_lost_checkpoints() {
         desk.shell("rm out/hosts/*/*/checkpoints/*");
         desk.call("verify out").ends_with(1, "has none of their files");
     }
+}
+
+/// It is paused once it has made its temporary folder, which is just before the replay.
+#[test]
+fn a_run_may_go_on_while_its_partial_result_is_verified() {
+    let desk = Desk::new();
+    let flags = "--workers 2 --out out --set traffic.0.messages=30000";
+    desk.run(&format!("{flags} --until 10ms"));
+    desk.shell("mkdir tmp");
+    let mut command = Command::new(WARPSIM);
+    command.env("TMPDIR", desk.path("tmp"));
+    let mut verify = desk.spawn(command, "verify out");
+    wait_until("it replays", || {
+        let has_folder = fs::read_dir(desk.path("tmp")).unwrap().next().is_some();
+        (has_folder || verify.child.try_wait().unwrap().is_some()).then_some(())
+    });
+    let is_running = verify.child.try_wait().unwrap().is_none();
+    let signal = |signal| _ = is_running.then(|| kill_process(Pid::from_child(&verify.child), signal));
+    signal(Signal::STOP);
+    desk.run(&format!("{flags} --until 11ms"));
+    signal(Signal::CONT);
+    verify.finish().ends_with(0, "");
 }
