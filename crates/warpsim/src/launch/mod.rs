@@ -66,6 +66,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long hosts that have reached `--until` get to send their parts of the partial result.
 const PARTIAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A signal may come before hosts that are still at work for an earlier launcher have been heard. It waits for their logins
+/// for this long at most, and then so long for what they have to say.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
+const ATTACH_PAUSE: Duration = Duration::from_secs(1);
 
 struct Launcher<'a> {
     fleet: Fleet,
@@ -97,6 +101,10 @@ struct Launcher<'a> {
     waits: Waits,
     /// When work began, or the run last committed.
     worked_at: Option<Instant>,
+    /// Whether hosts of an earlier launcher may be at work.
+    is_relaunch: bool,
+    /// When a signal began to wait for such hosts, and when a login was last seen to be under way since.
+    attaching: Option<(Instant, Instant)>,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
     /// Whether the run has been short of processes for so long that it is to give up all that it has.
@@ -139,6 +147,7 @@ pub(crate) fn run(
         backlog,
         ..Launcher::new(fleet, claim, display, signals)
     };
+    launcher.is_relaunch = is_relaunch && !config.is_local;
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
@@ -221,6 +230,8 @@ impl<'a> Launcher<'a> {
             outage: OutageTimer::default(),
             waits: Waits::default(),
             worked_at: None,
+            is_relaunch: false,
+            attaching: None,
             is_taken_over: false,
             must_give_way: false,
         }
@@ -343,12 +354,32 @@ impl<'a> Launcher<'a> {
             let signals = self.supervisors.iter().filter_map(Supervisor::stop_signal);
             signals.for_each(|(signal, _)| self.preemption.signals.record(signal));
         }
+        if self.is_signal_waiting_to_attach() {
+            return false;
+        }
         let action = self.preemption.poll();
         if let Some(StopAction::Checkpoint) = action {
             self.display.warn(STOPPING);
             self.supervisors.iter().for_each(Supervisor::request_last_checkpoint);
         }
         matches!(action, Some(StopAction::Exit))
+    }
+
+    /// A run that has not begun stops without a checkpoint, but one that has only not been heard from has work to save.
+    fn is_signal_waiting_to_attach(&mut self) -> bool {
+        let (signals, now) = (&self.preemption.signals, Instant::now());
+        if !self.is_relaunch
+            || !self.starts.is_empty()
+            || signals.strongest().is_none()
+            || signals.is_urgent()
+        {
+            return false;
+        }
+        let (since, last_login) = self.attaching.get_or_insert((now, now));
+        if self.supervisors.iter().any(Supervisor::is_logging_in) {
+            *last_login = now;
+        }
+        now < (*since + ATTACH_TIMEOUT).min(*last_login + ATTACH_PAUSE)
     }
 
     /// Whether a signal was for the whole run. One that only a minority of the hosts got is a failure of those hosts,

@@ -274,6 +274,11 @@ impl Supervisor {
         self.process.is_some()
     }
 
+    /// Whether its command has yet to get through to the host.
+    pub fn is_logging_in(&self) -> bool {
+        self.is_running() && !self.state.is_connected
+    }
+
     /// Whether the host itself is running.
     pub fn is_up(&self) -> bool {
         self.is_running() && self.state.is_connected && !self.state.has_finished

@@ -70,6 +70,24 @@ fn ctrl_c_also_stops_a_host_that_outlived_an_earlier_launcher_and_has_not_been_r
 }
 
 #[test]
+fn a_signal_that_comes_before_the_launcher_has_attached_still_brings_a_checkpoint() {
+    let mut site = Site::new(Wiring::loopback(1));
+    site.checkpoint_every = "1h";
+    let script = r#"shift; touch in; while [ -e slow ]; do sleep 0.1; done; exec "$@""#;
+    launch_with(&mut site, Command::new(WARPSIM), script);
+    site.await_line("started", |_| true);
+    site.kill(0);
+    fs::rename(site.path("in"), site.path("slow")).unwrap();
+    launch_with(&mut site, Command::new(WARPSIM), script);
+    site.wait_until("it logs in", |site| site.path("in").exists().then_some(()));
+    signal(&site.pid(0), Signal::TERM);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    fs::remove_file(site.path("slow")).unwrap();
+    assert!(site.await_line("preempted", |_| true)["time_ps"].is_u64());
+    site.assert_no_process_is_left();
+}
+
+#[test]
 fn the_program_may_have_a_space_in_its_path_and_be_installed_again() {
     for script in [r#"shift; exec sh -c "exec $*""#, r#"shift; exec "$@""#] {
         let mut site = Site::new(Wiring::loopback(3));
