@@ -1,0 +1,11 @@
+# The guide's Slurm job was not requeued if its script's node died
+
+**How it showed.** Found by an independent tester, on a real Slurm 22.05. The job kept its other nodes until its time limit, and ended with no result.
+
+**Cause.** The script had `--no-kill`, under which Slurm only shrinks a job, even by the node of its script. The warning signal then has nobody to go to, and only the launcher requeues.
+
+**Fix.** The script no longer has that flag. The tester saw such a job requeued.
+
+**Test.** None in the suites.
+
+**Cost.** Every failed node now costs a requeue. A job that is given `--no-kill` all the same is still not requeued, since its hosts do not do that for their launcher.
