@@ -101,7 +101,7 @@ mod tests {
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         socket.connect(aim).unwrap();
         assert_eq!(aimed_at(aim, user).unwrap(), [socket.local_addr().unwrap().port()]);
-        assert_eq!(aimed_at(aim, user + 1).unwrap(), []);
+        assert!(aimed_at(aim, user + 1).unwrap().is_empty());
         let line =
             format!("7: 0100007F:A001 {:08X}:0009 01 0:0 0:0 0 5 0", u32::from_ne_bytes(aim.ip().octets()));
         assert_eq!([5, 6].map(|user| look_up(line.as_bytes(), aim, user).unwrap()), [vec![0xA001], vec![]]);
