@@ -28,13 +28,14 @@ use warpsim_runtime::{Job, start_threads};
 use warpsim_store::{Lock, Store, entries_of, is_absent, own};
 use warpsim_transport::Hosts;
 
+use crate::log_file::LogFile;
 use crate::removal::{INODE, LOCK};
 use crate::{Completion, Error, Place, Tenancy, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
 const PEERS: &str = "peers";
-const LOG: &str = "log";
+pub(crate) const LOG: &str = "log";
 const COMPLETION: &str = "completion";
 pub(crate) const ETCD_DATA: &str = "etcd";
 /// How far below a host's folder the folders of its checkpoints are.
@@ -141,7 +142,7 @@ impl Folder {
 
     /// Sends this process's log to the folder until the guard is dropped. A disk that hangs only loses lines.
     pub(crate) fn start_log(&self) -> Option<impl Drop + use<>> {
-        let file = own::append(&self.path.join(LOG)).ok()?;
+        let file = LogFile::open(&self.path).ok()?;
         let start = || Ok(NonBlockingBuilder::default().buffered_lines_limit(1024).finish(file.try_clone()?));
         let (writer, guard) = start_threads(1, start).ok()?;
         // Any crate in the build can turn colours on, and a file should have none.
@@ -169,9 +170,16 @@ impl Folder {
         };
     }
 
-    /// Whether any host here has noted so.
-    pub fn any_has_store(out: &Path) -> bool {
-        Self::all(out).iter().flatten().any(|(_, host)| host.join(USES_STORE).exists())
+    /// Notes that a sequential run has made the last commit, whose files are in the first host's folder.
+    pub fn note_no_store(out: &Path) {
+        _ = fs::remove_file(Self::of(out, HostId(0)).join(USES_STORE));
+    }
+
+    /// Whether any host here has noted so that may have recorded a commit as late as this.
+    pub fn any_has_store(out: &Path, job: &Job, commit: Time) -> bool {
+        let is_earlier =
+            |host: &Path| Store::last_recorded(&host.join(saved_name(job))).is_ok_and(|last| last < commit);
+        Self::all(out).iter().flatten().any(|(_, host)| host.join(USES_STORE).exists() && !is_earlier(host))
     }
 
     /// Notes which hosts the run has, so that `verify` knows whether their folders are all here. It lists none if they are

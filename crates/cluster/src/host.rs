@@ -8,9 +8,10 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
-use warpsim_runtime::{Simulation, start_threads};
+use warpsim_runtime::{Simulation, has_given_way, start_threads};
+use warpsim_store::held;
 
-use crate::context::{ConfirmClaim, Context, Event, THREADS};
+use crate::context::{ConfirmClaim, Context, Event, THREADS, named};
 use crate::epoch_task::EpochTask;
 use crate::etcd::Etcd;
 use crate::memory::{Memory, mark_outdated_copies};
@@ -54,7 +55,7 @@ impl StopHandle {
         _ = self.0.send(Event::Fatal(Error::Stopped));
     }
 
-    /// Says that the run will soon be stopped. From now on, if this host leads, it takes checkpoints without a pause.
+    /// Says that the run will soon be stopped. From now on, if this host leads, it takes one checkpoint after another.
     pub fn prepare_to_stop(&self) {
         _ = self.0.send(Event::Input(Input::PrepareToStop));
     }
@@ -107,7 +108,9 @@ impl Host {
         let ((events, inbox), (disk_queue, disk_actions)) = (mpsc::channel(), unbounded_channel());
         on_start(StopHandle(events.clone()));
         let inside = runtime.enter();
-        let mut supervisor = self.prepare(folder, events, &inbox, disk_queue)?;
+        let mut supervisor = self
+            .prepare(folder, events, &inbox, disk_queue)
+            .inspect_err(|error| tracing::error!("{error}"))?;
         drop(starting);
         let context = &supervisor.context;
         let disk = context.spawn(disk_queue::serve(context.clone(), folder.path().into(), disk_actions));
@@ -143,6 +146,10 @@ impl Host {
         let notify =
             |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)), None);
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
+        // The others may have finished while it made room for other runs. It then goes on alone, like one that has worked.
+        if listener.is_some() && has_given_way() {
+            _ = tokio::runtime::Handle::current().block_on(disk.note_joining());
+        }
         let lone_etcd =
             (listener.is_none() && !settings.etcd.is_empty()).then(|| Etcd::of_site(settings)).transpose()?;
         let etcd = listener.as_ref().map(|listener| &listener.etcd).or(lone_etcd.as_ref());
@@ -198,7 +205,10 @@ impl Host {
         })
     }
 
-    fn show(&self, source: Source, status: Status, deadline: Option<Instant>) {
+    fn show(&self, source: Source, mut status: Status, deadline: Option<Instant>) {
+        if let Status::Announcement(Announcement::Notice(text)) = &mut status {
+            *text = held::named(text);
+        }
         if let Status::Announcement(announcement) = &status {
             tracing::info!("{announcement:?}");
         }
@@ -288,7 +298,7 @@ impl Supervisor {
                 self.is_publishing = false;
                 // Another epoch may have begun since, and its outcome been dropped.
                 if let Some(epoch) = self.epoch.as_ref().filter(|_| self.leads_epoch()) {
-                    return Ok(Input::Failed(epoch.plan.epoch, failure));
+                    return Ok(Input::Failed(epoch.plan.epoch, named(failure)));
                 }
             }
         }

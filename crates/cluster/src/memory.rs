@@ -8,12 +8,13 @@ use std::{fs, io, thread};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
-use warpsim_recovery::{Config, EtcdCluster, HostId, HostsFile, HostsFiles};
+use warpsim_recovery::{Config, EtcdCluster, EtcdMode, HostId, HostsFile, HostsFiles};
+use warpsim_runtime::Simulation;
 use warpsim_store::{Lock, Store, own, unless_absent};
 
 use crate::folder::is_copy;
 use crate::removal::LOCK;
-use crate::{Error, Folder, Place, Seal, Settings, write_atomically};
+use crate::{Error, Folder, Place, Seal, Settings, saved_name, write_atomically};
 
 pub(crate) const FILE: &str = "etcd.json";
 /// The pauses between the tries to read.
@@ -142,6 +143,22 @@ pub(crate) fn mark_outdated_copies(out: &Path, job: &str, me: HostId) {
             }
         }
     }
+}
+
+/// Whether the run has had machines that may have committed more than its folder here knows of.
+pub fn may_lack_a_commit(settings: &Settings, simulation: &dyn Simulation) -> Result<bool, Error> {
+    let place = Place {
+        me: HostId(0),
+        cluster: None,
+        completion: None,
+        launcher_floor: None,
+        launchers_folder: None,
+    };
+    let mut config = settings.config(&place, simulation, EtcdMode::None);
+    let job = saved_name(&settings.job);
+    mark_outdated_copies(&settings.out, &job, place.me);
+    Memory::recall(settings, &place, &job, None, &mut config, drop)?;
+    Ok(config.may_lack_a_commit())
 }
 
 impl Memory {

@@ -3,6 +3,8 @@
 //! ```text
 //! <the scenario's fingerprint>/<the build's hash>/<a hash of the run's name>/
 //! ```
+//!
+//! Those folders may be another user's to rename, so each file also ends with a hash of the scenario and the build.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -13,6 +15,8 @@ use crate::{Error, Store, name, own};
 
 /// How many hexadecimal digits name a run's part.
 const DIGITS: usize = 32;
+/// How many bytes say whose a file is.
+const TRAILER: usize = 16;
 
 /// What a shared store holds of one scenario and one build. Any whole checkpoint there is right for any of its runs.
 #[derive(Clone)]
@@ -21,7 +25,13 @@ pub struct SharedStore(Store);
 impl SharedStore {
     /// It is in `s3://BUCKET/PATH`, `file:///PATH` or a plain path. S3 is set up by the usual `AWS_*` variables.
     pub fn open(url: &str, job: &str, build: &str) -> Result<Self, Error> {
-        Self::open_with(url, job, build, |folder| Store::folder_with(folder, &[]))
+        Self::open_with(url, job, build, |folder| {
+            // Any error is met again, and reported, when the folders are made the usual way.
+            for level in folder.parent().into_iter().chain([folder]) {
+                _ = own::make_shared(level);
+            }
+            Store::folder_with(folder, &[])
+        })
     }
 
     /// The same, to read from. A folder that no such run has used is not made.
@@ -38,8 +48,9 @@ impl SharedStore {
         build: &str,
         open_folder: fn(&Path) -> Result<Store, Error>,
     ) -> Result<Self, Error> {
-        match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => open_folder(&Path::new(path).join(job).join(build)).map(Self),
+        let trailer = blake3::hash(format!("{job}/{build}").as_bytes()).as_bytes()[..TRAILER].to_vec();
+        let store = match url.split_once("://").unwrap_or(("file", url)) {
+            ("file", path) => open_folder(&Path::new(path).join(job).join(build)),
             #[cfg(not(feature = "s3"))]
             ("s3", _) => {
                 Err(Error::Other(url.into(), "this program was built without warpsim's `s3` feature".into()))
@@ -50,10 +61,10 @@ impl SharedStore {
                 let place = format!("{}/{job}/{build}", url.trim_end_matches('/'));
                 crate::bucket::open(bucket, &format!("{path}/{job}/{build}"), place)
                     .map_err(|error| Error::Other(url.into(), error.into()))
-                    .map(Self)
             }
             _ => Err(Error::Other(url.into(), "a store is a folder, or s3://BUCKET/PATH".into())),
-        }
+        };
+        Ok(Self(store?.with_trailer(trailer.into())))
     }
 
     /// The part of the run that has this name. It is made if need be, and must be the user's own.

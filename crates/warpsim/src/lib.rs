@@ -17,6 +17,7 @@ mod host;
 mod kept_checkpoints;
 mod launch;
 mod outcome;
+mod outlet;
 mod partial;
 mod preemption;
 mod publish;
@@ -55,6 +56,7 @@ static ALLOCATOR: warpsim_runtime::Allocator = warpsim_runtime::Allocator;
 /// Runs the command line. The first of `models` is the one for scenarios that name none.
 pub fn main(models: &[ModelKind]) -> ExitCode {
     warpsim_runtime::catch_failed_threads();
+    warpsim_runtime::keep_ended_children();
     // A launcher has three pipes for each host, and a host has files for each worker and for each other host.
     let files = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
@@ -106,7 +108,9 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
 }
 
 fn exit_code(outcome: Result<(), Failure>) -> ExitCode {
-    outcome.map_or_else(display::report, |()| 0).into()
+    let status = outcome.map_or_else(display::report, |()| 0);
+    outlet::finish();
+    status.into()
 }
 
 /// Reads what follows `warpsim check`, for those who drive a model themselves. Returns the model and

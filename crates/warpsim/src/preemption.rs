@@ -65,6 +65,7 @@ impl StopSignals {
     /// [urgent](Self::is_urgent), and a third ends the process.
     pub fn catch_interrupt(&self) -> Result<(), Failure> {
         let signals = self.clone();
+        crate::outlet::heed(self);
         on_interrupt(move || {
             signals.record(StopSignal::Termination);
             if signals.interrupts.fetch_add(1, Relaxed) >= 2 {
@@ -184,7 +185,7 @@ impl Preemption {
         }
     }
 
-    /// Whether a status is not to be shown. A run that is stopping takes checkpoints without a pause, so only the
+    /// Whether a status is not to be shown. A run that is stopping takes one checkpoint after another, so only the
     /// first of those that fall short is announced.
     pub fn withholds(&self, status: &Status) -> bool {
         let Status::Announcement(Announcement::Commit(commit)) = status else { return false };

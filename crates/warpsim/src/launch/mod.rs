@@ -6,7 +6,7 @@
 //!
 //! | side | modules |
 //! | --- | --- |
-//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `shutdown`, `download`, `outage`, `waits`, `recorder` |
+//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `shutdown`, `download`, `outage`, `waits`, `recorder`, `backlog`, `link_lag` |
 //! | the host | `host_side`, `subscribers`, `control_socket`, `grace_period` |
 //! | both | `protocol` |
 
@@ -17,6 +17,7 @@ mod failures;
 mod fleet;
 mod grace_period;
 mod host_side;
+mod link_lag;
 mod outage;
 mod process;
 mod protocol;
@@ -65,6 +66,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long hosts that have reached `--until` get to send their parts of the partial result.
 const PARTIAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A signal may come before hosts that are still at work for an earlier launcher have been heard. It waits for their logins
+/// for this long at most, and then so long for what they have to say.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
+const ATTACH_PAUSE: Duration = Duration::from_secs(1);
 
 struct Launcher<'a> {
     fleet: Fleet,
@@ -80,6 +85,9 @@ struct Launcher<'a> {
     last_commit: Option<Time>,
     /// The last commit that any launcher is known to have recorded. It may not have been shown, but no earlier one may be.
     floor: Time,
+    /// What that was at the launch. Hosts that have outlived an earlier launcher have not been told of it.
+    first_floor: Time,
+    until: Option<Time>,
     /// A commit that is to be shown once it is recorded.
     held_back: Option<CommitDelta>,
     /// It is watched only if another start of the run can overtake this one's hosts.
@@ -93,6 +101,10 @@ struct Launcher<'a> {
     waits: Waits,
     /// When work began, or the run last committed.
     worked_at: Option<Instant>,
+    /// Whether hosts of an earlier launcher may be at work.
+    is_relaunch: bool,
+    /// When a signal began to wait for such hosts, and when a login was last seen to be under way since.
+    attaching: Option<(Instant, Instant)>,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
     /// Whether the run has been short of processes for so long that it is to give up all that it has.
@@ -122,11 +134,20 @@ pub(crate) fn run(
     let recorder =
         (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job, seal)).transpose()?;
     drop(starting);
-    let floor = recorder.as_ref().map_or(Time::ZERO, Recorder::synced);
-    config.floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.hosts_floor);
-    refuse_removed_run(out, config.settings.options.until, floor.max(config.floor))?;
+    let floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.synced().max(recorder.hosts_floor));
+    config.floor = floor;
+    let until = config.settings.options.until;
+    refuse_removed_run(out, until, floor)?;
     let backlog = config.settings.can_be_overtaken().then(Backlog::new);
-    let mut launcher = Launcher { recorder, floor, backlog, ..Launcher::new(fleet, claim, display, signals) };
+    let mut launcher = Launcher {
+        recorder,
+        floor,
+        first_floor: floor,
+        until,
+        backlog,
+        ..Launcher::new(fleet, claim, display, signals)
+    };
+    launcher.is_relaunch = is_relaunch && !config.is_local;
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
@@ -198,6 +219,8 @@ impl<'a> Launcher<'a> {
             quorum_last_heard: None,
             last_commit: None,
             floor: Time::ZERO,
+            first_floor: Time::ZERO,
+            until: None,
             held_back: None,
             backlog: None,
             partial_result: Parts::default(),
@@ -207,6 +230,8 @@ impl<'a> Launcher<'a> {
             outage: OutageTimer::default(),
             waits: Waits::default(),
             worked_at: None,
+            is_relaunch: false,
+            attaching: None,
             is_taken_over: false,
             must_give_way: false,
         }
@@ -329,12 +354,32 @@ impl<'a> Launcher<'a> {
             let signals = self.supervisors.iter().filter_map(Supervisor::stop_signal);
             signals.for_each(|(signal, _)| self.preemption.signals.record(signal));
         }
+        if self.is_signal_waiting_to_attach() {
+            return false;
+        }
         let action = self.preemption.poll();
         if let Some(StopAction::Checkpoint) = action {
             self.display.warn(STOPPING);
             self.supervisors.iter().for_each(Supervisor::request_last_checkpoint);
         }
         matches!(action, Some(StopAction::Exit))
+    }
+
+    /// A run that has not begun stops without a checkpoint, but one that has only not been heard from has work to save.
+    fn is_signal_waiting_to_attach(&mut self) -> bool {
+        let (signals, now) = (&self.preemption.signals, Instant::now());
+        if !self.is_relaunch
+            || !self.starts.is_empty()
+            || signals.strongest().is_none()
+            || signals.is_urgent()
+        {
+            return false;
+        }
+        let (since, last_login) = self.attaching.get_or_insert((now, now));
+        if self.supervisors.iter().any(Supervisor::is_logging_in) {
+            *last_login = now;
+        }
+        now < (*since + ATTACH_TIMEOUT).min(*last_login + ATTACH_PAUSE)
     }
 
     /// Whether a signal was for the whole run. One that only a minority of the hosts got is a failure of those hosts,
@@ -413,8 +458,23 @@ impl<'a> Launcher<'a> {
             // If the folder was removed, the files are in a new one of its name.
             held::confirm(self.out).map_err(Error::of_lost_folder)?;
         }
+        if let Ok(Ending::Reached(commit)) = &outcome {
+            // The hosts are started again, and are then told how far to go.
+            if commit.time() < self.first_floor {
+                return Ok(None);
+            }
+            if self.is_of_another_run(commit.time()) {
+                return Err(Error::BadInput(format!(
+                    "the hosts have a run in {} that is at {}, past --until, and this machine's folder of that name has no \
+                     record of it. To start afresh, remove it on their machines too, or give --out another folder; or give a \
+                     later --until to go on with that run",
+                    self.out.display(),
+                    commit.time()
+                )));
+            }
+        }
         // Another start may have passed that commit since. The hosts are started again, and find out.
-        if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit)) && self.is_catching_up() {
+        if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit)) && self.may_be_old(host) {
             return Ok(None);
         }
         let supervisor = &mut self.supervisors[host.index()];
@@ -478,7 +538,7 @@ impl<'a> Launcher<'a> {
         }
         let has_time =
             matches!(status, Status::Announcement(Announcement::Commit(_) | Announcement::Resumed(_)));
-        let is_old = has_time && self.is_catching_up();
+        let is_old = has_time && self.may_be_old(host);
         if is_old || self.is_outdated(source, &status) || self.preemption.withholds(&status) {
             return;
         }
@@ -508,11 +568,22 @@ impl<'a> Launcher<'a> {
         self.backlog.as_mut().is_some_and(Backlog::look)
     }
 
+    /// Whether what a host has just said may have been held up, here or on its way.
+    fn may_be_old(&mut self, host: HostId) -> bool {
+        self.is_catching_up() || self.supervisors[host.index()].is_behind()
+    }
+
     /// Whether a status is behind what has been shown, or comes from a minority while a quorum is at work.
     fn is_outdated(&self, source: Source, status: &Status) -> bool {
         match status {
-            Status::Announcement(Announcement::Commit(commit)) => !self.is_news(commit),
-            Status::Announcement(Announcement::Resumed(time)) if *time < self.floor() => true,
+            Status::Announcement(Announcement::Commit(commit)) => {
+                !self.is_news(commit) || self.is_of_another_run(commit.time())
+            }
+            Status::Announcement(Announcement::Resumed(time))
+                if *time < self.floor() || self.is_of_another_run(*time) =>
+            {
+                true
+            }
             _ => {
                 source == Source::MinorityLeader
                     && self.quorum_last_heard.is_some_and(|heard| heard.elapsed() < QUORUM_TIMEOUT)
@@ -549,6 +620,14 @@ impl<'a> Launcher<'a> {
         Err(Error::Other(format!(
             "this launch reached {reached}, but another launcher has taken the run on to {floor}"
         )))
+    }
+
+    /// Whether a commit is past `--until` though the folder has none, as when its user has removed it to start afresh, but
+    /// not on the hosts' machines.
+    fn is_of_another_run(&self, commit: Time) -> bool {
+        self.recorder.is_some()
+            && self.floor() == Time::ZERO
+            && self.until.is_some_and(|until| until < commit)
     }
 
     fn is_news(&self, commit: &CommitDelta) -> bool {

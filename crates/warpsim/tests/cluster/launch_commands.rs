@@ -3,12 +3,12 @@
 use std::fs;
 use std::process::Command;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process_group};
 
 use crate::launcher::pid_of;
 use crate::sick_hosts::start_with_failing_disk;
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
-use crate::wiring::Wiring;
+use crate::wiring::{Wiring, shell};
 
 /// Launches through a script, which gets the host's index and then its command.
 fn launch_with(site: &mut Site, mut warpsim: Command, script: &str) {
@@ -70,6 +70,24 @@ fn ctrl_c_also_stops_a_host_that_outlived_an_earlier_launcher_and_has_not_been_r
 }
 
 #[test]
+fn a_signal_that_comes_before_the_launcher_has_attached_still_brings_a_checkpoint() {
+    let mut site = Site::new(Wiring::loopback(1));
+    site.checkpoint_every = "1h";
+    let script = r#"shift; touch in; while [ -e slow ]; do sleep 0.1; done; exec "$@""#;
+    launch_with(&mut site, Command::new(WARPSIM), script);
+    site.await_line("started", |_| true);
+    site.kill(0);
+    fs::rename(site.path("in"), site.path("slow")).unwrap();
+    launch_with(&mut site, Command::new(WARPSIM), script);
+    site.wait_until("it logs in", |site| site.path("in").exists().then_some(()));
+    signal(&site.pid(0), Signal::TERM);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    fs::remove_file(site.path("slow")).unwrap();
+    assert!(site.await_line("preempted", |_| true)["time_ps"].is_u64());
+    site.assert_no_process_is_left();
+}
+
+#[test]
 fn the_program_may_have_a_space_in_its_path_and_be_installed_again() {
     for script in [r#"shift; exec sh -c "exec $*""#, r#"shift; exec "$@""#] {
         let mut site = Site::new(Wiring::loopback(3));
@@ -86,6 +104,26 @@ fn the_program_may_have_a_space_in_its_path_and_be_installed_again() {
         install();
         site.survive(3, |_| signal(&victim, Signal::KILL));
     }
+}
+
+#[test]
+fn a_host_is_stopped_though_another_build_has_been_installed_since_its_connection_dropped() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let (program, draft) = (site.path("warpsim"), site.path("draft"));
+    shell(&format!("cp {WARPSIM:?} {program:?}; cp {WARPSIM:?} {draft:?}; echo >> {draft:?}"));
+    // Like `ssh`, it leaves the host behind when it is killed.
+    launch_with(&mut site, Command::new(&program), r#"echo $$ > login.$1; shift; cat | setsid "$@" | cat"#);
+    let host = pid_of(&mut site, 2);
+    site.await_commit();
+    fs::rename(draft, program).unwrap();
+    let login = fs::read_to_string(site.path("login.2")).unwrap().trim().parse().unwrap();
+    kill_process_group(Pid::from_raw(login).unwrap(), Signal::KILL).unwrap();
+    await_notice(&mut site, "host 2 has ended");
+    signal(&site.pid(0), Signal::INT);
+    assert_eq!(site.await_exit(0), Some(1));
+    site.wait_until("it has ended", |site| site.alive().iter().all(|(pid, _)| *pid != host).then_some(()));
+    let log = fs::read_to_string(site.disk(0).join("hosts/2/log")).unwrap();
+    assert!(log.contains("taken over by another launch"), "it was not told to stop");
 }
 
 fn await_notice(site: &mut Site, words: &str) {
@@ -140,4 +178,25 @@ fn more_hosts_than_a_machine_has_ports_for_are_bad_input() {
     site.spawn(command, site.disk(0));
     assert_eq!(site.await_exit(0), Some(2));
     assert!(site.stderr().contains("that many hosts"), "{}", site.stderr());
+}
+
+#[test]
+fn a_host_that_cannot_start_says_why_in_its_log() {
+    let mut site = Site::new(Wiring::loopback(2));
+    let mut host = site.host_command(0);
+    host.env("PATH", site.path("nowhere"));
+    site.spawn(host, site.disk(0));
+    assert_eq!(site.await_exit(0), Some(1));
+    let log = fs::read_to_string(site.disk(0).join("hosts/0/log")).unwrap();
+    assert!(log.contains("needs etcd"), "{log}");
+}
+
+#[test]
+fn a_run_works_though_whoever_started_it_ignores_sigchld() {
+    for flags in [&["--workers=2"][..], &["--workers=2", "--hosts=2"]] {
+        let (mut site, mut command) = (Site::new(Wiring::loopback(1)), Command::new("env"));
+        command.args(["--ignore-signal=CHLD", WARPSIM, "run", SCENARIO, "--until=20us"]).args(flags);
+        site.spawn(command, site.disk(0));
+        assert_eq!(site.await_exit(0), Some(0));
+    }
 }

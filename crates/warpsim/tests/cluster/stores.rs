@@ -204,9 +204,8 @@ fn nor_its_last_if_the_run_has_since_been_taken_past_its_until() {
     }
 }
 
-fn wake_a_launcher(signals: &[Signal]) {
-    let mut site = with_store(1);
-    start_and_pause(&mut site, "run --workers 1 --hosts 1");
+/// Waits until the hosts have handed on several commits, and returns the time of the last.
+fn await_marks(site: &mut Site) -> Option<u64> {
     let marked = |site: &Site| {
         let marks = files_in(&site.path("store"))
             .into_iter()
@@ -217,6 +216,56 @@ fn wake_a_launcher(signals: &[Signal]) {
     for _ in 0..5 {
         old = site.wait_until("the hosts commit", |site| Some(marked(site)).filter(|&latest| latest > old));
     }
+    old
+}
+
+/// Has a launcher's link hold back what its host says while the run is started again, and returns the commits that the
+/// launcher then prints below that start's. The link stalls at once, unless it `has_worked`.
+fn commits_after_a_stall(has_worked: bool) -> Vec<u64> {
+    let mut site = with_store(1);
+    let script = r#""$@" | while read -r line; do
+        while [ -e stall ]; do touch stalled; sleep 0.1; done; printf '%s\n' "$line"; done"#;
+    fs::write(site.path("ssh"), script).unwrap();
+    let stall = |site: &Site| fs::write(site.path("stall"), "").unwrap();
+    if !has_worked {
+        stall(&site);
+    }
+    let mut launcher = Command::new(WARPSIM);
+    launcher.args(["run", SCENARIO, "--workers", "1", "--run-name", "one"]);
+    launcher.args(["--hosts", "hosts", "--launch", "sh ssh"]).current_dir(site.path(""));
+    site.spawn(launcher, site.disk(0));
+    if has_worked {
+        site.await_commit();
+        stall(&site);
+    }
+    site.wait_until("the link stalls", |site| site.path("stalled").exists().then_some(()));
+    let later = await_marks(&mut site).unwrap() / MICROSECOND + 300;
+    // It is refused if the first start gets past that time before it, and then the store has a later commit all the same.
+    site.is_paced = false;
+    run_program(&mut site, WARPSIM.as_ref(), 1, &format!("run --workers 1 --run-name one --until {later}us"));
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let printed = times(&site, 0, "commit").len();
+    fs::remove_file(site.path("stall")).unwrap();
+    site.await_line("commit", |line| line["time_ps"].as_u64() > Some(later * MICROSECOND));
+    times(&site, 0, "commit").split_off(printed).into_iter().filter(|&time| time < later).collect()
+}
+
+#[test]
+fn nor_does_one_whose_link_has_stalled() {
+    assert_eq!(commits_after_a_stall(true), [0; 0]);
+}
+
+/// This is still open. Such a link looks like a slow login.
+#[test]
+#[should_panic(expected = "it printed late lines")]
+fn a_link_that_stalls_before_its_first_line_brings_no_late_commits() {
+    assert!(commits_after_a_stall(false).is_empty(), "it printed late lines");
+}
+
+fn wake_a_launcher(signals: &[Signal]) {
+    let mut site = with_store(1);
+    start_and_pause(&mut site, "run --workers 1 --hosts 1");
+    let old = await_marks(&mut site);
     std::thread::sleep(std::time::Duration::from_secs(3));
     let printed = times(&site, 0, "commit").len();
     signals.iter().for_each(|&how| signal(&site.pid(0), how));
@@ -257,6 +306,16 @@ fn a_sequential_run_goes_no_lower_than_its_folders_last_commit() {
 }
 
 #[test]
+fn nor_does_it_say_that_a_what_if_resumes_from_there() {
+    let mut site = Site::new(Wiring::loopback(1));
+    run(&mut site, 1, "run --sequential --until 10us");
+    for until in [20, 30] {
+        run(&mut site, 0, &format!("run --sequential --from machine1 --until {until}us"));
+    }
+    assert_eq!((times(&site, 0, "resumed"), times(&site, 0, "commit")), (vec![10], vec![20, 30]));
+}
+
+#[test]
 fn and_announces_none_that_a_store_or_an_etcd_was_to_keep() {
     let mut site = Site::new(Wiring::loopback(1));
     for flag in ["--store store", "--etcd http://127.0.0.1:1", "--store store --from earlier"] {
@@ -290,6 +349,20 @@ fn kept_checkpoints_stay_when_the_run_goes_on_without_the_flag() {
         assert!(kept.len() >= 3 && kept.iter().all(|file| file.exists()), "{how}");
         assert_eq!(checkpoint_files_in(&site.path("")).len(), kept.len() + 2);
     }
+}
+
+#[test]
+fn another_runs_checkpoint_makes_a_run_skip_none_that_it_is_to_keep() {
+    let mut site = with_store(1);
+    run(&mut site, 0, "run --workers 1 --until 30us");
+    let keeping = "run --workers 1 --keep-checkpoints --checkpoint-at 5us,10us";
+    run(&mut site, 1, &format!("{keeping} --until 40us"));
+    assert!([5, 10].iter().all(|&time| has_checkpoint(&site.path("store"), time * MICROSECOND)));
+    assert!([5, 10].iter().all(|time| times(&site, 1, "commit").contains(time)));
+    // A folder that is moved has a new name in the store, and is past those times.
+    fs::rename(site.disk(1), site.disk(2)).unwrap();
+    run(&mut site, 2, &format!("{keeping} --until 50us"));
+    assert!(times(&site, 2, "resumed").contains(&40) && !site.has_recomputed());
 }
 
 /// Whether a store has every file of a checkpoint at this time.
@@ -375,6 +448,26 @@ fn a_host_that_writes_no_partial_result_does_not_keep_an_earlier_one() {
     (0..3).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
     for host in (0..3).filter(|&host| site.disk(host).join("partial.json").exists()) {
         assert_eq!(partial_time(&site, host), 600);
+    }
+}
+
+/// With a store, at most two hosts write it, so one of the three folders gets none.
+#[test]
+fn nor_do_hosts_that_share_a_folder() {
+    let mut site = Site::new(Wiring::loopback(6));
+    for machine in 0..3 {
+        run(&mut site, machine, "run --sequential --until 10us");
+        fs::remove_dir_all(site.disk(machine).join("hosts")).unwrap();
+    }
+    site.flags = format!("--store {} --until 400us", site.path("store").display());
+    site.skip_lines();
+    (0..6).for_each(|host| site.spawn(site.host_command(host), site.disk(host / 2)));
+    site.await_commit();
+    site.unleash();
+    (0..6).for_each(|host| assert_eq!(site.await_exit(host / 2), Some(0)));
+    assert_eq!(partial_time(&site, 0), 400);
+    for machine in (1..3).filter(|&machine| site.disk(machine).join("partial.json").exists()) {
+        assert_eq!(partial_time(&site, machine), 400);
     }
 }
 
