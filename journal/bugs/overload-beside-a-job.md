@@ -4,7 +4,7 @@
 
 **Cause.** A job may fill any link, so one that might have done so silenced the warning. Its share was worked out from all that it ever sends, wherever and whenever that was.
 
-**Fix.** A job counts for no more than the messages that it had under way in the window. Beside one that still counts, the growth that would be `saturated` is `not_steady`: the run can't tell who fills the link, but the stream has not settled.
+**Fix.** A job counts for no more than the messages that it had under way in the window. Beside one that still counts, the growth that would be `saturated` is `not_steady`: the run can't tell who fills the link, but the stream has not settled. So is an uneven rise, if the stream's backlog grew too.
 
 **Test.** `nor_does_a_light_job_that_lasts_far_longer_than_the_stream` and the two after it, and `a_light_stream_has_no_warning_where_a_job_fills_its_link`, in `warnings_at_the_margin.rs`.
 

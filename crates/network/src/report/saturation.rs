@@ -158,8 +158,8 @@ fn ages(entry: EntryId, load: &OfferedLoad, network: &Network) -> [f64; 2] {
     [edges[1], edges[4]].map(|edge| (edge - load.period.start).0 as f64)
 }
 
-/// The latency of a stream's slowest messages in the first and the last quarter, if only a job keeps their growth from
-/// being called saturation.
+/// The latency of a stream's slowest messages in the first and the last quarter, if they got slower beside a job and a
+/// full link. A rise that is not gradual counts only if the stream's backlog grew too.
 pub fn growth_beside_a_job(
     entry: EntryId,
     messages: &Messages,
@@ -168,8 +168,11 @@ pub fn growth_beside_a_job(
 ) -> Option<[f64; 2]> {
     let load = network.traffic[entry.index()].offered_load()?;
     totals.bottleneck.full_link(network.recording.window.length(totals.last_delivery))?;
-    slower_tail(&messages.quarters, ages(entry, load, network), load)
-        .filter(|_| has_job(entry, totals, network))
+    let (quarters, ages) = (&messages.quarters, ages(entry, load, network));
+    let [first, .., last] = quarters.each_ref().map(|quarter| quarter.slowest.0 as f64);
+    let has_backlog = Growth::of(quarters, load).is_some() && last - first >= least_rise(ages, load);
+    let grows = has_backlog || slower_tail(quarters, ages, load).is_some();
+    (grows && first > 0.0 && has_job(entry, totals, network)).then_some([first, last])
 }
 
 fn shortfall(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<Sign> {
@@ -178,11 +181,16 @@ fn shortfall(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Opt
     (backlog >= WALKS_OF_A_SOURCE * (after - before)).then_some(Sign::Shortfall(carried))
 }
 
-fn slower_tail(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<[f64; 2]> {
-    let slowest = quarters.each_ref().map(|quarter| quarter.slowest.0 as f64);
+/// The picoseconds by which the slowest messages must get slower, for that to be more than chance.
+fn least_rise(ages: [f64; 2], load: &OfferedLoad) -> f64 {
     let span = ages[1] - ages[0];
     let chance = DEVIATIONS_OF_A_LINK * (span * load.wire_time * load.burstiness).sqrt();
-    let rise = chance.max(LEAST_GROWTH * span);
+    chance.max(LEAST_GROWTH * span)
+}
+
+fn slower_tail(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<[f64; 2]> {
+    let slowest = quarters.each_ref().map(|quarter| quarter.slowest.0 as f64);
+    let rise = least_rise(ages, load);
     // A single step up is a burst or a fault. An overload adds its part in every quarter.
     let is_gradual = slowest[0] > 0.0 && slowest.windows(2).all(|pair| pair[1] - pair[0] >= rise / 6.0);
     (is_gradual && slowest[3] - slowest[0] >= rise).then_some([slowest[0], slowest[3]])
