@@ -28,14 +28,13 @@ use warpsim_runtime::{Job, start_threads};
 use warpsim_store::{Lock, Store, entries_of, is_absent, own};
 use warpsim_transport::Hosts;
 
-use crate::log_file::LogFile;
+use crate::log_file::{LOG, LogFile};
 use crate::removal::{INODE, LOCK};
 use crate::{Completion, Error, Place, Tenancy, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
 const PEERS: &str = "peers";
-pub(crate) const LOG: &str = "log";
 const COMPLETION: &str = "completion";
 pub(crate) const ETCD_DATA: &str = "etcd";
 /// How far below a host's folder the folders of its checkpoints are.

@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 
 use warpsim_store::own;
 
-use crate::folder::LOG;
 use crate::publication::write_and_place;
+
+pub(crate) const LOG: &str = "log";
 
 pub(crate) struct LogFile {
     folder: PathBuf,

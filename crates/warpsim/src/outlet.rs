@@ -13,21 +13,23 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, fstat};
 use rustix::io::Errno;
 
-use crate::host::TICK;
-use crate::preemption::{LAST_COMMIT_TIMEOUT, StopSignals};
-
+/// How often a line that waits looks for a signal.
+const TICK: Duration = Duration::from_millis(20);
 /// A pipe that has any room takes this much at once.
 const PIPE_BUF: usize = 4096;
 
-static SIGNALS: OnceLock<StopSignals> = OnceLock::new();
+/// Tells for how long a reader may keep the process from ending, once a signal has come.
+type Patience = dyn Fn() -> Option<Duration> + Send + Sync;
+
+static PATIENCE: OnceLock<Box<Patience>> = OnceLock::new();
 /// When a line was first kept.
 static BLOCKED_SINCE: OnceLock<Instant> = OnceLock::new();
 static UNWRITTEN_OUTPUT: Mutex<Vec<u8>> = Mutex::new(Vec::new());
 static UNWRITTEN_ERRORS: Mutex<Vec<u8>> = Mutex::new(Vec::new());
 
-/// From now on, no line waits for its reader once one of these has come.
-pub(crate) fn heed(signals: &StopSignals) {
-    _ = SIGNALS.set(signals.clone());
+/// From now on, no line waits for its reader once there is a limit to the [patience](Patience).
+pub(crate) fn heed(patience: impl Fn() -> Option<Duration> + Send + Sync + 'static) {
+    _ = PATIENCE.set(Box::new(patience));
 }
 
 pub(crate) fn print(line: &str) -> io::Result<()> {
@@ -40,13 +42,13 @@ pub(crate) fn warn(line: &str) -> io::Result<()> {
 
 /// Whether whatever is drawn on standard error now would have to wait, as after Ctrl-S.
 pub(crate) fn is_terminal_stopped() -> bool {
-    SIGNALS.get().is_some() && !has_room(io::stderr(), Duration::ZERO)
+    PATIENCE.get().is_some() && !has_room(io::stderr(), Duration::ZERO)
 }
 
 /// Writes what has been kept, unless its reader stays away for as long as a run may take to stop.
 pub(crate) fn finish() {
-    let Some((signals, since)) = SIGNALS.get().zip(BLOCKED_SINCE.get()) else { return };
-    while since.elapsed() < LAST_COMMIT_TIMEOUT && !signals.is_urgent() {
+    let Some((patience, since)) = PATIENCE.get().zip(BLOCKED_SINCE.get()) else { return };
+    while Some(since.elapsed()) < patience() {
         if drain(io::stdout(), &UNWRITTEN_OUTPUT) & drain(io::stderr(), &UNWRITTEN_ERRORS) {
             return;
         }
@@ -62,10 +64,12 @@ fn drain(to: impl Write + AsFd, unwritten: &Mutex<Vec<u8>>) -> bool {
 
 fn write_line(mut to: impl Write + AsFd, unwritten: &Mutex<Vec<u8>>, line: &str) -> io::Result<()> {
     let is_file = |to| fstat(to).is_ok_and(|found| FileType::from_raw_mode(found.st_mode).is_file());
-    let Some(signals) = SIGNALS.get().filter(|_| !is_file(to.as_fd())) else { return writeln!(to, "{line}") };
+    let Some(patience) = PATIENCE.get().filter(|_| !is_file(to.as_fd())) else {
+        return writeln!(to, "{line}");
+    };
     let mut unwritten = unwritten.lock().unwrap_or_else(PoisonError::into_inner);
     writeln!(unwritten, "{line}")?;
-    write_until(to, &mut unwritten, || signals.strongest().is_some())
+    write_until(to, &mut unwritten, || patience().is_some())
 }
 
 fn write_until(

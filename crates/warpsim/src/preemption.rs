@@ -65,7 +65,12 @@ impl StopSignals {
     /// [urgent](Self::is_urgent), and a third ends the process.
     pub fn catch_interrupt(&self) -> Result<(), Failure> {
         let signals = self.clone();
-        crate::outlet::heed(self);
+        crate::outlet::heed(move || {
+            signals
+                .strongest()
+                .map(|_| if signals.is_urgent() { Duration::ZERO } else { LAST_COMMIT_TIMEOUT })
+        });
+        let signals = self.clone();
         on_interrupt(move || {
             signals.record(StopSignal::Termination);
             if signals.interrupts.fetch_add(1, Relaxed) >= 2 {
