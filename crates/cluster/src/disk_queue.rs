@@ -62,6 +62,9 @@ pub(crate) async fn serve(
                 if shared.is_some() {
                     context.disk.claim(started.epoch).await.unwrap_or_else(notice);
                 }
+                if let Some(shared) = shared.as_ref().filter(|_| started.leader == context.me) {
+                    keep_origin(context, shared, &started).await.unwrap_or_else(notice);
+                }
                 plan = Some(started);
                 None
             }
@@ -111,6 +114,18 @@ async fn record(
         context.check_write(persist(context, || write(shared)).await)?;
     }
     context.check_write(write(&context.disk).await).inspect(|()| context.hangs.note_record())
+}
+
+/// Gives the store the record of a checkpoint that is to be kept, if its leader failed once only others had recorded it.
+async fn keep_origin(context: &Context, shared: &Store, plan: &Plan) -> Result<(), Error> {
+    if let Some(commit) =
+        plan.origin.as_ref().map(|origin| &origin.commit).filter(|_| context.settings.keeps_checkpoints)
+        && !persist(context, || shared.checkpoints()).await?.contains(&commit.checkpoint)
+    {
+        persist(context, || shared.keep(commit.checkpoint.epoch)).await?;
+        persist(context, || shared.record(commit)).await?;
+    }
+    Ok(())
 }
 
 /// Gives the disk the store's latest record, if a crash came between the two writes. A commit past `--until` that no

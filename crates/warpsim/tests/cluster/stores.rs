@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use warpsim_store::Store;
 
-use crate::files::{checkpoint_files_in, files_in, flip_a_bit, json_in, pieces_in, whole};
+use crate::files::{checkpoint_files_in, files_in, flip_a_bit, json_in, pieces_in, records_in, whole};
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::{Wiring, shell};
 
@@ -363,6 +363,18 @@ fn another_runs_checkpoint_makes_a_run_skip_none_that_it_is_to_keep() {
     fs::rename(site.disk(1), site.disk(2)).unwrap();
     run(&mut site, 2, &format!("{keeping} --until 50us"));
     assert!(times(&site, 2, "resumed").contains(&40) && !site.has_recomputed());
+}
+
+/// That is what a leader leaves if it fails once only its followers have the record.
+#[test]
+fn a_kept_checkpoint_that_only_a_disk_has_recorded_gets_its_record_in_the_store() {
+    let mut site = with_store(1);
+    let keeping = "run --workers 1 --keep-checkpoints --checkpoint-at 5us";
+    run(&mut site, 0, &format!("{keeping} --until 10us"));
+    let record = records_in(&site.path("store")).into_iter().max().unwrap();
+    fs::remove_file(&record).unwrap();
+    run(&mut site, 0, &format!("{keeping} --until 20us"));
+    assert!(record.exists() && !site.has_recomputed());
 }
 
 /// Whether a store has every file of a checkpoint at this time.
