@@ -94,6 +94,7 @@ Some things that the entries take for granted:
 - [Version 23](version-23.md): likewise.
 - [Version 24](version-24.md): likewise.
 - [The model's version 25](version-25.md): a small job no longer hides an overloaded link.
+- [The model's version 26](version-26.md): the order of GOAL operations, flows that are cut off, and overloads beside a job.
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
 
@@ -295,4 +296,41 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A launcher that was stopped, or that attached, printed commits below a later start's](bugs/launcher-prints-old-lines.md)
 - [A heap for each thread used up `ulimit -v`](bugs/heaps-use-up-the-address-space.md)
 - [Hosts whose names end in a dot never committed](bugs/host-names-that-end-in-a-dot.md)
-- [Flows that are cut off retry for over a million events (open)](bugs/cut-off-flows-retry-for-long.md)
+- [Flows that are cut off retried for over a million events (open for thousands of flows)](bugs/cut-off-flows-retry-for-long.md)
+- [All builds counted as one if the dynamic loader started them](bugs/builds-behind-the-loader.md)
+- [Old copies of other hosts' folders stood in for their machines](bugs/copied-folders-count-as-witnesses.md)
+- [An old copy of a launcher's folder stood in for its hosts if it lacked its secret](bugs/launchers-copy-without-its-secret.md)
+- [A run on a slow S3 never committed](bugs/slow-s3-never-commits.md)
+- [A run computed everything again, though its lost checkpoint had come back](bugs/returned-checkpoint-is-ignored.md)
+- [A store that was not mounted stood in for the former machines](bugs/unmounted-store-stands-in.md)
+- [Checkpoint files that vanished under a running host were not copied again](bugs/vanished-checkpoint-files.md)
+- [GOAL operations did not start in the documented order](bugs/goal-order-of-service.md)
+- [A former machine that started late was never counted](bugs/late-former-machine-is-never-counted.md)
+- [Two hosts of five were evicted for listing their disks slowly](bugs/too-many-evicted-for-slow-listings.md)
+- [With a host away, workers that kept being killed stopped all commits](bugs/lease-wait-begins-again.md)
+- [A worker that a debugger had stopped hung a lone host in silence](bugs/traced-worker-hangs-the-run.md)
+- [A host that had fallen silent twice was left out for 60 s, and came back unannounced](bugs/first-eviction-lasts-twice-as-long.md)
+- [A machine that came back at another address was never reached again](bugs/machine-at-a-new-address.md)
+- [One machine under several names held all copies of a file](bugs/one-machine-under-several-names.md)
+- [A copy of rows that was stuck was waited for in silence](bugs/stuck-rows-are-waited-for-in-silence.md)
+- [A name server that was late after a power cut ended the run as bad input](bugs/name-server-that-is-late.md)
+- [A launch in a new folder answered `--until` with a removed run's later time](bugs/fresh-launch-answers-with-a-later-time.md)
+- [No parallel run worked if its parent ignored SIGCHLD](bugs/ignored-sigchld.md)
+- [After an upgrade, a host whose connection had dropped could not be stopped](bugs/host-left-after-an-upgrade.md)
+- [A launcher that attached took back the commit of a plain run](bugs/attached-hosts-miss-the-floor.md)
+- [The guide's Slurm job was not requeued if its script's node died](bugs/batch-node-dies-under-no-kill.md)
+- [Notices that a launcher relayed named a folder by its path in `/proc`](bugs/notices-name-proc.md)
+- [Another run's checkpoint made a run skip those that it was to keep](bugs/adoption-skips-kept-checkpoints.md)
+- [A run changed the files that a copy of hard links shared with it](bugs/hard-linked-copy-changes.md)
+- [A host that failed as it started left no reason in its log](bugs/host-start-errors-not-logged.md)
+- [`verify` passed lost checkpoints if the run had once had a store](bugs/verify-and-a-former-store.md)
+- [`verify` objected to a sound run that went on meanwhile](bugs/verify-while-the-run-goes-on.md)
+- [A run that was stopped recorded checkpoints far past the one that it named](bugs/preempted-is-not-the-last-record.md)
+- [Signals did nothing while nobody read a run's output](bugs/signal-with-blocked-output.md)
+- [A folder that was renamed in a store gave a wrong result](bugs/store-folder-renamed.md)
+- [A sequential what-if printed `resumed` below its folder's last commit](bugs/sequential-what-if-resumes-low.md)
+- [A signal to a launcher that was still logging in stopped working hosts with no checkpoint](bugs/signal-while-attaching.md)
+- [The first user of a store shut all others out of a scenario](bugs/second-user-of-a-store.md)
+- [A sequential run took a cluster's commit back](bugs/sequential-run-on-a-former-machine.md)
+- [An overloaded link had no warning beside a job (open with a fault, or a very short stream)](bugs/overload-beside-a-job.md)
+- [A kept checkpoint had no record in the store](bugs/kept-checkpoint-lacks-its-record.md)
