@@ -9,3 +9,5 @@
 **Test.** `floors::a_folder_that_was_removed_only_at_the_launcher_does_not_answer_with_the_hosts_later_commit`.
 
 **Cost.** A launcher that has really lost its disk gets the same refusal. If the removed run had ended, its result is fetched as before.
+
+**Still open.** If the launcher's machine is one of the hosts, that host records the others' commit in DIR, and the same command then answers with it.

@@ -4,7 +4,7 @@
 
 **Cause.** The two folders above the runs' own parts were made with the first user's umask.
 
-**Fix.** They are made as open as the store's own folder, with its group, and sticky. Each run's part is its user's alone, as before.
+**Fix.** They are made as open as the store's own folder, with its group, and sticky. Only its user can write in a run's part. But the first user owns those two folders, and so can move a colleague's part away, and with it the store's record of that run's commits.
 
 **Test.** `other_users::colleagues_share_a_store_that_all_of_them_may_write_in`.
 

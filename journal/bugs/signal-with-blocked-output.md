@@ -9,3 +9,5 @@
 **Test.** `preemption::a_signal_brings_a_checkpoint_while_nobody_reads_the_output_and_no_line_is_lost`. The bar has none.
 
 **Cost.** Each line to a pipe or a terminal takes two more system calls. A reader that stays away for those 60 s loses the last lines.
+
+**Still open.** A terminal that fills up in the middle of a line still blocks the write. And a commit that had piled up before the signal can be taken for the one to stop at.

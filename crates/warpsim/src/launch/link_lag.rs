@@ -3,46 +3,43 @@
 
 use std::time::{Duration, Instant};
 
-/// A link has stalled once its lag is this long, and until it is down to [`JITTER`].
+/// A link has stalled once its lag is this long. It has caught up once that is down to [`JITTER`], or has been shorter for as long.
 const STALLED: Duration = Duration::from_secs(2);
 const JITTER: Duration = Duration::from_millis(300);
-/// A lag that stays the same for this long is the usual one from then on. A host's clock may drift, or stand with its machine.
+/// A lag that is left this long after a stall is the usual one from then on. A link may have become slower, and a host's clock
+/// may drift, or stand with its machine.
 const SETTLED: Duration = Duration::from_secs(5);
 
 pub(super) struct LinkLag {
     hosts_clock: Duration,
     last_look: Instant,
     lag: Duration,
-    /// Since when the lag has been about so long.
-    steady: (Instant, Duration),
-    has_stalled: bool,
+    /// While it has not caught up: when the last stall ended, and when the lag was last that long.
+    stall: Option<(Instant, Instant)>,
 }
 
 impl LinkLag {
     pub fn new(hosts_clock: Duration, now: Instant) -> Self {
-        Self {
-            hosts_clock,
-            last_look: now,
-            lag: Duration::ZERO,
-            steady: (now, Duration::ZERO),
-            has_stalled: false,
-        }
+        Self { hosts_clock, last_look: now, lag: Duration::ZERO, stall: None }
     }
 
     pub fn note_clock(&mut self, hosts_clock: Duration, now: Instant) {
         let at_host = hosts_clock.saturating_sub(std::mem::replace(&mut self.hosts_clock, hosts_clock));
-        self.lag = (self.lag + (now - std::mem::replace(&mut self.last_look, now))).saturating_sub(at_host);
-        if self.lag.abs_diff(self.steady.1) > JITTER {
-            self.steady = (now, self.lag);
-        } else if now - self.steady.0 > SETTLED {
+        let here = now - std::mem::replace(&mut self.last_look, now);
+        self.lag = (self.lag + here).saturating_sub(at_host);
+        if self.lag > STALLED {
+            let ended = self.stall.filter(|_| here <= at_host + STALLED).map_or(now, |(ended, _)| ended);
+            self.stall = Some((ended, now));
+        }
+        self.stall.take_if(|(_, last_long)| self.lag <= JITTER || now - *last_long > STALLED);
+        if self.stall.is_some_and(|(ended, _)| now - ended > SETTLED) {
             *self = Self::new(hosts_clock, now);
         }
-        self.has_stalled = self.lag > if self.has_stalled { JITTER } else { STALLED };
     }
 
     /// Whether the message that has come after the last clock may be old.
     pub fn is_behind(&self, now: Instant) -> bool {
-        self.has_stalled || self.lag + (now - self.last_look) > STALLED
+        self.stall.is_some() || self.lag + (now - self.last_look) > STALLED
     }
 }
 
@@ -68,7 +65,16 @@ mod tests {
     }
 
     #[test]
-    fn but_not_after_a_pause_of_the_host_nor_for_good_if_its_clock_has_stood() {
+    fn but_not_for_good_on_a_link_whose_lag_keeps_changing() {
+        for least in [1, 3] {
+            let busy = (2..40).step_by(2).map(|sent| (sent, sent + least + sent / 2 % 2));
+            let messages = Vec::from_iter([(0, 3)].into_iter().chain(busy));
+            assert!(old(&messages).iter().all(|&sent| sent < 10));
+        }
+    }
+
+    #[test]
+    fn nor_after_a_pause_of_the_host_nor_for_good_if_its_clock_has_stood() {
         assert_eq!(old(&[(1, 1), (60, 60)]), [0; 0]);
         assert_eq!(old(&[(1, 1), (2, 62), (5, 65), (8, 68), (9, 69)]), [2, 5]);
     }

@@ -403,7 +403,7 @@ fn colleagues_share_a_store_that_all_of_them_may_write_in() {
         );
         run.ends_with(0, "");
     }
-    // Neither can move the other's part, or write in it.
+    // The shared folders are sticky, and neither can write in the other's part.
     desk.shell(r#"[ -k store/* ] && [ -k store/*/* ] && [ -z "$(find store/*/*/* -perm -o+w)" ]"#);
 }
 
