@@ -38,6 +38,21 @@ def test_a_run_has_the_programs_result_and_its_tables_as_frames(design):
         run.events
 
 
+def test_a_scenario_that_is_a_link_reads_the_files_beside_the_link(design):
+    for day, size in [("monday", 1000), ("tuesday", 2000)]:
+        Path(day).mkdir()
+        Path(day, "messages.csv").write_text(f"0,0,1,{size}\n")
+    Path("monday/design.toml").write_text(
+        """topology = { kind = "mesh", dimensions = [1], endpoints_per_router = 2 }
+        links = { bandwidth = "100Gbps", latency = { endpoint = "25ns" } }
+        router = { delay = "100ns", buffer = "64KiB" }
+        traffic = [{ kind = "trace", file = "messages.csv" }]"""
+    )
+    Path("tuesday/design.toml").symlink_to("../monday/design.toml")
+    runs = [warpsim.run(warpsim.Scenario.load(f"{day}/design.toml"), workers=1) for day in ("monday", "tuesday")]
+    assert [run.result["network"]["bytes_delivered"] for run in runs] == [1000, 2000]
+
+
 def test_each_scenario_has_a_folder_of_its_own(design):
     assert warpsim.run(design, until="5us", workers=1).result["until_ps"] == 5_000_000
     one, other = (warpsim.run(scenario, workers=1) for scenario in (design, design.set({"seed": 2})))

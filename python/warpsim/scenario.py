@@ -35,7 +35,10 @@ class Scenario:
     @classmethod
     def load(cls, path: StrPath) -> "Scenario":
         """The scenario in a file, which must exist."""
-        return cls(Path(path).resolve(strict=True))
+        path = Path(path)
+        path.stat()
+        # If it is a link, the files that it names are beside the link, as they are for the program.
+        return cls(path.parent.resolve() / path.name)
 
     def set(self, values: Mapping[str, Any]) -> "Scenario":
         """A copy with some values overridden, as by `--set`: `design.set({"traffic.0.load": 0.6})`."""
