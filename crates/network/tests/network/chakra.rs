@@ -72,6 +72,14 @@ fn a_damaged_trace_is_refused_with_the_file_and_the_node() {
 }
 
 #[test]
+fn a_first_node_is_not_taken_for_missing_metadata() {
+    // As protobuf writes node 0, which has no field for its id: named "n", a computation, of 10 µs.
+    let node = [7, 2 << 3 | 2, 1, b'n', 3 << 3, 4, 7 << 3, 10];
+    let without_metadata = trace(&[&[]]).named_file("x.0.et", node);
+    assert_refused(without_metadata, "x.0.et: it does not begin with a trace's metadata");
+}
+
+#[test]
 fn an_incomplete_trace_is_refused_with_what_is_missing() {
     let (sum, idle) = ([Node::collective(ALLREDUCE, 8, "")], [Node::compute(1, 0)]);
     assert_refused(trace(&[&sum, &idle]), "x.0.et, node 0: x.1.et has no collective to match it");

@@ -9,6 +9,14 @@ use crate::traffic::job::collective::Operation;
 struct GlobalMetadata {
     #[prost(string, tag = "1")]
     version: String,
+    /// Only a node has these: its [kind](Node::kind), duration and attributes. One whose id is 0 has no first field, and
+    /// would otherwise pass for metadata.
+    #[prost(int32, optional, tag = "3")]
+    kind: Option<i32>,
+    #[prost(uint64, optional, tag = "7")]
+    duration_micros: Option<u64>,
+    #[prost(message, repeated, tag = "10")]
+    attributes: Vec<Attribute>,
 }
 
 #[derive(Message)]
@@ -105,8 +113,11 @@ impl Node {
 /// The nodes of a file, or what is wrong with it.
 pub fn decode(file: &[u8]) -> Result<Vec<Node>, String> {
     let (mut rest, mut nodes) = (file, Vec::<Node>::new());
-    GlobalMetadata::decode_length_delimited(&mut rest)
+    let first = GlobalMetadata::decode_length_delimited(&mut rest)
         .map_err(|error| format!("it does not begin with a trace's metadata ({error})"))?;
+    if first.kind.is_some() || first.duration_micros.is_some() || !first.attributes.is_empty() {
+        return Err("it does not begin with a trace's metadata, but with a node".to_owned());
+    }
     while !rest.is_empty() {
         let offset = file.len() - rest.len();
         let node = Node::decode_length_delimited(&mut rest).map_err(|error| {
