@@ -194,8 +194,7 @@ def explain(run: StrPath, *, slowest: int | None = None, since: str | None = Non
 def report(*studies: StrPath | pandas.DataFrame) -> Path:
     """Draws runs, sweeps or their folders on one page, and returns its path."""
     folders = [_folder_of(one) if isinstance(one, pandas.DataFrame) else Path(one) for one in studies]
-    execute("report", ["--", *map(str, folders)])
-    return folders[0] / "report.html"
+    return Path(execute("report", ["--", *map(str, folders)])["page"])
 
 
 def _warn_if_past(run: Run, options: Sequence[str]) -> None:

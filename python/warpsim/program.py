@@ -42,6 +42,8 @@ def execute(command: str, arguments: Sequence[str], progress: bool | None = Fals
     ):
         try:
             runs = 1
+            if command == "report" and process.stdout:  # It prints only the page's path.
+                line = {"page": process.stdout.read().removesuffix("\n")}
             for line in _objects(iter(process.stdout or ())):
                 runs = line.get("runs", runs)
                 if line.get("type") == "progress":

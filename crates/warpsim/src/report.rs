@@ -2,9 +2,12 @@
 
 use std::error::Error;
 use std::fs;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use miette::miette;
+use rustix::fs::{Access, access};
+use rustix::io::Errno;
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{Publication, REPORT};
 use warpsim_report::{Snapshot, Study};
@@ -26,12 +29,34 @@ pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Fa
     let scratch = directory::scratch().while_("making a temporary folder, which TMPDIR chooses")?;
     let study = Study::read(folders, &|out| snapshot(out, scratch.path(), models))
         .map_err(|error| Failure::BadInput(miette!("{error}")))?;
+    if is_read_only(&folders[0]) {
+        let page = write_elsewhere(&study.page()).while_("writing the page in another folder")?;
+        display::warn(&format!(
+            "{} can't be written, so the page is in another folder.",
+            folders[0].display()
+        ));
+        display::print(&page.display().to_string());
+        return Ok(());
+    }
     if !Publication::has_report(&folders[0]) {
         directory::require_replaceable(&folders[0], &[REPORT])?;
     }
     directory::write(&folders[0], REPORT, study.page())?;
     display::print(&folders[0].join(REPORT).display().to_string());
     Ok(())
+}
+
+/// Whether a folder is a colleague's or an archive's, which this user may not write in.
+fn is_read_only(folder: &Path) -> bool {
+    matches!(access(folder, Access::WRITE_OK), Err(Errno::ACCESS | Errno::ROFS))
+}
+
+/// Writes a new file in the working folder, or else among the temporary ones, and returns its path.
+fn write_elsewhere(page: &str) -> io::Result<PathBuf> {
+    let folder = if is_read_only(Path::new(".")) { std::env::temp_dir() } else { ".".into() };
+    let mut file = tempfile::Builder::new().prefix("report-").suffix(".html").tempfile_in(folder)?;
+    file.write_all(page.as_bytes())?;
+    Ok(file.keep()?.1)
 }
 
 /// How far an unfinished run has come, as far as the disks here know. Its files are made in `scratch`.

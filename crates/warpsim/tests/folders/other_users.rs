@@ -237,6 +237,19 @@ fn a_colleagues_results_can_be_read_and_lead_to_none_of_the_readers_files() {
 }
 
 #[test]
+fn the_report_on_a_colleagues_folder_is_written_elsewhere() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.run("--sequential --out scratch/mine").ends_with(0, "");
+    desk.shell("chmod -R a+rX,go-w . && chmod 1777 .");
+    caller(&desk)(STRANGER, "report scratch/mine").ends_with(0, "the page is in another folder");
+    desk.call("report scratch/mine").ends_with(0, "");
+    desk.shell("cmp report-*.html scratch/mine/report.html");
+}
+
+#[test]
 fn another_user_can_lock_nothing_that_a_run_or_a_sweep_needs() {
     if !has_root() {
         return;
