@@ -59,6 +59,8 @@ struct Sweep<'a> {
     progress: Progress<'a>,
     /// Places in the plan.
     waiting: VecDeque<usize>,
+    /// Those that another process had when their turn came.
+    taken: Vec<usize>,
     /// Each run under way, with the locked file that keeps other processes from starting it.
     running: Vec<(ChildRun, Lock)>,
     /// How many may be under way at once. It falls when they are short of processes, and grows with each that ends.
@@ -99,6 +101,7 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
         run_flags,
         progress: Progress::new(&plan, flags.json, plan.points.len() - waiting.len(), all.cores),
         waiting: waiting.into(),
+        taken: Vec::new(),
         running: Vec::new(),
         most_running: usize::MAX,
         is_alone: false,
@@ -132,6 +135,14 @@ impl Sweep<'_> {
             self.most_running = 1;
         }
         self.fill();
+        if self.running.is_empty() && self.waiting.is_empty() && self.abandoned == 0 && !self.is_preempted {
+            // A process that has died or been stopped meanwhile has left its runs to whoever is last.
+            let is_open = |&index: &usize| {
+                matches!(Status::of(&self.plan.path(&self.plan.points[index])), Status::Unfinished)
+            };
+            self.waiting = self.taken.drain(..).filter(is_open).collect();
+            self.fill();
+        }
         self.progress.update(&Vec::from_iter(self.running.iter().map(|(run, _)| run)), self.waiting.len());
         Ok(!self.running.is_empty() || !self.waiting.is_empty())
     }
@@ -175,6 +186,7 @@ impl Sweep<'_> {
             let folder = self.plan.path(point);
             let claim = status::claim(&folder).while_(format_args!("writing in {}", folder.display()));
             let Ok(claim) = claim.inspect_err(|failure| self.leave(failure)) else { continue };
+            self.taken.extend(claim.is_none().then_some(index));
             let Some(claim) = claim.filter(|_| !Status::of(&folder).is_final()) else { continue };
             self.progress.started(point, resources.cores);
             let from =
@@ -220,6 +232,12 @@ impl Sweep<'_> {
         let table = Table::publish(self.plan)?;
         self.progress.conclude(&table);
         let of = |count: usize| format!("{count} of the {} runs", table.rows.len());
+        if let (0, unfinished @ 1..) = (left, table.count("unfinished")) {
+            display::warn(&format!(
+                "Other processes still have {}. The last to finish writes the whole table.",
+                of(unfinished)
+            ));
+        }
         match (table.count("failed"), table.count("bug")) {
             _ if left > 0 => {
                 Err(Failure::Other(miette!("stopped with {} to go; run again to resume", of(left))))

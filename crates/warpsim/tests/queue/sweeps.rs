@@ -206,6 +206,23 @@ fn a_failed_run_is_a_row_and_is_tried_again_next_time() {
 }
 
 #[test]
+fn the_last_process_of_a_sweep_does_the_run_of_one_that_has_died() {
+    let workdir = Workdir::new();
+    workdir.hold_back();
+    let [first, last] = [(); 2].map(|()| {
+        let mut sweep = workdir.start("sweep", "--vary seed=1,2 --workers 1 -- --leash leash");
+        sweep.wait_for(|line| line["running"][0]["started"] == true);
+        sweep
+    });
+    kill_process(Pid::from_child(&first.child), Signal::TERM).unwrap();
+    assert_eq!(first.finish().0, Some(1));
+    workdir.release();
+    let (status, lines) = last.finish();
+    assert_eq!((status, statuses(&lines)), (Some(0), vec!["done", "done"]));
+    workdir.assert_runs_match_sequential(2);
+}
+
+#[test]
 fn a_sweep_that_is_interrupted_or_killed_leaves_no_process_and_resumes_from_checkpoints() {
     type Blow = fn(Pid) -> rustix::io::Result<()>;
     let blows: [Blow; 3] = [
