@@ -184,6 +184,11 @@ impl Links {
 
     /// Once the topology is built: reports the scenario's latencies, bandwidths and `buffers` that no link has.
     pub fn report_unused_keys(&self, buffers: Option<ByTier<Bytes>>, inputs: &mut dyn Inputs) {
+        let [(key, _), ..] = self.given.bandwidth.entries("links.bandwidth");
+        let tiers = if self.given.bandwidth.names(Tier::Endpoint as usize) { 1 } else { Tier::ALL.len() };
+        if !self.uses_bandwidth[..tiers].contains(&true) {
+            inputs.ignore_required(&key, "the topology's file gives each such link a bandwidth of its own");
+        }
         for (tier, name) in Tier::ALL.into_iter().zip(Tier::NAMES) {
             let has_latency = self.given_latencies()[tier as usize].is_some();
             // Traffic is reckoned at an endpoint's bandwidth, even if no link has it.

@@ -45,6 +45,8 @@ pub(super) struct Files {
     pub compiled: CompiledFiles,
     pub warnings: Vec<Invalid>,
     pub ignored: Vec<IgnoredKey>,
+    /// Those that have no effect, but must be given.
+    pub required_in_vain: Vec<IgnoredKey>,
     pub is_for_witness: bool,
 }
 
@@ -85,6 +87,10 @@ impl Inputs for Files {
 
     fn ignore(&mut self, key: &str, reason: &str) {
         self.ignored.push(IgnoredKey { key: key.to_owned(), reason: reason.to_owned() });
+    }
+
+    fn ignore_required(&mut self, key: &str, reason: &str) {
+        self.required_in_vain.push(IgnoredKey { key: key.to_owned(), reason: reason.to_owned() });
     }
 
     fn was_validated(&self) -> bool {

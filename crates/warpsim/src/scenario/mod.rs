@@ -165,6 +165,8 @@ impl Scenario {
         if let Some(key) = ignored.iter().find(is_set).filter(|_| !source.lenient) {
             return Err(Failure::BadInput(document.finding(Severity::Error, IGNORED, key.error()).into()));
         }
+        // An override may be all that gives such a key, so it is not refused.
+        ignored.extend(inputs.required_in_vain.iter().filter(is_set).cloned());
         let job = Job {
             model: kind.name.to_owned(),
             version: kind.version,

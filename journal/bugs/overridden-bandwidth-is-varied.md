@@ -1,0 +1,11 @@
+# A bandwidth that a graph overrides could be varied without effect
+
+**How it showed.** Found by an independent tester. A sweep of `links.bandwidth` over a graph whose file gives every link's bandwidth had three equal runs, and no word of why.
+
+**Cause.** The key can't be left out, so it was never reported as ignored.
+
+**Fix.** A model can report such a key with `Inputs::ignore_required`. To vary it is then an error, and `--set` gets a warning. That is not refused, since it may be all that gives the key.
+
+**Test.** `a_bandwidth_that_a_graph_overrides_on_every_link_is_not_varied`, in `crates/warpsim/tests/queue/studies.rs`.
+
+**Cost.** None. No result changes.
