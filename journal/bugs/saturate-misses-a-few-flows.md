@@ -28,6 +28,6 @@ which raised [the model's version](../version-25.md). Test: `a_small_job_elsewhe
 `one_packet_that_is_lost_again_and_again_is_no_overload`. A flow with under a thousandth of the messages is then not seen. The fix for other streams also made a brief burst at time zero last for ever: `but_a_burst_at_the_start_does_not`.
 And a job that sent in one burst counted as small, so that a light stream beside it was warned of. A job's bytes are now spread over ten of the stream's windows at most; that has no test of its own.
 
-**Checked independently, and open.** At first any fault switched to p99.9, which hid one slow flow among 1,152 (0.684 for 0.278). Now only a loss of 0.0001 or more does: `a_fault_does_not_hide_one_slow_flow_among_a_thousand`.
-With such a loss the flow is still missed: `nor_do_lossy_links_hide_that_flow`. And the ten windows make a light job that lasts very long count again: `nor_does_a_light_job_that_lasts_far_longer_than_the_stream`.
-Left to try: judge the slowest source's median wait, and count the bytes that a job delivered in the window.
+**Checked independently.** At first any fault switched to p99.9, which hid one slow flow among 1,152 (0.684 for 0.278). Now only a loss of 0.0001 or more does: `a_fault_does_not_hide_one_slow_flow_among_a_thousand`.
+With such a loss the flow was still missed, which has [its own entry](saturate-misses-a-flow-on-lossy-links.md). And the ten windows make a light job that lasts very long count again: `nor_does_a_light_job_that_lasts_far_longer_than_the_stream`.
+Left to try: count the bytes that a job delivered in the window.

@@ -16,4 +16,11 @@ A first try counted from the end of a burst, and said 0.65 for 1: while the burs
 an overloaded second stream. That stream is now overloaded only beside a heavy first one. The assertions are the same.
 
 **Cost.** Runs are longer by the wait, and carry the other streams throughout. A scenario with a very late fault is refused, where it had the limit without that fault.
-Beside a job that ends, the answer can still depend on `--messages`, as its note says.
+
+**Beside a job that ends,** the answer still depended on `--messages`: short runs gave the limit beside the job, and long ones the limit without it. Now a load that is carried while a job ends too soon
+is run again with more `iterations` or `requests`, as streams are made to last. A brief job is waited for. Tests: `a_job_that_ends_too_soon_is_repeated` and `a_brief_job_is_not_repeated`.
+A run of two iterations still gave 0.50 for 0.82, since queues had not settled, so a small `--messages` now leaves room for 64: `a_short_run_is_not_judged_by_a_jobs_first_bursts`.
+All that costs one or two more runs at each load that is carried, and the answer is now the lower of the two.
+
+**Open.** A trace has no key that repeats it, and how long it takes is known only from a run that outlasts it. The answer beside one that ends still depends on `--messages`, as its note says:
+`the_limit_beside_a_trace_does_not_depend_on_the_length_of_the_runs`.

@@ -28,6 +28,7 @@ use serde::Serialize;
 use crate::run::{Run, Source};
 pub use crate::run::{Snapshot, TakeSnapshot};
 use crate::sweep::Sweep;
+pub use crate::table::Table;
 pub use crate::unreadable::Unreadable;
 
 /// All that the page shows.

@@ -22,17 +22,18 @@ pub struct Table {
 }
 
 impl Table {
+    /// The table of this `name` in a `folder`.
     pub fn open(folder: &Path, name: &str) -> Result<Self, Unreadable> {
         let path = folder.join(format!("{name}.parquet"));
         let file = exists(&path)?.then(|| decode(|| open_file(&path))).transpose();
         Ok(Self { file: file.map_err(|error| Unreadable::new(&path, error))?, path })
     }
 
-    pub fn rows(&self) -> usize {
+    pub(crate) fn rows(&self) -> usize {
         self.file.as_ref().map_or(0, |file| file.metadata().file_metadata().num_rows() as usize)
     }
 
-    pub fn columns(&self) -> Vec<&str> {
+    pub(crate) fn columns(&self) -> Vec<&str> {
         let columns =
             self.file.iter().flat_map(|file| file.metadata().file_metadata().schema_descr().columns());
         columns.map(|column| column.name()).collect()
@@ -45,12 +46,12 @@ impl Table {
     }
 
     /// A column of words, each as its place among `words`.
-    pub fn labels(&self, name: &str, words: &[&str]) -> Result<Vec<usize>, Unreadable> {
+    pub(crate) fn labels(&self, name: &str, words: &[&str]) -> Result<Vec<usize>, Unreadable> {
         Ok(self.column(name, words)?.into_iter().map(|place| place as usize).collect())
     }
 
     /// The error for a table whose numbers no run can have written.
-    pub fn damaged(&self) -> Unreadable {
+    pub(crate) fn damaged(&self) -> Unreadable {
         Unreadable::new(&self.path, damaged())
     }
 

@@ -27,6 +27,8 @@ mod table;
 #[cfg(feature = "network")]
 mod tail;
 mod validation;
+#[cfg(feature = "network")]
+mod waits;
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;

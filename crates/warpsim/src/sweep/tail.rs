@@ -3,6 +3,9 @@
 //! Whatever holds them back, be it a link, a window, grants or timeouts, their wait grows in proportion to the run's
 //! length. At the very limit it grows with the square root of that, and below the limit it levels off. So a load whose
 //! slowest message is suspect is run again, twice as long each time, until one of these shows.
+//!
+//! One flow's random arrivals can hide an overload of 7% from those runs, or feign one. So while a few flows are near
+//! their limit, the doubling goes on until that noise is below the search's error.
 
 /// No run is more than so many times as long as the first.
 const LONGEST_STRETCH: f64 = 64.0;
@@ -10,45 +13,113 @@ const LONGEST_STRETCH: f64 = 64.0;
 const LONGEST_SHARE: f64 = 0.25;
 /// In a run that is four times as long, an overload's wait is four times as long, and a random walk's twice.
 const IN_PROPORTION: f64 = 3.0;
+/// A source's messages pass a few queues, which together may hold so many times what one random walk does.
+const WALKS_OF_A_SOURCE: f64 = 2.0;
+/// Up to so many flows are too few for their chance delays to cancel out in a usual run.
+const FEW_FLOWS: f64 = 8.0;
+/// A flow at its limit hardly ever waits for less than so many standard deviations of its random walk.
+const LEAST_WALKS: f64 = 0.2;
+/// And its wait hardly ever grows by more than so many.
+const MOST_WALKS: f64 = 2.0;
+/// A run is long enough to judge a single flow once a standard deviation is this share of the error.
+const NOISE_OF_A_VERDICT: f64 = 0.65;
 
-/// The slowest message of a finished run. All are picoseconds.
+/// The longest wait in a finished run, by one measure. Times are picoseconds.
 #[derive(Clone, Copy)]
 pub(super) struct Tail {
     /// Of the run.
     pub length: f64,
-    /// How much longer that message took than the fastest of the first run.
+    /// How much longer that took than it need have.
     pub wait: f64,
-    /// What the unluckiest source would wait by chance, if all that wait were at their very limit. Half of it comes
-    /// after the run's first quarter.
-    pub chance: f64,
+    /// About how many flows wait like that.
+    pub flows: f64,
+    /// The standard deviation of the work that one source creates in the run.
+    pub walk: f64,
 }
 
 impl Tail {
     pub fn is_too_short(&self) -> bool {
         self.wait > LONGEST_SHARE * self.length
     }
+
+    /// What the unluckiest source would wait by chance, if all that wait were at their very limit. Half of it comes
+    /// after the run's first quarter.
+    fn chance(&self) -> f64 {
+        // The highest of n normal draws is about the square root of 2 ln n.
+        WALKS_OF_A_SOURCE * (2.0 * self.flows.max(2.0).ln()).sqrt() * self.walk
+    }
+
+    /// By how much its wait has grown since an `earlier` run, beyond this `share` of the added length.
+    fn gain(&self, earlier: &Self, share: f64) -> f64 {
+        self.wait - earlier.wait - share * (self.length - earlier.length)
+    }
 }
 
-/// Whether these `runs`, each twice as long as the one before, show an overload of more than the share `error`.
-/// It is `None` if that takes another.
-pub(super) fn is_overloaded(runs: &[Tail], error: f64) -> Option<bool> {
-    let (first, last) = (runs.first()?, runs.last()?);
-    let rises = |from: &Tail, to: &Tail, share: f64| to.wait - from.wait > share * (to.length - from.length);
-    // A single step up is one more timeout. An overload adds its part each time.
-    let steps = |from, to| rises(from, to, error / 2.0);
-    let may_grow = match runs {
-        [.., early, middle, _] => {
-            let is_beyond_chance =
-                last.wait > IN_PROPORTION * early.wait || last.wait - early.wait > last.chance / 2.0;
-            if steps(early, middle) && steps(middle, last) && rises(early, last, error) && is_beyond_chance {
-                return Some(true);
-            }
-            false
+/// The runs at one load, each twice as long as the one before.
+#[derive(Default)]
+pub(super) struct Tails {
+    /// Of their slowest messages.
+    pub messages: Vec<Tail>,
+    /// Of their slowest flows, by the two [measures](super::waits::Waits).
+    pub flows: Vec<Tail>,
+    pub receivers: Vec<Tail>,
+}
+
+impl Tails {
+    /// Whether they show an overload of more than the share `error`. It is `None` if that takes another run.
+    pub fn is_overloaded(&self, error: f64, loses_often: bool) -> Option<bool> {
+        let slowest_flow = if loses_often { &self.receivers } else { &self.flows };
+        let has_few_overloaded = are_few_overloaded(slowest_flow, error)?;
+        let mut verdicts = vec![Some(has_few_overloaded), grows(&self.messages, error)];
+        if loses_often {
+            // Then the slowest messages are left out, and a whole flow may be among them.
+            verdicts.extend([&self.flows, &self.receivers].map(|runs| grows(runs, error)));
         }
-        [_, _] => steps(first, last),
-        _ => last.wait > error * last.length,
-    };
-    let can_outlast_it = last.wait < LONGEST_SHARE * LONGEST_STRETCH * first.length;
-    let needs_another = may_grow || last.is_too_short() && can_outlast_it;
-    (!needs_another).then_some(false)
+        if verdicts.contains(&Some(true)) {
+            return Some(true);
+        }
+        (!verdicts.contains(&None) && !self.leave_messages_in_doubt(error)).then_some(false)
+    }
+
+    /// Whether their slowest messages call for another run, whatever single flows do.
+    pub fn leave_messages_in_doubt(&self, error: f64) -> bool {
+        let (Some(first), Some(last)) = (self.messages.first(), self.messages.last()) else { return true };
+        let can_outlast_it = last.wait < LONGEST_SHARE * LONGEST_STRETCH * first.length;
+        grows(&self.messages, error).is_none() || last.is_too_short() && can_outlast_it
+    }
+}
+
+/// Whether the wait grows by more than the share `error` of the length. It is `None` if that takes another run.
+fn grows(runs: &[Tail], error: f64) -> Option<bool> {
+    // A single step up is one more timeout. An overload adds its part each time.
+    let steps = |from, to: &Tail| to.gain(from, error / 2.0) > 0.0;
+    match runs {
+        [.., early, middle, last] => {
+            let is_beyond_chance =
+                last.wait > IN_PROPORTION * early.wait || last.wait - early.wait > last.chance() / 2.0;
+            Some(
+                steps(early, middle)
+                    && steps(middle, last)
+                    && last.gain(early, error) > 0.0
+                    && is_beyond_chance,
+            )
+        }
+        [first, last] => (!steps(first, last)).then_some(false),
+        _ => runs.iter().all(|only| only.wait <= error * only.length).then_some(false),
+    }
+}
+
+/// Whether a few flows that are near their limit are beyond it. It is `None` while chance could decide that.
+fn are_few_overloaded(runs: &[Tail], error: f64) -> Option<bool> {
+    let last = runs.last()?;
+    if last.flows > FEW_FLOWS || last.wait < LEAST_WALKS * last.walk {
+        return Some(false);
+    }
+    let [.., early, middle, _] = runs else { return None };
+    // At the very limit, chance adds about a third of the error in a run that is long enough.
+    let gain = last.gain(early, error / 3.0);
+    if last.walk <= NOISE_OF_A_VERDICT * error * last.length {
+        return Some(gain > 0.0 && last.wait > middle.wait);
+    }
+    (gain > MOST_WALKS * last.walk && grows(runs, error) == Some(true)).then_some(true)
 }

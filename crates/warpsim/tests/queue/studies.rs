@@ -124,6 +124,21 @@ fn a_flow_that_its_window_holds_back_sets_the_limit() {
 }
 
 #[test]
+fn the_limit_of_a_single_flow_is_found_to_within_five_percent() {
+    // Only the first source crosses the long link, where its window carries a load of 0.736.
+    let to = Vec::from_iter((0..14).map(|from| if from == 0 { 15 } else { from ^ 1 }));
+    let scenario = format!(
+        "seed = 2
+        topology = {{ kind = 'mesh', dimensions = [2], endpoints_per_router = 8 }}
+        links = {{ bandwidth = '100Gbps', latency = {{ endpoint = '25ns', local = '2200ns' }} }}
+        router = {{ delay = '100ns', buffer = '256KiB' }}
+        transport.window = '48KiB'
+        traffic = [{{ kind = 'incast', to = {to:?}, endpoints.count = 14, size = '4KiB', load = 0.1, messages = 10 }}]"
+    );
+    assert_limit(&scenario, "--messages 400", 0.7..0.772);
+}
+
+#[test]
 fn so_does_a_link_whose_senders_wait_for_timeouts_longer_than_a_run() {
     let design = "router = { kind = 'ethernet', delay = '300ns' }
         transport = { kind = 'roce', retransmit_after = '300us' }";
@@ -198,7 +213,6 @@ fn a_fault_does_not_hide_one_slow_flow_among_a_thousand() {
 }
 
 #[test]
-#[should_panic(expected = "the slow flow is missed")]
 fn nor_do_lossy_links_hide_that_flow() {
     assert_one_slow_flow_is_found("--set links.loss=0.0001");
 }
@@ -219,6 +233,45 @@ fn the_answer_says_if_a_job_ended_during_the_runs() {
     let job = "--messages 1000 --set traffic.1={kind='allreduce',size='1MiB'}";
     let notes = assert_limit(PAIR, job, 0.0..1.0);
     assert!(notes.contains("traffic 1 ended"), "{notes}");
+}
+
+/// The limits with few messages and with many, beside a `job` that takes half of each link for about 340 µs, as it has the higher class.
+fn limits_beside(job: &str) -> [f64; 2] {
+    [400, 12000].map(|messages| {
+        let workdir = study_of(PAIR);
+        let rows = (0..500).map(|n| format!("{0},0,1,4096\n{0},1,0,4096\n", n * 680_000));
+        fs::write(workdir.path("job.csv"), String::from_iter(rows)).unwrap();
+        expect(0, &workdir, "saturate", &format!("--messages {messages} --set traffic.1={{{job},class=1}}"));
+        json(&workdir, "saturation.json")["load"].as_f64().unwrap()
+    })
+}
+
+#[test]
+fn a_job_that_ends_too_soon_is_repeated() {
+    let [few, many] = limits_beside("kind='alltoall',size='68KiB',iterations=30,compute='5us'");
+    assert!((few - many).abs() < 0.1 && many < 0.8, "the limits are {few} and {many}");
+}
+
+#[test]
+#[should_panic(expected = "the answer depends on --messages")]
+fn the_limit_beside_a_trace_does_not_depend_on_the_length_of_the_runs() {
+    let [few, many] = limits_beside("kind='trace',file='job.csv'");
+    assert!((few - many).abs() < 0.1, "the answer depends on --messages: {few} and {many}");
+}
+
+#[test]
+fn a_short_run_is_not_judged_by_a_jobs_first_bursts() {
+    let rest = r#"router = { delay = "300ns", buffer = "64KiB" }
+        traffic = [{ kind = "uniform", messages = 1000, size = "4KiB", load = 0.1 },
+            { kind = "allreduce", size = "1MiB", start = "200us", iterations = 200 }]"#;
+    assert_limit(&format!("{EIGHT}{rest}"), "--messages 500", 0.75..0.95);
+}
+
+#[test]
+fn a_brief_job_is_not_repeated() {
+    let job = "--set traffic.0.messages=4000 --set traffic.1={kind='allreduce',size='32KiB',class=1}";
+    let notes = assert_limit(PAIR, &format!("--messages 2000 {job}"), 0.93..1.0);
+    assert!(!notes.contains("traffic 1"), "{notes}");
 }
 
 #[test]
@@ -291,6 +344,30 @@ fn a_design_adds_to_a_list_in_the_order_of_its_numbers_and_has_no_table_that_is_
     fs::write(workdir.path("designs"), "[greeting.hello]\n").unwrap();
     let said = expect(2, &workdir, "sweep", "--designs designs").stderr;
     assert!(String::from_utf8(said).unwrap().contains("`hello`"));
+}
+
+#[test]
+fn a_bandwidth_that_a_graph_overrides_on_every_link_is_not_varied() {
+    let workdir =
+        study_of(&SMALL.replace(
+            r#""hyperx", dimensions = [2, 2], endpoints_per_router = 2"#,
+            r#""graph", file = "g.csv""#,
+        ));
+    let graph = |last| {
+        fs::write(workdir.path("g.csv"), format!("0,1,10ns,100Gbps\n0,e0,5ns,100Gbps\n1,e1,5ns{last}\n"))
+            .unwrap()
+    };
+    let (vary, said) =
+        ("--vary links.bandwidth=10Gbps,100Gbps", |output: Output| String::from_utf8(output.stderr).unwrap());
+    graph(",100Gbps");
+    assert!(said(expect(2, &workdir, "sweep", vary)).contains("applies in none"));
+    assert!(
+        said(expect(0, &workdir, "sweep", "--seeds 1 --set links.bandwidth=10Gbps"))
+            .contains("links.bandwidth:")
+    );
+    assert!(!said(expect(0, &workdir, "sweep", "--seeds 1")).contains("links.bandwidth:"));
+    graph("");
+    expect(0, &workdir, "sweep", vary);
 }
 
 #[test]
