@@ -10,3 +10,6 @@ A new run is still refused at once, since a misspelt name gives the same error o
 **Test.** `a_host_that_starts_again_waits_for_the_name_server`, which needs root.
 
 **Cost.** On such a network, a name that is misspelt in a resumed run's hosts file is reported at once, but ends its host only after two minutes.
+
+**What that missed.** Found by an independent tester. Where a machine's own name is a loopback address, as on Debian, a host that could look no peer up listened on that address for good. That now counts as a failure
+to look up its own name: `such_a_name_is_not_settled_while_no_peer_can_be_looked_up`.

@@ -9,5 +9,8 @@ and not all need find the same addresses. A file of loopback addresses alone is 
 
 **Test.** `one_machine_may_not_be_listed_under_two_names`, and `a_machine_that_is_listed_under_two_names_is_refused` in the cluster suite.
 
-**Cost.** One look-up for each machine, at the start. The check ends once failed look-ups have taken 3 s. It can't see a machine that is listed by two different addresses, or names that the launcher can't look up.
-A host does not start while a stale record gives a dead machine's name the address of another that is listed.
+**Cost.** One look-up for each machine, at the start. It can't see a machine that is listed by two different addresses, or names that the launcher can't look up.
+
+**Two bugs that this fix caused.** Found by an independent tester. With the first of two name servers down, the look-ups took 5 s for each machine, in silence. They are now made together once they are slow, with a notice:
+`names_that_are_slow_to_look_up_are_looked_up_together`. And a run could not resume once a dead machine's address had gone to another that was listed. A hosts file that is older than the folder's `job.json` is now not checked:
+`a_run_that_has_begun_resumes_though_two_of_its_names_now_stand_for_one_address`. So neither is an old file that is first given to a run which has begun.

@@ -9,3 +9,5 @@
 **Test.** `a_lone_host_replaces_a_worker_that_a_debugger_has_stopped`, which needs root.
 
 **Cost.** To debug a worker, raise `--pause-limit`, or use `--sequential`. A worker that waits for a disk without end is still not named on a lone host.
+
+**Likewise for etcd.** A member that a debugger held could not be reaped, so its host never started another. It is now left to a thread of its own after 5 s. This has no test in the suites.

@@ -4,15 +4,16 @@ use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, Ipv6Addr, ToSocketAddrs};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
-use std::{fmt, io};
+use std::{fmt, io, thread};
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::HostId;
 
 /// Where the ports begin for lines that give none.
 const DEFAULT_PORT: u16 = 7411;
-/// How long the check for aliases may spend on names that can't be looked up.
-const FAILED_LOOKUPS: Duration = Duration::from_secs(3);
+/// Names are looked up in turn for this long, and then so many at once.
+const QUICK_LOOKUPS: Duration = Duration::from_millis(500);
+const LOOKUPS_AT_ONCE: usize = 128;
 
 /// A machine's name or IP address. It is validated so that it can't be mistaken for an option, a path or shell syntax,
 /// so it is safe to put into a command.
@@ -129,17 +130,9 @@ impl Hosts {
     /// Fails if two names stand for one address, which may block. That machine would count as two, and might be given
     /// all copies of a file. They can't be counted as one instead, since not every host need find the same addresses.
     pub fn refuse_aliases(&self) -> Result<(), String> {
-        let (mut seen, mut found, mut wasted) = (HashSet::new(), Vec::new(), Duration::ZERO);
-        for name in self.0.iter().map(|host| &host.name).filter(|&name| seen.insert(name)) {
-            let began = Instant::now();
-            match name.resolve() {
-                Ok(address) => found.push((address.to_canonical(), name)),
-                Err(_) => wasted += began.elapsed(),
-            }
-            if wasted > FAILED_LOOKUPS {
-                break;
-            }
-        }
+        let mut seen = HashSet::new();
+        let names = Vec::from_iter(self.0.iter().map(|host| &host.name).filter(|&name| seen.insert(name)));
+        let found = resolve_all(&names, HostName::resolve);
         // Such a file makes one machine stand in for several on purpose.
         if found.iter().all(|(address, _)| address.is_loopback()) {
             return Ok(());
@@ -190,6 +183,29 @@ impl FromStr for Hosts {
     }
 }
 
+/// The addresses of those names that can be looked up. Each may take seconds, as when the first name server is down.
+fn resolve_all<'n>(
+    names: &[&'n HostName],
+    resolve: impl Fn(&HostName) -> io::Result<IpAddr> + Copy + Send,
+) -> Vec<(IpAddr, &'n HostName)> {
+    let (began, mut found, mut rest) = (Instant::now(), Vec::new(), names);
+    let find = move |name: &'n HostName| Some((resolve(name).ok()?.to_canonical(), name));
+    while let Some((&name, later)) = rest.split_first().filter(|_| began.elapsed() < QUICK_LOOKUPS) {
+        found.extend(find(name));
+        rest = later;
+    }
+    for names in rest.chunks(LOOKUPS_AT_ONCE) {
+        thread::scope(|scope| {
+            let spawn =
+                |name| thread::Builder::new().stack_size(256 << 10).spawn_scoped(scope, move || find(name));
+            for (name, thread) in Vec::from_iter(names.iter().map(|&name| (name, spawn(name)))) {
+                found.extend(thread.map_or_else(|_| find(name), |thread| thread.join().ok().flatten()));
+            }
+        });
+    }
+    found
+}
+
 fn parse_line<'a>(address: &str, words: impl Iterator<Item = &'a str>) -> Result<Host, String> {
     let is_bare_ipv6 = address.trim_matches(['[', ']']).parse::<Ipv6Addr>().is_ok();
     let (name, ports) = match address.rsplit_once(':').filter(|_| !is_bare_ipv6) {
@@ -235,6 +251,18 @@ mod tests {
         assert!(is_refused("localhost\nLOCALHOST\n10.1.0.2"));
         assert!(!is_refused("10.1.0.1\n10.1.0.2\n10.1.0.1:9000"));
         assert!(!is_refused("localhost\n127.0.0.1"));
+    }
+
+    #[test]
+    fn names_that_are_slow_to_look_up_are_looked_up_together() {
+        let hosts: Hosts =
+            (1..=100).map(|last| format!("10.1.0.{last}\n")).collect::<String>().parse().unwrap();
+        let slowly = |name: &HostName| {
+            thread::sleep(Duration::from_secs(1));
+            name.resolve()
+        };
+        let (names, began) = (Vec::from_iter(hosts.0.iter().map(|host| &host.name)), Instant::now());
+        assert!(resolve_all(&names, slowly).len() == 100 && began.elapsed() < Duration::from_secs(90));
     }
 
     #[test]

@@ -40,11 +40,21 @@ impl Interface {
             return Err(io::Error::other("the loopback interface is down (try `ip link set lo up`)"));
         }
         let others = hosts.0.iter().filter(|host| own.is_loopback() && host.name != *name);
-        let mut addresses = others.filter_map(|host| resolve(&host.name).ok());
-        let Some(remote) = addresses.find(|address| !address.is_loopback()) else {
-            return Ok(Self { address: own, warning: None });
-        };
         let is_meant_as_loopback = name.as_str() == "localhost" || name.as_str().parse::<IpAddr>().is_ok();
+        let mut failure = None;
+        let mut addresses =
+            others.filter_map(|host| resolve(&host.name).map_err(|it| failure = Some(it)).ok());
+        let Some(remote) = addresses.find(|address| !address.is_loopback()) else {
+            // A peer that can't be looked up yet may be on another machine, which could never reach this address.
+            return failure.filter(|_| !is_meant_as_loopback).map_or(
+                Ok(Self { address: own, warning: None }),
+                |error| {
+                    Err(io::Error::other(format!(
+                        "it is a loopback address here, and no peer can be looked up: {error}"
+                    )))
+                },
+            );
+        };
         let (address, consequence) = match source_towards(remote).ok().filter(|_| !is_meant_as_loopback) {
             Some(source) => (source, format!("so {me} listens on {source}, from which it reaches {remote}")),
             None => (own, format!("so other machines can't reach {me}")),
@@ -87,6 +97,11 @@ mod tests {
     #[test]
     fn a_name_that_is_loopback_only_here_gets_the_address_that_faces_the_peers_and_a_warning() {
         assert_eq!(interface("debian\n10.0.0.2").unwrap(), ("10.0.0.1".into(), true));
+    }
+
+    #[test]
+    fn such_a_name_is_not_settled_while_no_peer_can_be_looked_up() {
+        assert!(interface("debian\nunknown").is_err());
     }
 
     #[test]

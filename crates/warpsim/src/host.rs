@@ -38,7 +38,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     let (me, common) = (HostId(arguments.index), &arguments.common);
     let launch = await_turn(&common.out())?;
     let scenario = Scenario::load(&common.source, models)?;
-    let hosts = read_hosts(&arguments.hosts)?;
+    let hosts = read_hosts(&arguments.hosts, &common.out())?;
     if me.index() >= hosts.0.len() {
         let (file, last) = (arguments.hosts.display(), hosts.0.len() - 1);
         return Err(Failure::BadInput(miette!("there is no {me}: {file} lists hosts 0 to {last}")));
@@ -94,10 +94,20 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     display.ending(&out, ending)
 }
 
-pub(crate) fn read_hosts(file: &Path) -> Result<Hosts, Failure> {
+pub(crate) fn read_hosts(file: &Path, out: &Path) -> Result<Hosts, Failure> {
     let text = warpsim_runtime::read_input("hosts", || crate::scenario::read_text(file));
     let hosts = text.map_err(|error| error.to_string()).and_then(|text| text.parse::<Hosts>());
-    let hosts = hosts.and_then(|hosts| hosts.refuse_aliases().map(|()| hosts));
+    // A file is not checked again once the run has begun with it: a dead machine's address may have gone to another since.
+    let written = |file: &Path| std::fs::metadata(file).and_then(|it| it.modified()).ok();
+    let is_checked = written(file).is_some_and(|at| Some(at) < written(&out.join("job.json")));
+    let hosts = hosts.and_then(|hosts| {
+        if !is_checked {
+            let what = "the names of the hosts to be looked up".into();
+            let _notice = warpsim_cluster::say_if_slow(what, |text| crate::display::warn(&text));
+            hosts.refuse_aliases()?;
+        }
+        Ok(hosts)
+    });
     let help = "a hosts file has one name, or name:port, on each line, which may end in rack=NAME";
     hosts.map_err(|why| Failure::BadInput(miette!(help = help, "can't use {}: {why}", file.display())))
 }

@@ -38,7 +38,9 @@ fn find_hosts(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>),
     let fleet = match &arguments.hosts {
         _ if arguments.is_sequential() => None,
         Some(HostsFlag::Count(count)) => Some(Fleet::local(*count)?),
-        Some(HostsFlag::File(file)) => Some(Fleet::remote(host::read_hosts(file)?, &arguments.launch)?),
+        Some(HostsFlag::File(file)) => {
+            Some(Fleet::remote(host::read_hosts(file, &arguments.common.out())?, &arguments.launch)?)
+        }
         None => match Allocation::find()? {
             Some(Allocation::Here(cores)) => return Ok((None, vec![cores])),
             Some(Allocation::Nodes(nodes)) => {

@@ -30,6 +30,8 @@ use crate::{Error, Folder, die_with_parent};
 const PORTS: Range<u16> = 12_000..16_000;
 /// A founding member waits a second for each peer that listens but does not answer yet, so they start in turn.
 const STAGGER: Duration = Duration::from_millis(80);
+/// How long a member that has been killed is waited for.
+const DYING_TIME: Duration = Duration::from_secs(5);
 /// The least time between two notices that etcd can't run here.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(600);
 /// A member holds from one to two times this many commits in memory, and sends a snapshot to a peer that lacks older ones.
@@ -161,7 +163,16 @@ impl Launcher {
                 continue;
             }
             if let Some((Process { mut etcd, .. }, _, context)) = running.take() {
-                _ = etcd.kill().and(etcd.wait());
+                // A debugger, or a disk that hangs, may keep it from being reaped, which must not hold up the next.
+                let killed = etcd.kill().map(|()| Instant::now());
+                while matches!(etcd.try_wait(), Ok(None)) {
+                    if killed.as_ref().is_ok_and(|at| at.elapsed() < DYING_TIME) {
+                        thread::sleep(Duration::from_millis(2));
+                    } else {
+                        _ = thread::Builder::new().stack_size(64 << 10).spawn(move || etcd.wait());
+                        break;
+                    }
+                }
                 context.etcd_pid.store(0, SeqCst);
             }
             _ = fs::remove_dir_all(&self.folder);

@@ -200,6 +200,18 @@ fn a_machine_that_is_listed_under_two_names_is_refused() {
     assert!(site.stderr().contains("192.0.513"), "{}", site.stderr());
 }
 
+/// A dead machine's address may have gone to another. Here the file is changed instead, and keeps its date.
+#[test]
+fn a_run_that_has_begun_resumes_though_two_of_its_names_now_stand_for_one_address() {
+    let mut site = Site::under_way(Wiring::loopback(3));
+    site.cut_power();
+    std::fs::write(site.path("hosts"), "192.0.2.1\n192.0.2.2\n192.0.513:9000\n").unwrap();
+    std::fs::File::open(site.path("hosts")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    site.start(1);
+    // It gets as far as listening, which it can't do there.
+    assert_eq!(site.await_exit(1), Some(1), "{}", site.stderr());
+}
+
 #[test]
 fn a_rack_of_a_third_of_the_machines_may_be_lost_with_its_disks() {
     for lost in [0, 2] {
