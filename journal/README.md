@@ -334,3 +334,10 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A sequential run took a cluster's commit back](bugs/sequential-run-on-a-former-machine.md)
 - [An overloaded link had no warning beside a job (open with a fault, or a very short stream)](bugs/overload-beside-a-job.md)
 - [A kept checkpoint had no record in the store](bugs/kept-checkpoint-lacks-its-record.md)
+- [A bandwidth that a graph overrides could be varied without effect](bugs/overridden-bandwidth-is-varied.md)
+- [`saturate` missed a slow flow on lossy links](bugs/saturate-misses-a-flow-on-lossy-links.md)
+- [A report on a colleague's folder failed](bugs/report-on-a-colleagues-folder.md)
+- [`saturate` was up to a tenth too high where one flow sets the limit](bugs/saturate-is-inexact-for-one-flow.md)
+- [Python read other files than the program, through a link](bugs/python-follows-a-scenarios-link.md)
+- [A Chakra file with no metadata lost its first node](bugs/chakra-node-taken-for-metadata.md)
+- [The last process of a shared sweep left runs undone, with status 0](bugs/shared-sweep-leaves-a-dead-process-runs.md)
