@@ -1,6 +1,6 @@
 //! Which build of the program this is.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::sync::OnceLock;
@@ -17,12 +17,21 @@ pub fn build_hash() -> io::Result<&'static str> {
     Ok(HASH.get_or_init(|| hash.to_hex()[..32].to_owned()))
 }
 
-/// If the program was started as `ld-linux.so PROGRAM`, the kernel knows only the loader, which is the same for all builds.
+/// If the program was started as `ld-linux.so PROGRAM`, the kernel's link names the loader, which is the same for all builds.
 fn program() -> PathBuf {
     let running = PathBuf::from("/proc/self/exe");
-    let name = running.read_link().ok().and_then(|path| Some(path.file_name()?.to_str()?.to_owned()));
-    let is_loader = name.is_some_and(|name| name.starts_with("ld-") && name.contains(".so"));
-    std::env::args_os().next().filter(|_| is_loader).map_or(running, PathBuf::from)
+    // One that has been replaced on the disk can be read only through that link.
+    let is_another = |file: &PathBuf| running.read_link().is_ok_and(|it| it != *file) && file.exists();
+    file_of_this_code().filter(is_another).unwrap_or(running)
+}
+
+fn file_of_this_code() -> Option<PathBuf> {
+    let (maps, code) = (fs::read_to_string("/proc/self/maps").ok()?, file_of_this_code as *const () as usize);
+    maps.lines().find_map(|line| {
+        let (from, to) = line.split(' ').next()?.split_once('-')?;
+        let range = usize::from_str_radix(from, 16).ok()?..usize::from_str_radix(to, 16).ok()?;
+        line.find('/').filter(|_| range.contains(&code)).map(|path| line[path..].into())
+    })
 }
 
 /// The name under which this build saves a job's work in a run's folder, so that no other scenario or build finds it.

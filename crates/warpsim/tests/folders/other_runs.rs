@@ -98,7 +98,7 @@ fn builds_are_told_apart_though_the_dynamic_loader_starts_them() {
     let loader = maps.split_whitespace().find(|path| path.contains("/ld-")).unwrap();
     let call = |program: &std::path::Path| {
         let mut command = Command::new(loader);
-        command.arg(program);
+        command.args(["--argv0".as_ref(), "warpsim".as_ref(), program]);
         desk.spawn(command, "run design.toml --sequential --out out").finish()
     };
     call(env!("CARGO_BIN_EXE_warpsim").as_ref()).ends_with(0, "");
