@@ -4,8 +4,10 @@
 
 **Cause.** The two folders above the runs' own parts were made with the first user's umask.
 
-**Fix.** They are made as open as the store's own folder, with its group, and sticky. Only its user can write in a run's part. But the first user owns those two folders, and so can move a colleague's part away, and with it the store's record of that run's commits.
+**Fix.** In a folder, each user has those two folders of their own: the first one's name ends with the user's number. A what-if also reads those of its parent's owner.
 
-**Test.** `other_users::colleagues_share_a_store_that_all_of_them_may_write_in`.
+**A fix that failed.** At first they were made sticky, and open to all. An independent tester showed that their owner could then move a colleague's part away, and so take back a commit whose hosts' disks were lost.
 
-**Cost.** A run that is killed between making such a folder and opening it up leaves it closed, until its user changes that.
+**Tests.** `other_users::colleagues_share_a_store_that_all_of_them_may_write_in`. `a_run_neither_writes_in_nor_resumes_from_another_users_part_of_a_store` used to accept another user's folders above a part, and now demands that they are refused.
+
+**Cost.** The layout of a store's folder changes. Another user who makes a folder of that name first has the run refused with status 2, as with an output folder.

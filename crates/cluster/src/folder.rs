@@ -280,7 +280,10 @@ fn forget_claims_if_copied(folder: &Path, job: &str) -> io::Result<()> {
     let inode = inode_of(folder)?;
     match own::read_to_string(&folder.join(INODE)) {
         Ok(noted) if noted == inode => return Ok(()),
-        Ok(_) => Store::forget_claims(&folder.join(job))?,
+        Ok(_) => {
+            crate::memory::note_copied(folder, job, false);
+            Store::forget_claims(&folder.join(job))?
+        }
         // It was made anew under its host, or is new.
         Err(_) => {}
     }

@@ -1,6 +1,7 @@
 //! What a host's disk says of the run's past, beside that host's own checkpoints: which etcd the run has, which hosts
 //! files it has had, and the last commit in any other folder.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
@@ -24,7 +25,7 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1
 pub(crate) struct Memory {
     folder: PathBuf,
     /// The hosts file of this start.
-    id: u64,
+    pub id: u64,
     contents: Mutex<Contents>,
 }
 
@@ -116,30 +117,33 @@ pub fn last_recorded(folder: &Path, job: &str) -> Result<Time, Error> {
         .map_err(|error| Error::Other(format!("can't list {}: {error}", store.display())))
 }
 
-/// Marks the copies of hosts' folders on this disk that the run has left behind, as a folder that is no copy shows. They
-/// are no witnesses for the machines that they came from. A host does this before it takes any folder over.
+/// Has a folder remember that it came as a copy, since nothing else shows that once a host has taken it over.
+pub(crate) fn note_copied(folder: &Path, job: &str, is_outdated: bool) {
+    let mut contents = Contents::read(folder, job, drop);
+    if contents.past.note_copied(is_outdated) {
+        _ = contents.write(folder);
+    }
+}
+
+/// Marks the copies of hosts' folders on this disk that were made in the middle of an epoch, as a folder that is no copy
+/// shows. A host does this before it takes any folder over, which mixes their records.
 pub(crate) fn mark_outdated_copies(out: &Path, job: &str, me: HostId) {
     let (copies, originals): (Vec<_>, Vec<_>) =
         Folder::all(out).into_iter().flatten().partition(|(_, folder)| is_copy(folder));
     if copies.is_empty() {
         return;
     }
-    let times = |folder: &Path| Store::recorded_times(&folder.join(job)).unwrap_or_default();
-    // A power cut may leave an epoch's last record on one disk alone, but not the one before.
-    let originals = Vec::from_iter(
-        originals
-            .iter()
-            .map(|(_, it)| (Contents::read(it, job, drop).past, times(it).into_iter().nth_back(1))),
-    );
+    let records = |folder: &Path| Store::records_in(&folder.join(job)).unwrap_or_default();
+    let recorded = BTreeSet::from_iter(originals.iter().flat_map(|(_, folder)| records(folder)));
     for (host, copy) in copies.iter().filter(|(_, copy)| own::require(copy, 1).is_ok()) {
-        let (mut contents, last) = (Contents::read(copy, job, drop), times(copy).pop_last());
-        let is_behind =
-            originals.iter().any(|(past, settled)| contents.past.is_behind(past, *settled > last));
-        if is_behind && contents.past.note_outdated() {
+        let Some(last) = records(copy).pop_last() else { continue };
+        // An epoch ends before any of its hosts is two records behind another.
+        let later = recorded.range(last..).filter(|it| it.epoch == last.epoch && it.time > last.time);
+        if later.count() >= 2 {
             // Where hosts share a restored folder, one may have begun to use this copy meanwhile.
             let idle = (*host != me).then(|| Lock::try_take(&copy.join(LOCK), true));
             if matches!(idle, None | Some(Ok(Some(_)))) && is_copy(copy) {
-                _ = contents.write(copy);
+                note_copied(copy, job, true);
             }
         }
     }
@@ -179,8 +183,8 @@ impl Memory {
             .map_err(|error| Error::Other(format!("can't list {}: {error}", out.display())))?;
         let mut own = Contents::read(&Folder::of(out, place.me), job, &notify);
         let is_first_start = !own.past.contains(current.id);
-        let has_store_had = |id| shared.is_some_and(|store| store.has_had_hosts_file(id));
         config.floor = announced;
+        let mut memories = Vec::new();
         for (host, folder) in folders {
             // One bad folder of a shared DIR must not stop every host. But under a new hosts file and with no launcher's
             // record, it may be this machine's own, and the only one that knows the last commit.
@@ -192,15 +196,24 @@ impl Memory {
                 recorded => Some(recorded?),
             };
             config.floor = config.floor.max(recorded.unwrap_or_default());
-            let contents = if host == place.me { own.clone() } else { Contents::read(&folder, job, &notify) };
-            contents.past.tell(config, &current, recorded.map(|_| host), (announced, found), has_store_had);
+            let mut contents =
+                if host == place.me { own.clone() } else { Contents::read(&folder, job, &notify) };
+            if is_copy(&folder) {
+                contents.past.note_copied(false);
+            }
+            memories.push((recorded.map(|_| host), contents.past));
+        }
+        let has_records = config.floor > Time::ZERO;
+        HostsFiles::find_outdated(memories.iter_mut().map(|(_, past)| past));
+        // A store gets its note with the first record, so a disk that has none can't expect it.
+        let has_store_had = |id| !has_records || shared.is_some_and(|store| store.has_had_hosts_file(id));
+        for (host, past) in memories {
+            past.tell(config, &current, host, (announced, found), has_store_had);
         }
 
         let (folder, id) = (Folder::of(out, place.me), current.id);
         if is_first_start {
             own.past.add(current.clone());
-            // Without the note, a later hosts file only has to wait for this one's machines.
-            _ = shared.map(|store| store.note_hosts_file(id));
         }
         let has_other_launcher = own.past.note_launcher(&current);
         // This machine is to count among these hosts even if it never hears of their etcd. A disk that can't be

@@ -24,9 +24,9 @@ pub(crate) fn open_store(url: &str, job: &Job) -> Result<SharedStore, crate::Err
     SharedStore::open(url, &job.fingerprint(), build_hash().map_err(crate::Error::other)?).map_err(unusable)
 }
 
-/// The same for a reader, which makes nothing there.
-pub fn existing_store(url: &str, job: &Job) -> Result<Option<SharedStore>, crate::Error> {
-    SharedStore::existing(url, &job.fingerprint(), build_hash().map_err(crate::Error::other)?)
+/// The same of any `user`, for a reader, which makes nothing there.
+pub fn existing_store(url: &str, job: &Job, user: u32) -> Result<Option<SharedStore>, crate::Error> {
+    SharedStore::existing(url, &job.fingerprint(), build_hash().map_err(crate::Error::other)?, user)
         .map_err(unusable)
 }
 
@@ -126,10 +126,20 @@ pub(crate) async fn confirm(
         let is_last_look = began.elapsed() >= timeouts::STORE_LAG;
         match look_for(context, store, plan, commit, is_last_look).await {
             Err(Failure::Unshared(_)) if !is_last_look => {}
-            found => return found,
+            found => break found?,
         }
         sleep(timeouts::STORE_BACKOFF[0]).await;
     }
+    // Only another machine's file shows that this is the shared store, and not a bare mount point.
+    let here = context.config.locations[context.me.index()].machine;
+    if plan.working().any(|member| member.location.machine != here)
+        || context.config.locations.iter().all(|location| location.machine == here)
+    {
+        let (store, id) = (store.clone(), context.memory.id);
+        // Without the note, a later hosts file only has to wait for this one's machines.
+        _ = offload(move || store.note_hosts_file(id)).await;
+    }
+    Ok(())
 }
 
 async fn look_for(

@@ -9,7 +9,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use rustix::fs::{CWD, Mode, OFlags, PROC_SUPER_MAGIC, Stat, fstat, fstatfs, openat, readlinkat};
@@ -22,7 +22,6 @@ const MOST_LINKS: usize = 40;
 const OTHERS_MAY_WRITE: u32 = 0o022;
 const ALL_MAY_WRITE: u32 = 0o002;
 const STICKY: u32 = 0o1000;
-const SET_GROUP: u32 = 0o2000;
 
 /// Why a file breaks the rule.
 #[derive(Debug, thiserror::Error)]
@@ -203,21 +202,6 @@ pub fn make(path: &Path) -> io::Result<()> {
         _ = folder.set_permissions(Permissions::from_mode(mode | STICKY));
     }
     Ok(())
-}
-
-/// Makes a folder that is open to all who may write in the one above it, whatever the umask. It is sticky, so each can
-/// change only what is their own. One that is there already is left as it is.
-pub(crate) fn make_shared(path: &Path) -> io::Result<()> {
-    let above = fs::metadata(path.parent().ok_or(Errno::EXIST)?)?;
-    if above.mode() & OTHERS_MAY_WRITE == 0 {
-        return Ok(());
-    }
-    fs::create_dir(path)?;
-    let folder = open_folder(path)?;
-    let group =
-        if fchown(&folder, None, Some(above.gid())).is_ok() { above.mode() >> 3 } else { above.mode() };
-    let shared = (group & 0o7) << 3 | above.mode() & (SET_GROUP | 0o7);
-    folder.set_permissions(Permissions::from_mode(STICKY | 0o700 | shared))
 }
 
 /// Refuses a link or another user's file, at this path or so many `levels` below it. It is for files that a library or

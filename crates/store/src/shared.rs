@@ -4,10 +4,13 @@
 //! <the scenario's fingerprint>/<the build's hash>/<a hash of the run's name>/
 //! ```
 //!
-//! Those folders may be another user's to rename, so each file also ends with a hash of the scenario and the build.
+//! In a folder, the first of those ends with its user's number, since whoever owns a folder can move the parts in it. It
+//! may still be renamed by mistake, so each file also ends with a hash of the scenario and the build.
 
 use std::collections::BTreeSet;
 use std::path::Path;
+
+use rustix::process::geteuid;
 
 use crate::error::explain;
 use crate::folder::make_folder_with;
@@ -25,18 +28,17 @@ pub struct SharedStore(Store);
 impl SharedStore {
     /// It is in `s3://BUCKET/PATH`, `file:///PATH` or a plain path. S3 is set up by the usual `AWS_*` variables.
     pub fn open(url: &str, job: &str, build: &str) -> Result<Self, Error> {
-        Self::open_with(url, job, build, |folder| {
-            // Any error is met again, and reported, when the folders are made the usual way.
+        Self::open_with(url, job, build, geteuid().as_raw(), |folder| {
             for level in folder.parent().into_iter().chain([folder]) {
-                _ = own::make_shared(level);
+                own::make(level).map_err(|error| explain(level.display().to_string(), error.into()))?;
             }
-            Store::folder_with(folder, &[])
+            Store::existing(folder)
         })
     }
 
-    /// The same, to read from. A folder that no such run has used is not made.
-    pub fn existing(url: &str, job: &str, build: &str) -> Result<Option<Self>, Error> {
-        match Self::open_with(url, job, build, Store::existing) {
+    /// That of any `user`, to read from. A folder that no such run has used is not made.
+    pub fn existing(url: &str, job: &str, build: &str, user: u32) -> Result<Option<Self>, Error> {
+        match Self::open_with(url, job, build, user, Store::existing) {
             Err(Error::Missing(_)) => Ok(None),
             opened => opened.map(Some),
         }
@@ -46,11 +48,12 @@ impl SharedStore {
         url: &str,
         job: &str,
         build: &str,
+        user: u32,
         open_folder: fn(&Path) -> Result<Store, Error>,
     ) -> Result<Self, Error> {
         let trailer = blake3::hash(format!("{job}/{build}").as_bytes()).as_bytes()[..TRAILER].to_vec();
         let store = match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => open_folder(&Path::new(path).join(job).join(build)),
+            ("file", path) => open_folder(&Path::new(path).join(format!("{job}-{user}")).join(build)),
             #[cfg(not(feature = "s3"))]
             ("s3", _) => {
                 Err(Error::Other(url.into(), "this program was built without warpsim's `s3` feature".into()))

@@ -193,14 +193,13 @@ impl Store {
 
     /// The latest time that a commit record in this folder is named for, even one that is damaged.
     pub fn last_recorded(folder: &std::path::Path) -> io::Result<Time> {
-        Ok(Self::recorded_times(folder)?.pop_last().unwrap_or_default())
+        Ok(Self::records_in(folder)?.last().map_or(Time::ZERO, |checkpoint| checkpoint.time))
     }
 
-    /// All the times that its commit records are named for.
-    pub fn recorded_times(folder: &std::path::Path) -> io::Result<BTreeSet<Time>> {
+    /// All the checkpoints that its commit records are named for.
+    pub fn records_in(folder: &std::path::Path) -> io::Result<BTreeSet<CheckpointId>> {
         let names = entries_of(&folder.join(name::COMMITS))?.into_iter().map(|entry| entry.file_name());
-        let recorded = names.filter_map(|file| name::to_checkpoint(&Path::from(file.to_str()?)));
-        Ok(recorded.map(|checkpoint| checkpoint.time).collect())
+        Ok(names.filter_map(|file| name::to_checkpoint(&Path::from(file.to_str()?))).collect())
     }
 
     /// Moves the files of one folder into another on the same disk. Two hosts may race to do so.
@@ -289,10 +288,12 @@ impl Store {
         }
     }
 
-    /// Notes in a shared folder that the run has begun to use it under this hosts file. A folder that takes its place, as
+    /// Notes in a shared folder that the run records commits in it under this hosts file. A folder that takes its place, as
     /// when it is not mounted, has the same path but no such note.
     pub fn note_hosts_file(&self, id: u64) -> io::Result<()> {
-        self.note_of_hosts_file(id).map_or(Ok(()), |note| make_folder_with(&note, &[]))
+        self.note_of_hosts_file(id)
+            .filter(|note| !note.is_dir())
+            .map_or(Ok(()), |note| make_folder_with(&note, &[]))
     }
 
     /// Whether that has been noted here. A bucket is known by its name alone.

@@ -112,8 +112,10 @@ impl Stores {
     /// this user's and the folder's owner's count, since anyone else's could be forged.
     pub fn for_reading(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
         let mut all = Self::of_run(out, job, None)?;
-        if let Some(store) = shared.map_or(Ok(None), |url| existing_store(url, job))? {
-            let owner = out.metadata().while_(OPENING)?.uid();
+        let Some(url) = shared else { return Ok(all) };
+        let owner = out.metadata().while_(OPENING)?.uid();
+        for user in BTreeSet::from([rustix::process::geteuid().as_raw(), owner]) {
+            let Some(store) = existing_store(url, job, user)? else { continue };
             let runs = all.runtime.block_on(store.runs()).while_("opening the store")?;
             all.stores.extend(runs.into_iter().filter(|run| run.is_own() || run.belongs_to(owner)));
         }

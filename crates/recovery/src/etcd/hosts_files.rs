@@ -1,7 +1,7 @@
 //! What a host's folder remembers of the ways in which the run has been started. A *hosts file* here is all that says
 //! where commits are recorded: the lines, which launcher's folder, which store and which site's etcd.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
@@ -46,7 +46,9 @@ pub struct HostsFiles {
     hosts_files: Vec<(HostsFile, Founding)>,
     /// All the others. A machine that has been away for long may need witnesses of one.
     earlier: Vec<(HostsFile, Founding)>,
-    /// The hosts files under which this folder does not stand for its machine, since it is an outdated copy of that one's.
+    /// The hosts files that this folder remembers only as a copy of another.
+    copied: BTreeSet<u64>,
+    /// Those of them under which the run has gone on since, so that the folder does not stand for the machine that it came from.
     outdated: BTreeSet<u64>,
 }
 
@@ -60,18 +62,29 @@ impl HostsFiles {
         self.hosts_files.iter().chain(&self.earlier)
     }
 
-    /// Whether the run has gone on since this copy of a folder was made, going by an `original` folder on the same disk.
-    /// Later records there show that only if they can't be of a hosts file that the copy's machine had no part in.
-    pub fn is_behind(&self, original: &Self, has_later_records: bool) -> bool {
-        let known = |file: &HostsFile| self.all().find(|(own, _)| own.id == file.id).map(|(_, last)| last);
-        original.all().any(|(file, last)| known(file).is_some_and(|own| own.generation < last.generation))
-            || has_later_records && original.all().all(|(file, _)| known(file).is_some())
+    /// Notes that this folder is a copy, and perhaps that the run has gone on since it was made. Returns whether that is news.
+    pub fn note_copied(&mut self, is_outdated: bool) -> bool {
+        let all = BTreeSet::from_iter(self.all().map(|(file, _)| file.id));
+        let is_news = all != self.copied || is_outdated && all != self.outdated;
+        self.outdated.extend(all.iter().filter(|_| is_outdated));
+        self.copied = all;
+        is_news
     }
 
-    /// Notes that the machine from which this folder was copied may know of later commits. Returns whether that is news.
-    pub fn note_outdated(&mut self) -> bool {
-        let all = BTreeSet::from_iter(self.all().map(|(file, _)| file.id));
-        std::mem::replace(&mut self.outdated, all) != self.outdated
+    /// Finds the copies among the folders of one disk that have missed an etcd which the hosts agreed on.
+    pub fn find_outdated<'a>(folders: impl Iterator<Item = &'a mut Self>) {
+        let (folders, mut latest) = (Vec::from_iter(folders), BTreeMap::new());
+        for folder in &folders {
+            for (file, last) in folder.all() {
+                let latest = latest.entry(file.id).or_insert(0);
+                *latest = last.generation.min(folder.agreed.last.generation).max(*latest);
+            }
+        }
+        for folder in folders {
+            let behind = folder.all().filter(|(file, last)| last.generation < latest[&file.id]);
+            let behind = BTreeSet::from_iter(behind.map(|(file, _)| file.id));
+            folder.outdated.extend(behind.intersection(&folder.copied));
+        }
     }
 
     /// Notes the host's start under a hosts file that is not a recent one.
@@ -104,6 +117,7 @@ impl HostsFiles {
     pub fn remember(&mut self, id: u64, etcd: &EtcdCluster) {
         (self.etcd, self.etcd_hosts_file) = (Some(etcd.clone()), id);
         self.agreed.merge(&etcd.agreed());
+        self.copied.remove(&id);
         self.outdated.remove(&id);
         for (_, last) in self.hosts_files.iter_mut().filter(|(file, _)| file.id == id) {
             last.raise_to(etcd.founding());

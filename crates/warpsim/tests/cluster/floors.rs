@@ -153,10 +153,45 @@ fn nor_do_copies_that_were_made_while_the_run_went_on() {
 }
 
 #[test]
+fn nor_do_copies_that_a_run_on_that_machine_has_once_taken_over() {
+    assert_old_copies_are_no_witnesses(|site| {
+        site.cut_power();
+        gather_on_the_last_machine(site, 4);
+        go_on(site, |site| run_on_one_machine(site, 3));
+        site.cut_power();
+        site.start_all();
+    });
+}
+
+#[test]
+fn fresh_copies_still_do_though_their_machine_has_recorded_more_by_itself() {
+    let mut site = Site::new(Wiring::loopback(4));
+    site.flags = "--until 20us".into();
+    (0..4).for_each(|host| site.start(host));
+    (0..4).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
+    for host in 1..4 {
+        shell(&format!("cp -a {:?}/hosts/{host} {:?}/hosts", site.disk(host), site.disk(0)));
+    }
+    for until in [30_000_000, 40_000_000, 50_000_000] {
+        site.flags = format!("--until {until}ps");
+        site.run(&["--sequential"]);
+        assert_eq!((site.await_exit(0), site.committed()), (Some(0), until));
+    }
+    site.flags.clear();
+    go_on(&mut site, |site| run_on_one_machine(site, 0));
+}
+
+#[test]
 fn a_store_that_is_not_mounted_does_not_stand_in_for_the_former_machines_until_it_is() {
     let mut site = Site::new(Wiring::loopback(4));
     let (store, away) = (site.path("store"), site.path("away"));
     site.flags = format!("--store {} --run-name day1", store.display());
+    // The last machine lacks the mount at its first start too.
+    site.start(3);
+    site.wait_until("it waits", |site| site.stderr().contains("waiting for more hosts").then_some(()));
+    site.cut_power();
+    let bare = site.path("bare");
+    fs::rename(&store, &bare).unwrap();
     site.start_all();
     site.wait_until("the last host prints a commit", |site| {
         site.lines_by(3).iter().any(|line| line["type"] == "commit").then_some(())
@@ -164,7 +199,7 @@ fn a_store_that_is_not_mounted_does_not_stand_in_for_the_former_machines_until_i
     site.kill(3);
     (0..3).for_each(|_| site.await_commit());
     go_on(&mut site, |site| {
-        fs::rename(&store, &away).unwrap();
+        fs::rename(&store, &away).and_then(|()| fs::rename(&bare, &store)).unwrap();
         for _ in 0..2 {
             run_on_one_machine(site, 3);
             assert_commits_wait(site, "only 1 of the former 4 machines", 3);

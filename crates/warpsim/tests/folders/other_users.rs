@@ -154,10 +154,15 @@ fn a_run_neither_writes_in_nor_resumes_from_another_users_part_of_a_store() {
     let desk = shared_desk();
     let flags = "--workers 1 --store scratch --run-name";
     desk.run(&format!("{flags} first --out first --until 10us"));
-    desk.shell(&format!("chown -R {STRANGER} scratch/*"));
+    desk.shell(&format!("chown -R {STRANGER} scratch/*/*/*"));
     desk.call(&format!("run design.toml {flags} first --out first")).ends_with(2, "another user");
     let resumed = desk.run(&format!("{flags} second --out second")).times("resumed");
     assert!(!resumed.contains(&10), "{resumed:?}");
+    // The owner of a folder above a part could move that away.
+    for level in ["scratch/*/*", "scratch/*"] {
+        desk.shell(&format!("chown 0 scratch/*/*; chown {STRANGER} {level}"));
+        desk.call(&format!("run design.toml {flags} third --out third")).ends_with(2, "another user");
+    }
 }
 
 #[test]
@@ -416,8 +421,18 @@ fn colleagues_share_a_store_that_all_of_them_may_write_in() {
         );
         run.ends_with(0, "");
     }
-    // The shared folders are sticky, and neither can write in the other's part.
-    desk.shell(r#"[ -k store/* ] && [ -k store/*/* ] && [ -z "$(find store/*/*/* -perm -o+w)" ]"#);
+    // Neither can move the other's part, and each can read it.
+    desk.shell(&format!("find store -mindepth 3 -maxdepth 3 -uid {} > part", STRANGER - 1));
+    let part = desk.path(desk.read("part").trim());
+    for level in part.ancestors().take(3) {
+        assert!(as_stranger(|| fs::rename(level, level.with_file_name("elsewhere"))).is_err(), "{level:?}");
+    }
+    let what_if =
+        r#"--from scratch/USER --set faults=[{kind="link-down",at="20us",random=1}] --until 6us --json"#;
+    let what_if = what_if.replace("USER", &(STRANGER - 1).to_string());
+    let run =
+        call_as(STRANGER, &format!("run design.toml --workers 1 --store store --out scratch/next {what_if}"));
+    assert_eq!(run.ends_with(0, "").times("branched"), [5]);
 }
 
 #[test]
