@@ -1,14 +1,14 @@
-# Flows that are cut off retried for over a million events (open for thousands of flows)
+# Flows that are cut off retry for over a million events (open)
 
-**How it showed.** Random scenario 3,343,311 found it. Four failed links cut off 220 messages under `uet`, and the answers to 129 more. A million events passed with nothing delivered or given up. The run ended as it should.
+**How it showed.** Random scenario 3,343,311 found it. Four failed links cut off 220 messages under `uet`, and a million events passed with nothing delivered or given up. The run ended as it should.
 
-**Cause.** At each of its 100 timeouts a flow sent its whole window again, though it had heard nothing since the first. Those packets and their answers were over 80% of the events.
+**Cause.** Each flow has its 100 retries before it is given up, and sends its whole window at each. Those packets and their answers are over 80% of the events. The oracle allows for that only in a crowd of thousands.
 
-**Fix.** A flow that has had no answer of any kind to 8 retries keeps only its oldest packet in flight, until it has one. Eight is all that `roce` and `reliable` have by default. The scenario takes 493,650 events where it took 1,309,268, and the same number of messages arrives.
+**What failed.** A flow that had had no answer to 8 retries was made to keep only its oldest packet in flight. That cut the scenario's events from 1,309,268 to 493,650, though thousands of flows still passed a million.
+An independent tester found that it changed the results of flows that were not cut off. After an outage on links that lose 10% of packets, `roce` gave up 44 of 768 messages where it had given up 3, since one packet and its one answer both had to survive.
+It also acted with no fault at all, in large incasts without trimming: one run with short timeouts delivered none of 255 messages where it had delivered 5, and times moved by up to 11%.
 
-**Test.** `flows_that_are_cut_off_are_given_up_within_a_million_events`, and `an_ethernet_flow_that_hears_nothing_retries_one_packet_and_then_goes_on_at_full_speed` in the network suite.
+The rule was undone, since the old bug costs only events. It can't be narrowed: all that a flow sees is silence, which is the same for a cut, heavy loss and a full queue. Nor does the list of faults tell, since packets that go nowhere still load the links before the cut, and so delay other flows.
+Fewer retries or a back-off would change what the model says of a real NIC, and a wider allowance would weaken the oracle.
 
-**Cost.** Results move where an Ethernet flow hears nothing for nine timeouts. It sends fewer copies, may be given up one timeout later, and needs a round trip more to get going after a repair.
-
-**Still open.** Each flow has its 100 retries of one packet, at some ten events each, and its first eight of a whole window. So over a thousand flows, or fewer with large windows, still pass a million: `so_are_thousands_that_are_cut_off_at_once` is expected to fail.
-No rule can bound that for any number of flows while each has `max_retries` retries. Backing off would raise the number, but delay recovery from a repair by as long as the outage lasted, so it was not tried.
+**Test.** `flows_that_are_cut_off_are_given_up_within_a_million_events`, which is expected to fail.

@@ -44,24 +44,6 @@ fn cut_off() -> Study {
 }
 
 #[test]
-fn an_ethernet_flow_that_hears_nothing_retries_one_packet_and_then_goes_on_at_full_speed() {
-    for nic in [UET, ROCE] {
-        let study =
-            mesh("[2]").with(nic).with("transport = { retransmit_after = '20us', max_retries = 100 }");
-        let study = study.with("transport.congestion_control = 'none'");
-        let study = study.flow(0, 1, "start = '1us', arrivals = 'together', messages = 1, size = '48000B'");
-        let cut = "kind = 'link-down', routers = [0, 1], at = '0us'";
-        let lost = study.fault(cut).check();
-        assert_eq!([lost.count("messages/failed"), lost.count("packets/retransmitted")], [1, 8 * 40 + 92]);
-        let late = study.fault(&format!("{cut}, repair_at = '1ms'")).check();
-        assert!(
-            late.delivered_everything() && late.count("completion_time_ps") < 1030 * MICROSECOND,
-            "{nic}"
-        );
-    }
-}
-
-#[test]
 fn a_message_is_given_up_with_its_first_packet() {
     let outcome = cut_off().flow(0, 2, "arrivals = 'together', messages = 1, size = '1200kB'").check();
     assert_eq!([outcome.count("messages/failed"), outcome.count("packets/sent")], [1, 10]);

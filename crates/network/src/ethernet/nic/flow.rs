@@ -23,8 +23,6 @@ use crate::state::AnyState;
 const MODEST_REQUESTS: u8 = 3;
 /// From then on it doubles the time between its requests, so often at most.
 const MOST_BACK_OFF: u8 = 10;
-/// A flow that has had no answer to so many retries is probably cut off. It keeps one packet in flight until it has one.
-const FULL_RETRIES: u8 = 8;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Flow {
@@ -42,8 +40,6 @@ pub struct Flow {
     last_active: Time,
     /// Its requests for grants since its last data packet.
     requests: u8,
-    /// The timeouts of its first unacknowledged packet since it last heard anything.
-    silent_timeouts: u8,
     /// When its last data packet left, if that was new and filled its largest window; and the latest round trip that it has seen.
     filled_window_at: Option<Time>,
     round_trip: Time,
@@ -118,7 +114,6 @@ impl Flow {
             probes: 0,
             last_active: manifest.created,
             requests: 0,
-            silent_timeouts: 0,
             filled_window_at: None,
             round_trip: Time::ZERO,
             granted: 0,
@@ -182,10 +177,7 @@ impl Flow {
     #[inline]
     pub fn may_send(&self, nic: NicContext) -> Option<Time> {
         let SendPointers { unacknowledged, next, .. } = self.pointers();
-        if next == self.segments.packets
-            || next - unacknowledged >= nic.design.span
-            || self.silent_timeouts > FULL_RETRIES && self.waiting_since().is_some()
-        {
+        if next == self.segments.packets || next - unacknowledged >= nic.design.span {
             return None;
         }
         nic.control.may_send(&self.control, self.segments.bytes(next), &self.view(nic))
@@ -247,7 +239,7 @@ impl Flow {
     pub fn on_answer(&mut self, answer: &Frame, nic: NicContext) -> Result<(), Impossible> {
         let (NicContext { design, control, now, .. }, first, segments) = (nic, self.first, self.segments);
         ensure!(answer.source() == self.ends[1], "the answer is for a flow to {:?}", self.ends[1]);
-        (self.probes, self.silent_timeouts, self.last_active) = (0, 0, now);
+        (self.probes, self.last_active) = (0, now);
         let packet = answer.sequence - first;
         match answer.kind() {
             // This acknowledgement is so old that its count of bytes may have wrapped round, and later ones cover it.
@@ -347,14 +339,10 @@ impl Flow {
         if self.deadline(design).is_none_or(|deadline| deadline > now) {
             return Ok(Expiry::Nothing);
         }
-        let SendPointers { unacknowledged: oldest, next, .. } = self.pointers();
         let overdue = match &mut self.recovery {
             Recovery::Selective(board) => board.expire(now - design.timeout, self.segments),
             Recovery::GoBackN(state) => state.expire(now - design.timeout, self.segments),
         };
-        if next != oldest && self.pointers().next == oldest {
-            self.silent_timeouts = self.silent_timeouts.saturating_add(1);
-        }
         let view = self.view(nic);
         if overdue.bytes > 0 {
             nic.control.on_timeout(&mut self.control, overdue.bytes, &view);
