@@ -12,5 +12,8 @@
 
 **What failed.** Asking that each quarter add much the same, since a job makes latencies vary widely, lost real overloads.
 
+**Checked independently.** About one light stream in 300 gained a false `not_steady`. Its messages waited behind a ring's chunks for any time up to 90 µs, and the slowest of the eight in each quarter rose by chance.
+Now the rise must be at least 8/n of the last quarter's slowest, for n messages in the first. So a stream with no more than 8 messages in that quarter never has this warning. The test is `nor_where_the_slowest_of_its_few_messages_get_slower_by_chance`.
+
 **Still open.** With a fault in the window the rise may be the fault's, so there is no warning: `nor_such_a_job_and_a_fault_together` is expected to fail. Nor is there one for a stream that is too short to show a trend.
 Both need each link's bytes by traffic entry, which packets do not carry.

@@ -49,7 +49,7 @@ statistics! {
         /// The sum of their squares, in whole nanoseconds so that it can't overflow.
         squares: Sum<u128>,
         /// Whenever they were created.
-        delivered: Sum,
+        pub(super) delivered: Sum,
         /// The longest latency of those that were delivered in it.
         pub(super) slowest: Max<Time>,
     }

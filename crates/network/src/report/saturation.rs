@@ -26,6 +26,8 @@ pub const LEAST_GROWTH: f64 = 0.01;
 const WALKS_OF_A_SOURCE: f64 = 2.0;
 /// The unluckiest of a network's queues may gain so many standard deviations of a random walk.
 const DEVIATIONS_OF_A_LINK: f64 = 3.0;
+/// Behind a job's bursts a message may take any time up to some limit. The slowest of n may fall short of it by so many nths.
+const GAPS_BELOW_A_LIMIT: f64 = 8.0;
 
 /// Messages have queued if they take so many times as long as they would [`alone`].
 const QUEUED: f64 = 2.0;
@@ -171,8 +173,9 @@ pub fn growth_beside_a_job(
     let (quarters, ages) = (&messages.quarters, ages(entry, load, network));
     let [first, .., last] = quarters.each_ref().map(|quarter| quarter.slowest.0 as f64);
     let has_backlog = Growth::of(quarters, load).is_some() && last - first >= least_rise(ages, load);
+    let is_chance = (last - first) * (quarters[0].delivered as f64) < GAPS_BELOW_A_LIMIT * last;
     let grows = has_backlog || slower_tail(quarters, ages, load).is_some();
-    (grows && first > 0.0 && has_job(entry, totals, network)).then_some([first, last])
+    (grows && !is_chance && first > 0.0 && has_job(entry, totals, network)).then_some([first, last])
 }
 
 fn shortfall(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<Sign> {

@@ -122,6 +122,22 @@ fn a_light_stream_has_no_warning_where_a_job_fills_its_link() {
     }
 }
 
+#[test]
+fn nor_where_the_slowest_of_its_few_messages_get_slower_by_chance() {
+    let study = Study::whole(
+        "seed = 270
+        topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 8 }
+        links = { bandwidth = '100Gbps', latency = { endpoint = '10ns' } }
+        router = { delay = '30ns', buffer = '32KiB' }
+        transport = { mtu = '1200B', header = '50B' }
+        traffic = [
+            { kind = 'incast', endpoints.list = [1], to = [0], size = '1200B', load = 0.01, duration = '600us' },
+            { kind = 'allreduce', size = '8MB' },
+        ]",
+    );
+    assert!(!study.with(STEADY).run().warns_of("not_steady"));
+}
+
 fn assert_is_warned_beside_a_client(think_time: &str, response_size: &str) -> Outcome {
     let to = Vec::from_iter((0..128).map(|from| if from == 2 || from == 4 { 0 } else { from ^ 1 }));
     let stream = format!("{{ kind = 'incast', to = {to:?}, size = '1200B', load = 0.4, messages = 1000 }}");
