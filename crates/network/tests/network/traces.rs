@@ -138,6 +138,63 @@ fn a_computation_goes_after_a_send_that_something_else_makes_ready_at_the_same_m
 }
 
 #[test]
+fn and_after_one_that_the_start_of_another_computation_makes_ready() {
+    for first in ["c: calc 1000; d: calc 500 cpu 1", "d: calc 500 cpu 1; c: calc 1000"] {
+        for rest in [
+            "s irequires d",
+            "s irequires d; e: calc 5; e irequires c",
+            "e: calc 5 cpu 2; e irequires d; s irequires e",
+        ] {
+            let lines = format!("{first}; s: send 1b to 1; {rest}");
+            assert_eq!(sent(&goal(&[&lines, ""])), [[0, 0, 1]], "{lines}");
+        }
+    }
+    // Computations on one cpu keep their order.
+    let lines = "calc 1000; d: calc 500; s: send 1b to 1 cpu 1; s irequires d";
+    assert_eq!(sent(&goal(&[lines, ""])), [[1000, 0, 1]]);
+}
+
+/// This is still open.
+#[test]
+#[should_panic(expected = "the computation went first")]
+fn so_does_a_computation_whose_own_start_another_cpu_waits_for() {
+    let lines =
+        "c: calc 1000; d: calc 500 cpu 1; s: send 1b to 1; s irequires d; e: calc 5 cpu 2; e irequires c";
+    assert_eq!(sent(&goal(&[lines, ""])), [[0, 0, 1]], "the computation went first");
+}
+
+/// This is still open. At 1000 ns rank 1 takes the message of `b`, and word of that takes no time.
+#[test]
+#[should_panic(expected = "the computation went first")]
+fn a_computation_goes_after_a_send_that_word_over_links_of_no_latency_makes_ready() {
+    let blocks = [
+        "a: calc 1000 cpu 1; b: send 1200b to 1; c: calc 5000; s: send 1b to 1; c requires a; s requires b",
+        "w: calc 1000; x: calc 5; r: recv 1200b from 0 cpu 1; x requires w; r irequires x",
+    ];
+    let study =
+        goal_with(&blocks, "eager_limit = '1B'").with("links.latency.endpoint = '0ns'\nrouter.delay = '0ns'");
+    assert_eq!(sent(&study), [[0, 0, 1], [1000, 0, 1]], "the computation went first");
+}
+
+#[test]
+fn many_cpus_that_wait_for_one_nic_take_about_as_long_to_simulate_as_one() {
+    let ticks = |cpus: u32| {
+        let sends: String = (0..16_000).map(|send| format!("send 1200b to 1 cpu {};", send % cpus)).collect();
+        let (study, start) = (goal(&[&sends, ""]), processor_time());
+        assert_eq!(account(&study.run())["end_time_ps"], (15_999 * 100 + TRIP) * 1000);
+        processor_time() - start
+    };
+    let (one, many) = (ticks(1), ticks(16_000));
+    assert!(many < 10 * one + 100, "{many} ticks against {one}");
+}
+
+/// This thread's, in hundredths of a second.
+fn processor_time() -> u64 {
+    let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    status.rsplit(')').next().unwrap().split_whitespace().nth(11).unwrap().parse().unwrap()
+}
+
+#[test]
 fn a_send_that_has_waited_for_its_nic_needs_its_cpu_too() {
     let sends = "calc 1000; send 1200b to 1; send 1200b to 2; send 1200b to 3 cpu 1; send 1200b to 4";
     assert_eq!(sent(&goal(&[sends, "", "", "", ""])), [[0, 0, 1], [100, 0, 3], [1000, 0, 2], [1100, 0, 4]]);

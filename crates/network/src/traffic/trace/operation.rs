@@ -76,6 +76,13 @@ impl Action {
         }
     }
 
+    pub fn cpu(self) -> Option<u16> {
+        match self {
+            Self::Send { cpu, .. } | Self::Receive { cpu, .. } | Self::Compute { cpu, .. } => Some(cpu),
+            _ => None,
+        }
+    }
+
     pub fn is_trigger(self) -> bool {
         matches!(self, Self::Barrier { .. } | Self::Multishot)
     }

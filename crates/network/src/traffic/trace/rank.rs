@@ -57,9 +57,10 @@ pub struct Rank {
     /// How many inputs each operation has had, if some but not all.
     inputs: BTreeMap<OpId, u32>,
     resources: Resources,
-    /// When the next [`Signal::Free`] comes, and whether a [`Signal::Settled`] is on its way.
+    /// When the next [`Signal::Free`] comes.
     wake_at: Option<Time>,
-    is_settling: bool,
+    /// The computations that wait for a [`Signal::Settled`], which is on its way if there are any.
+    settling: BTreeSet<(Ticket, Needs)>,
     matching: Matching,
     /// The flows whose end something waits for, by the sequence number after that of their last packet.
     unacknowledged: BTreeMap<u32, Awaited>,
@@ -105,13 +106,16 @@ impl Rank {
     ) -> Result<(), Impossible> {
         let now = world.now();
         let is_settled = stimulus == Stimulus::Signal(Signal::Settled) || world.must_let_time_pass();
-        let candidates =
-            self.resources.heads().filter(|&(_, needs)| self.resources.free_at(needs) <= now).collect();
-        let mut turn = Turn { rank: self, schedule, world, ready: VecDeque::new(), candidates, is_settled };
+        let mut candidates = self.resources.release(now);
+        if is_settled {
+            candidates.append(&mut self.settling);
+        }
+        let (ready, last) = Default::default();
+        let mut turn = Turn { rank: self, schedule, world, ready, candidates, last, is_settled };
         match stimulus {
             Stimulus::Signal(Signal::Due) => turn.on_due(),
             Stimulus::Signal(Signal::Free) => turn.rank.wake_at = turn.rank.wake_at.filter(|&at| at > now),
-            Stimulus::Signal(Signal::Settled) => turn.rank.is_settling = false,
+            Stimulus::Signal(Signal::Settled) => {}
             // Ranks with no latency between them can finish each other's sends in turn, any number of times.
             Stimulus::Signal(finish @ Signal::Finish(_)) if turn.world.must_let_time_pass() => {
                 turn.world.set_timer(Time(1), finish)
@@ -126,7 +130,9 @@ impl Rank {
             if let Some(op) = turn.ready.pop_front() {
                 turn.request(op)?;
             } else if let Some((ticket, needs)) = turn.candidates.pop_first() {
-                turn.serve(ticket, needs)?;
+                turn.serve(ticket, needs, false)?;
+            } else if let Some((ticket, needs)) = turn.last.pop_first() {
+                turn.serve(ticket, needs, true)?;
             } else {
                 turn.set_wake();
                 return Ok(());
@@ -152,6 +158,8 @@ struct Turn<'a, W> {
     ready: VecDeque<OpId>,
     /// The waiting operations that may be able to start.
     candidates: BTreeSet<(Ticket, Needs)>,
+    /// Computations that go after those, since their start lets nothing else start.
+    last: BTreeSet<(Ticket, Needs)>,
     /// Whether no other stimulus of this moment is waited for. Computations go last, so that the order of lines does not
     /// decide what they hold up.
     is_settled: bool,
@@ -227,7 +235,7 @@ impl<W: Surroundings> Turn<'_, W> {
         let (needs, now, resources) = (Needs { cpu, port }, self.world.now(), &mut self.rank.resources);
         if precedence == Precedence::Communication
             && !resources.has_waiting()
-            && resources.free_at(needs) <= now
+            && resources.obstacle(needs, now).is_none()
         {
             return self.grant(op, needs);
         }
@@ -235,28 +243,39 @@ impl<W: Surroundings> Turn<'_, W> {
         Ok(())
     }
 
-    /// Starts a waiting operation, if it is the first in its line and all that it needs is free.
-    fn serve(&mut self, ticket: Ticket, needs: Needs) -> Result<(), Impossible> {
-        let (now, resources) = (self.world.now(), &mut self.rank.resources);
-        if resources.free_at(needs) > now {
-            return Ok(());
-        }
-        if ticket.precedence == Precedence::Computation && ticket.ready_at == now && !self.is_settled {
-            if !std::mem::replace(&mut self.rank.is_settling, true) {
-                self.world.set_timer(Time::ZERO, Signal::Settled);
+    /// Gives a waiting operation its turn, and then the next that its resources have blocked.
+    fn serve(&mut self, ticket: Ticket, needs: Needs, is_last: bool) -> Result<(), Impossible> {
+        let now = self.world.now();
+        if let Some((_, op)) = self.rank.resources.head(needs).filter(|&(first, _)| first == ticket) {
+            let is_fresh = ticket.precedence == Precedence::Computation && ticket.ready_at == now;
+            if let Some(obstacle) = self.rank.resources.obstacle(needs, now) {
+                self.rank.resources.block(obstacle, ticket, needs);
+            } else if is_fresh && !self.is_settled {
+                if self.rank.settling.is_empty() {
+                    self.world.set_timer(Time::ZERO, Signal::Settled);
+                }
+                self.rank.settling.insert((ticket, needs));
+            } else if is_fresh && !is_last && !self.is_awaited_on_another_cpu(op, needs.cpu) {
+                self.last.insert((ticket, needs));
+            } else {
+                self.candidates.extend(self.rank.resources.advance(needs).map(|next| (next, needs)));
+                self.grant(op, needs)?;
             }
-            return Ok(());
         }
-        let Some(op) = resources.leave(ticket, needs) else { return Ok(()) };
-        self.candidates.extend(resources.head(needs).map(|next| (next, needs)));
-        self.grant(op, needs)
+        let resources = &mut self.rank.resources;
+        self.candidates.extend(needs.resources().filter_map(|resource| resources.unblock(resource, now)));
+        Ok(())
     }
 
-    /// Arranges to be woken when the next waiting operation can start.
+    fn is_awaited_on_another_cpu(&self, op: OpId, cpu: u16) -> bool {
+        let schedule = self.schedule;
+        schedule.waiters(op, Milestone::Started).any(|waiter| schedule.action(waiter).cpu() != Some(cpu))
+    }
+
+    /// Arranges to be woken when the next resource that blocks an operation comes free.
     fn set_wake(&mut self) {
         let (now, Rank { resources, wake_at, .. }) = (self.world.now(), &mut *self.rank);
-        let next = resources.heads().map(|(_, needs)| resources.free_at(needs)).filter(|&at| at > now).min();
-        if let Some(next) = next.filter(|&next| wake_at.is_none_or(|at| next < at)) {
+        if let Some(next) = resources.next_release().filter(|&next| wake_at.is_none_or(|at| next < at)) {
             *wake_at = Some(next);
             self.world.set_timer(next - now, Signal::Free);
         }

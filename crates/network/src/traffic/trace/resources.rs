@@ -1,6 +1,6 @@
 //! A rank's cpus and nics, and the operations that wait for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
@@ -21,6 +21,12 @@ pub enum Resource {
 pub struct Needs {
     pub cpu: u16,
     pub port: Option<Resource>,
+}
+
+impl Needs {
+    pub fn resources(self) -> impl Iterator<Item = Resource> {
+        [Some(Resource::Cpu(self.cpu)), self.port].into_iter().flatten()
+    }
 }
 
 /// The order of operations that are ready at the same moment.
@@ -45,13 +51,22 @@ pub struct Resources {
     free_at: BTreeMap<Resource, Time>,
     /// None is empty.
     lines: BTreeMap<Needs, BTreeMap<Ticket, OpId>>,
+    /// The heads of lines, each at a resource that it found busy, so that no event need look at them all. None is empty.
+    blocked: BTreeMap<Resource, BTreeMap<Ticket, Needs>>,
+    /// When those resources come free.
+    releases: BTreeSet<(Time, Resource)>,
     tickets: u32,
 }
 
 impl Resources {
-    pub fn free_at(&self, Needs { cpu, port }: Needs) -> Time {
-        let resources = [Some(Resource::Cpu(cpu)), port].into_iter().flatten();
-        resources.filter_map(|resource| self.free_at.get(&resource).copied()).max().unwrap_or_default()
+    /// The one that stays busy for longest, if any is busy.
+    pub fn obstacle(&self, needs: Needs, now: Time) -> Option<Resource> {
+        let last = needs.resources().max_by_key(|&resource| self.free_at(resource));
+        last.filter(|&resource| self.free_at(resource) > now)
+    }
+
+    fn free_at(&self, resource: Resource) -> Time {
+        self.free_at.get(&resource).copied().unwrap_or_default()
     }
 
     pub fn hold(&mut self, resource: Resource, until: Time) {
@@ -62,13 +77,8 @@ impl Resources {
         !self.lines.is_empty()
     }
 
-    /// The first of each line.
-    pub fn heads(&self) -> impl Iterator<Item = (Ticket, Needs)> {
-        self.lines.iter().filter_map(|(&needs, line)| Some((*line.keys().next()?, needs)))
-    }
-
-    pub fn head(&self, needs: Needs) -> Option<Ticket> {
-        self.lines.get(&needs)?.keys().next().copied()
+    pub fn head(&self, needs: Needs) -> Option<(Ticket, OpId)> {
+        self.lines.get(&needs)?.first_key_value().map(|(&ticket, &op)| (ticket, op))
     }
 
     pub fn join(&mut self, op: OpId, needs: Needs, ready_at: Time, precedence: Precedence) -> Ticket {
@@ -78,13 +88,47 @@ impl Resources {
         ticket
     }
 
-    /// Takes an operation out of its line, if it is the first there.
-    pub fn leave(&mut self, ticket: Ticket, needs: Needs) -> Option<OpId> {
+    /// Takes the first operation out of a line, and returns the ticket of the next.
+    pub fn advance(&mut self, needs: Needs) -> Option<Ticket> {
         let line = self.lines.get_mut(&needs)?;
-        let op = line.first_entry().filter(|first| *first.key() == ticket)?.remove();
-        if line.is_empty() {
+        line.pop_first();
+        let next = line.keys().next().copied();
+        if next.is_none() {
             self.lines.remove(&needs);
         }
-        Some(op)
+        next
+    }
+
+    pub fn block(&mut self, obstacle: Resource, ticket: Ticket, needs: Needs) {
+        self.blocked.entry(obstacle).or_default().insert(ticket, needs);
+    }
+
+    /// Takes out the oldest that a resource has blocked, if that is free. If not, notes when it will be.
+    pub fn unblock(&mut self, resource: Resource, now: Time) -> Option<(Ticket, Needs)> {
+        let free_at = self.free_at(resource);
+        let blocked = self.blocked.get_mut(&resource)?;
+        if free_at > now {
+            self.releases.insert((free_at, resource));
+            return None;
+        }
+        let oldest = blocked.pop_first();
+        if blocked.is_empty() {
+            self.blocked.remove(&resource);
+        }
+        oldest
+    }
+
+    pub fn next_release(&self) -> Option<Time> {
+        self.releases.first().map(|&(time, _)| time)
+    }
+
+    /// Takes out the oldest that each resource has blocked, for those that have come free.
+    pub fn release(&mut self, now: Time) -> BTreeSet<(Ticket, Needs)> {
+        let mut oldest = BTreeSet::new();
+        while let Some(&(_, resource)) = self.releases.first().filter(|&&(time, _)| time <= now) {
+            self.releases.pop_first();
+            oldest.extend(self.unblock(resource, now));
+        }
+        oldest
     }
 }
