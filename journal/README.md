@@ -94,7 +94,7 @@ Some things that the entries take for granted:
 - [Version 23](version-23.md): likewise.
 - [Version 24](version-24.md): likewise.
 - [The model's version 25](version-25.md): a small job no longer hides an overloaded link.
-- [The model's version 26](version-26.md): the order of GOAL operations, flows that are cut off, and overloads beside a job.
+- [The model's version 26](version-26.md): the order of GOAL operations, and overloads beside a job.
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
 
@@ -296,7 +296,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A launcher that was stopped, or that attached, printed commits below a later start's](bugs/launcher-prints-old-lines.md)
 - [A heap for each thread used up `ulimit -v`](bugs/heaps-use-up-the-address-space.md)
 - [Hosts whose names end in a dot never committed](bugs/host-names-that-end-in-a-dot.md)
-- [Flows that are cut off retried for over a million events (open for thousands of flows)](bugs/cut-off-flows-retry-for-long.md)
+- [Flows that are cut off retry for over a million events (open)](bugs/cut-off-flows-retry-for-long.md)
 - [All builds counted as one if the dynamic loader started them](bugs/builds-behind-the-loader.md)
 - [Old copies of other hosts' folders stood in for their machines](bugs/copied-folders-count-as-witnesses.md)
 - [An old copy of a launcher's folder stood in for its hosts if it lacked its secret](bugs/launchers-copy-without-its-secret.md)
@@ -304,7 +304,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A run computed everything again, though its lost checkpoint had come back](bugs/returned-checkpoint-is-ignored.md)
 - [A store that was not mounted stood in for the former machines](bugs/unmounted-store-stands-in.md)
 - [Checkpoint files that vanished under a running host were not copied again](bugs/vanished-checkpoint-files.md)
-- [GOAL operations did not start in the documented order](bugs/goal-order-of-service.md)
+- [GOAL operations did not start in the documented order (open in two ties)](bugs/goal-order-of-service.md)
 - [A former machine that started late was never counted](bugs/late-former-machine-is-never-counted.md)
 - [Two hosts of five were evicted for listing their disks slowly](bugs/too-many-evicted-for-slow-listings.md)
 - [With a host away, workers that kept being killed stopped all commits](bugs/lease-wait-begins-again.md)
