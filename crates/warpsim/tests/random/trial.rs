@@ -74,7 +74,7 @@ impl Trial {
     pub fn run_variant(&self, name: &str, out: &str, flags: &str, last_line: Option<&str>) -> Run {
         let child = self.start(WARPSIM.as_ref(), &format!("run {name}.toml --json --out {out} {flags}"));
         let has_printed = |line| self.read("stdout").contains(&format!(r#""type":"{line}""#));
-        self.finish_variant(child, Some(name), out, || last_line.is_some_and(has_printed))
+        self.finish(child, out, || last_line.is_some_and(has_printed))
     }
 
     pub fn verify(&self, out: &str) -> Run {
@@ -95,24 +95,14 @@ impl Trial {
         command.spawn().unwrap()
     }
 
-    fn finish(&self, child: Child, out: &str, should_kill: impl Fn() -> bool) -> Run {
-        self.finish_variant(child, None, out, should_kill)
-    }
-
-    fn finish_variant(
-        &self,
-        mut child: Child,
-        name: Option<&str>,
-        out: &str,
-        should_kill: impl Fn() -> bool,
-    ) -> Run {
+    fn finish(&self, mut child: Child, out: &str, should_kill: impl Fn() -> bool) -> Run {
         let (mut last_look, mut events) = (Instant::now(), None);
         while child.try_wait().unwrap().is_none() && !should_kill() {
             sleep(Duration::from_millis(2));
             if last_look.elapsed() > STALL_TIMEOUT {
                 let latest =
                     json_lines(&self.read("stdout")).filter_map(|line| line["events"].as_u64()).max();
-                if latest <= events || latest > self.reference_events(name) {
+                if latest <= events || latest > self.reference_events() {
                     _ = child.kill().and(child.wait());
                     panic!("the last command hangs");
                 }
@@ -130,23 +120,9 @@ impl Trial {
     }
 
     /// How many events the sequential run took, once it has ended. Going past them is no progress, since
-    /// maintenance events could go on for ever. A `variant` has a number of its own, which is found only when it is needed.
-    fn reference_events(&self, variant: Option<&str>) -> Option<u64> {
-        let out = variant.map_or("sequential".into(), |name| format!("sequential-{name}"));
-        if let Some(name) = variant {
-            let limit = format!("--signal KILL {}", STALL_TIMEOUT.as_secs());
-            let mut run = Command::new("timeout");
-            run.args(limit.split(' ')).args([
-                WARPSIM,
-                "run",
-                &format!("{name}.toml"),
-                "--sequential",
-                "--out",
-                &out,
-            ]);
-            run.current_dir(self.folder.path()).output().unwrap();
-        }
-        let text = fs::read(self.folder.path().join(out).join("run.json")).ok()?;
+    /// maintenance events could go on for ever.
+    fn reference_events(&self) -> Option<u64> {
+        let text = fs::read(self.folder.path().join("sequential/run.json")).ok()?;
         serde_json::from_slice::<Value>(&text).ok()?["events_processed"].as_u64()
     }
 
