@@ -17,6 +17,8 @@ use crate::table::Table;
 const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
 /// A run hangs if it gets no further for this long. One with no lookahead between its hosts may take much longer in all.
 const STALL_TIMEOUT: Duration = Duration::from_secs(150);
+/// The folder of the sequential run of the seed's own scenario.
+const REFERENCE: &str = "sequential";
 
 pub struct Trial {
     pub seed: u64,
@@ -52,13 +54,13 @@ impl Trial {
     }
 
     pub fn run_with(&self, program: &Path, out: &str, flags: &str) -> Run {
-        self.finish(self.start(program, &run_arguments(out, flags)), out, || false)
+        self.finish(self.start(program, &run_arguments(out, flags)), out, REFERENCE, || false)
     }
 
     /// Like [`Self::run`], but kills the program when it announces its first commit.
     pub fn run_and_crash(&self, out: &str, flags: &str) -> Run {
         let child = self.start(WARPSIM.as_ref(), &run_arguments(out, flags));
-        self.finish(child, out, || self.read("stdout").contains(r#""type":"commit""#))
+        self.finish(child, out, REFERENCE, || self.read("stdout").contains(r#""type":"commit""#))
     }
 
     /// Writes another scenario beside the seed's own.
@@ -70,19 +72,24 @@ impl Trial {
         fs::write(self.folder.path().join(file), text).unwrap();
     }
 
+    /// Runs such a scenario sequentially. Its other runs are then held to this one's number of events.
+    pub fn run_reference(&self, name: &str) -> Run {
+        self.run_variant(name, &reference_of(name), "--sequential", None)
+    }
+
     /// Runs such a scenario. It is killed when it prints a line of the type `last_line`.
     pub fn run_variant(&self, name: &str, out: &str, flags: &str, last_line: Option<&str>) -> Run {
         let child = self.start(WARPSIM.as_ref(), &format!("run {name}.toml --json --out {out} {flags}"));
         let has_printed = |line| self.read("stdout").contains(&format!(r#""type":"{line}""#));
-        self.finish(child, out, || last_line.is_some_and(has_printed))
+        self.finish(child, out, &reference_of(name), || last_line.is_some_and(has_printed))
     }
 
     pub fn verify(&self, out: &str) -> Run {
-        self.finish(self.start(WARPSIM.as_ref(), &format!("verify {out}")), out, || false)
+        self.finish(self.start(WARPSIM.as_ref(), &format!("verify {out}")), out, REFERENCE, || false)
     }
 
     pub fn explain(&self, out: &str) -> Run {
-        self.finish(self.start(WARPSIM.as_ref(), &format!("explain {out}")), out, || false)
+        self.finish(self.start(WARPSIM.as_ref(), &format!("explain {out}")), out, REFERENCE, || false)
     }
 
     fn start(&self, program: &Path, arguments: &str) -> Child {
@@ -95,14 +102,14 @@ impl Trial {
         command.spawn().unwrap()
     }
 
-    fn finish(&self, mut child: Child, out: &str, should_kill: impl Fn() -> bool) -> Run {
+    fn finish(&self, mut child: Child, out: &str, reference: &str, should_kill: impl Fn() -> bool) -> Run {
         let (mut last_look, mut events) = (Instant::now(), None);
         while child.try_wait().unwrap().is_none() && !should_kill() {
             sleep(Duration::from_millis(2));
             if last_look.elapsed() > STALL_TIMEOUT {
                 let latest =
                     json_lines(&self.read("stdout")).filter_map(|line| line["events"].as_u64()).max();
-                if latest <= events || latest > self.reference_events() {
+                if latest <= events || latest > self.reference_events(reference) {
                     _ = child.kill().and(child.wait());
                     panic!("the last command hangs");
                 }
@@ -119,16 +126,20 @@ impl Trial {
         }
     }
 
-    /// How many events the sequential run took, once it has ended. Going past them is no progress, since
+    /// How many events the same scenario's sequential run took, once it has ended. Going past them is no progress, since
     /// maintenance events could go on for ever.
-    fn reference_events(&self) -> Option<u64> {
-        let text = fs::read(self.folder.path().join("sequential/run.json")).ok()?;
+    fn reference_events(&self, reference: &str) -> Option<u64> {
+        let text = fs::read(self.folder.path().join(reference).join("run.json")).ok()?;
         serde_json::from_slice::<Value>(&text).ok()?["events_processed"].as_u64()
     }
 
     fn read(&self, name: &str) -> String {
         String::from_utf8_lossy(&fs::read(self.folder.path().join(name)).unwrap()).into()
     }
+}
+
+fn reference_of(variant: &str) -> String {
+    format!("{variant}-from-zero")
 }
 
 fn run_arguments(out: &str, flags: &str) -> String {

@@ -52,8 +52,9 @@ pub fn compare(trial: &Trial) -> String {
     let times = Vec::from_iter(cuts.iter().map(|&cut| picoseconds(cut))).join(",");
     let times = dice.maybe(0.85, |_| format!("--checkpoint-at {times}")).unwrap_or_default();
     let old_flags = format!("{} --keep-checkpoints {times}", any_flags(dice, store));
+    trial.run_reference("old");
     let old = trial.run_variant("old", "old", &old_flags, None);
-    let reference = trial.run_variant("new", "from-zero", "--sequential", None);
+    let reference = trial.run_reference("new");
     if [old.status, reference.status].contains(&Some(2)) {
         return "passed over, since the change is not valid".into();
     }
