@@ -6,6 +6,7 @@
 
 **Fix.** The script no longer has that flag. The tester saw such a job requeued.
 
-**Test.** None in the suites.
+**Test.** `without_no_kill_a_job_that_loses_a_node_is_requeued_and_resumes` takes a node from the guide's job, though not the script's own, since all nodes of the tests share one machine.
+The test of a job that outlives a node got `--no-kill` from the guide, and failed without it. It now gives the flag itself.
 
 **Cost.** Every failed node now costs a requeue. A job that is given `--no-kill` all the same is still not requeued, since its hosts do not do that for their launcher.

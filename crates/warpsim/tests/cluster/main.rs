@@ -41,4 +41,6 @@ mod spares;
 mod stores;
 mod strangers;
 mod verdicts;
+#[path = "../voters/mod.rs"]
+mod voters;
 mod wiring;

@@ -7,6 +7,7 @@ use serde_json::Value;
 
 use crate::session::{Workdir, eventually, of_type};
 use crate::slurm::Slurm;
+use crate::voters;
 
 const HELD_BACK: &str = "--checkpoint-every 1h --leash leash";
 
@@ -55,7 +56,11 @@ fn assert_completes(slurm: &Slurm, job: &str) {
 fn a_run_uses_the_cores_of_its_nodes_and_outlives_hosts_and_a_node() {
     let slurm = Slurm::start();
     slurm.workdir.hold_back();
-    let job = slurm.submit("--nodes=4 --nodelist=n[1-4]", "run", "--checkpoint-every 500ms --leash leash");
+    let job = slurm.submit(
+        "--nodes=4 --nodelist=n[1-4] --no-kill",
+        "run",
+        "--checkpoint-every 500ms --leash leash",
+    );
     let started = wait_for_hosts(&slurm, 0, 4);
     let workers =
         started["workers"].as_array().unwrap().iter().map(|worker| worker["host"].as_u64().unwrap());
@@ -73,6 +78,8 @@ fn a_run_uses_the_cores_of_its_nodes_and_outlives_hosts_and_a_node() {
         });
     }
 
+    // This node does not come back, so etcd must have made good its earlier losses.
+    eventually(|| voters::are_whole(&slurm.workdir.path("out")));
     let seen = slurm.lines().len();
     slurm.must_run("scontrol update NodeName=n3 State=DOWN Reason=test");
     _ = kill_process(pid_of(&roster["hosts"][2]), Signal::KILL);
@@ -80,6 +87,22 @@ fn a_run_uses_the_cores_of_its_nodes_and_outlives_hosts_and_a_node() {
     Workdir::assert_commit_matches_sequential(&wait_for(&slurm, slurm.lines().len(), |line| {
         line["type"] == "commit"
     }));
+    assert_completes(&slurm, &job);
+}
+
+#[test]
+fn without_no_kill_a_job_that_loses_a_node_is_requeued_and_resumes() {
+    let slurm = Slurm::start();
+    slurm.workdir.hold_back();
+    let job = slurm.submit("--nodes=3", "run", "--checkpoint-every 500ms --leash leash");
+    let committed = wait_for(&slurm, 0, |line| line["type"] == "commit")["time_ps"].as_u64();
+    let nodes = slurm.output_of(&format!("squeue -h -j {job} -o %N"));
+    let nodes = slurm.output_of(&format!("scontrol show hostnames {nodes}"));
+    let lost = nodes.lines().next_back().unwrap();
+    slurm.must_run(&format!("scontrol update NodeName={lost} State=DOWN Reason=test"));
+    slurm.restart_when_requeued(&job);
+    let resumed = wait_for(&slurm, slurm.lines().len(), |line| line["type"] == "resumed");
+    assert!(resumed["time_ps"].as_u64() >= committed);
     assert_completes(&slurm, &job);
 }
 

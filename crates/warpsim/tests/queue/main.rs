@@ -9,3 +9,5 @@ mod signals;
 mod slurm;
 mod studies;
 mod sweeps;
+#[path = "../voters/mod.rs"]
+mod voters;
