@@ -10,4 +10,6 @@
 
 **Cost.** A launcher that has really lost its disk gets the same refusal. If the removed run had ended, its result is fetched as before.
 
-**Still open.** If the launcher's machine is one of the hosts, that host records the others' commit in DIR, and the same command then answers with it.
+**Checked independently.** If the launcher's machine was one of the hosts, that host recorded the others' commit in DIR, and a second try answered with it.
+A launcher that hears of such a commit now marks its folder as one that was removed under a run, if a host has a folder in it. Every later `--until` before the folder's last commit is then refused, until the folder is removed again.
+Test: `floors::nor_at_a_second_try_if_the_launchers_machine_is_one_of_the_hosts`. A launcher that ends after that host has recorded the commit, and before any line has told it so, leaves no mark.

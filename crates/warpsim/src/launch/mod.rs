@@ -44,7 +44,7 @@ use supervisor::{COMMAND_PLACES, Supervisor};
 use waits::Waits;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
-    Error, Publication, Seal, Settings, Source, Status, StatusEvent, refuse_removed_run, say_if_slow,
+    Error, Folder, Publication, Seal, Settings, Source, Status, StatusEvent, refuse_removed_run, say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
@@ -105,6 +105,8 @@ struct Launcher<'a> {
     is_relaunch: bool,
     /// When a signal began to wait for such hosts, and when a login was last seen to be under way since.
     attaching: Option<(Instant, Instant)>,
+    /// Whether the hosts have named a commit [of another run](Self::is_of_another_run).
+    has_met_another_run: bool,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
     /// Whether the run has been short of processes for so long that it is to give up all that it has.
@@ -150,6 +152,7 @@ pub(crate) fn run(
     launcher.is_relaunch = is_relaunch && !config.is_local;
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
+    launcher.mark_if_another_run_is_here();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
     if matches!(ending, Err(Failure::Other(_))) && !config.is_local && !launcher.is_taken_over {
         if is_relaunch && launcher.preemption.signals.strongest().is_some() {
@@ -232,6 +235,7 @@ impl<'a> Launcher<'a> {
             worked_at: None,
             is_relaunch: false,
             attaching: None,
+            has_met_another_run: false,
             is_taken_over: false,
             must_give_way: false,
         }
@@ -464,6 +468,7 @@ impl<'a> Launcher<'a> {
                 return Ok(None);
             }
             if self.is_of_another_run(commit.time()) {
+                self.has_met_another_run = true;
                 return Err(Error::BadInput(format!(
                     "the hosts have a run in {} that is at {}, past --until, and this machine's folder of that name has no \
                      record of it. To start afresh, remove it on their machines too, or give --out another folder; or give a \
@@ -536,9 +541,16 @@ impl<'a> Launcher<'a> {
         if matches!(status, Status::Announcement(Announcement::Resumed(_))) {
             self.raise_floor();
         }
-        let has_time =
-            matches!(status, Status::Announcement(Announcement::Commit(_) | Announcement::Resumed(_)));
-        let is_old = has_time && self.may_be_old(host);
+        let time = match &status {
+            Status::Announcement(Announcement::Commit(commit)) => Some(commit.time()),
+            Status::Announcement(Announcement::Resumed(time)) => Some(*time),
+            _ => None,
+        };
+        if time.is_some_and(|time| self.is_of_another_run(time)) {
+            self.has_met_another_run = true;
+            self.mark_if_another_run_is_here();
+        }
+        let is_old = time.is_some() && self.may_be_old(host);
         if is_old || self.is_outdated(source, &status) || self.preemption.withholds(&status) {
             return;
         }
@@ -628,6 +640,16 @@ impl<'a> Launcher<'a> {
         self.recorder.is_some()
             && self.floor() == Time::ZERO
             && self.until.is_some_and(|until| until < commit)
+    }
+
+    /// A host that shares this folder records that run's commit in it, where later commands would take it for the folder's own.
+    fn mark_if_another_run_is_here(&self) {
+        if self.has_met_another_run
+            && !Folder::all(self.out).is_ok_and(|folders| folders.is_empty())
+            && let Err(failure) = self.claim.note_removal()
+        {
+            self.display.warn(&failure.to_string());
+        }
     }
 
     fn is_news(&self, commit: &CommitDelta) -> bool {

@@ -538,3 +538,28 @@ fn a_sequential_run_announces_nothing_on_a_machine_that_may_have_missed_commits(
     }
     assert!(run_alone(&mut site, 50_000_000));
 }
+
+#[test]
+fn nor_at_a_second_try_if_the_launchers_machine_is_one_of_the_hosts() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(2));
+    let launch_until = |site: &mut Site, until: &str| {
+        site.flags = format!("--until {until}");
+        let first = site.wiring.address(0).to_string();
+        let first = first.split(':').next().unwrap();
+        launch(site, "6", &format!("[ $machine = {first} ] && exec sh -c \"$*\"; {}", own_disk(site)));
+        let status = site.await_exit(0);
+        site.assert_no_process_is_left();
+        status
+    };
+    assert_eq!(launch_until(&mut site, "100us"), Some(0));
+    assert!(site.disk(0).join("hosts/0").exists());
+    fs::remove_dir_all(site.disk(0)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(launch_until(&mut site, "50us"), Some(2));
+        assert!(!site.disk(0).join("partial.json").exists());
+    }
+    assert_eq!(launch_until(&mut site, "100us"), Some(0));
+}
