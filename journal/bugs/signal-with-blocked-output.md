@@ -10,4 +10,7 @@
 
 **Cost.** Each line to a pipe or a terminal takes two more system calls. A reader that stays away for those 60 s loses the last lines.
 
-**Still open.** A terminal that fills up in the middle of a line still blocks the write. And a commit that had piled up before the signal can be taken for the one to stop at.
+**Checked independently.** A tester found these gaps.
+
+- A commit that had piled up before the signal was taken for the one to stop at, so `preempted` named one that was 14 s old. What has piled up is now read first, for 2 s at most, and its progress counts.
+  Test: `a_commit_that_piled_up_before_the_signal_is_not_the_one_to_stop_at`.

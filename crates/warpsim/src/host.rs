@@ -129,6 +129,7 @@ pub(crate) fn supervise(
     let (settings, claim) = (claim.localise(settings), &claim.with_tenancy(folder.tenancy()));
     let (mut preemption, mut led_last_commit) = (Preemption::new(signals), false);
     let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
+        let may_have_more = event.is_some();
         if let Some(StatusEvent { status, source }) = event
             && !preemption.withholds(&status)
         {
@@ -137,6 +138,9 @@ pub(crate) fn supervise(
             }
             preemption.observe(&status);
             display.show(status);
+        }
+        if may_have_more && preemption.must_catch_up() {
+            return;
         }
         match preemption.poll() {
             Some(StopAction::Checkpoint) => {
@@ -191,7 +195,7 @@ fn writes_partial_result(
 }
 
 /// Runs a host on a thread of its own, so that a slow reader of its status events can't stall it.
-/// `on_status` is called with each event, and often enough with none.
+/// `on_status` is called with each event, and with none whenever no more is queued, which is often enough.
 pub(crate) fn serve(
     settings: Settings,
     place: Place,
@@ -221,14 +225,18 @@ pub(crate) fn serve(
     std::thread::scope(|scope| {
         let start = || std::thread::Builder::new().spawn_scoped(scope, || take()());
         let running = warpsim_runtime::start_threads(1, start).map_err(Error::other)?;
-        while let heard @ (Ok(_) | Err(RecvTimeoutError::Timeout)) = to_show.recv_timeout(TICK) {
+        let mut wait = TICK;
+        while let heard @ (Ok(_) | Err(RecvTimeoutError::Timeout)) = to_show.recv_timeout(wait) {
+            wait = if heard.is_ok() { Duration::ZERO } else { TICK };
             let Some(stop_handle) = stop_handle.get() else { continue };
             let (event, deadline) = heard.ok().unzip();
             let status = event.as_ref().map(|event| &event.status);
             let is_commit = matches!(status, Some(Status::Announcement(Announcement::Commit(_))));
             // Nothing slow may come between this check and the line.
             let is_in_time = deadline.flatten().map(|deadline| Instant::now() < deadline);
-            on_status(event.filter(|_| is_in_time != Some(false)), stop_handle);
+            if is_in_time != Some(false) {
+                on_status(event, stop_handle);
+            }
             is_in_time.into_iter().for_each(|is_printed| stop_handle.note_announced(is_printed));
             if is_commit {
                 warpsim_runtime::release_free_memory();

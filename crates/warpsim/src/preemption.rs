@@ -24,6 +24,9 @@ use crate::slurm;
 /// How long a run waits for its last commit. There is a limit so that `kill` always works in the end.
 pub(crate) const LAST_COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// For how long a signal waits at most while what the hosts said before it is read.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// What a run says when a signal makes it take its last checkpoint.
 pub(crate) const STOPPING: &str =
     "Taking a checkpoint, and then stopping. Press Ctrl-C again to stop at once.";
@@ -162,6 +165,8 @@ fn on_interrupt(action: impl Fn() + Send + 'static) -> Result<(), Failure> {
 pub(crate) struct Preemption {
     pub signals: StopSignals,
     has_started: bool,
+    /// Since when a signal has [waited](Self::must_catch_up).
+    catching_up_since: Option<Instant>,
     signalled_at: Option<Instant>,
     /// The virtual time that the last commit must reach: the progress at the signal. A checkpoint that was already
     /// under way falls short of it, and so does one that a new epoch has gone back to.
@@ -183,6 +188,7 @@ impl Preemption {
         Self {
             signals,
             has_started: false,
+            catching_up_since: None,
             signalled_at: None,
             reached: Time::ZERO,
             saved: None,
@@ -204,11 +210,24 @@ impl Preemption {
                 (self.has_started, self.reached) = (true, self.reached.max(*last_commit))
             }
             Status::Progress(progress) if self.signals.strongest().is_none() => self.reached = progress.time,
+            // It may have piled up before the signal.
+            Status::Progress(progress) if self.signalled_at.is_none() => {
+                self.reached = self.reached.max(progress.time)
+            }
             Status::Announcement(Announcement::Commit(commit)) if self.signalled_at.is_some() => {
                 self.saved = Some(commit.time())
             }
             _ => {}
         }
+    }
+
+    /// Whether [`Self::poll`] is to wait, given that more statuses are queued. They pile up while nobody reads the output, and
+    /// a commit among them does not save the work up to the signal.
+    pub fn must_catch_up(&mut self) -> bool {
+        self.signals.strongest().is_some()
+            && self.signalled_at.is_none()
+            && !self.signals.is_urgent()
+            && self.catching_up_since.get_or_insert_with(Instant::now).elapsed() < BACKLOG_TIMEOUT
     }
 
     /// What the hosts are to do now. Each action is returned once.

@@ -105,6 +105,8 @@ struct Launcher<'a> {
     is_relaunch: bool,
     /// When a signal began to wait for such hosts, and when a login was last seen to be under way since.
     attaching: Option<(Instant, Instant)>,
+    /// Whether the last look at the events ended before it had seen them all.
+    has_more_events: bool,
     /// Whether the hosts have named a commit [of another run](Self::is_of_another_run).
     has_met_another_run: bool,
     /// Whether another launcher has stopped a host.
@@ -235,6 +237,7 @@ impl<'a> Launcher<'a> {
             worked_at: None,
             is_relaunch: false,
             attaching: None,
+            has_more_events: false,
             has_met_another_run: false,
             is_taken_over: false,
             must_give_way: false,
@@ -358,7 +361,7 @@ impl<'a> Launcher<'a> {
             let signals = self.supervisors.iter().filter_map(Supervisor::stop_signal);
             signals.for_each(|(signal, _)| self.preemption.signals.record(signal));
         }
-        if self.is_signal_waiting_to_attach() {
+        if self.is_signal_waiting_to_attach() || self.has_more_events && self.preemption.must_catch_up() {
             return false;
         }
         let action = self.preemption.poll();
@@ -400,9 +403,10 @@ impl<'a> Launcher<'a> {
     /// Handles what hosts say for one poll interval. Returns the run's ending, once its files are in the folder.
     fn handle_events(&mut self) -> Result<Option<Ending>, Failure> {
         let deadline = Instant::now() + POLL_INTERVAL;
-        while let Some(left) = deadline.checked_duration_since(Instant::now())
-            && let Ok((host, event)) = self.events.recv_timeout(left)
-        {
+        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+            let next = self.events.recv_timeout(left);
+            self.has_more_events = next.is_ok();
+            let Ok((host, event)) = next else { break };
             self.supervisors[host.index()].observe(&event);
             match event {
                 // The host keeps the files, and is started again to send them.

@@ -1,7 +1,9 @@
 //! Signals that reach more than the launcher, and hosts that fail as the run stops.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::process::Command;
+use std::io::{BufRead, BufReader, PipeReader, Read, Write};
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::process::{Child, Command};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
@@ -43,31 +45,47 @@ fn a_run_that_is_stopped_just_after_it_has_resumed_from_a_store_records_nothing_
     signal(&site.pid(0), Signal::TERM);
     let stop = site.await_line("preempted", |_| true)["time_ps"].as_u64();
     assert_eq!(site.await_exit(0), Some(1));
-    let records = whole(records_in(&site.path("store")));
-    assert_eq!(records.iter().filter_map(|name| name.split('-').next()?.parse().ok()).max(), stop);
+    assert_eq!(last_record(&site.path("store")), stop);
+}
+
+fn leashed_run(site: &Site, flags: &[&str], checkpoint_every: &str) -> Command {
+    let mut command = Command::new(WARPSIM);
+    command
+        .args(["run", SCENARIO, "--checkpoint-every", checkpoint_every, "--leash"])
+        .arg(site.path("leash"));
+    command.args(flags).arg("--out").arg(site.disk(0)).env("HOME", site.path("").components().as_path());
+    command
+}
+
+fn has_room(output: impl AsFd) -> bool {
+    poll(&mut [PollFd::new(&output, PollFlags::OUT)], Some(&Timespec::default())) != Ok(0)
+}
+
+/// Starts a run, and fills the pipe of its output once it is at work.
+fn run_with_full_pipe(site: &mut Site, flags: &[&str], checkpoint_every: &str) -> (Child, PipeReader) {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let run = leashed_run(site, flags, checkpoint_every)
+        .arg("--json")
+        .stderr(writer.try_clone().unwrap())
+        .stdout(writer.try_clone().unwrap())
+        .spawn()
+        .unwrap();
+    assert!(BufReader::new(&reader).lines().any(|line| line.unwrap().contains(r#""started""#)));
+    let (size, probe) = (rustix::pipe::fcntl_getpipe_size(&writer).unwrap(), writer.try_clone().unwrap());
+    std::thread::spawn(move || writer.write_all(&vec![b'\n'; 2 * size]));
+    site.wait_until("the pipe is full", |_| (!has_room(&probe)).then_some(()));
+    (run, reader)
+}
+
+fn last_record(folder: &Path) -> Option<u64> {
+    whole(records_in(folder)).iter().filter_map(|name| name.split('-').next()?.parse().ok()).max()
 }
 
 #[test]
 fn a_signal_brings_a_checkpoint_while_nobody_reads_the_output_and_no_line_is_lost() {
     for flags in [&["--workers", "1"][..], &["--workers", "1", "--hosts", "1"]] {
         let mut site = Site::new(Wiring::loopback(1));
-        let (mut reader, mut writer) = std::io::pipe().unwrap();
-        let mut command = Command::new(WARPSIM);
-        command
-            .args(["run", SCENARIO, "--json", "--checkpoint-every", "1h", "--leash"])
-            .arg(site.path("leash"));
-        command.args(flags).arg("--out").arg(site.disk(0)).env("HOME", site.path("").components().as_path());
-        let mut run =
-            command.stderr(writer.try_clone().unwrap()).stdout(writer.try_clone().unwrap()).spawn().unwrap();
-        drop(command);
-        assert!(BufReader::new(&reader).lines().any(|line| line.unwrap().contains(r#""started""#)));
-        let (size, probe) = (rustix::pipe::fcntl_getpipe_size(&writer).unwrap(), writer.try_clone().unwrap());
-        std::thread::spawn(move || writer.write_all(&vec![b'\n'; 2 * size]));
-        site.wait_until("the pipe is full", |_| {
-            (poll(&mut [PollFd::new(&probe, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0))
-                .then_some(())
-        });
-        drop(probe);
+        let (mut run, mut reader) = run_with_full_pipe(&mut site, flags, "1h");
         signal(&run.id().into(), Signal::TERM);
         site.wait_until("it takes a checkpoint", |site| whole(records_in(&site.disk(0))).pop());
         let mut said = String::new();
@@ -79,5 +97,25 @@ fn a_signal_brings_a_checkpoint_while_nobody_reads_the_output_and_no_line_is_los
             "{}",
             said.trim()
         );
+    }
+}
+
+#[test]
+fn a_commit_that_piled_up_before_the_signal_is_not_the_one_to_stop_at() {
+    for flags in [&["--workers", "1"][..], &["--workers", "1", "--hosts", "1"]] {
+        let mut site = Site::new(Wiring::loopback(1));
+        let (mut run, reader) = run_with_full_pipe(&mut site, flags, "200ms");
+        let mut recorded = None;
+        for _ in 0..6 {
+            recorded = site.wait_until("checkpoints go on", |site| {
+                Some(last_record(&site.disk(0))).filter(|&last| last > recorded)
+            });
+        }
+        signal(&run.id().into(), Signal::TERM);
+        let lines = Vec::from_iter(BufReader::new(reader).lines().map(Result::unwrap));
+        assert_eq!(run.wait().unwrap().code(), Some(1));
+        let stop = lines.iter().find(|line| line.contains(r#""preempted""#)).unwrap();
+        let stop = serde_json::from_str::<serde_json::Value>(stop).unwrap()["time_ps"].as_u64();
+        assert!(stop >= recorded, "it stopped at {stop:?}, after a record at {recorded:?}");
     }
 }
