@@ -14,3 +14,5 @@
 
 - A commit that had piled up before the signal was taken for the one to stop at, so `preempted` named one that was 14 s old. What has piled up is now read first, for 2 s at most, and its progress counts.
   Test: `a_commit_that_piled_up_before_the_signal_is_not_the_one_to_stop_at`.
+- A run that had finished dropped its `done` line in silence, with status 0. It now says so, and exits with status 1.
+  Test: `a_run_that_has_finished_fails_if_a_signal_makes_it_drop_its_last_lines`.

@@ -109,8 +109,13 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
 
 fn exit_code(outcome: Result<(), Failure>) -> ExitCode {
     let status = outcome.map_or_else(display::report, |()| 0);
-    outlet::finish();
-    status.into()
+    if outlet::finish() {
+        return status.into();
+    }
+    display::warn(
+        "The last lines of standard output are lost, because nobody has read them since the signal.",
+    );
+    status.max(1).into()
 }
 
 /// Reads what follows `warpsim check`, for those who drive a model themselves. Returns the model and

@@ -45,12 +45,14 @@ pub(crate) fn is_terminal_stopped() -> bool {
     PATIENCE.get().is_some() && !has_room(io::stderr(), Duration::ZERO)
 }
 
-/// Writes what has been kept, unless its reader stays away for as long as a run may take to stop.
-pub(crate) fn finish() {
-    let Some((patience, since)) = PATIENCE.get().zip(BLOCKED_SINCE.get()) else { return };
-    while Some(since.elapsed()) < patience() {
-        if drain(io::stdout(), &UNWRITTEN_OUTPUT) & drain(io::stderr(), &UNWRITTEN_ERRORS) {
-            return;
+/// Writes what has been kept, unless its reader stays away for as long as a run may take to stop. Returns whether
+/// standard output's reader has had it all, or has gone.
+pub(crate) fn finish() -> bool {
+    let Some((patience, since)) = PATIENCE.get().zip(BLOCKED_SINCE.get()) else { return true };
+    loop {
+        let is_whole = drain(io::stdout(), &UNWRITTEN_OUTPUT);
+        if is_whole & drain(io::stderr(), &UNWRITTEN_ERRORS) || Some(since.elapsed()) >= patience() {
+            return is_whole;
         }
         thread::sleep(TICK);
     }

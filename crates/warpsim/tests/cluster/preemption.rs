@@ -1,9 +1,11 @@
 //! Signals that reach more than the launcher, and hosts that fail as the run stops.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader, PipeReader, Read, Write};
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::process::{Child, Command};
+use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
@@ -118,4 +120,22 @@ fn a_commit_that_piled_up_before_the_signal_is_not_the_one_to_stop_at() {
         let stop = serde_json::from_str::<serde_json::Value>(stop).unwrap()["time_ps"].as_u64();
         assert!(stop >= recorded, "it stopped at {stop:?}, after a record at {recorded:?}");
     }
+}
+
+#[test]
+fn a_run_that_has_finished_fails_if_a_signal_makes_it_drop_its_last_lines() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(&vec![b'\n'; rustix::pipe::fcntl_getpipe_size(&writer).unwrap()]).unwrap();
+    let mut command = Command::new(WARPSIM);
+    command.args(["run", SCENARIO, "--json", "--workers", "1", "--out"]).arg(site.disk(0));
+    let mut run = command.stdout(writer).stderr(File::create(site.path("stderr")).unwrap()).spawn().unwrap();
+    site.wait_until("it has finished", |site| site.disk(0).join("result.json").exists().then_some(()));
+    // A second Ctrl-C saves the wait of a minute.
+    for _ in 0..2 {
+        std::thread::sleep(Duration::from_secs(1));
+        signal(&run.id().into(), Signal::INT);
+    }
+    assert_eq!(run.wait().unwrap().code(), Some(1));
+    assert!(site.stderr().contains("standard output are lost"), "{}", site.stderr());
 }
