@@ -6,7 +6,7 @@
 
 **Fix.** It waits for room only until a signal comes. From then on it keeps the lines that do not fit, and writes them when the run has stopped, for up to 60 s (`warpsim/src/outlet.rs`). The bar is not drawn on a terminal that is stopped.
 
-**Test.** `preemption::a_signal_brings_a_checkpoint_while_nobody_reads_the_output_and_no_line_is_lost`. The bar has none.
+**Test.** `preemption::a_signal_brings_a_checkpoint_while_nobody_reads_the_output_and_no_line_is_lost`.
 
 **Cost.** Each line to a pipe or a terminal takes two more system calls. A reader that stays away for those 60 s loses the last lines.
 
@@ -16,3 +16,5 @@
   Test: `a_commit_that_piled_up_before_the_signal_is_not_the_one_to_stop_at`.
 - A run that had finished dropped its `done` line in silence, with status 0. It now says so, and exits with status 1.
   Test: `a_run_that_has_finished_fails_if_a_signal_makes_it_drop_its_last_lines`.
+- A terminal whose other end had stalled took a part of a line or of the bar, and blocked the write, since only a pipe that has any room has room for 4 KiB. A pseudoterminal is now opened anew, for writes that can't block, and the bar is drawn that way too.
+  That takes two more descriptors. A serial line, or a terminal that can't be opened, is written as before. Test: `a_signal_brings_a_checkpoint_on_a_terminal_that_fills_up_in_the_middle_of_a_write`.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
+use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressDrawTarget, ProgressStyle};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -18,6 +18,7 @@ use warpsim_runtime::Progress;
 use warpsim_store::held;
 use warpsim_transport::Hosts;
 
+use crate::bar_terminal::BarTerminal;
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::outcome::Assessment;
@@ -26,6 +27,7 @@ use crate::{directory, outlet};
 
 const JSON_PROGRESS_EVERY: Duration = Duration::from_millis(250);
 const BAR_STEPS: u64 = 1000;
+const BAR_DRAWS_PER_SECOND: u8 = 20;
 
 /// Why some of standard output could not be written.
 static LOST_OUTPUT: OnceLock<io::Error> = OnceLock::new();
@@ -98,6 +100,10 @@ pub(crate) struct Display {
 impl Display {
     pub fn new(json: bool, forecast: Forecast) -> Self {
         let bar = (!json).then(|| ProgressBar::new(BAR_STEPS).with_style(bar_style(None)));
+        if let Some(bar) = bar.as_ref().filter(|bar| !bar.is_hidden()) {
+            let terminal = Box::<BarTerminal>::default();
+            bar.set_draw_target(ProgressDrawTarget::term_like_with_hz(terminal, BAR_DRAWS_PER_SECOND));
+        }
         Self { bar, forecast, first_progress: None, committed: 0, next_line: None, was_finished: false }
     }
 

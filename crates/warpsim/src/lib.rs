@@ -4,6 +4,7 @@
 #![cfg_attr(not(feature = "network"), allow(dead_code, unused_imports))]
 
 mod arguments;
+mod bar_terminal;
 mod check;
 mod claim;
 mod commands;

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+use rustix::termios::{Winsize, tcsetwinsize};
 
 use crate::files::{records_in, whole};
 use crate::launcher::launch;
@@ -138,4 +140,32 @@ fn a_run_that_has_finished_fails_if_a_signal_makes_it_drop_its_last_lines() {
     }
     assert_eq!(run.wait().unwrap().code(), Some(1));
     assert!(site.stderr().contains("standard output are lost"), "{}", site.stderr());
+}
+
+/// A terminal says that it has room for as long as it has any, so it is left to the run's own output to fill it.
+#[test]
+fn a_signal_brings_a_checkpoint_on_a_terminal_that_fills_up_in_the_middle_of_a_write() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let far_end = openpt(flags).unwrap();
+    unlockpt(&far_end).unwrap();
+    let terminal = ioctl_tiocgptpeer(&far_end, flags).unwrap();
+    // One bar is then more than the terminal holds.
+    tcsetwinsize(&terminal, Winsize { ws_row: 50, ws_col: 60_000, ws_xpixel: 0, ws_ypixel: 0 }).unwrap();
+    let mut run = leashed_run(&site, &["--workers", "1"], "1h")
+        .env("TERM", "xterm")
+        .env_remove("NO_COLOR")
+        .stdout(terminal.try_clone().unwrap())
+        .stderr(terminal.try_clone().unwrap())
+        .spawn()
+        .unwrap();
+    site.wait_until("the terminal is full", |_| (!has_room(&terminal)).then_some(()));
+    drop(terminal);
+    signal(&run.id().into(), Signal::TERM);
+    site.wait_until("it takes a checkpoint", |site| last_record(&site.disk(0)));
+    let mut said = Vec::new();
+    // A terminal ends with an error.
+    _ = File::from(far_end).read_to_end(&mut said);
+    assert_eq!(run.wait().unwrap().code(), Some(1));
+    assert!(String::from_utf8_lossy(&said).contains("stopped by a signal, with a checkpoint at"));
 }
