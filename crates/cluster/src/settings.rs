@@ -53,6 +53,7 @@ pub struct Settings {
 }
 
 /// One host's place in a run.
+#[derive(Clone)]
 pub struct Place {
     /// Which host it is.
     pub me: HostId,

@@ -30,6 +30,9 @@ use crate::{arguments, publish};
 
 /// How often signals are looked for.
 pub(crate) const TICK: Duration = Duration::from_millis(20);
+/// The pause before a host that has failed after a signal is started again. It doubles each time.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
 /// The fewest threads and processes that a host or a launcher starts.
 pub(crate) const HOST_THREADS: usize = 10;
@@ -128,39 +131,58 @@ pub(crate) fn supervise(
 ) -> Result<Ending, Failure> {
     let (settings, claim) = (claim.localise(settings), &claim.with_tenancy(folder.tenancy()));
     let (mut preemption, mut led_last_commit) = (Preemption::new(signals), false);
-    let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
-        let may_have_more = event.is_some();
-        if let Some(StatusEvent { status, source }) = event
-            && !preemption.withholds(&status)
-        {
-            if let Status::Announcement(Announcement::Commit(_)) = status {
-                led_last_commit = source != Source::Follower;
+    let (me, has_peers) = (place.me, place.cluster.as_ref().is_some_and(|(hosts, _)| hosts.0.len() > 1));
+    let mut pause = FIRST_PAUSE;
+    let outcome = loop {
+        let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
+            let may_have_more = event.is_some();
+            if let Some(StatusEvent { status, source }) = event
+                && !preemption.withholds(&status)
+            {
+                match status {
+                    Status::Announcement(Announcement::Commit(_)) => {
+                        led_last_commit = source != Source::Follower
+                    }
+                    // A host that has been started again has missed the request.
+                    Status::Announcement(Announcement::Started { .. }) if preemption.wants_checkpoint() => {
+                        stop_handle.prepare_to_stop()
+                    }
+                    _ => {}
+                }
+                preemption.observe(&status);
+                display.show(status);
             }
-            preemption.observe(&status);
-            display.show(status);
-        }
-        if may_have_more && preemption.must_catch_up() {
-            return;
-        }
-        match preemption.poll() {
-            Some(StopAction::Checkpoint) => {
-                display.warn(STOPPING);
-                stop_handle.prepare_to_stop();
+            if may_have_more && preemption.must_catch_up() {
+                return;
             }
-            Some(StopAction::Exit) => stop_handle.stop(),
-            None => {}
+            match preemption.poll() {
+                Some(StopAction::Checkpoint) => {
+                    display.warn(STOPPING);
+                    stop_handle.prepare_to_stop();
+                }
+                Some(StopAction::Exit) => stop_handle.stop(),
+                None => {}
+            }
+        };
+        let outcome = serve(
+            settings.clone(),
+            place.clone(),
+            scenario.simulation.clone(),
+            (launch, Duration::ZERO),
+            (claim, folder),
+            |_| {},
+            on_status,
+        );
+        match &outcome {
+            Err(Error::Other(why)) | Ok(Ending::Failed(why))
+                if await_next_try(&mut preemption, why, pause, display) && claim.confirm().is_ok() =>
+            {
+                pause = LONGEST_PAUSE.min(2 * pause)
+            }
+            _ => break outcome,
         }
     };
-    let (me, has_peers) = (place.me, place.cluster.as_ref().is_some_and(|(hosts, _)| hosts.0.len() > 1));
-    let ending = match serve(
-        settings.clone(),
-        place,
-        scenario.simulation.clone(),
-        (launch, Duration::ZERO),
-        (claim, folder),
-        |_| {},
-        on_status,
-    ) {
+    let ending = match outcome {
         Err(Error::Stopped) => return claim.confirm().and_then(|()| Err(preemption.conclude(display))),
         ending => ending?,
     };
@@ -175,6 +197,22 @@ pub(crate) fn supervise(
     }
     partial::withdraw_if_over(&settings.out);
     Ok(ending)
+}
+
+/// A host that fails while its run stops for a signal is started again, as it would be by a launcher. Waits for that, and
+/// returns whether there is still time.
+fn await_next_try(preemption: &mut Preemption, why: &str, pause: Duration, display: &Display) -> bool {
+    if let Some(StopAction::Checkpoint) = preemption.poll() {
+        display.warn(STOPPING);
+    }
+    if preemption.awaits_commit() {
+        display.warn(&format!("{why}; the last checkpoint will be tried again"));
+    }
+    let due = Instant::now() + pause;
+    while preemption.awaits_commit() && Instant::now() < due {
+        std::thread::sleep(TICK);
+    }
+    preemption.awaits_commit()
 }
 
 /// Whether this host should write `partial.json`. That means reading all of a checkpoint's files, so if many hosts

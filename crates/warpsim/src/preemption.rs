@@ -233,19 +233,24 @@ impl Preemption {
     /// What the hosts are to do now. Each action is returned once.
     pub fn poll(&mut self) -> Option<StopAction> {
         self.signals.strongest().filter(|_| !self.is_stopping)?;
-        let may_wait =
-            |signalled_at: Instant| signalled_at.elapsed() < LAST_COMMIT_TIMEOUT && !self.signals.is_urgent();
         match self.signalled_at {
             None if self.has_started => {
                 self.signalled_at = Some(Instant::now());
                 Some(StopAction::Checkpoint)
             }
-            Some(signalled_at) if self.last_commit().is_none() && may_wait(signalled_at) => None,
+            Some(_) if self.awaits_commit() => None,
             _ => {
                 self.is_stopping = true;
                 Some(StopAction::Exit)
             }
         }
+    }
+
+    /// Whether the run has asked for its last commit, and still has time to wait for it.
+    pub fn awaits_commit(&self) -> bool {
+        self.signalled_at.is_some_and(|at| at.elapsed() < LAST_COMMIT_TIMEOUT)
+            && self.last_commit().is_none()
+            && !self.signals.is_urgent()
     }
 
     /// Whether the hosts have been asked for a last checkpoint.

@@ -3,8 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 
+use rustix::process::Signal;
+
 use crate::files::{checkpoint_files_in, files_in, flip_a_bit, records_in, whole};
-use crate::site::{Site, has_root};
+use crate::site::{Site, has_root, signal};
 use crate::wiring::{Wiring, shell};
 
 /// How many machines hold each file of the commit at this time, by rank.
@@ -259,6 +261,27 @@ fn a_full_disk_stops_one_machine_clearly_and_loses_nothing() {
         fs::remove_file(disk.0.join("ballast")).unwrap();
         site.run(&["--workers", "2"]);
     });
+    site.finish();
+}
+
+#[test]
+fn a_run_that_is_stopping_for_a_signal_waits_for_room_for_its_last_checkpoint() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(1));
+    let disk = SmallDisk::at(site.disk(0));
+    site.checkpoint_every = "1h";
+    site.run(&["--workers", "2"]);
+    site.await_line("started", |_| true);
+    shell(&format!("cat /dev/zero >> {:?} || true", disk.0.join("ballast")));
+    signal(&site.pid(0), Signal::TERM);
+    disk.fill(&mut site);
+    fs::remove_file(disk.0.join("ballast")).unwrap();
+    let stop = site.await_line("preempted", |_| true)["time_ps"].as_u64();
+    assert_eq!((stop, site.await_exit(0)), (Some(site.committed()), Some(1)));
+    site.checkpoint_every = "200ms";
+    site.run(&["--workers", "2"]);
     site.finish();
 }
 

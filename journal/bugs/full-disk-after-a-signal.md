@@ -1,0 +1,11 @@
+# A run without a launcher gave up its last checkpoint at the first failure
+
+**How it showed.** Found by `scripts/faults seeds 2018`. The disk was full for 3 s just as a signal came, and the run printed `preempted` with no commit after 0.2 s, though it is to try for 60 s.
+
+**Cause.** Only a launcher started a failed host again. A plain run is its own host, and ended with it.
+
+**Fix.** While a plain run waits for its last commit, it starts its host again in the same process, after a pause that grows from 0.5 s to 4 s.
+
+**Test.** `disks::a_run_that_is_stopping_for_a_signal_waits_for_room_for_its_last_checkpoint`.
+
+**Cost.** If the failure lasts, the run ends 60 s after the signal, and no longer at once. A second Ctrl-C ends the wait. The later tries are told on standard error, but not in the host's log.
