@@ -20,7 +20,7 @@ The lines were at first dropped for a flat 2 s, so a launcher that was stopped f
 Test: `stores::nor_does_one_whose_link_has_stalled`. If a host's clock stands with its machine, that costs the lines of the next 5 s.
 
 **A fix that failed.** At first a lag had to fall away or stay steady, so after one stall a link whose lag kept changing never brought a `commit` line again. An independent tester found that.
-Lines are now dropped for 5 s at most after each stall: `but_not_for_good_on_a_link_whose_lag_keeps_changing`.
+Lines are now dropped for 5 s at most after each stall: `but_not_for_good_on_a_link_whose_lag_keeps_changing`. The tester's case then brought 20 `commit` lines in 20 s, and a stop within a second.
 
 **Still open.** A link that stalls before its first line looks like a slow login, and has no usual lag yet: `a_link_that_stalls_before_its_first_line_brings_no_late_commits` is expected to fail.
 To drop lines after every slow login would cost sound runs their `resumed` line. Shorter stalls, and the other [narrow windows](../../docs/recovery.md#late-lines), are left too.

@@ -9,3 +9,5 @@
 **Test.** `preemption::a_run_that_is_stopped_just_after_it_has_resumed_from_a_store_records_nothing_past_its_last_line`.
 
 **Cost.** A stop that needs several checkpoints, as during a recovery, takes 0.5 s longer for each. If a line takes over 8 s, or a launcher over 0.5 s to act on it, the next start may still resume from a later checkpoint, as it may after a crash.
+
+**Checked independently.** After [blocked output](signal-with-blocked-output.md), `preempted` could still name an old commit. That is mended there.

@@ -13,7 +13,7 @@
 **Checked independently.** A tester found these gaps.
 
 - A commit that had piled up before the signal was taken for the one to stop at, so `preempted` named one that was 14 s old. What has piled up is now read first, for 2 s at most, and its progress counts.
-  Test: `a_commit_that_piled_up_before_the_signal_is_not_the_one_to_stop_at`.
+  Tests: `a_commit_that_piled_up_before_the_signal_is_not_the_one_to_stop_at`, and `a_launcher_reads_what_has_piled_up_before_it_asks_for_a_last_checkpoint`.
 - A run that had finished dropped its `done` line in silence, with status 0. It now says so, and exits with status 1.
   Test: `a_run_that_has_finished_fails_if_a_signal_makes_it_drop_its_last_lines`.
 - A terminal whose other end had stalled took a part of a line or of the bar, and blocked the write, since only a pipe that has any room has room for 4 KiB. A pseudoterminal is now opened anew, for writes that can't block, and the bar is drawn that way too.

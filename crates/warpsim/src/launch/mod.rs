@@ -789,6 +789,21 @@ mod tests {
         assert!(!launcher.should_stop_for_signal());
     }
 
+    #[test]
+    fn a_launcher_reads_what_has_piled_up_before_it_asks_for_a_last_checkpoint() {
+        with_two_hosts(|launcher| {
+            launcher.show_status(HostId(0), StatusEvent { source: Source::Leader, status: started(0) });
+            launcher.preemption.signals.record(StopSignal::Termination);
+            let statuses = [progress(100), commit(100), progress(300), commit(200), commit(300)];
+            let stops = statuses.into_iter().enumerate().map(|(place, status)| {
+                launcher.has_more_events = place < 2;
+                launcher.show_status(HostId(0), StatusEvent { source: Source::Leader, status });
+                launcher.should_stop_for_signal()
+            });
+            assert_eq!(Vec::from_iter(stops), [false, false, false, false, true]);
+        });
+    }
+
     /// Puts a process that this signal ends in a host's place, and waits until the launcher has noticed.
     fn end_by(launcher: &mut Launcher, host: usize, signal: Signal) {
         let mut command = Command::new("sh");

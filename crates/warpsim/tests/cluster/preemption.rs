@@ -11,6 +11,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use rustix::termios::{Winsize, tcsetwinsize};
+use warpsim_model::Time;
 
 use crate::files::{records_in, whole};
 use crate::launcher::launch;
@@ -106,22 +107,24 @@ fn a_signal_brings_a_checkpoint_while_nobody_reads_the_output_and_no_line_is_los
 
 #[test]
 fn a_commit_that_piled_up_before_the_signal_is_not_the_one_to_stop_at() {
-    for flags in [&["--workers", "1"][..], &["--workers", "1", "--hosts", "1"]] {
-        let mut site = Site::new(Wiring::loopback(1));
-        let (mut run, reader) = run_with_full_pipe(&mut site, flags, "200ms");
-        let mut recorded = None;
-        for _ in 0..6 {
-            recorded = site.wait_until("checkpoints go on", |site| {
-                Some(last_record(&site.disk(0))).filter(|&last| last > recorded)
-            });
-        }
-        signal(&run.id().into(), Signal::TERM);
-        let lines = Vec::from_iter(BufReader::new(reader).lines().map(Result::unwrap));
-        assert_eq!(run.wait().unwrap().code(), Some(1));
-        let stop = lines.iter().find(|line| line.contains(r#""preempted""#)).unwrap();
-        let stop = serde_json::from_str::<serde_json::Value>(stop).unwrap()["time_ps"].as_u64();
-        assert!(stop >= recorded, "it stopped at {stop:?}, after a record at {recorded:?}");
-    }
+    let mut site = Site::new(Wiring::loopback(1));
+    let (mut run, reader) = run_with_full_pipe(&mut site, &["--workers", "1"], "3s");
+    let log = |site: &Site| std::fs::read_to_string(site.disk(0).join("hosts/0/log")).unwrap_or_default();
+    // The log tells of a commit as it is queued to be shown.
+    let commits = |site: &Site| log(site).matches("Commit(").count();
+    let earlier = commits(&site);
+    site.wait_until("commits pile up", |site| (commits(site) >= earlier + 2).then_some(()));
+    let records = whole(records_in(&site.disk(0)));
+    let times = records.iter().filter_map(|name| name.split('-').next()?.parse().ok());
+    let said = log(&site);
+    let queued = times.filter(|&time| said.contains(&format!("time: {:?}", Time(time)))).max().unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    signal(&run.id().into(), Signal::TERM);
+    let lines = Vec::from_iter(BufReader::new(reader).lines().map(Result::unwrap));
+    assert_eq!(run.wait().unwrap().code(), Some(1));
+    let stop = lines.iter().find(|line| line.contains(r#""preempted""#)).unwrap();
+    let stop = serde_json::from_str::<serde_json::Value>(stop).unwrap()["time_ps"].as_u64();
+    assert!(stop > Some(queued), "it stopped at {stop:?}, after a commit at {queued}");
 }
 
 #[test]
