@@ -12,4 +12,7 @@
 
 **Checked independently.** If the launcher's machine was one of the hosts, that host recorded the others' commit in DIR, and a second try answered with it.
 A launcher that hears of such a commit now marks its folder as one that was removed under a run, if a host has a folder in it. Every later `--until` before the folder's last commit is then refused, until the folder is removed again.
-Test: `floors::nor_at_a_second_try_if_the_launchers_machine_is_one_of_the_hosts`. A launcher that ends after that host has recorded the commit, and before any line has told it so, leaves no mark.
+Test: `floors::nor_at_a_second_try_if_the_launchers_machine_is_one_of_the_hosts`.
+
+**Still open.** A launcher that ends after that host has recorded the commit, and before any line has told it so, leaves no mark:
+`nor_after_a_launch_that_was_killed_before_it_heard_of_that_commit` is expected to fail. A fix left to try is to note in DIR, before any host starts, that it has no commit, and what the `--until` is.

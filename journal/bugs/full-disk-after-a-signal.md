@@ -8,4 +8,4 @@
 
 **Test.** `disks::a_run_that_is_stopping_for_a_signal_waits_for_room_for_its_last_checkpoint`.
 
-**Cost.** If the failure lasts, the run ends 60 s after the signal, and no longer at once. A second Ctrl-C ends the wait. The later tries are told on standard error, but not in the host's log.
+**Cost.** If the failure lasts, the run ends 60 s after the signal, and no longer at once. A second Ctrl-C ends the wait. The later tries are told on standard error, but not in the host's log, and each leaves about three idle threads until the process ends.

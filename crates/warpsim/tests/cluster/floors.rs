@@ -6,7 +6,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::files::{json_in, records_in};
+use crate::files::{json_in, records_in, whole};
 use crate::launcher::{launch, launch_on_own_disks, own_disk};
 use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::{Wiring, shell};
@@ -539,27 +539,57 @@ fn a_sequential_run_announces_nothing_on_a_machine_that_may_have_missed_commits(
     assert!(run_alone(&mut site, 50_000_000));
 }
 
+/// Launches from the first host's machine. The others have disks of their own. Nothing comes back while there is a file `mute`.
+fn launch_from_first_host(site: &mut Site, until: &str) {
+    site.flags = format!("--until {until}");
+    let (first, mute, others) = (site.wiring.address(0).to_string(), site.path("mute"), own_disk(site));
+    let first = first.split(':').next().unwrap();
+    let link = format!("[ -e {mute:?} ] && exec 3>&1 >/dev/null");
+    launch(site, "6", &format!("{link}; [ $machine = {first} ] && exec sh -c \"$*\"; {others}"));
+}
+
+fn status_from_first_host(site: &mut Site, until: &str) -> Option<i32> {
+    launch_from_first_host(site, until);
+    let status = site.await_exit(0);
+    site.assert_no_process_is_left();
+    status
+}
+
+fn removed_on_first_host() -> Site {
+    let mut site = Site::new(Wiring::loopback(2));
+    assert_eq!(status_from_first_host(&mut site, "100us"), Some(0));
+    assert!(site.disk(0).join("hosts/0").exists());
+    fs::remove_dir_all(site.disk(0)).unwrap();
+    site
+}
+
 #[test]
 fn nor_at_a_second_try_if_the_launchers_machine_is_one_of_the_hosts() {
     if !has_root() {
         return;
     }
-    let mut site = Site::new(Wiring::loopback(2));
-    let launch_until = |site: &mut Site, until: &str| {
-        site.flags = format!("--until {until}");
-        let first = site.wiring.address(0).to_string();
-        let first = first.split(':').next().unwrap();
-        launch(site, "6", &format!("[ $machine = {first} ] && exec sh -c \"$*\"; {}", own_disk(site)));
-        let status = site.await_exit(0);
-        site.assert_no_process_is_left();
-        status
-    };
-    assert_eq!(launch_until(&mut site, "100us"), Some(0));
-    assert!(site.disk(0).join("hosts/0").exists());
-    fs::remove_dir_all(site.disk(0)).unwrap();
+    let mut site = removed_on_first_host();
     for _ in 0..2 {
-        assert_eq!(launch_until(&mut site, "50us"), Some(2));
+        assert_eq!(status_from_first_host(&mut site, "50us"), Some(2));
         assert!(!site.disk(0).join("partial.json").exists());
     }
-    assert_eq!(launch_until(&mut site, "100us"), Some(0));
+    assert_eq!(status_from_first_host(&mut site, "100us"), Some(0));
+}
+
+/// This is still open. Only a launcher that hears of the commit marks the folder.
+#[test]
+#[should_panic(expected = "it answered with the removed run's commit")]
+fn nor_after_a_launch_that_was_killed_before_it_heard_of_that_commit() {
+    assert!(has_root(), "without root it can't be shown that it answered with the removed run's commit");
+    let mut site = removed_on_first_host();
+    fs::write(site.path("mute"), "").unwrap();
+    launch_from_first_host(&mut site, "50us");
+    site.wait_until("the first host records it", |site| whole(records_in(&site.disk(0))).pop());
+    kill_launch(&mut site);
+    fs::remove_file(site.path("mute")).unwrap();
+    assert_ne!(
+        status_from_first_host(&mut site, "50us"),
+        Some(0),
+        "it answered with the removed run's commit"
+    );
 }
