@@ -44,7 +44,7 @@ use supervisor::{COMMAND_PLACES, Supervisor};
 use waits::Waits;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
-    Error, Publication, Seal, Settings, Source, Status, StatusEvent, refuse_removed_run, say_if_slow,
+    Error, Folder, Publication, Seal, Settings, Source, Status, StatusEvent, refuse_removed_run, say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
@@ -105,6 +105,10 @@ struct Launcher<'a> {
     is_relaunch: bool,
     /// When a signal began to wait for such hosts, and when a login was last seen to be under way since.
     attaching: Option<(Instant, Instant)>,
+    /// Whether the last look at the events ended before it had seen them all.
+    has_more_events: bool,
+    /// Whether the hosts have named a commit [of another run](Self::is_of_another_run).
+    has_met_another_run: bool,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
     /// Whether the run has been short of processes for so long that it is to give up all that it has.
@@ -150,6 +154,7 @@ pub(crate) fn run(
     launcher.is_relaunch = is_relaunch && !config.is_local;
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
+    launcher.mark_if_another_run_is_here();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
     if matches!(ending, Err(Failure::Other(_))) && !config.is_local && !launcher.is_taken_over {
         if is_relaunch && launcher.preemption.signals.strongest().is_some() {
@@ -232,6 +237,8 @@ impl<'a> Launcher<'a> {
             worked_at: None,
             is_relaunch: false,
             attaching: None,
+            has_more_events: false,
+            has_met_another_run: false,
             is_taken_over: false,
             must_give_way: false,
         }
@@ -354,7 +361,7 @@ impl<'a> Launcher<'a> {
             let signals = self.supervisors.iter().filter_map(Supervisor::stop_signal);
             signals.for_each(|(signal, _)| self.preemption.signals.record(signal));
         }
-        if self.is_signal_waiting_to_attach() {
+        if self.is_signal_waiting_to_attach() || self.has_more_events && self.preemption.must_catch_up() {
             return false;
         }
         let action = self.preemption.poll();
@@ -396,9 +403,10 @@ impl<'a> Launcher<'a> {
     /// Handles what hosts say for one poll interval. Returns the run's ending, once its files are in the folder.
     fn handle_events(&mut self) -> Result<Option<Ending>, Failure> {
         let deadline = Instant::now() + POLL_INTERVAL;
-        while let Some(left) = deadline.checked_duration_since(Instant::now())
-            && let Ok((host, event)) = self.events.recv_timeout(left)
-        {
+        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+            let next = self.events.recv_timeout(left);
+            self.has_more_events = next.is_ok();
+            let Ok((host, event)) = next else { break };
             self.supervisors[host.index()].observe(&event);
             match event {
                 // The host keeps the files, and is started again to send them.
@@ -464,6 +472,7 @@ impl<'a> Launcher<'a> {
                 return Ok(None);
             }
             if self.is_of_another_run(commit.time()) {
+                self.has_met_another_run = true;
                 return Err(Error::BadInput(format!(
                     "the hosts have a run in {} that is at {}, past --until, and this machine's folder of that name has no \
                      record of it. To start afresh, remove it on their machines too, or give --out another folder; or give a \
@@ -536,9 +545,16 @@ impl<'a> Launcher<'a> {
         if matches!(status, Status::Announcement(Announcement::Resumed(_))) {
             self.raise_floor();
         }
-        let has_time =
-            matches!(status, Status::Announcement(Announcement::Commit(_) | Announcement::Resumed(_)));
-        let is_old = has_time && self.may_be_old(host);
+        let time = match &status {
+            Status::Announcement(Announcement::Commit(commit)) => Some(commit.time()),
+            Status::Announcement(Announcement::Resumed(time)) => Some(*time),
+            _ => None,
+        };
+        if time.is_some_and(|time| self.is_of_another_run(time)) {
+            self.has_met_another_run = true;
+            self.mark_if_another_run_is_here();
+        }
+        let is_old = time.is_some() && self.may_be_old(host);
         if is_old || self.is_outdated(source, &status) || self.preemption.withholds(&status) {
             return;
         }
@@ -628,6 +644,16 @@ impl<'a> Launcher<'a> {
         self.recorder.is_some()
             && self.floor() == Time::ZERO
             && self.until.is_some_and(|until| until < commit)
+    }
+
+    /// A host that shares this folder records that run's commit in it, where later commands would take it for the folder's own.
+    fn mark_if_another_run_is_here(&self) {
+        if self.has_met_another_run
+            && !Folder::all(self.out).is_ok_and(|folders| folders.is_empty())
+            && let Err(failure) = self.claim.note_removal()
+        {
+            self.display.warn(&failure.to_string());
+        }
     }
 
     fn is_news(&self, commit: &CommitDelta) -> bool {
@@ -761,6 +787,21 @@ mod tests {
         meanwhile(launcher);
         launcher.preemption.signals.record(StopSignal::Termination);
         assert!(!launcher.should_stop_for_signal());
+    }
+
+    #[test]
+    fn a_launcher_reads_what_has_piled_up_before_it_asks_for_a_last_checkpoint() {
+        with_two_hosts(|launcher| {
+            launcher.show_status(HostId(0), StatusEvent { source: Source::Leader, status: started(0) });
+            launcher.preemption.signals.record(StopSignal::Termination);
+            let statuses = [progress(100), commit(100), progress(300), commit(200), commit(300)];
+            let stops = statuses.into_iter().enumerate().map(|(place, status)| {
+                launcher.has_more_events = place < 2;
+                launcher.show_status(HostId(0), StatusEvent { source: Source::Leader, status });
+                launcher.should_stop_for_signal()
+            });
+            assert_eq!(Vec::from_iter(stops), [false, false, false, false, true]);
+        });
     }
 
     /// Puts a process that this signal ends in a host's place, and waits until the launcher has noticed.
