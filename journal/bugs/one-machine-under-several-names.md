@@ -14,3 +14,8 @@ and not all need find the same addresses. A file of loopback addresses alone is 
 **Two bugs that this fix caused.** Found by an independent tester. With the first of two name servers down, the look-ups took 5 s for each machine, in silence. They are now made together once they are slow, with a notice:
 `names_that_are_slow_to_look_up_are_looked_up_together`. And a run could not resume once a dead machine's address had gone to another that was listed. A hosts file that is older than the folder's `job.json` is now not checked:
 `a_run_that_has_begun_resumes_though_two_of_its_names_now_stand_for_one_address`. So neither is an old file that is first given to a run which has begun.
+
+**What that missed.** Found by an independent tester. Where only the machines could look the names up, and not the launcher, nothing was refused, and two lost disks took a committed checkpoint with them.
+Now each host marks its address on its own machine before it listens, and is refused if a host of another name has done so (`aliases.rs`). That needs no look-up of a peer, holds at every start whatever the age of the file,
+and can't be misled by the record of a dead machine. The test is `a_host_does_not_listen_beside_one_of_another_name`.
+It costs one abstract socket for each host. A machine that is listed by two different addresses is still taken for two. A user of that machine who has once seen a mark could take its name, which at most hides an alias.

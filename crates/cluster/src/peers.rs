@@ -92,6 +92,7 @@ fn wait_for_port(
     loop {
         match tokio::runtime::Handle::current().block_on(network.bind()) {
             Ok(listener) => return Ok(listener),
+            Err(BindError::Alias(why)) => return Err(Error::BadInput(why)),
             Err(error @ BindError::Other(..)) => return Err(Error::other(error)),
             Err(error) if began.elapsed() > timeouts::GIVE_UP => return Err(Error::other(error)),
             Err(error) => _ = notify.take().map(|notify| notify(format!("waiting to listen: {error}"))),

@@ -54,6 +54,14 @@ impl HostName {
         if self.0.contains(':') { format!("[{self}]:{port}") } else { format!("{self}:{port}") }
     }
 
+    /// What to tell a user who has listed one machine under this name and the other.
+    pub(crate) fn one_machine_with(&self, other: &Self, address: IpAddr) -> String {
+        format!(
+            "{self} and {other} both stand for {address}, so one disk would count as two: write a machine's name the \
+             same way on each of its lines"
+        )
+    }
+
     /// Looks the name up, which may block. It prefers an address that other machines can reach, and then IPv4.
     pub(crate) fn resolve(&self) -> io::Result<IpAddr> {
         self.resolve_preferring(None)
@@ -139,10 +147,7 @@ impl Hosts {
         }
         let mut names = HashMap::new();
         found.into_iter().try_for_each(|(address, name)| match names.insert(address, name) {
-            Some(first) => Err(format!(
-                "{first} and {name} both stand for {address}, so one disk would count as two: write a machine's name \
-                 the same way on each of its lines"
-            )),
+            Some(first) => Err(first.one_machine_with(name, address)),
             None => Ok(()),
         })
     }

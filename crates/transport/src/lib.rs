@@ -9,6 +9,7 @@
 //!
 //! This crate does not know what the messages mean.
 
+mod aliases;
 mod credentials;
 mod dial;
 mod gate;

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::UdpSocket;
 use std::ops::Deref;
+use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -34,6 +35,9 @@ pub enum BindError {
         variable = Secret::VARIABLE
     )]
     Duplicate(String),
+    /// A host that is listed under another name runs at the same address of this machine.
+    #[error("{0}")]
+    Alias(String),
     /// Anything else, which waiting won't cure.
     #[error("can't listen on {0}: {1}")]
     Other(String, #[source] io::Error),
@@ -44,6 +48,8 @@ pub struct Port {
     pub(crate) listener: TcpListener,
     /// See [`Network::mark_as_running`].
     pub(crate) mark: Option<UdpSocket>,
+    /// See [`Network::mark_address`].
+    pub(crate) address_mark: Option<UnixDatagram>,
 }
 
 impl Deref for Port {
@@ -58,7 +64,7 @@ impl Network {
     /// Listens on the first of this host's ports that is free, or else on a spare one.
     pub async fn bind(&self) -> Result<Port, BindError> {
         let (host, mut held, mut free) = (&self.hosts[self.me], Vec::new(), None);
-        let mark = self.mark_as_running()?;
+        let (mark, address_mark) = (self.mark_as_running()?, self.mark_address()?);
         for port in host.ports.iter().copied().chain(self.spare_ports(self.me)) {
             let address = host.name.with_port(port);
             match self.listen(port) {
@@ -88,7 +94,7 @@ impl Network {
             return Err(BindError::Duplicate(host.name.with_port(port)));
         }
         self.locations[self.me.index()].port.store(port, Relaxed);
-        Ok(Port { listener, mark })
+        Ok(Port { listener, mark, address_mark })
     }
 
     pub(crate) fn listen(&self, port: u16) -> io::Result<TcpListener> {
@@ -99,7 +105,7 @@ impl Network {
     /// Calls `on_link` with every link that another host of this run opens. It never returns.
     pub async fn serve(
         self: Arc<Self>,
-        Port { listener, mark: _mark }: Port,
+        Port { listener, mark: _mark, address_mark: _address_mark }: Port,
         on_link: impl Fn(HostId, Channel, Link) + Send + Sync + 'static,
     ) {
         let (network, on_link) = (self.clone(), Arc::new(on_link));
