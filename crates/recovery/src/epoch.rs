@@ -71,6 +71,8 @@ pub(crate) struct Epoch {
     pub failure: Option<(HostId, Failure, Duration)>,
     /// Whether it can announce nothing until it has more of a former hosts file's machines.
     pub lacks_former_hosts: bool,
+    /// Whether its members were too few for that as it began, so that the next will have even evicted hosts.
+    pub lacks_former_members: bool,
     pub slow_hosts: SlowHostDetector,
     pub balancer: Balancer,
     /// Whether the user has been told that fewer hosts would be quicker.
@@ -114,6 +116,7 @@ impl Epoch {
             balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
             has_advised: false,
             lacks_former_hosts: false,
+            lacks_former_members: false,
             failure: None,
             encoded_plan: Encoded::new(plan.epoch.0, &plan),
             may_begin: false,

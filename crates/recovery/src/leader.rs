@@ -261,11 +261,15 @@ impl Leader {
     }
 
     fn start_epoch(&mut self, mut plan: Plan, cx: &mut Context) {
-        // If commits need the hosts that were too slow, or they are many, they are admitted as soon as they have listed their
-        // disks.
-        let can_commit = cx.config.can_commit(plan.members.iter().map(|member| member.host));
+        // If commits need the hosts that were too slow, or they may have a lost checkpoint, or they are many, they are
+        // admitted as soon as they have listed their disks.
+        let lacks_former_members =
+            self.etcd.lacks_former_members(&self.followers, cx.config, |host| plan.member(host).is_some());
+        let can_spare = cx.config.can_commit(plan.members.iter().map(|member| member.host))
+            && !lacks_former_members
+            && plan.lost().is_none();
         for (&host, follower) in self.followers.iter().filter(|(host, _)| plan.member(**host).is_none()) {
-            let may_evict = can_commit && self.evictions.has_room_for(1, self.followers.len());
+            let may_evict = can_spare && self.evictions.has_room_for(1, self.followers.len());
             if may_evict && follower.report.value().is_none() && !self.evictions.contains(host) {
                 let offender = (host, follower.incarnation);
                 cx.out.announce(self.evictions.evict(offender, "its disk does not answer", cx.out.age));
@@ -313,6 +317,7 @@ impl Leader {
         }
         let since = self.tenure.note_epoch(cx.now, &plan, &self.followers);
         let mut epoch = Epoch::new(cx.now, plan, cx.config);
+        epoch.lacks_former_members = lacks_former_members;
         epoch.is_up_to_date &= self.etcd.has_former_hosts(&self.followers, cx.config);
         if let Some(end) = epoch.leases_end.as_mut().filter(|_| members < all) {
             *end = since + cx.out.lease.until_last_line(cx.config);

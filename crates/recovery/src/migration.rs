@@ -55,7 +55,9 @@ impl Epoch {
         self.lacks_former_hosts
             && followers.iter().any(|(&host, follower)| {
                 self.plan.member(host).is_none()
-                    && !evictions.contains(host)
+                    && evictions
+                        .penalty(host)
+                        .is_none_or(|it| it == Penalty::Evicted && self.lacks_former_members)
                     && !follower.status.is_listing
                     && now - follower.arrived.max(self.began) >= timeouts::ADMISSION
             })

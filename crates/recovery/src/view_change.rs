@@ -114,7 +114,9 @@ impl ViewChange {
         }
         let plan = self.plan(followers, &reports, evictions, etcd, cx);
         // Evicted and slow hosts are waited for only if they are needed, and an absent one may be about to return.
-        let is_short = plan.lost().is_some() || !config.can_commit(reports.keys().copied());
+        let is_short = plan.lost().is_some()
+            || !config.can_commit(reports.keys().copied())
+            || etcd.lacks_former_members(followers, config, |host| reports.contains_key(&host));
         let may_return = followers.len() < config.host_count()
             && now - self.began < timeouts::suspicion(config.host_count()) * 2;
         // Slow ones are also waited for if they are too many to evict.
@@ -233,7 +235,9 @@ impl ViewChange {
         let recorded = inventories.iter().map(|(_, inventory)| inventory.recorded).fold(floor, Time::max);
 
         let is_fit = |host: &HostId| !evictions.contains(*host);
-        let needs_all = !config.can_commit(reports.keys().copied().filter(is_fit));
+        let needs_all = !config.can_commit(reports.keys().copied().filter(is_fit))
+            || etcd
+                .lacks_former_members(followers, config, |host| reports.contains_key(&host) && is_fit(&host));
         // Hosts that keep restarting might end every epoch before its commit. So once many have ended, any that has
         // only just come waits to be admitted. A long plan takes long to send, so the longer this leader has tried in
         // vain, the longer that is. One that has only just begun to lead can't tell who is steady.

@@ -11,7 +11,7 @@ use super::{Membership, Term, former_hosts, founding};
 use crate::context::Context;
 use crate::eviction::Evictions;
 use crate::followers::Followers;
-use crate::{Action, CheckResult, Config, EtcdCluster, EtcdMode, Plan, Proposal, RunState, timeouts};
+use crate::{Action, CheckResult, Config, EtcdCluster, EtcdMode, HostId, Plan, Proposal, RunState, timeouts};
 
 /// A leader is to blame once this many of its requests have failed after another host's has succeeded.
 const LONE_FAILURES: u32 = 3;
@@ -119,6 +119,19 @@ impl Session {
     /// Whether these hosts know of every commit that was made under another hosts file.
     pub fn has_former_hosts(&self, followers: &Followers, config: &Config) -> bool {
         former_hosts::check((self.cluster.as_ref(), Time::ZERO), followers, config, |_, _| true).is_ok()
+    }
+
+    /// Whether an epoch of the hosts that pass the test would have too few of a former hosts file's machines to announce
+    /// anything. Only in the site's etcd must they be its members.
+    pub fn lacks_former_members(
+        &self,
+        followers: &Followers,
+        config: &Config,
+        is_member: impl Fn(HostId) -> bool,
+    ) -> bool {
+        let last = (self.cluster.as_ref(), Time::ZERO);
+        config.etcd == EtcdMode::Site
+            && former_hosts::check(last, followers, config, |host, _| is_member(host)).is_err()
     }
 
     /// Whether the etcd that has granted this epoch is known to be the run's latest. Its own is that from when it is founded

@@ -79,6 +79,37 @@ fn a_former_machine_that_comes_late_is_counted_though_there_is_no_work_for_it() 
 }
 
 #[test]
+fn a_former_machine_that_lists_its_disk_slowly_is_counted() {
+    for (most_working, slow) in [(2, 0), (2, 2), (5, 2)] {
+        for delay in [SECOND * 18 / 5, 10 * SECOND] {
+            let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(3) });
+            let mut site = Site::of(3);
+            site.list(&mut world, (0..5).collect());
+            site.give_etcd(&mut world, Some(0));
+            world.setup.most_working = most_working;
+            world.machines[slow].listing_delay = delay;
+            world.boot_all();
+            assert!(world.commits_within(10 * SECOND + 4 * delay), "{most_working}, {slow}, {delay:?}");
+        }
+    }
+}
+
+#[test]
+fn so_is_one_that_has_been_evicted() {
+    let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(3) });
+    let mut site = Site::of(3);
+    site.list(&mut world, (0..6).collect());
+    site.give_etcd(&mut world, Some(0));
+    world.machines[1].is_starved = true;
+    site.boot_without(&mut world, &[2]);
+    assert!(world.run_until(60 * SECOND, |world| {
+        world.promises.plans.last().is_some_and(|plan| plan.evicted.iter().any(|host| host.0 == 1))
+    }));
+    world.boot_all();
+    assert!(world.commits_within(10 * SECOND), "it is not counted");
+}
+
+#[test]
 fn one_launchers_record_does_not_stand_in_for_the_machines_of_another() {
     for starter in [Starter::Launcher, Starter::Hand] {
         let mut world = under_way(Setup { starter: Starter::Launcher, ..Setup::of(7) });

@@ -302,3 +302,25 @@ fn a_run_with_enough_workers_goes_back_to_its_lost_checkpoint_when_the_holders_r
     world.boot_all();
     assert!(world.commits_within(15 * SECOND));
 }
+
+#[test]
+fn so_it_does_if_the_one_that_returns_lists_its_disk_slowly() {
+    for most_working in [1, 2] {
+        let mut world = under_way(Setup { most_working, end: Time(1 << 40), ..Setup::of(7) });
+        world.run_for(300 * SECOND);
+        let writer = world.last_plan().working().last().unwrap().clone();
+        world.cut_off(&[&[writer.host][..], &writer.replicas].concat());
+        world.run_for(SECOND);
+        [writer.host].iter().chain(&writer.replicas).for_each(|&host| world.crash(host));
+        assert!(world.run_until(10 * SECOND, |world| world.last_plan().lost().is_some()));
+        world.run_for(5 * SECOND);
+        let returning = *writer.replicas.iter().max().unwrap();
+        world.machines[returning.index()].listing_delay = 8 * SECOND;
+        world.cuts.clear();
+        world.boot(returning);
+        // The others fail as it lists its disk.
+        world.run_for(SECOND);
+        world.kill_worker(world.last_plan().working().next().unwrap().host);
+        assert!(world.run_until(28 * SECOND, |world| world.last_plan().lost().is_none()), "{most_working}");
+    }
+}
