@@ -2,10 +2,11 @@
 //! is held against all hosts' earlier lines.
 
 use warpsim_model::Time;
+use warpsim_recovery::{Plan, timeouts};
 
-use crate::SECOND;
 use crate::random::{for_each_seed, keep_running};
 use crate::world::{STEP, Setup, Starter, World};
+use crate::{SECOND, hosts, under_way};
 
 #[test]
 fn no_host_that_was_paused_prints_a_line_below_another_hosts_commit() {
@@ -82,6 +83,24 @@ fn no_host_is_overtaken_though_the_wait_for_its_lease_runs_on_through_epochs() {
             world.run_for(wait);
         }
     });
+}
+
+/// The leader has led for far longer than a lease lasts. That must not count for a host which has only just left.
+#[test]
+fn the_wait_for_leases_begins_again_whenever_another_host_leaves() {
+    let setup = Setup { starter: Starter::Hand, checkpoint_every: Some(STEP), ..Setup::of(7) };
+    let mut world = under_way(setup);
+    for host in hosts([6, 5, 4]) {
+        world.run_for(20 * SECOND);
+        world.cut_off(&[host]);
+        let leader = world.last_plan().leader;
+        let is_without_it = |plan: &Plan| plan.leader == leader && plan.member(host).is_none();
+        assert!(world.run_until(10 * SECOND, |world| is_without_it(&world.last_plan())));
+        let lease = timeouts::suspicion(7) + timeouts::printing(7);
+        assert!(!world.commits_within(lease - STEP), "{host} may still print");
+        assert!(world.commits_within(10 * SECOND));
+        world.crash(host);
+    }
 }
 
 /// Each group has its own leader and grants it a lease, so only etcd can tell it of the other.
