@@ -137,19 +137,23 @@ fn a_host_with_another_scenario_takes_no_part_and_says_why() {
     site.finish();
 }
 
-/// This debugger never collects the worker's death either.
-#[test]
-fn a_lone_host_replaces_a_worker_that_a_debugger_has_stopped() {
+/// This debugger stops the process, and never collects its death either. It leaves when it is waited for.
+pub fn attach_debugger(pid: &str) -> std::process::Child {
     const ATTACH: &str =
         "import ctypes, sys; ctypes.CDLL(None).ptrace(16, int(sys.argv[1]), 0, 0); sys.stdin.read()";
+    Command::new("python3").args(["-c", ATTACH, pid]).stdin(Stdio::piped()).spawn().unwrap()
+}
+
+#[test]
+fn a_lone_host_replaces_a_worker_that_a_debugger_has_stopped() {
     if !has_root() {
         return;
     }
     let mut site = Site::new(Wiring::loopback(1));
     site.run(&["--workers", "2"]);
     site.await_commit();
-    let (mut debugger, worker) = (Command::new("python3"), site.roster()["workers"][1]["pid"].to_string());
-    let mut debugger = debugger.args(["-c", ATTACH, &worker]).stdin(Stdio::piped()).spawn().unwrap();
+    let worker = site.roster()["workers"][1]["pid"].to_string();
+    let mut debugger = attach_debugger(&worker);
     let words = format!("its worker with pid {worker} is stopped");
     site.wait_until("the worker is named", |site| site.stderr().contains(&words).then_some(()));
     (0..2).for_each(|_| site.await_commit());

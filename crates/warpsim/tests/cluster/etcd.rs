@@ -1,13 +1,14 @@
 //! etcd decides what is announced. Its members are paused, killed, replaced and lost for good.
 
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::crashes::attach_debugger;
 use crate::files::{files_in, json_in, records_in};
 use crate::floors::assert_commits_wait;
-use crate::site::{SCENARIO, Site, WARPSIM, signal};
+use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::{Wiring, shell};
 
 /// Stops these processes until the run has said why it announces nothing, and has recorded more checkpoints.
@@ -126,6 +127,27 @@ fn a_paused_member_is_replaced_so_that_commits_outlive_the_loss_of_another() {
 
 #[test]
 fn a_paused_member_on_the_only_host_of_a_third_rack_is_replaced_there() {
+    assert_replaced_on_its_own_host(|pid| {
+        signal(pid, Signal::STOP);
+        None
+    });
+}
+
+#[test]
+fn so_is_one_that_a_debugger_keeps_from_being_reaped() {
+    if !has_root() {
+        return;
+    }
+    assert_replaced_on_its_own_host(|pid| {
+        let debugger = attach_debugger(&pid.to_string());
+        // It holds only one of the member's threads.
+        signal(pid, Signal::STOP);
+        Some(debugger)
+    });
+}
+
+/// `stop` returns the debugger, if it uses one.
+fn assert_replaced_on_its_own_host(stop: impl FnOnce(&Value) -> Option<Child>) {
     let mut site = Site::new(Wiring::loopback(4));
     site.list_racks(&["rack=a", "rack=b", "rack=a", "rack=c"]);
     site.start_all();
@@ -136,9 +158,10 @@ fn a_paused_member_on_the_only_host_of_a_third_rack_is_replaced_there() {
     };
     let pid = |site: &Site| site.etcd_members().into_iter().find(|(host, _)| *host == 3);
     let (paused, (_, pid)) = site.wait_until("host 3 has a voter", |site| member(site).zip(pid(site)));
-    signal(&pid, Signal::STOP);
+    let debugger = stop(&pid);
     site.wait_until("it has another", |site| member(site).filter(|new| *new != paused));
     site.await_commit();
+    debugger.map(|mut debugger| debugger.wait()).transpose().unwrap();
     site.finish();
 }
 
