@@ -248,7 +248,21 @@ impl Membership {
                 let leaves_first = health.is_hung(member) || has_no_spare_host || self.lists_removed_voter;
                 return can_spare && leaves_first && is_silent(member);
             }
-            let is_in_the_way = least_suspicion.is_some_and(|least| least < suspicion(member));
+            // Where its rack has a silent voter, the whole rack may be firewalled. So stand-ins don't wait as long for
+            // the first try there, and no try keeps six voters, which may not outlive a rack, from becoming five.
+            let silent = etcd.voters.iter().filter(|it| health.doubts(it)).map(|it| it.host);
+            let is_beside_silent = crowding(member.host, silent, config).0 > 0;
+            if is_beside_silent
+                && etcd.voters.len() == 5
+                && etcd.voters.iter().any(is_silent)
+                && strikes == 0
+                && self.failed_learners.is_empty()
+                && next_stand_in(&untried, etcd, health, is_unfit, config).is_some()
+            {
+                return lateness >= timeouts::ETCD_LEARNER / 2;
+            }
+            let is_in_the_way = least_suspicion.is_some_and(|least| least < suspicion(member))
+                || is_beside_silent && etcd.voters.len() > size;
             let doublings = if is_in_the_way { 0 } else { strikes + self.failed_learners.len() as u32 };
             lateness >= doubled(timeouts::ETCD_LEARNER, doublings)
         };

@@ -91,11 +91,11 @@ fn a_learner_that_never_catches_up_gives_way_to_another() {
     }
 }
 
-/// Firewalls etcd's ports in a rack that has this many voters. Returns the voters that are elsewhere, 45 s later.
+/// Firewalls etcd's ports in a rack that has this many voters. Returns the voters that are elsewhere, 30 s later.
 fn firewall_rack(voters_there: usize) -> (World, [HostId; 3], Vec<HostId>) {
     let (mut world, rack) = run_in_groups(false, voters_there);
     rack.into_iter().for_each(|host| firewall(&mut world, host));
-    world.run_for(45 * SECOND);
+    world.run_for(30 * SECOND);
     let sound = voters(&world).into_iter().filter(|host| !rack.contains(host)).collect();
     (world, rack, sound)
 }
@@ -119,11 +119,31 @@ fn a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended() {
 
 #[test]
 fn a_firewalled_rack_sets_off_no_churn_and_holds_up_no_replacement() {
+    let mut world = run_on(9);
+    let rack = [6, 7, 8].map(HostId);
+    rack.into_iter().for_each(|host| firewall(&mut world, host));
+    world.run_for(30 * SECOND);
+    let before = etcd(&world);
+    let in_rack = |rack| before.voters.iter().filter(|voter| voter.host.0 / 3 == rack).count();
+    assert_eq!([0, 1, 2].map(in_rack), [3, 3, 1]);
+    assert!(!world.run_until(600 * SECOND, |world| etcd(world).voters != before.voters));
+    assert!(etcd(&world).version < before.version + 12);
+
+    // The learner that is being tried there does not hold up a replacement.
+    let lost = before.voters.iter().find(|voter| !rack.contains(&voter.host)).unwrap();
+    world.destroy(lost.host);
+    world.run_for(30 * SECOND);
+    assert!(voters(&world).len() == 5 && !etcd(&world).voters.contains(lost) && !is_badly_spread(&world));
+}
+
+/// On nine hosts, no machine is left for a lost voter's successor once the stand-ins have joined.
+#[test]
+fn nor_does_it_where_there_are_machines_to_keep_seven_voters() {
     let racks = (0..12).map(|host| host / 4).collect();
     let mut world = under_way(Setup { racks, end: Time(1 << 40), ..Setup::of(0) });
     let rack = [8, 9, 10, 11].map(HostId);
     rack.into_iter().for_each(|host| firewall(&mut world, host));
-    world.run_for(45 * SECOND);
+    world.run_for(30 * SECOND);
     let before = etcd(&world);
     let in_rack = |rack| before.voters.iter().filter(|voter| voter.host.0 / 4 == rack).count();
     assert_eq!([0, 1, 2].map(in_rack), [3, 3, 1]);
@@ -135,6 +155,21 @@ fn a_firewalled_rack_sets_off_no_churn_and_holds_up_no_replacement() {
     world.destroy(lost.host);
     world.run_for(30 * SECOND);
     assert!(voters(&world).len() == 7 && !etcd(&world).voters.contains(lost));
+}
+
+/// Voters join one at a time, and one rack has three of the six.
+#[test]
+#[should_panic(expected = "the rack takes the quorum with it")]
+fn commits_outlive_the_loss_of_a_rack_while_only_one_stand_in_has_joined() {
+    let (mut world, rack) = run_in_groups(false, 1);
+    world.etcd_start = 3 * SECOND;
+    rack.into_iter().for_each(|host| firewall(&mut world, host));
+    assert!(world.run_until(60 * SECOND, |world| voters(world).len() == 6));
+    world.machines.iter_mut().for_each(|machine| machine.sickness = None);
+    let lost = voters(&world).last().unwrap().0 / 3;
+    (0..3).for_each(|index| world.destroy(HostId(lost * 3 + index)));
+    world.run_for(SECOND);
+    assert!(world.commits_within(15 * SECOND), "the rack takes the quorum with it");
 }
 
 /// There are too few for stand-ins. Without the silent voter, one rack would have most of the others.

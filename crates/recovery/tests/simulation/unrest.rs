@@ -308,6 +308,22 @@ fn no_short_pauses_or_slow_listings_stop_the_commits() {
     });
 }
 
+/// Seed 4469 of that test draws these hosts. The first is awake for a twenty-fourth of the time.
+#[test]
+#[should_panic(expected = "commits stop")]
+fn two_hosts_commit_though_both_are_mostly_paused() {
+    let setup = Setup { racks: vec![0, 1], starter: Starter::Launcher, has_site_etcd: true, ..endless(2) };
+    let mut world = World::new(4469, Setup { checkpoint_every: None, ..setup });
+    let habits = [(0, [6, 137], 1839), (1, [28, 80], 1375)].map(|(host, spans, phase)| Habit {
+        host: HostId(host),
+        spans: spans.map(|steps| STEP * steps),
+        phase: STEP * phase,
+        restarts: false,
+    });
+    world.boot_all();
+    assert!(world.keeps_committing(&habits, 300 * SECOND), "commits stop");
+}
+
 /// Hosts that commits can do without may be away for any time, and may restart.
 #[test]
 fn no_hosts_that_come_and_go_stop_the_commits_of_enough_sound_ones() {
