@@ -10,5 +10,6 @@ The simulation's recoveries are too slow for any checkpoint at that rate of kill
 The wait for the site's etcd runs on likewise, while the numbers of its epochs show that it has granted no other leader's.
 
 **Test.** `workers_that_keep_being_killed_do_not_stop_the_commits_while_a_host_is_away`. `no_host_is_overtaken_though_the_wait_for_its_lease_runs_on_through_epochs` checks that no line is late.
+A review found that no test failed if the wait ran on though the members had changed. Now `the_wait_for_leases_begins_again_whenever_another_host_leaves` does.
 
 **Cost.** None. The wait still begins again when the members or the leader change.

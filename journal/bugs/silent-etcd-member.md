@@ -38,7 +38,14 @@ It costs one more read on each new connection for checks, and etcd is a voter sh
 **A rack that is firewalled.** Five voters can't meet both demands. With none in that rack, one of the other two has three, and its loss stops commits even once the firewall is mended. With one there, the loss of two others does.
 So the expected failure, which demanded five voters outside the rack, contradicted two tests that passed. Now two stand-ins join once no untried host is fit to succeed the silent voter, which gives 3/3/1.
 They leave when all have answered for 30 s. With a real etcd there were seven voters 28 s after the firewall came, and commits then outlived two machines. Where the rack refused only incoming connections, they outlived another rack.
-`a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended` now demands that commits outlive any two voters. The test against churn now expects seven voters, on twelve hosts so that one is left to replace a lost voter.
+`a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended` now demands that commits outlive any two voters.
 
 **Its cost, and what is left.** Meanwhile a commit needs four voters and not three. While the second stand-in joins, which took 3 s, and for 20 s if it can't, the loss of the rack with three voters stops commits even if the silent one votes.
 A host where a member has failed is not tried as a stand-in. With too few machines for both there are none: `a_firewalled_rack_costs_no_voter_though_only_five_machines_are_outside_it` is expected to fail.
+The loss of a rack while there are six voters is shown by `commits_outlive_the_loss_of_a_rack_while_only_one_stand_in_has_joined`, which is expected to fail too. Voters join one at a time, and one of two racks must get its third first.
+
+**Two bugs that weakened tests had hidden.** A review found that this fix had given two tests 45 s in place of 30, and had moved the one against churn from nine hosts to twelve. With the old times and hosts, both failed.
+Stand-ins came too late, since a learner in the firewalled rack first got 20 s. That first try now gets 10 s, if there are stand-ins to take. And when one of seven voters was lost with no machine to succeed it,
+a learner in that rack, whose time had doubled, kept the six from becoming five. It now gets 20 s. The cost is that a successor in a silent voter's rack which needs over 10 s to catch up brings stand-ins in needlessly.
+`a_firewalled_rack_sets_off_no_churn_and_holds_up_no_replacement` has its nine hosts and its times again. It differs from the old test in expecting 3/3/1 voters after 30 s and not five,
+and in also demanding that the five at the end are well spread. The case of twelve hosts is `nor_does_it_where_there_are_machines_to_keep_seven_voters`, with 30 s as well.

@@ -10,4 +10,4 @@
 
 **Cost.** To debug a worker, raise `--pause-limit`, or use `--sequential`. A worker that waits for a disk without end is still not named on a lone host.
 
-**Likewise for etcd.** A member that a debugger held could not be reaped, so its host never started another. It is now left to a thread of its own after 5 s. This has no test in the suites.
+**Likewise for etcd.** Found by an independent tester. A member that a debugger held could not be reaped, so its host never started another. It is now left to a thread of its own after 5 s. The test is `so_is_one_that_a_debugger_keeps_from_being_reaped`, which needs root.
