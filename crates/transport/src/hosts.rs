@@ -9,6 +9,9 @@ use std::{fmt, io, thread};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::HostId;
 
+/// How the refusal of one machine under two names ends.
+pub const ALIAS_ADVICE: &str =
+    "so one disk would count as two: write a machine's name the same way on each of its lines";
 /// Where the ports begin for lines that give none.
 const DEFAULT_PORT: u16 = 7411;
 /// Names are looked up in turn for this long, and then so many at once.
@@ -56,10 +59,7 @@ impl HostName {
 
     /// What to tell a user who has listed one machine under this name and the other.
     pub(crate) fn one_machine_with(&self, other: &Self, address: IpAddr) -> String {
-        format!(
-            "{self} and {other} both stand for {address}, so one disk would count as two: write a machine's name the \
-             same way on each of its lines"
-        )
+        format!("{self} and {other} both stand for {address}, {ALIAS_ADVICE}")
     }
 
     /// Looks the name up, which may block. It prefers an address that other machines can reach, and then IPv4.

@@ -33,7 +33,7 @@ pub use credentials::Credentials;
 pub use dial::DialError;
 pub use gate::PassKey;
 pub use handshake::{Channel, Identity, Mismatch};
-pub use hosts::{Host, HostName, Hosts};
+pub use hosts::{ALIAS_ADVICE, Host, HostName, Hosts};
 pub use interface::Interface;
 pub use link::Link;
 pub use listen::{BindError, Port};

@@ -52,7 +52,7 @@ use warpsim_runtime::{
     PROCESS_ADVICE, Simulation, Usage, check_process_limit, give_way, note_refusal, refuse_endless_turns,
 };
 use warpsim_store::held;
-use warpsim_transport::Secret;
+use warpsim_transport::{ALIAS_ADVICE, Secret};
 
 use crate::claim::Claim;
 use crate::directory;
@@ -477,6 +477,7 @@ impl<'a> Launcher<'a> {
         if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit)) && self.may_be_old(host) {
             return Ok(None);
         }
+        let has_never_committed = self.floor() == Time::ZERO;
         let supervisor = &mut self.supervisors[host.index()];
         match outcome {
             Ok(Ending::Failed(why)) => {
@@ -505,6 +506,10 @@ impl<'a> Launcher<'a> {
             Err(Error::Stopped) => {
                 self.is_taken_over = true;
                 return Err(Error::Stopped);
+            }
+            // Later on, a dead machine's name may lead to another, and the run goes on without that host.
+            Err(Error::BadInput(why)) if has_never_committed && why.ends_with(ALIAS_ADVICE) => {
+                return Err(Error::BadInput(why));
             }
             Err(error) => {
                 // Starting it again would not bring this launcher's own folder back.

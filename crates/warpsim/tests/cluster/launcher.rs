@@ -164,3 +164,19 @@ fn a_launch_command_that_cannot_work_is_an_error_and_no_hang() {
     assert_eq!(site.await_exit(0), Some(1));
     assert!(site.stderr().contains("no route to"));
 }
+
+/// Only the machine knows its second name, so the launcher can't tell from the hosts file.
+#[test]
+fn a_new_run_is_refused_if_its_hosts_find_one_machine_under_two_names() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::namespaces(1));
+    let (address, names) = (site.wiring.address(0), site.path("etc-hosts"));
+    fs::write(&names, format!("{address} alias.invalid\n")).unwrap();
+    fs::write(site.path("hosts"), format!("{address}\n").repeat(3) + "alias.invalid:7500\n").unwrap();
+    let machine = site.wiring.command(0, "sh");
+    launch(&mut site, "4", &format!("{machine:?} -c 'mount --bind {names:?} /etc/hosts; exec \"$@\"' -"));
+    assert_eq!(site.await_exit(0), Some(2), "{}", site.stderr());
+    assert!(site.stderr().contains("both stand for"), "{}", site.stderr());
+}
