@@ -19,4 +19,6 @@ and not all need find the same addresses. A file of loopback addresses alone is 
 Now each host marks its address on its own machine before it listens, and is refused if a host of another name has done so (`aliases.rs`). That needs no look-up of a peer, holds at every start whatever the age of the file,
 and can't be misled by the record of a dead machine. A launcher then ends, unless the run has committed: by then a dead machine's name may lead to another.
 The tests are `a_host_does_not_listen_beside_one_of_another_name` and `a_new_run_is_refused_if_its_hosts_find_one_machine_under_two_names`, which needs root.
-It costs one abstract socket for each host. A machine that is listed by two different addresses is still taken for two. A user of that machine who has once seen a mark could take its name, which at most hides an alias.
+It costs one abstract socket for each host. A machine that is listed by two different addresses is still taken for two: `one_machine_is_noticed_though_it_is_listed_by_two_of_its_addresses` is expected to fail.
+A mark without the address would show that too, but would refuse a machine that stands in for several on purpose, with an address for each.
+A user of that machine who has once seen a mark could take its name, which at most hides an alias.
