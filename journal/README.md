@@ -341,3 +341,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Python read other files than the program, through a link](bugs/python-follows-a-scenarios-link.md)
 - [A Chakra file with no metadata lost its first node](bugs/chakra-node-taken-for-metadata.md)
 - [The last process of a shared sweep left runs undone, with status 0](bugs/shared-sweep-leaves-a-dead-process-runs.md)
+- [The random what-if test took a slow run for one that hangs](bugs/what-if-test-counts-another-scenarios-events.md)
+- [Two tests lost a host for good before etcd had replaced a member](bugs/test-strikes-before-etcd-is-whole.md)
+- [A run without a launcher gave up its last checkpoint at the first failure](bugs/full-disk-after-a-signal.md)
+- [Two hosts that are both mostly paused commit only once in minutes](bugs/two-hosts-that-are-mostly-paused.md)
