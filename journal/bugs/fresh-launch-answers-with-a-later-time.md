@@ -11,8 +11,6 @@
 **Cost.** A launcher that has really lost its disk gets the same refusal. If the removed run had ended, its result is fetched as before.
 
 **Checked independently.** If the launcher's machine was one of the hosts, that host recorded the others' commit in DIR, and a second try answered with it.
-A launcher that hears of such a commit now marks its folder as one that was removed under a run, if a host has a folder in it. Every later `--until` before the folder's last commit is then refused, until the folder is removed again.
-Test: `floors::nor_at_a_second_try_if_the_launchers_machine_is_one_of_the_hosts`.
-
-**Still open.** A launcher that ends after that host has recorded the commit, and before any line has told it so, leaves no mark:
-`nor_after_a_launch_that_was_killed_before_it_heard_of_that_commit` is expected to fail. A fix left to try is to note in DIR, before any host starts, that it has no commit, and what the `--until` is.
+So a launch that begins with no commit now notes its `--until` in `DIR/launcher`, before any host starts. If the next start finds a later commit there, it marks the folder as one that was removed under a run.
+Every `--until` before the folder's last commit is then refused, until the folder is removed again. A first mend had the launcher mark it on hearing of that commit, which one that was killed never did.
+Tests: `floors::nor_at_a_second_try_if_the_launchers_machine_is_one_of_the_hosts` and `nor_after_a_launch_that_was_killed_before_it_heard_of_that_commit`.

@@ -21,7 +21,7 @@ use crate::shared_store::open_store;
 use crate::{
     Completion, Error, Folder, Outcome, Place, Publisher, Settings, Source, Status, StatusEvent, saved_name,
 };
-use crate::{disk_probe, disk_queue, distribution, processor_time, refuse_removed_run, scrub};
+use crate::{admit_start, disk_probe, disk_queue, distribution, processor_time, scrub};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
@@ -158,7 +158,7 @@ impl Host {
         let memory = Memory::recall(settings, place, &job, shared.as_ref(), &mut config, notify)?;
         // A launcher that knows of a later commit has looked at its own folder.
         let until = config.until.filter(|&until| place.launcher_floor.is_none_or(|floor| floor <= until));
-        refuse_removed_run(&settings.out, until, config.floor)?;
+        admit_start(&settings.out, until, config.floor)?;
         let context = Arc::new(Context {
             me,
             hands_on_files: match place.launcher_floor {

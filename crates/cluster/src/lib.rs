@@ -60,7 +60,9 @@ pub use publication::{
 };
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use receipts::{JOB, RECEIPTS, is_written, require_outputs, withdraw_output};
-pub use removal::{LOCK, note_removal, note_unmarked_removal, refuse_removed_run};
+pub use removal::{
+    LOCK, admit_start, note_first_launch, note_removal, note_unmarked_removal, refuse_removed_run,
+};
 pub use seal::Seal;
 pub use settings::{Place, Settings};
 pub use shared_store::existing_store;

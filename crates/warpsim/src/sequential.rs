@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::{Folder, Status, Tenancy, may_lack_a_commit, refuse_removed_run};
+use warpsim_cluster::{Folder, Status, Tenancy, admit_start, may_lack_a_commit};
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
@@ -51,7 +51,7 @@ pub(crate) fn run(
     let last =
         Stores::of_run(&out, &scenario.job, None)?.last_commit().while_("looking for the last commit")?;
     let floor = last.map_or(Time::ZERO, |last| last.time);
-    refuse_removed_run(&out, arguments.common.until, floor)?;
+    admit_start(&out, arguments.common.until, floor)?;
     let until = arguments.common.until.map_or(Time::MAX, |until| until.max(floor));
     let storing = format!("storing the rows of tables in {}", out.display());
     if !scenario.simulation.tables().is_empty() {

@@ -44,7 +44,8 @@ use supervisor::{COMMAND_PLACES, Supervisor};
 use waits::Waits;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
-    Error, Folder, Publication, Seal, Settings, Source, Status, StatusEvent, refuse_removed_run, say_if_slow,
+    Error, Publication, Seal, Settings, Source, Status, StatusEvent, admit_start, note_first_launch,
+    say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
@@ -107,8 +108,6 @@ struct Launcher<'a> {
     attaching: Option<(Instant, Instant)>,
     /// Whether the last look at the events ended before it had seen them all.
     has_more_events: bool,
-    /// Whether the hosts have named a commit [of another run](Self::is_of_another_run).
-    has_met_another_run: bool,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
     /// Whether the run has been short of processes for so long that it is to give up all that it has.
@@ -141,7 +140,10 @@ pub(crate) fn run(
     let floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.synced().max(recorder.hosts_floor));
     config.floor = floor;
     let until = config.settings.options.until;
-    refuse_removed_run(out, until, floor)?;
+    admit_start(out, until, floor)?;
+    if let Some(until) = until.filter(|_| recorder.is_some() && floor == Time::ZERO) {
+        note_first_launch(out, until).while_(format_args!("writing in {}", out.display()))?;
+    }
     let backlog = config.settings.can_be_overtaken().then(Backlog::new);
     let mut launcher = Launcher {
         recorder,
@@ -154,7 +156,6 @@ pub(crate) fn run(
     launcher.is_relaunch = is_relaunch && !config.is_local;
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
-    launcher.mark_if_another_run_is_here();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
     if matches!(ending, Err(Failure::Other(_))) && !config.is_local && !launcher.is_taken_over {
         if is_relaunch && launcher.preemption.signals.strongest().is_some() {
@@ -238,7 +239,6 @@ impl<'a> Launcher<'a> {
             is_relaunch: false,
             attaching: None,
             has_more_events: false,
-            has_met_another_run: false,
             is_taken_over: false,
             must_give_way: false,
         }
@@ -472,7 +472,6 @@ impl<'a> Launcher<'a> {
                 return Ok(None);
             }
             if self.is_of_another_run(commit.time()) {
-                self.has_met_another_run = true;
                 return Err(Error::BadInput(format!(
                     "the hosts have a run in {} that is at {}, past --until, and this machine's folder of that name has no \
                      record of it. To start afresh, remove it on their machines too, or give --out another folder; or give a \
@@ -550,16 +549,9 @@ impl<'a> Launcher<'a> {
         if matches!(status, Status::Announcement(Announcement::Resumed(_))) {
             self.raise_floor();
         }
-        let time = match &status {
-            Status::Announcement(Announcement::Commit(commit)) => Some(commit.time()),
-            Status::Announcement(Announcement::Resumed(time)) => Some(*time),
-            _ => None,
-        };
-        if time.is_some_and(|time| self.is_of_another_run(time)) {
-            self.has_met_another_run = true;
-            self.mark_if_another_run_is_here();
-        }
-        let is_old = time.is_some() && self.may_be_old(host);
+        let has_time =
+            matches!(status, Status::Announcement(Announcement::Commit(_) | Announcement::Resumed(_)));
+        let is_old = has_time && self.may_be_old(host);
         if is_old || self.is_outdated(source, &status) || self.preemption.withholds(&status) {
             return;
         }
@@ -649,16 +641,6 @@ impl<'a> Launcher<'a> {
         self.recorder.is_some()
             && self.floor() == Time::ZERO
             && self.until.is_some_and(|until| until < commit)
-    }
-
-    /// A host that shares this folder records that run's commit in it, where later commands would take it for the folder's own.
-    fn mark_if_another_run_is_here(&self) {
-        if self.has_met_another_run
-            && !Folder::all(self.out).is_ok_and(|folders| folders.is_empty())
-            && let Err(failure) = self.claim.note_removal()
-        {
-            self.display.warn(&failure.to_string());
-        }
     }
 
     fn is_news(&self, commit: &CommitDelta) -> bool {
