@@ -17,10 +17,14 @@ an overloaded second stream. That stream is now overloaded only beside a heavy f
 
 **Cost.** Runs are longer by the wait, and carry the other streams throughout. A scenario with a very late fault is refused, where it had the limit without that fault.
 
-**Beside a job that ends,** the answer still depended on `--messages`: short runs gave the limit beside the job, and long ones the limit without it. Now a load that is carried while a job ends too soon
-is run again with more `iterations` or `requests`, as streams are made to last. A brief job is waited for. Tests: `a_job_that_ends_too_soon_is_repeated` and `a_brief_job_is_not_repeated`.
-A run of two iterations still gave 0.50 for 0.82, since queues had not settled, so a small `--messages` now leaves room for 64: `a_short_run_is_not_judged_by_a_jobs_first_bursts`.
-All that costs one or two more runs at each load that is carried, and the answer is now the lower of the two.
+**Open.** Beside a job that ends, the answer still depends on `--messages`, as its note says: short runs give the limit beside the job, and long ones the limit without it.
+The expected failure is `the_limit_beside_a_job_does_not_depend_on_the_length_of_the_runs`, and `the_answer_says_if_a_job_ended_during_the_runs` pins the note.
 
-**Open.** A trace has no key that repeats it, and how long it takes is known only from a run that outlasts it. The answer beside one that ends still depends on `--messages`, as its note says:
-`the_limit_beside_a_trace_does_not_depend_on_the_length_of_the_runs`.
+**A fix that failed.** A load that was carried while a job ended too soon was run again with more `iterations` or `requests`, as streams are made to last. A brief job was waited for, and a run left room for 64 iterations.
+An independent tester found answers that were far more wrong than before, so all of that was undone:
+
+- A job that was over before the stream began was repeated too, which gave 0.044 for 0.96. Test: `a_job_that_is_over_before_the_stream_starts_does_not_lower_the_limit`.
+- The senders of a broadcast, reduce, gather or scatter wait for nothing, so more iterations made one burst as long as the run, and no load was carried. Test: `one_broadcast_does_not_saturate_the_network_at_every_load`.
+- Beside a job with long iterations or pauses the answer still depended on `--messages` (0.49 or 0.70), and the note no longer said so.
+
+Repeating a job changes the scenario in ways that the search can't foresee, and a trace can't be repeated at all.

@@ -21,13 +21,6 @@ impl Network {
             .map(|pattern| (pattern.volume().start..pattern.volume().end, pattern.offered_load()))
     }
 
-    /// The key that says how often a job is repeated, and its value. A Chakra trace counts as one iteration.
-    pub fn repeats(&self, entry: usize) -> Option<(&'static str, u64)> {
-        let job = self.traffic.get(entry).filter(|pattern| pattern.offered_load().is_none())?;
-        let length = job.length().filter(|length| ["iterations", "requests"].contains(&length.key))?;
-        Some((length.key, length.value))
-    }
-
     /// The last time at which a link goes down or comes up again.
     pub fn last_link_change(&self) -> Time {
         let outages = self.faults.outages().flat_map(|(.., outages)| outages);

@@ -121,12 +121,12 @@ impl Search<'_> {
         if room < 2 || Probe::is_in(&self.plan.path(&first)) {
             return Ok(());
         }
-        let loads = &loads[..room.min(loads.len())];
-        loads.iter().try_for_each(|&load| self.stream.at(load).map(drop))?;
+        let points = loads.iter().take(room).map(|&load| Ok((load, self.stream.at(load)?)));
+        let points = points.collect::<Result<Vec<_>, Failure>>()?;
         thread::scope(|scope| {
-            for load in loads {
+            for (load, point) in &points {
                 // A run that fails is tried again if the search comes to it, and is reported then.
-                let probe = || _ = self.stream.probe(*load, &self.plan, each);
+                let probe = || _ = self.stream.probe(*load, point, &self.plan, each);
                 _ = thread::Builder::new().spawn_scoped(scope, probe);
             }
         });
@@ -158,8 +158,8 @@ impl Search<'_> {
         if let Some((probe, _)) = self.tried.iter().find(|(probe, _)| probe.load == load) {
             return Ok(probe.saturated);
         }
-        let resources = self.resources_of(&self.stream.at(load)?);
-        let (probe, point) = self.stream.probe(load, &self.plan, resources)?;
+        let point = self.stream.at(load)?;
+        let probe = self.stream.probe(load, &point, &self.plan, self.resources_of(&point))?;
         print(&if self.json {
             json!({ "type": "probe", "probe": probe }).to_string()
         } else {
@@ -176,9 +176,7 @@ impl Search<'_> {
             (rounded((low + high) / 2.0), Vec::from_iter(self.tried.iter().map(|(probe, _)| probe)));
         let bounds = curve.iter().filter(|probe| [low, high].contains(&probe.load));
         let mut notes = self.stream.conditions.notes();
-        for note in bounds.flat_map(|probe| &probe.notes) {
-            notes.extend((!notes.contains(note)).then(|| note.clone()));
-        }
+        notes.extend(bounds.flat_map(|probe| probe.notes.clone()));
         let mut answer = json!({ "load": load, "low": low, "high": high, "notes": notes, "curve": curve });
         self.plan
             .points

@@ -235,43 +235,29 @@ fn the_answer_says_if_a_job_ended_during_the_runs() {
     assert!(notes.contains("traffic 1 ended"), "{notes}");
 }
 
-/// The limits with few messages and with many, beside a `job` that takes half of each link for about 340 µs, as it has the higher class.
-fn limits_beside(job: &str) -> [f64; 2] {
-    [400, 12000].map(|messages| {
-        let workdir = study_of(PAIR);
-        let rows = (0..500).map(|n| format!("{0},0,1,4096\n{0},1,0,4096\n", n * 680_000));
-        fs::write(workdir.path("job.csv"), String::from_iter(rows)).unwrap();
-        expect(0, &workdir, "saturate", &format!("--messages {messages} --set traffic.1={{{job},class=1}}"));
-        json(&workdir, "saturation.json")["load"].as_f64().unwrap()
-    })
-}
-
-#[test]
-fn a_job_that_ends_too_soon_is_repeated() {
-    let [few, many] = limits_beside("kind='alltoall',size='68KiB',iterations=30,compute='5us'");
-    assert!((few - many).abs() < 0.1 && many < 0.8, "the limits are {few} and {many}");
-}
-
 #[test]
 #[should_panic(expected = "the answer depends on --messages")]
-fn the_limit_beside_a_trace_does_not_depend_on_the_length_of_the_runs() {
-    let [few, many] = limits_beside("kind='trace',file='job.csv'");
+fn the_limit_beside_a_job_does_not_depend_on_the_length_of_the_runs() {
+    // It takes half of each link for about 340 µs, as it has the higher class.
+    let job = "{kind='alltoall',size='68KiB',iterations=30,compute='5us',class=1}";
+    let [few, many] = [400, 12000].map(|messages| {
+        let workdir = study_of(PAIR);
+        expect(0, &workdir, "saturate", &format!("--messages {messages} --set traffic.1={job}"));
+        json(&workdir, "saturation.json")["load"].as_f64().unwrap()
+    });
     assert!((few - many).abs() < 0.1, "the answer depends on --messages: {few} and {many}");
 }
 
 #[test]
-fn a_short_run_is_not_judged_by_a_jobs_first_bursts() {
-    let rest = r#"router = { delay = "300ns", buffer = "64KiB" }
-        traffic = [{ kind = "uniform", messages = 1000, size = "4KiB", load = 0.1 },
-            { kind = "allreduce", size = "1MiB", start = "200us", iterations = 200 }]"#;
-    assert_limit(&format!("{EIGHT}{rest}"), "--messages 500", 0.75..0.95);
+fn a_job_that_is_over_before_the_stream_starts_does_not_lower_the_limit() {
+    let job = "--set traffic.0.start=2ms --set traffic.1={kind='allreduce',size='1MiB',class=1}";
+    assert_limit(PAIR, &format!("--messages 2000 {job}"), 0.9..1.0);
 }
 
 #[test]
-fn a_brief_job_is_not_repeated() {
-    let job = "--set traffic.0.messages=4000 --set traffic.1={kind='allreduce',size='32KiB',class=1}";
-    let notes = assert_limit(PAIR, &format!("--messages 2000 {job}"), 0.93..1.0);
-    assert!(!notes.contains("traffic 1"), "{notes}");
+fn one_broadcast_does_not_saturate_the_network_at_every_load() {
+    let job = "--set traffic.1={kind='collective',operation='broadcast',size='1MiB'}";
+    assert_limit(PAIR, &format!("--messages 2000 {job}"), 0.1..1.0);
 }
 
 #[test]
