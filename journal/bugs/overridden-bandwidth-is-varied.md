@@ -8,4 +8,6 @@
 
 **Test.** `a_bandwidth_that_a_graph_overrides_on_every_link_is_not_varied`, in `crates/warpsim/tests/queue/studies.rs`.
 
+**Checked independently.** A whole table, as in `--vary "links.bandwidth={endpoint=…},…"`, got past the refusal. An override of a table that holds the key now counts too: `nor_is_it_varied_inside_a_table`.
+
 **Cost.** None. No result changes.

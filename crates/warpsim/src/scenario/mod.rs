@@ -165,8 +165,10 @@ impl Scenario {
         if let Some(key) = ignored.iter().find(is_set).filter(|_| !source.lenient) {
             return Err(Failure::BadInput(document.finding(Severity::Error, IGNORED, key.error()).into()));
         }
-        // An override may be all that gives such a key, so it is not refused.
-        ignored.extend(inputs.required_in_vain.iter().filter(is_set).cloned());
+        // An override may be all that gives such a key, so it is not refused. It may give a whole table that holds the key.
+        let is_in_table =
+            |key: &IgnoredKey| source.overrides.iter().any(|set| ignored::is_within(&key.key, &set.key));
+        ignored.extend(inputs.required_in_vain.iter().filter(|key| is_set(key) || is_in_table(key)).cloned());
         let job = Job {
             model: kind.name.to_owned(),
             version: kind.version,

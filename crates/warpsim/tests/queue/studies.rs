@@ -357,6 +357,24 @@ fn a_bandwidth_that_a_graph_overrides_on_every_link_is_not_varied() {
 }
 
 #[test]
+fn nor_is_it_varied_inside_a_table() {
+    let workdir =
+        study_of(&SMALL.replace(
+            r#""hyperx", dimensions = [2, 2], endpoints_per_router = 2"#,
+            r#""graph", file = "g.csv""#,
+        ));
+    fs::write(workdir.path("g.csv"), "0,1,10ns\n0,e0,5ns,100Gbps\n1,e1,5ns,100Gbps\n").unwrap();
+    let vary = |local| {
+        format!(
+            "--vary links.bandwidth={{endpoint='10Gbps',local='{local}'}},{{endpoint='100Gbps',local='100Gbps'}}"
+        )
+    };
+    let said = String::from_utf8(expect(2, &workdir, "sweep", &vary("100Gbps")).stderr).unwrap();
+    assert!(said.contains("applies in none"), "{said}");
+    expect(0, &workdir, "sweep", &vary("10Gbps"));
+}
+
+#[test]
 fn a_sweep_from_a_folder_that_holds_no_run_is_refused() {
     let workdir = study_of(SMALL);
     expect(2, &workdir, "sweep", "--seeds 2 -- --from typo");
