@@ -3,10 +3,11 @@
 use std::error::Error;
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use miette::miette;
-use rustix::fs::{Access, access};
+use rustix::fs::{Access, Mode, access};
 use rustix::io::Errno;
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{Publication, REPORT};
@@ -29,11 +30,11 @@ pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Fa
     let scratch = directory::scratch().while_("making a temporary folder, which TMPDIR chooses")?;
     let study = Study::read(folders, &|out| snapshot(out, scratch.path(), models))
         .map_err(|error| Failure::BadInput(miette!("{error}")))?;
-    if is_read_only(&folders[0]) {
+    if is_read_only(&folders[0]) || keeps_anothers_page(&folders[0]) {
         let page = write_elsewhere(&study.page()).while_("writing the page in another folder")?;
         display::warn(&format!(
             "{} can't be written, so the page is in another folder.",
-            folders[0].display()
+            folders[0].join(REPORT).display()
         ));
         display::print(&page.display().to_string());
         return Ok(());
@@ -49,6 +50,15 @@ pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Fa
 /// Whether a folder is a colleague's or an archive's, which this user may not write in.
 fn is_read_only(folder: &Path) -> bool {
     matches!(access(folder, Access::WRITE_OK), Err(Errno::ACCESS | Errno::ROFS))
+}
+
+/// Whether a folder is sticky, and holds a page that this user may therefore not replace.
+fn keeps_anothers_page(folder: &Path) -> bool {
+    let (Ok(page), Ok(folder)) = (fs::symlink_metadata(folder.join(REPORT)), fs::metadata(folder)) else {
+        return false;
+    };
+    let is_sticky = Mode::from_raw_mode(folder.mode()).contains(Mode::SVTX);
+    is_sticky && ![0, page.uid(), folder.uid()].contains(&rustix::process::geteuid().as_raw())
 }
 
 /// Writes a new file in the working folder, or else among the temporary ones, and returns its path.

@@ -255,6 +255,19 @@ fn the_report_on_a_colleagues_folder_is_written_elsewhere() {
 }
 
 #[test]
+fn so_is_one_on_a_sticky_folder_that_holds_a_colleagues_page() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.run("--sequential --out scratch/mine").ends_with(0, "");
+    desk.call("report scratch/mine").ends_with(0, "");
+    desk.shell("chmod -R a+rX,go-w . && chmod 1777 . scratch/mine");
+    caller(&desk)(STRANGER, "report scratch/mine").ends_with(0, "the page is in another folder");
+    desk.shell("cmp report-*.html scratch/mine/report.html");
+}
+
+#[test]
 fn another_user_can_lock_nothing_that_a_run_or_a_sweep_needs() {
     if !has_root() {
         return;
