@@ -10,6 +10,7 @@ In the model, the middle 90% now lie within about 3.5%, and the worst within 6%.
 **Test.** `the_limit_of_a_single_flow_is_found_to_within_five_percent`, in `crates/warpsim/tests/queue/studies.rs`.
 
 **Cost.** Such a search takes two to four times the processor time, and so does one on a network of a few dozen endpoints with a small `--messages`.
+There the longer runs can also lower the answer a little: one switch with 8 endpoints and `--messages 1000` gives 0.934, where it gave 0.958.
 
 **What failed.** Asking for a wait of 0.6 standard deviations before going on left one search in twenty more than 5% too high, so it is 0.2. And the added runs at first had the strict test of the backlog.
 Each was one more chance for that to err, which gave 0.926 where 0.958 had been found for a limit of 1. In those runs only a clear growth now counts.
