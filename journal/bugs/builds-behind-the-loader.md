@@ -4,7 +4,7 @@
 
 **Cause.** A build is known by the hash of `/proc/self/exe`, which is then the loader.
 
-**Fix.** The file that the program's own code is mapped from is hashed. A first fix hashed `argv[0]`, which an independent tester changed with `--argv0`.
+**Fix.** The file that the program's own code is mapped from is hashed. A first fix hashed `argv[0]`, which an independent tester changed with `--argv0`. A second misread odd names of folders.
 
 **Test.** `builds_are_told_apart_though_the_dynamic_loader_starts_them`, in the suite of folders.
 

@@ -5,12 +5,13 @@ was started on it alone, with the same store and name. It announced commits belo
 
 **Cause.** The same store has a record of every commit, so the former machines are not waited for. But a store was known only by its path, and a missing folder is made anew.
 
-**Fix.** A host that sees another machine's checkpoint file in the store leaves a note of the hosts file there. A store stands in only for hosts files of which it has a note, unless the disk has no record yet.
+**Fix.** At each start, a host notes its machine and its hosts file in the store. A store stands in only for a hosts file of which two machines have left such notes, or its only one.
 
-**A fix that failed.** At first each host left the note at its first start. An independent tester had one lack the mount then too, so that its bare mount point got the note.
+**Fixes that failed.** At first one note was enough, and an independent tester had a machine leave it in its bare mount point. Then the note came with the first record, which stalled a run that had made none,
+and the exception for a disk with no record let another tester take a commit back.
 
-**Test.** `floors::a_store_that_is_not_mounted_does_not_stand_in_for_the_former_machines_until_it_is`.
+**Test.** `floors::a_store_that_is_not_mounted_does_not_stand_in_for_the_former_machines_until_it_is`, and `a_mounted_store_stands_in_for_machines_that_recorded_nothing_in_it`.
 
-**Cost.** A run's part of a store has a folder `hosts-files`. If a resumed run records nothing under one hosts file, the next waits for that one's machines, as with no store.
+**Cost.** A run's part of a store has a folder `hosts-files`. If a store is wiped and its hosts are not started again, the next hosts file waits for their machines, as with no store.
 
 **What is left.** A bucket is known by its name alone. One that has been emptied, and a store that is put back from a backup of the same hosts file, count as disks that have come back old.

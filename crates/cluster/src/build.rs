@@ -20,18 +20,24 @@ pub fn build_hash() -> io::Result<&'static str> {
 /// If the program was started as `ld-linux.so PROGRAM`, the kernel's link names the loader, which is the same for all builds.
 fn program() -> PathBuf {
     let running = PathBuf::from("/proc/self/exe");
+    let linked = running.read_link();
     // One that has been replaced on the disk can be read only through that link.
-    let is_another = |file: &PathBuf| running.read_link().is_ok_and(|it| it != *file) && file.exists();
+    let is_another = |file: &PathBuf| linked.as_ref().is_ok_and(|it| it != file) && file.exists();
     file_of_this_code().filter(is_another).unwrap_or(running)
 }
 
 fn file_of_this_code() -> Option<PathBuf> {
-    let (maps, code) = (fs::read_to_string("/proc/self/maps").ok()?, file_of_this_code as *const () as usize);
-    maps.lines().find_map(|line| {
-        let (from, to) = line.split(' ').next()?.split_once('-')?;
-        let range = usize::from_str_radix(from, 16).ok()?..usize::from_str_radix(to, 16).ok()?;
-        line.find('/').filter(|_| range.contains(&code)).map(|path| line[path..].into())
-    })
+    let code = file_of_this_code as *const () as usize;
+    let has_code = |mapping: &fs::DirEntry| {
+        let name = mapping.file_name();
+        let ends = name
+            .to_string_lossy()
+            .split('-')
+            .flat_map(|end| usize::from_str_radix(end, 16))
+            .collect::<Vec<_>>();
+        matches!(ends[..], [from, to] if (from..to).contains(&code))
+    };
+    fs::read_dir("/proc/self/map_files").ok()?.flatten().find(has_code)?.path().read_link().ok()
 }
 
 /// The name under which this build saves a job's work in a run's folder, so that no other scenario or build finds it.

@@ -217,19 +217,21 @@ impl Folder {
     }
 
     /// Opens the checkpoints. An earlier run may have had more hosts, or others in another order or at other addresses,
-    /// so it first takes over those in folders that no host will now look into.
+    /// so it first takes over those in folders that no host will now look into. `on_copy` is called with each of
+    /// those, and its own, that is a copy.
     pub(crate) fn store(
         &self,
         out: &Path,
         job: &str,
         me: HostId,
         hosts: Option<&Hosts>,
+        on_copy: impl Fn(&Path),
     ) -> Result<Store, Error> {
         let mine = self.path.join(job);
         let name_of = |host: HostId| Some(hosts?.0.get(host.index())?.name.as_str());
         let unusable =
             |error| Error::Other(format!("can't take over the checkpoints in {}: {error}", out.display()));
-        forget_claims_if_copied(&self.path, job).map_err(unusable)?;
+        forget_claims_if_copied(&self.path, job, &on_copy).map_err(unusable)?;
         let last_user = |folder: &Path| own::read_to_string(&folder.join(MACHINE)).ok();
         let folders = Folder::all(out).map_err(unusable)?.into_iter();
         let folders = Vec::from_iter(folders.map(|(host, folder)| (host, last_user(&folder), folder)));
@@ -244,7 +246,7 @@ impl Folder {
                 && own::require(folder, STORE_LEVELS).is_ok()
                 && let Ok(Some(idle)) = Lock::try_take(&folder.join(LOCK), true)
             {
-                forget_claims_if_copied(folder, job).map_err(unusable)?;
+                forget_claims_if_copied(folder, job, &on_copy).map_err(unusable)?;
                 let theirs = folder.join(job);
                 match (idle.is_enforced, name_of(*host)) {
                     // If the disk is shared after all, the host that is listed must still find its files.
@@ -276,12 +278,12 @@ pub(crate) fn is_copy(folder: &Path) -> bool {
 
 /// The epochs that a copy of a host's folder has [claimed](Store::claim) are the original's, which may still be working in
 /// them, and still needs their checkpoints.
-fn forget_claims_if_copied(folder: &Path, job: &str) -> io::Result<()> {
+fn forget_claims_if_copied(folder: &Path, job: &str, on_copy: impl Fn(&Path)) -> io::Result<()> {
     let inode = inode_of(folder)?;
     match own::read_to_string(&folder.join(INODE)) {
         Ok(noted) if noted == inode => return Ok(()),
         Ok(_) => {
-            crate::memory::note_copied(folder, job, false);
+            on_copy(folder);
             Store::forget_claims(&folder.join(job))?
         }
         // It was made anew under its host, or is new.

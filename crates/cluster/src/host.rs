@@ -14,7 +14,7 @@ use warpsim_store::held;
 use crate::context::{ConfirmClaim, Context, Event, THREADS, named};
 use crate::epoch_task::EpochTask;
 use crate::etcd::Etcd;
-use crate::memory::{Memory, mark_outdated_copies};
+use crate::memory::{Memory, mark_outdated_copies, note_copied};
 use crate::peers::{Listener, Peers};
 use crate::results::Collector;
 use crate::shared_store::open_store;
@@ -140,8 +140,9 @@ impl Host {
     ) -> Result<Supervisor, Error> {
         let Self { settings, place, simulation, .. } = &self;
         let (me, job) = (place.me, saved_name(&settings.job));
-        mark_outdated_copies(&settings.out, &job, me);
-        let disk = folder.store(&settings.out, &job, me, place.cluster.as_ref().map(|(hosts, _)| hosts))?;
+        let hosts = place.cluster.as_ref().map(|(hosts, _)| hosts);
+        mark_outdated_copies(&settings.out, &job, me, hosts.is_none_or(|hosts| hosts.0.len() == 1));
+        let disk = folder.store(&settings.out, &job, me, hosts, |copy| note_copied(copy, &job, false))?;
         let all_runs = settings.store.as_ref().map(|url| open_store(url, &settings.job)).transpose()?;
         let notify =
             |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)), None);

@@ -1,7 +1,6 @@
 //! What a host's disk says of the run's past, beside that host's own checkpoints: which etcd the run has, which hosts
 //! files it has had, and the last commit in any other folder.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
@@ -25,7 +24,7 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1
 pub(crate) struct Memory {
     folder: PathBuf,
     /// The hosts file of this start.
-    pub id: u64,
+    id: u64,
     contents: Mutex<Contents>,
 }
 
@@ -33,6 +32,8 @@ pub(crate) struct Memory {
 struct Contents {
     /// The name under which the run keeps its checkpoints.
     job: String,
+    /// The folder's last record before a sequential run or a lone host went on in it. Later ones say nothing of other machines.
+    alone_from: Option<Time>,
     #[serde(flatten)]
     past: HostsFiles,
 }
@@ -125,21 +126,29 @@ pub(crate) fn note_copied(folder: &Path, job: &str, is_outdated: bool) {
     }
 }
 
-/// Marks the copies of hosts' folders on this disk that were made in the middle of an epoch, as a folder that is no copy
-/// shows. A host does this before it takes any folder over, which mixes their records.
-pub(crate) fn mark_outdated_copies(out: &Path, job: &str, me: HostId) {
+/// Marks the copies of hosts' folders on this disk that lack two of the records which a folder that is no copy has made with
+/// their hosts. A host does this before it takes any folder over, which mixes their records.
+pub(crate) fn mark_outdated_copies(out: &Path, job: &str, me: HostId, is_alone: bool) {
+    let times = |folder: &Path| Store::recorded_times(&folder.join(job)).unwrap_or_default();
+    let mine = Folder::of(out, me);
+    let mut own = Contents::read(&mine, job, drop);
+    if is_alone != own.alone_from.is_some() && own.past.had_peers() {
+        own.alone_from = is_alone.then(|| times(&mine).pop_last().unwrap_or_default());
+        _ = own.write(&mine);
+    }
     let (copies, originals): (Vec<_>, Vec<_>) =
         Folder::all(out).into_iter().flatten().partition(|(_, folder)| is_copy(folder));
     if copies.is_empty() {
         return;
     }
-    let records = |folder: &Path| Store::records_in(&folder.join(job)).unwrap_or_default();
-    let recorded = BTreeSet::from_iter(originals.iter().flat_map(|(_, folder)| records(folder)));
+    let originals = Vec::from_iter(originals.iter().map(|(_, folder)| {
+        let Contents { past, alone_from, .. } = Contents::read(folder, job, drop);
+        // A power cut may leave an epoch's last record on one disk alone, but not the one before.
+        (past, times(folder).range(..=alone_from.unwrap_or(Time::MAX)).nth_back(1).copied())
+    }));
     for (host, copy) in copies.iter().filter(|(_, copy)| own::require(copy, 1).is_ok()) {
-        let Some(last) = records(copy).pop_last() else { continue };
-        // An epoch ends before any of its hosts is two records behind another.
-        let later = recorded.range(last..).filter(|it| it.epoch == last.epoch && it.time > last.time);
-        if later.count() >= 2 {
+        let (past, last) = (Contents::read(copy, job, drop).past, times(copy).pop_last());
+        if originals.iter().any(|(original, settled)| *settled > last && past.knows_all_of(original)) {
             // Where hosts share a restored folder, one may have begun to use this copy meanwhile.
             let idle = (*host != me).then(|| Lock::try_take(&copy.join(LOCK), true));
             if matches!(idle, None | Some(Ok(Some(_)))) && is_copy(copy) {
@@ -160,7 +169,7 @@ pub fn may_lack_a_commit(settings: &Settings, simulation: &dyn Simulation) -> Re
     };
     let mut config = settings.config(&place, simulation, EtcdMode::None);
     let job = saved_name(&settings.job);
-    mark_outdated_copies(&settings.out, &job, place.me);
+    mark_outdated_copies(&settings.out, &job, place.me, true);
     Memory::recall(settings, &place, &job, None, &mut config, drop)?;
     Ok(config.may_lack_a_commit())
 }
@@ -203,15 +212,15 @@ impl Memory {
             }
             memories.push((recorded.map(|_| host), contents.past));
         }
-        let has_records = config.floor > Time::ZERO;
         HostsFiles::find_outdated(memories.iter_mut().map(|(_, past)| past));
-        // A store gets its note with the first record, so a disk that has none can't expect it.
-        let has_store_had = |id| !has_records || shared.is_some_and(|store| store.has_had_hosts_file(id));
+        let users = |file: &HostsFile| shared.map_or(0, |store| store.machines_under(file.id));
         for (host, past) in memories {
-            past.tell(config, &current, host, (announced, found), has_store_had);
+            past.tell(config, &current, host, (announced, found), users);
         }
 
         let (folder, id) = (Folder::of(out, place.me), current.id);
+        // Without the note, a later hosts file only has to wait for this one's machines.
+        _ = shared.map(|store| store.note_machine(id, config.locations[place.me.index()].machine.0));
         if is_first_start {
             own.past.add(current.clone());
         }

@@ -126,20 +126,10 @@ pub(crate) async fn confirm(
         let is_last_look = began.elapsed() >= timeouts::STORE_LAG;
         match look_for(context, store, plan, commit, is_last_look).await {
             Err(Failure::Unshared(_)) if !is_last_look => {}
-            found => break found?,
+            found => return found,
         }
         sleep(timeouts::STORE_BACKOFF[0]).await;
     }
-    // Only another machine's file shows that this is the shared store, and not a bare mount point.
-    let here = context.config.locations[context.me.index()].machine;
-    if plan.working().any(|member| member.location.machine != here)
-        || context.config.locations.iter().all(|location| location.machine == here)
-    {
-        let (store, id) = (store.clone(), context.memory.id);
-        // Without the note, a later hosts file only has to wait for this one's machines.
-        _ = offload(move || store.note_hosts_file(id)).await;
-    }
-    Ok(())
 }
 
 async fn look_for(

@@ -53,7 +53,9 @@ impl SharedStore {
     ) -> Result<Self, Error> {
         let trailer = blake3::hash(format!("{job}/{build}").as_bytes()).as_bytes()[..TRAILER].to_vec();
         let store = match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => open_folder(&Path::new(path).join(format!("{job}-{user}")).join(build)),
+            ("file", path) => {
+                open_folder(&Path::new(path).join(format!("{job}-{}", outside_container(user))).join(build))
+            }
             #[cfg(not(feature = "s3"))]
             ("s3", _) => {
                 Err(Error::Other(url.into(), "this program was built without warpsim's `s3` feature".into()))
@@ -88,4 +90,15 @@ impl SharedStore {
         let names: BTreeSet<_> = self.0.parts().await?;
         Ok(names.iter().filter(is_run).map(|name| self.0.part(name)).collect())
     }
+}
+
+/// A user has another number in a rootless container, but is the same user to the store.
+fn outside_container(user: u32) -> u32 {
+    let map = std::fs::read_to_string("/proc/self/uid_map").unwrap_or_default();
+    let translate = |line: &str| {
+        let numbers = Option::<Vec<u32>>::from_iter(line.split_whitespace().map(|it| it.parse().ok()))?;
+        let [inside, outside, count] = numbers.try_into().ok()?;
+        user.checked_sub(inside).filter(|&offset| offset < count)?.checked_add(outside)
+    };
+    map.lines().find_map(translate).unwrap_or(user)
 }

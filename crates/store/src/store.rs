@@ -193,13 +193,14 @@ impl Store {
 
     /// The latest time that a commit record in this folder is named for, even one that is damaged.
     pub fn last_recorded(folder: &std::path::Path) -> io::Result<Time> {
-        Ok(Self::records_in(folder)?.last().map_or(Time::ZERO, |checkpoint| checkpoint.time))
+        Ok(Self::recorded_times(folder)?.pop_last().unwrap_or_default())
     }
 
-    /// All the checkpoints that its commit records are named for.
-    pub fn records_in(folder: &std::path::Path) -> io::Result<BTreeSet<CheckpointId>> {
+    /// All the times that its commit records are named for.
+    pub fn recorded_times(folder: &std::path::Path) -> io::Result<BTreeSet<Time>> {
         let names = entries_of(&folder.join(name::COMMITS))?.into_iter().map(|entry| entry.file_name());
-        Ok(names.filter_map(|file| name::to_checkpoint(&Path::from(file.to_str()?))).collect())
+        let recorded = names.filter_map(|file| name::to_checkpoint(&Path::from(file.to_str()?)));
+        Ok(recorded.map(|checkpoint| checkpoint.time).collect())
     }
 
     /// Moves the files of one folder into another on the same disk. Two hosts may race to do so.
@@ -288,21 +289,20 @@ impl Store {
         }
     }
 
-    /// Notes in a shared folder that the run records commits in it under this hosts file. A folder that takes its place, as
-    /// when it is not mounted, has the same path but no such note.
-    pub fn note_hosts_file(&self, id: u64) -> io::Result<()> {
-        self.note_of_hosts_file(id)
-            .filter(|note| !note.is_dir())
-            .map_or(Ok(()), |note| make_folder_with(&note, &[]))
+    /// Notes in a shared folder that a machine uses it under a hosts file. A folder that takes its place, as when it is not
+    /// mounted, has the same path but no other machine's note.
+    pub fn note_machine(&self, hosts_file: u64, machine: u32) -> io::Result<()> {
+        let note = self.notes_of(hosts_file).map(|notes| notes.join(machine.to_string()));
+        note.filter(|note| !note.is_dir()).map_or(Ok(()), |note| make_folder_with(&note, &[]))
     }
 
-    /// Whether that has been noted here. A bucket is known by its name alone.
-    pub fn has_had_hosts_file(&self, id: u64) -> bool {
-        self.note_of_hosts_file(id).is_none_or(|note| note.is_dir())
+    /// How many machines have noted that. A bucket is the same for all.
+    pub fn machines_under(&self, hosts_file: u64) -> usize {
+        self.notes_of(hosts_file).map_or(usize::MAX, |notes| entries_of(&notes).map_or(0, |all| all.len()))
     }
 
-    fn note_of_hosts_file(&self, id: u64) -> Option<PathBuf> {
-        Some(self.folder.as_ref()?.join(name::HOSTS_FILES).join(id.to_string()))
+    fn notes_of(&self, hosts_file: u64) -> Option<PathBuf> {
+        Some(self.folder.as_ref()?.join(name::HOSTS_FILES).join(hosts_file.to_string()))
     }
 
     /// Notes that this disk's host has worked in the run, and returns once that is synced.

@@ -62,6 +62,16 @@ impl HostsFiles {
         self.hosts_files.iter().chain(&self.earlier)
     }
 
+    /// Whether the folder has been one of several hosts'.
+    pub fn had_peers(&self) -> bool {
+        self.all().any(|(file, _)| file.machines.len() > 1)
+    }
+
+    /// Whether the other folder has had peers, and only under hosts files that this one has had too.
+    pub fn knows_all_of(&self, other: &Self) -> bool {
+        other.had_peers() && other.all().all(|(file, _)| self.all().any(|(own, _)| own.id == file.id))
+    }
+
     /// Notes that this folder is a copy, and perhaps that the run has gone on since it was made. Returns whether that is news.
     pub fn note_copied(&mut self, is_outdated: bool) -> bool {
         let all = BTreeSet::from_iter(self.all().map(|(file, _)| file.id));
@@ -127,14 +137,14 @@ impl HostsFiles {
     /// Adds what the folder remembers to the settings of a host that starts under `current`. `host` is the one that the
     /// folder was for, if its records have been seen. `announced` is the last commit in any launcher's record that the host
     /// knows. `found` names the launcher's folder on this disk, if that has a record. It may be a former launcher's.
-    /// `has_store_had` says whether the shared store is the very one that a hosts file had, and not only at the same path.
+    /// `store_users` counts the machines of a hosts file that have used the store. A bare mount point has had only one.
     pub fn tell(
         &self,
         config: &mut Config,
         current: &HostsFile,
         host: Option<HostId>,
         (announced, found): (Time, Option<u64>),
-        has_store_had: impl Fn(u64) -> bool,
+        store_users: impl Fn(&HostsFile) -> usize,
     ) {
         let mut all = config.former_hosts.to_vec();
         config.agreed.merge(&self.agreed);
@@ -159,7 +169,9 @@ impl HostsFiles {
                     had_other_launcher,
                     launchers_folder: file.launchers_folder,
                     is_in_record: file.had_launcher && (is_found || is_same_folder && announced > Time::ZERO),
-                    is_covered: file.store.is_some() && file.store == current.store && has_store_had(file.id)
+                    is_covered: file.store.is_some()
+                        && file.store == current.store
+                        && store_users(file) >= BTreeSet::from_iter(&file.machines).len().min(2)
                         || file.site_etcd.is_some() && file.site_etcd == current.site_etcd,
                     is_recent: false,
                 });

@@ -241,7 +241,7 @@ impl World {
         let current = self.hosts_file();
         let Machine { process, disk, .. } = &mut self.machines[me.index()];
         for (&host, folder) in disk.other_folders.iter().chain([(&me, &disk.memory)]) {
-            folder.tell(&mut config, &current, Some(host), (announced, None), |_| true);
+            folder.tell(&mut config, &current, Some(host), (announced, None), |_| usize::MAX);
         }
         if !disk.memory.contains(current.id) {
             disk.memory.add(current.clone());

@@ -153,6 +153,17 @@ fn nor_do_copies_that_were_made_while_the_run_went_on() {
 }
 
 #[test]
+fn nor_do_copies_that_were_made_just_before_an_epoch_ended() {
+    assert_old_copies_are_no_witnesses(|site| {
+        site.skip_lines();
+        signal(&site.pid(0), Signal::STOP);
+        gather_on_the_last_machine(site, 4);
+        site.await_line("started", |_| true);
+        signal(&site.pid(0), Signal::CONT);
+    });
+}
+
+#[test]
 fn nor_do_copies_that_a_run_on_that_machine_has_once_taken_over() {
     assert_old_copies_are_no_witnesses(|site| {
         site.cut_power();
@@ -208,6 +219,23 @@ fn a_store_that_is_not_mounted_does_not_stand_in_for_the_former_machines_until_i
         shell(&format!("rm -r {store:?}; mv {away:?} {store:?}"));
         run_on_one_machine(site, 3);
     });
+}
+
+#[test]
+fn a_mounted_store_stands_in_for_machines_that_recorded_nothing_in_it() {
+    let mut site = Site::new(Wiring::loopback(4));
+    site.flags = format!("--store {} --run-name day1", site.path("store").display());
+    site.start_all();
+    site.wait_until("the last host has a record", |site| whole(records_in(&site.disk(3))).pop());
+    site.cut_power();
+    site.list_racks(&["a", "a", "b", "b"]);
+    let interval = std::mem::replace(&mut site.checkpoint_every, "1h");
+    let etcd = |site: &Site| json_in(&site.disk(3).join("hosts/3/etcd.json")).unwrap()["agreed"].clone();
+    let former = etcd(&site);
+    (0..4).for_each(|host| site.start(host));
+    site.wait_until("they agree on an etcd", |site| (etcd(site) != former).then_some(()));
+    site.checkpoint_every = interval;
+    go_on(&mut site, |site| run_on_one_machine(site, 3));
 }
 
 #[test]

@@ -103,6 +103,10 @@ fn builds_are_told_apart_though_the_dynamic_loader_starts_them() {
     };
     call(env!("CARGO_BIN_EXE_warpsim").as_ref()).ends_with(0, "");
     call(&desk.another_build()).ends_with(2, "another build");
+    desk.shell("mkdir 'odd\nname'; cp rebuilt 'odd\nname'");
+    call(&desk.path("odd\nname/rebuilt")).ends_with(2, "another build");
+    desk.shell(&format!("rm -r out; cp '{}' 'odd\nname/rebuilt'", env!("CARGO_BIN_EXE_warpsim")));
+    call(&desk.path("odd\nname/rebuilt")).ends_with(0, "");
     desk.run("--sequential --out out");
 }
 

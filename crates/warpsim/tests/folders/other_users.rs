@@ -420,6 +420,21 @@ fn and_the_notices_of_its_launched_hosts_name_it() {
 }
 
 #[test]
+fn a_user_who_has_another_number_in_a_container_resumes_from_their_own_part_of_a_store() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    let flags = "--workers 1 --store store --run-name one";
+    desk.run(&format!("{flags} --out first --until 10us"));
+    let mut contained = Command::new("unshare");
+    contained.args(["--map-user=7", "--map-group=7", env!("CARGO_BIN_EXE_warpsim")]);
+    let run =
+        desk.spawn(contained, &format!("run design.toml {flags} --json --out second --until 20us")).finish();
+    assert_eq!(run.ends_with(0, "").times("resumed"), [10]);
+}
+
+#[test]
 fn colleagues_share_a_store_that_all_of_them_may_write_in() {
     if !has_root() {
         return;
@@ -437,6 +452,7 @@ fn colleagues_share_a_store_that_all_of_them_may_write_in() {
     // Neither can move the other's part, and each can read it.
     desk.shell(&format!("find store -mindepth 3 -maxdepth 3 -uid {} > part", STRANGER - 1));
     let part = desk.path(desk.read("part").trim());
+    desk.shell(&format!(r#"[ -z "$(find store/* -perm -o+w)" ] && rm -r scratch/{}/hosts"#, STRANGER - 1));
     for level in part.ancestors().take(3) {
         assert!(as_stranger(|| fs::rename(level, level.with_file_name("elsewhere"))).is_err(), "{level:?}");
     }
