@@ -345,3 +345,5 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Two tests lost a host for good before etcd had replaced a member](bugs/test-strikes-before-etcd-is-whole.md)
 - [A run without a launcher gave up its last checkpoint at the first failure](bugs/full-disk-after-a-signal.md)
 - [Two hosts that are both mostly paused commit only once in minutes](bugs/two-hosts-that-are-mostly-paused.md)
+- [An Ethernet fabric whose round trip passed 213 days made the program panic](bugs/round-trip-overflows.md)
+- [Forged frames can make a worker panic at a checkpoint (open)](bugs/forged-frames-stop-a-worker.md)

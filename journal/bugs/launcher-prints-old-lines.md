@@ -24,3 +24,5 @@ Lines are now dropped for 5 s at most after each stall: `but_not_for_good_on_a_l
 
 **Still open.** A link that stalls before its first line looks like a slow login, and has no usual lag yet: `a_link_that_stalls_before_its_first_line_brings_no_late_commits` is expected to fail.
 To drop lines after every slow login would cost sound runs their `resumed` line. Shorter stalls, and the other [narrow windows](../../docs/recovery.md#late-lines), are left too.
+
+A link that stalled for over 2 s again and again never counted as caught up, as an independent tester found. Only a stall of over 5 s now begins the wait afresh: `nor_on_one_that_stalls_again_and_again`.

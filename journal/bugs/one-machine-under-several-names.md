@@ -12,7 +12,8 @@ and not all need find the same addresses. A file of loopback addresses alone is 
 **Cost.** One look-up for each machine, at the start. It can't see a machine that is listed by two different addresses, or names that the launcher can't look up.
 
 **Two bugs that this fix caused.** Found by an independent tester. With the first of two name servers down, the look-ups took 5 s for each machine, in silence. They are now made together once they are slow, with a notice:
-`names_that_are_slow_to_look_up_are_looked_up_together`. And a run could not resume once a dead machine's address had gone to another that was listed. A hosts file that is older than the folder's `job.json` is now not checked:
+`names_that_are_slow_to_look_up_are_looked_up_together`. And a run could not resume once a dead machine's address had gone to another that was listed. Once the folder has a `job.json`, names are not looked up for this. (At first that held only for an older hosts file, which another tester showed to be too little.)
+Test:
 `a_run_that_has_begun_resumes_though_two_of_its_names_now_stand_for_one_address`. So neither is an old file that is first given to a run which has begun.
 
 **What that missed.** Found by an independent tester. Where only the machines could look the names up, and not the launcher, nothing was refused, and two lost disks took a committed checkpoint with them.

@@ -16,6 +16,7 @@ mod distribution;
 mod epoch_task;
 #[cfg_attr(not(feature = "etcd"), path = "without_etcd.rs")]
 mod etcd;
+mod first_launch;
 mod folder;
 mod hangs;
 mod host;
@@ -49,6 +50,7 @@ pub use build::{build_hash, saved_name};
 pub use completion::Completion;
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};
 pub use etcd::require_program as require_etcd;
+pub use first_launch::{admit_start, note_first_launch};
 pub use folder::{Folder, lock};
 pub use host::{Host, StopHandle};
 pub use memory::{last_recorded, may_lack_a_commit};
@@ -60,9 +62,7 @@ pub use publication::{
 };
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use receipts::{JOB, RECEIPTS, is_written, require_outputs, withdraw_output};
-pub use removal::{
-    LOCK, admit_start, note_first_launch, note_removal, note_unmarked_removal, refuse_removed_run,
-};
+pub use removal::{LOCK, note_removal, note_unmarked_removal, refuse_removed_run};
 pub use seal::Seal;
 pub use settings::{Place, Settings};
 pub use shared_store::existing_store;

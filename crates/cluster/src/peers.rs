@@ -118,10 +118,7 @@ fn wait_for_name(
             Ok(network) => return Ok(network),
             Err(error) => format!("{problem}: {error}"),
         };
-        // The standard library passes on only the words for `EAI_AGAIN`. These are glibc's and musl's.
-        let may_pass =
-            ["Temporary failure in name resolution", "Try again"].iter().any(|it| why.ends_with(it));
-        if !(has_run && may_pass) {
+        if !(has_run && warpsim_transport::may_pass(&why)) {
             return Err(Error::BadInput(why));
         } else if began.elapsed() > timeouts::GIVE_UP {
             return Err(Error::Other(why));

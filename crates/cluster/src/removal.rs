@@ -4,14 +4,13 @@
 //! start afresh. So the folder is marked before anything is committed or published in it again, and a command that would
 //! answer there with a later time than it was asked for is refused.
 
-use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use warpsim_model::Time;
-use warpsim_store::{Store, entries_of, held, is_absent, own, unless_absent};
+use warpsim_store::{Store, entries_of, held, is_absent, own};
 
-use crate::{Error, FINAL_FILES, Folder, write_atomically};
+use crate::{Error, FINAL_FILES, write_atomically};
 
 /// The file that is locked, in a run's folder and in a host's.
 pub const LOCK: &str = ".lock";
@@ -21,8 +20,6 @@ pub(crate) const INODE: &str = "inode";
 
 /// It is among the hosts' folders, so that it goes when their commits do.
 const MARK: &str = "remade";
-/// In a launcher's folder: the `--until` of a launch that began with no commit.
-const FIRST_UNTIL: &str = "first-until";
 
 /// Marks the run's folder, which is made if need be.
 pub fn note_removal(out: &Path) -> io::Result<()> {
@@ -50,33 +47,6 @@ pub fn note_unmarked_removal(out: &Path, job: &str, launchers_secret: PathBuf) -
             && Store::last_recorded(&store).is_ok_and(|last| last > Time::ZERO)
     };
     if hosts.chain([launchers_secret]).any(is_remade) { note_removal(out) } else { Ok(()) }
-}
-
-/// Notes that a launch begins with no commit. The folder may have been removed on this machine alone, and a host here would
-/// then record the others' later commit in it, even if the launcher is killed.
-pub fn note_first_launch(out: &Path, until: Time) -> io::Result<()> {
-    write_atomically(&Folder::of_launcher(out), FIRST_UNTIL, until.0.to_string().as_bytes())
-}
-
-/// [Refuses](refuse_removed_run) likewise, for a start that has read the folder's `floor`. It first marks the folder if that
-/// is later than its [first launch](note_first_launch) was to go.
-pub fn admit_start(out: &Path, until: Option<Time>, floor: Time) -> Result<(), Error> {
-    let note = Folder::of_launcher(out).join(FIRST_UNTIL);
-    if let Some(first) = own::read_to_string(&note).ok().and_then(|text| text.parse().ok()).map(Time) {
-        let settle = || {
-            if floor > first {
-                note_removal(out)?;
-            }
-            // From here on, the run may pass that time by itself.
-            if floor > Time::ZERO || until != Some(first) {
-                unless_absent(fs::remove_file(&note))?;
-                File::open(Folder::of_launcher(out))?.sync_all()?;
-            }
-            io::Result::Ok(())
-        };
-        settle().map_err(|error| Error::Other(format!("can't write in {}: {error}", out.display())))?;
-    }
-    refuse_removed_run(out, until, floor)
 }
 
 /// Refuses an `until` that is before a marked folder's last commit, which is at `floor`, or before its verdict.

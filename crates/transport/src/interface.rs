@@ -42,8 +42,8 @@ impl Interface {
         let others = hosts.0.iter().filter(|host| own.is_loopback() && host.name != *name);
         let is_meant_as_loopback = name.as_str() == "localhost" || name.as_str().parse::<IpAddr>().is_ok();
         let mut failure = None;
-        let mut addresses =
-            others.filter_map(|host| resolve(&host.name).map_err(|it| failure = Some(it)).ok());
+        let mut note = |error: io::Error| failure = may_pass(&error).then_some(error).or(failure.take());
+        let mut addresses = others.filter_map(|host| resolve(&host.name).map_err(&mut note).ok());
         let Some(remote) = addresses.find(|address| !address.is_loopback()) else {
             // A peer that can't be looked up yet may be on another machine, which could never reach this address.
             return failure.filter(|_| !is_meant_as_loopback).map_or(
@@ -67,6 +67,14 @@ impl Interface {
     }
 }
 
+/// Whether a look-up has failed only because the name server did not answer.
+pub fn may_pass(failure: &impl ToString) -> bool {
+    // The standard library passes on only the words for `EAI_AGAIN`. These are glibc's and musl's.
+    ["Temporary failure in name resolution", "Try again"]
+        .iter()
+        .any(|words| failure.to_string().ends_with(words))
+}
+
 /// Asks the routing table. Connecting a UDP socket sends nothing.
 fn source_address_towards(remote: IpAddr) -> io::Result<IpAddr> {
     let socket = UdpSocket::bind(if remote.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
@@ -80,8 +88,10 @@ mod tests {
 
     /// The first host's interface, on a machine that knows itself as `debian` and has the address 10.0.0.1.
     fn interface(hosts: &str) -> io::Result<(String, bool)> {
-        let resolve =
-            |name: &HostName| name.as_str().replace("debian", "127.0.1.1").parse().map_err(io::Error::other);
+        let resolve = |name: &HostName| match name.as_str() {
+            "unknown" => Err(io::Error::other("Temporary failure in name resolution")),
+            name => name.replace("debian", "127.0.1.1").parse().map_err(io::Error::other),
+        };
         let found =
             Interface::choose(&hosts.parse().unwrap(), HostId(0), resolve, |_| Ok([10, 0, 0, 1].into()))?;
         Ok((found.address.to_string(), found.warning.is_some()))
@@ -102,6 +112,11 @@ mod tests {
     #[test]
     fn such_a_name_is_not_settled_while_no_peer_can_be_looked_up() {
         assert!(interface("debian\nunknown").is_err());
+    }
+
+    #[test]
+    fn but_it_is_if_their_names_are_gone() {
+        assert_eq!(interface("debian\ngone").unwrap(), ("127.0.1.1".into(), false));
     }
 
     #[test]

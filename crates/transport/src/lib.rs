@@ -34,7 +34,7 @@ pub use dial::DialError;
 pub use gate::PassKey;
 pub use handshake::{Channel, Identity, Mismatch};
 pub use hosts::{ALIAS_ADVICE, Host, HostName, Hosts};
-pub use interface::Interface;
+pub use interface::{Interface, may_pass};
 pub use link::Link;
 pub use listen::{BindError, Port};
 pub use mesh::{FrameSender, LinkFailure, Mesh, PendingLinks};

@@ -100,9 +100,8 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
 pub(crate) fn read_hosts(file: &Path, out: &Path) -> Result<Hosts, Failure> {
     let text = warpsim_runtime::read_input("hosts", || crate::scenario::read_text(file));
     let hosts = text.map_err(|error| error.to_string()).and_then(|text| text.parse::<Hosts>());
-    // A file is not checked again once the run has begun with it: a dead machine's address may have gone to another since.
-    let written = |file: &Path| std::fs::metadata(file).and_then(|it| it.modified()).ok();
-    let is_checked = written(file).is_some_and(|at| Some(at) < written(&out.join("job.json")));
+    // Once the run has begun, a dead machine's address may have gone to another. Hosts that run still find each other.
+    let is_checked = out.join("job.json").exists();
     let hosts = hosts.and_then(|hosts| {
         if !is_checked {
             let what = "the names of the hosts to be looked up".into();
@@ -132,12 +131,13 @@ pub(crate) fn supervise(
     let (settings, claim) = (claim.localise(settings), &claim.with_tenancy(folder.tenancy()));
     let (mut preemption, mut led_last_commit) = (Preemption::new(signals), false);
     let (me, has_peers) = (place.me, place.cluster.as_ref().is_some_and(|(hosts, _)| hosts.0.len() > 1));
-    let mut pause = FIRST_PAUSE;
+    let (mut pause, mut last_line) = (FIRST_PAUSE, Time::ZERO);
     let outcome = loop {
         let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
             let may_have_more = event.is_some();
             if let Some(StatusEvent { status, source }) = event
                 && !preemption.withholds(&status)
+                && is_onward(&status, &mut last_line)
             {
                 match status {
                     Status::Announcement(Announcement::Commit(_)) => {
@@ -197,6 +197,18 @@ pub(crate) fn supervise(
     }
     partial::withdraw_if_over(&settings.out);
     Ok(ending)
+}
+
+/// Whether a status names no earlier time than the last that did. A host that has been started again knows only what is
+/// on its disk, which may have been lost meanwhile.
+fn is_onward(status: &Status, last_line: &mut Time) -> bool {
+    let time = match status {
+        Status::Announcement(Announcement::Commit(commit)) => commit.time(),
+        Status::Announcement(Announcement::Resumed(time)) => *time,
+        _ => return true,
+    };
+    *last_line = time.max(*last_line);
+    time == *last_line
 }
 
 /// A host that fails while its run stops for a signal is started again, as it would be by a launcher. Waits for that, and

@@ -89,7 +89,11 @@ impl Search<'_> {
 
     fn join(&self, a: Cost, b: Cost) -> Cost {
         let overlap = if self.cuts_through { a.on_wires.min(b.on_wires) } else { Time::ZERO };
-        Cost { total: a.total + b.total - overlap, on_wires: a.on_wires + b.on_wires - overlap }
+        // A round trip that is too long is refused later.
+        Cost {
+            total: a.total.saturating_add(b.total) - overlap,
+            on_wires: a.on_wires.saturating_add(b.on_wires) - overlap,
+        }
     }
 
     /// The longest of the shortest paths to an endpoint at a router, and the router where that begins.

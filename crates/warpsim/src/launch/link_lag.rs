@@ -14,7 +14,7 @@ pub(super) struct LinkLag {
     hosts_clock: Duration,
     last_look: Instant,
     lag: Duration,
-    /// While it has not caught up: when the last stall ended, and when the lag was last that long.
+    /// While it has not caught up: when the first stall ended, or the last that was longer than [`SETTLED`], and when the lag was last that long.
     stall: Option<(Instant, Instant)>,
 }
 
@@ -28,7 +28,7 @@ impl LinkLag {
         let here = now - std::mem::replace(&mut self.last_look, now);
         self.lag = (self.lag + here).saturating_sub(at_host);
         if self.lag > STALLED {
-            let ended = self.stall.filter(|_| here <= at_host + STALLED).map_or(now, |(ended, _)| ended);
+            let ended = self.stall.filter(|_| here <= at_host + SETTLED).map_or(now, |(ended, _)| ended);
             self.stall = Some((ended, now));
         }
         self.stall.take_if(|(_, last_long)| self.lag <= JITTER || now - *last_long > STALLED);
@@ -71,6 +71,14 @@ mod tests {
             let messages = Vec::from_iter([(0, 3)].into_iter().chain(busy));
             assert!(old(&messages).iter().all(|&sent| sent < 10));
         }
+    }
+
+    #[test]
+    fn nor_on_one_that_stalls_again_and_again() {
+        let messages =
+            Vec::from_iter([(0, 0)].into_iter().chain((1..60).map(|sent| (sent, (sent / 4 + 1) * 4))));
+        let old = old(&messages);
+        assert!((40..60).any(|sent| !old.contains(&sent)), "{old:?}");
     }
 
     #[test]

@@ -204,14 +204,13 @@ fn a_machine_that_is_listed_under_two_names_is_refused() {
     assert!(site.stderr().contains("192.0.513"), "{}", site.stderr());
 }
 
-/// A dead machine's address may have gone to another. Here the file is changed instead, and keeps its date.
+/// A dead machine's address may have gone to another. Here the file is changed instead.
 #[test]
 fn a_run_that_has_begun_resumes_though_two_of_its_names_now_stand_for_one_address() {
     let mut site = Site::under_way(Wiring::loopback(3));
     site.cut_power();
     let lines = format!("198.51.100.1\n{}\n198.51.25601:9000\n", site.wiring.address(1));
     std::fs::write(site.path("hosts"), lines).unwrap();
-    std::fs::File::open(site.path("hosts")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     site.start(1);
     site.wait_until("it gets as far as listening", |site| {
         assert!(!site.stderr().contains("198.51.25601"), "it is refused");

@@ -286,6 +286,37 @@ fn a_run_that_is_stopping_for_a_signal_waits_for_room_for_its_last_checkpoint() 
 }
 
 #[test]
+fn and_prints_no_earlier_commit_if_its_records_are_lost_meanwhile() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(1));
+    let disk = SmallDisk::at(site.disk(0));
+    site.flags = "--until 200us".into();
+    site.run(&["--workers", "2"]);
+    assert_eq!(site.await_exit(0), Some(0));
+    (site.checkpoint_every, site.flags) = ("1h", String::new());
+    site.skip_lines();
+    site.run(&["--workers", "2"]);
+    site.await_line("resumed", |_| true);
+    shell(&format!("cat /dev/zero >> {:?} || true", disk.0.join("ballast")));
+    signal(&site.pid(0), Signal::TERM);
+    site.wait_until("it is to try again", |site| {
+        shell(&format!("cat /dev/zero >> {:?} || true", disk.0.join("ballast")));
+        site.stderr().contains("will be tried again").then_some(())
+    });
+    signal(&site.pid(0), Signal::STOP);
+    records_in(&site.disk(0)).iter().for_each(|record| drop(fs::remove_file(record)));
+    fs::remove_file(disk.0.join("ballast")).unwrap();
+    let earlier = site.lines().len();
+    signal(&site.pid(0), Signal::CONT);
+    assert_eq!(site.await_exit(0), Some(1));
+    for (_, line) in site.lines().split_off(earlier).iter().filter(|(_, line)| line["type"] == "commit") {
+        assert!(line["time_ps"].as_u64() >= Some(200_000_000), "{line}");
+    }
+}
+
+#[test]
 fn a_cluster_goes_on_without_a_host_whose_disk_is_full() {
     if !has_root() {
         return;

@@ -650,9 +650,9 @@ fn nor_after_a_launch_that_was_killed_before_it_heard_of_that_commit() {
     site.wait_until("the first host records it", |site| whole(records_in(&site.disk(0))).pop());
     kill_launch(&mut site);
     fs::remove_file(site.path("mute")).unwrap();
-    assert_ne!(
+    assert_eq!(
         status_from_first_host(&mut site, "50us"),
-        Some(0),
+        Some(2),
         "it answered with the removed run's commit"
     );
 }
