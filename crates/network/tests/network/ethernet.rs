@@ -309,7 +309,12 @@ fn a_trace_starts_a_flow_when_another_is_acknowledged_and_its_ids_are_recorded()
 #[test]
 fn a_round_trip_that_is_longer_than_virtual_time_is_refused() {
     let line = "topology = { kind = 'mesh', dimensions = [3000], endpoints_per_router = 1 }";
-    let mut study = one_flow(&Study::whole(UET).with(line).with("links.latency = '3600s'"), 1);
+    let mut study = one_flow(
+        &Study::whole(UET)
+            .with(line)
+            .with("links.latency = { endpoint = '1ns', local = '3600s', global = '3600s' }"),
+        1,
+    );
     assert_eq!(study.build().err().map(|invalid| invalid.key).as_deref(), Some("transport.base_rtt"));
 }
 
