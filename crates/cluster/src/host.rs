@@ -141,7 +141,7 @@ impl Host {
         let Self { settings, place, simulation, .. } = &self;
         let (me, job) = (place.me, saved_name(&settings.job));
         let hosts = place.cluster.as_ref().map(|(hosts, _)| hosts);
-        mark_outdated_copies(&settings.out, &job, me, hosts.is_none_or(|hosts| hosts.0.len() == 1));
+        mark_outdated_copies(&settings.out, &job, me);
         let disk = folder.store(&settings.out, &job, me, hosts, |copy| note_copied(copy, &job, false))?;
         let all_runs = settings.store.as_ref().map(|url| open_store(url, &settings.job)).transpose()?;
         let notify =

@@ -32,7 +32,7 @@ pub(crate) struct Memory {
 struct Contents {
     /// The name under which the run keeps its checkpoints.
     job: String,
-    /// The folder's last record before a sequential run or a lone host went on in it. Later ones say nothing of other machines.
+    /// The folder's last record before it was used under another hosts file than its etcd's, or sequentially. Later ones say nothing of other machines.
     alone_from: Option<Time>,
     #[serde(flatten)]
     past: HostsFiles,
@@ -128,14 +128,8 @@ pub(crate) fn note_copied(folder: &Path, job: &str, is_outdated: bool) {
 
 /// Marks the copies of hosts' folders on this disk that lack two of the records which a folder that is no copy has made with
 /// their hosts. A host does this before it takes any folder over, which mixes their records.
-pub(crate) fn mark_outdated_copies(out: &Path, job: &str, me: HostId, is_alone: bool) {
+pub(crate) fn mark_outdated_copies(out: &Path, job: &str, me: HostId) {
     let times = |folder: &Path| Store::recorded_times(&folder.join(job)).unwrap_or_default();
-    let mine = Folder::of(out, me);
-    let mut own = Contents::read(&mine, job, drop);
-    if is_alone != own.alone_from.is_some() && own.past.had_peers() {
-        own.alone_from = is_alone.then(|| times(&mine).pop_last().unwrap_or_default());
-        _ = own.write(&mine);
-    }
     let (copies, originals): (Vec<_>, Vec<_>) =
         Folder::all(out).into_iter().flatten().partition(|(_, folder)| is_copy(folder));
     if copies.is_empty() {
@@ -148,7 +142,7 @@ pub(crate) fn mark_outdated_copies(out: &Path, job: &str, me: HostId, is_alone: 
     }));
     for (host, copy) in copies.iter().filter(|(_, copy)| own::require(copy, 1).is_ok()) {
         let (past, last) = (Contents::read(copy, job, drop).past, times(copy).pop_last());
-        if originals.iter().any(|(original, settled)| *settled > last && past.knows_all_of(original)) {
+        if originals.iter().any(|(original, settled)| *settled > last && past.has_had_hosts_of(original)) {
             // Where hosts share a restored folder, one may have begun to use this copy meanwhile.
             let idle = (*host != me).then(|| Lock::try_take(&copy.join(LOCK), true));
             if matches!(idle, None | Some(Ok(Some(_)))) && is_copy(copy) {
@@ -169,7 +163,7 @@ pub fn may_lack_a_commit(settings: &Settings, simulation: &dyn Simulation) -> Re
     };
     let mut config = settings.config(&place, simulation, EtcdMode::None);
     let job = saved_name(&settings.job);
-    mark_outdated_copies(&settings.out, &job, place.me, true);
+    mark_outdated_copies(&settings.out, &job, place.me);
     Memory::recall(settings, &place, &job, None, &mut config, drop)?;
     Ok(config.may_lack_a_commit())
 }
@@ -221,6 +215,10 @@ impl Memory {
         let (folder, id) = (Folder::of(out, place.me), current.id);
         // Without the note, a later hosts file only has to wait for this one's machines.
         _ = shared.map(|store| store.note_machine(id, config.locations[place.me.index()].machine.0));
+        if own.alone_from.is_none() && own.past.had_peers() && own.past.etcd(id).is_none() {
+            own.alone_from = Some(last_recorded(&folder, job)?);
+            _ = own.write(&folder);
+        }
         if is_first_start {
             own.past.add(current.clone());
         }
@@ -242,6 +240,7 @@ impl Memory {
     pub fn remember(&self, etcd: &EtcdCluster) -> io::Result<()> {
         let mut contents = self.contents.lock().unwrap_or_else(PoisonError::into_inner);
         contents.past.remember(self.id, etcd);
+        contents.alone_from = None;
         contents.write(&self.folder)
     }
 }

@@ -8,12 +8,13 @@
 //! may still be renamed by mistake, so each file also ends with a hash of the scenario and the build.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use rustix::process::geteuid;
 
 use crate::error::explain;
-use crate::folder::make_folder_with;
+use crate::folder::{entries_of, make_folder_with};
 use crate::{Error, Store, name, own};
 
 /// How many hexadecimal digits name a run's part.
@@ -53,9 +54,7 @@ impl SharedStore {
     ) -> Result<Self, Error> {
         let trailer = blake3::hash(format!("{job}/{build}").as_bytes()).as_bytes()[..TRAILER].to_vec();
         let store = match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => {
-                open_folder(&Path::new(path).join(format!("{job}-{}", outside_container(user))).join(build))
-            }
+            ("file", path) => open_folder(&folder_of_user(Path::new(path), job, user).join(build)),
             #[cfg(not(feature = "s3"))]
             ("s3", _) => {
                 Err(Error::Other(url.into(), "this program was built without warpsim's `s3` feature".into()))
@@ -90,6 +89,18 @@ impl SharedStore {
         let names: BTreeSet<_> = self.0.parts().await?;
         Ok(names.iter().filter(is_run).map(|name| self.0.part(name)).collect())
     }
+}
+
+/// A user's folder for a job. One that they own is theirs whatever its number, which containers within containers hide.
+fn folder_of_user(store: &Path, job: &str, user: u32) -> PathBuf {
+    let (prefix, named) = (format!("{job}-"), store.join(format!("{job}-{}", outside_container(user))));
+    let is_theirs = |folder: &PathBuf| folder.symlink_metadata().is_ok_and(|found| found.uid() == user);
+    if is_theirs(&named) {
+        return named;
+    }
+    let entries = entries_of(store).unwrap_or_default().into_iter();
+    let of_job = entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()));
+    of_job.map(|entry| entry.path()).filter(is_theirs).min().unwrap_or(named)
 }
 
 /// A user has another number in a rootless container, but is the same user to the store.

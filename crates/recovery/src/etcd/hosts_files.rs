@@ -67,9 +67,9 @@ impl HostsFiles {
         self.all().any(|(file, _)| file.machines.len() > 1)
     }
 
-    /// Whether the other folder has had peers, and only under hosts files that this one has had too.
-    pub fn knows_all_of(&self, other: &Self) -> bool {
-        other.had_peers() && other.all().all(|(file, _)| self.all().any(|(own, _)| own.id == file.id))
+    /// Whether this folder has had peers under the hosts file of the other's last etcd.
+    pub fn has_had_hosts_of(&self, other: &Self) -> bool {
+        self.all().any(|(file, _)| file.id == other.etcd_hosts_file && file.machines.len() > 1)
     }
 
     /// Notes that this folder is a copy, and perhaps that the run has gone on since it was made. Returns whether that is news.

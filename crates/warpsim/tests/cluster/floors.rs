@@ -164,6 +164,25 @@ fn nor_do_copies_that_were_made_just_before_an_epoch_ended() {
 }
 
 #[test]
+fn nor_do_they_once_that_machine_has_been_started_with_a_wrong_hosts_file() {
+    assert_old_copies_are_no_witnesses(|site| {
+        site.cut_power();
+        site.list_racks(&["a", "a", "b", "b"]);
+        let said = site.stderr().len();
+        site.start(3);
+        site.wait_until("it waits", |site| site.stderr()[said..].contains(" of 4 ").then_some(()));
+        site.cut_power();
+        site.list_hosts(4);
+        site.start_all();
+        site.wait_until("all print a commit", |site| {
+            let last = |host| site.lines_by(host).into_iter().rfind(|line| line["type"] == "commit");
+            (0..4).all(|host| last(host).is_some_and(|it| it["time_ps"] == site.committed())).then_some(())
+        });
+        gather_on_the_last_machine(site, 4);
+    });
+}
+
+#[test]
 fn nor_do_copies_that_a_run_on_that_machine_has_once_taken_over() {
     assert_old_copies_are_no_witnesses(|site| {
         site.cut_power();
@@ -189,6 +208,10 @@ fn fresh_copies_still_do_though_their_machine_has_recorded_more_by_itself() {
         assert_eq!((site.await_exit(0), site.committed()), (Some(0), until));
     }
     site.flags.clear();
+    site.start(0);
+    site.wait_until("it waits", |site| {
+        site.stderr().contains("waiting for more hosts: 1 of 4").then_some(())
+    });
     go_on(&mut site, |site| run_on_one_machine(site, 0));
 }
 

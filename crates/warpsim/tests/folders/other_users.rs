@@ -432,6 +432,12 @@ fn a_user_who_has_another_number_in_a_container_resumes_from_their_own_part_of_a
     let run =
         desk.spawn(contained, &format!("run design.toml {flags} --json --out second --until 20us")).finish();
     assert_eq!(run.ends_with(0, "").times("resumed"), [10]);
+    let mut nested = Command::new("unshare");
+    nested.args("--map-user=7 --map-group=7 unshare --map-user=8 --map-group=8".split(' '));
+    nested.arg(env!("CARGO_BIN_EXE_warpsim"));
+    let run =
+        desk.spawn(nested, &format!("run design.toml {flags} --json --out third --until 30us")).finish();
+    assert_eq!(run.ends_with(0, "").times("resumed"), [20]);
 }
 
 #[test]
