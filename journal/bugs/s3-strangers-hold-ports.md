@@ -57,5 +57,5 @@ Where no port is named, one that is paused for 2.6 s let it in, as it did before
 But the kernel lists 4,000 UDP sockets in 0.03 s and 16,000 in 0.26 s, so a stranger with very many could have held up any host's start. Only the first 16,384 are read:
 `a_stranger_with_many_sockets_does_not_make_a_host_read_them_all`. Among more than that a mark could be missed.
 
-**The kernel is now asked for just the sockets that are aimed at the mark's port** (`sock_diag`, in `transport/src/udp_sockets.rs`), however many others there are: `nor_among_tens_of_thousands_of_sockets`.
+**The kernel is now asked for just the sockets that are aimed at the mark's port** (`sock_diag`, in `transport/src/udp_sockets.rs`), however many others there are: `a_paused_copy_is_found_among_tens_of_thousands_of_sockets`.
 Where a kernel lacks or forbids that, the first 16,384 are read as before, and beyond those a copy is found only by dialling.

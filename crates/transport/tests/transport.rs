@@ -1,7 +1,5 @@
 //! Links between hosts in one process, over real sockets.
 
-use std::io::Read;
-use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -120,33 +118,6 @@ async fn nor_beside_a_copy_that_is_paused() {
     let pair = Pair::new();
     let _paused = pair.mesh(1, "a").network.bind().await.unwrap();
     assert!(pair.mesh(1, "a").network.bind().await.is_err(), "both copies listen");
-}
-
-/// The kernel lists sockets by their ports, so some of the paused copies are among the last.
-#[tokio::test]
-async fn nor_among_tens_of_thousands_of_sockets() {
-    // Each process keeps within the usual limit on open files.
-    const HOLD: &str = "import socket, sys
-sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(1000)]
-for place, one in enumerate(sockets):
-    try: one.bind((sys.argv[1], 1024 + 64 * place + int(sys.argv[2])))
-    except OSError: pass
-print(flush=True)
-sys.stdin.read()";
-    let [a, b, ..] = warpsim_transport::random().to_le_bytes();
-    let hold = |number: u32| {
-        let mut holder = Command::new("python3");
-        holder.args(["-c", HOLD, &format!("127.{}.{b}.252", a | 1), &number.to_string()]);
-        holder.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
-    };
-    let mut holders = Vec::from_iter((0..40).map(hold));
-    holders.iter_mut().for_each(|holder| holder.stdout.take().unwrap().read_exact(&mut [0]).unwrap());
-    for _ in 0..20 {
-        let pair = Pair::new();
-        let _paused = pair.mesh(1, "a").network.bind().await.unwrap();
-        assert!(pair.mesh(1, "a").network.bind().await.is_err(), "both copies listen");
-    }
-    holders.into_iter().for_each(|mut holder| _ = holder.wait());
 }
 
 /// The other hosts of a run that is starting wait 5 s for one more.
