@@ -167,7 +167,7 @@ fn nor_do_copies_that_were_made_just_before_an_epoch_ended() {
 fn nor_do_they_once_that_machine_has_been_started_with_a_wrong_hosts_file() {
     assert_old_copies_are_no_witnesses(|site| {
         site.cut_power();
-        site.list_racks(&["a", "a", "b", "b"]);
+        site.list_racks(&["rack=a", "rack=a", "rack=b", "rack=b"]);
         let said = site.stderr().len();
         site.start(3);
         site.wait_until("it waits", |site| site.stderr()[said..].contains(" of 4 ").then_some(()));
@@ -251,7 +251,7 @@ fn a_mounted_store_stands_in_for_machines_that_recorded_nothing_in_it() {
     site.start_all();
     site.wait_until("the last host has a record", |site| whole(records_in(&site.disk(3))).pop());
     site.cut_power();
-    site.list_racks(&["a", "a", "b", "b"]);
+    site.list_racks(&["rack=a", "rack=a", "rack=b", "rack=b"]);
     let interval = std::mem::replace(&mut site.checkpoint_every, "1h");
     let etcd = |site: &Site| json_in(&site.disk(3).join("hosts/3/etcd.json")).unwrap()["agreed"].clone();
     let former = etcd(&site);
