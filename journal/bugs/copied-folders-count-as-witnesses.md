@@ -13,7 +13,8 @@ under a hosts file that the copy has had. What has been recorded sequentially, o
 
 **Fixes that failed.** At first any two later records made a copy outdated, and a copy was known only until a host took it over. An independent tester stalled a sound run by the first, with two sequential commits, and took a commit back by the second.
 Then only records of the copy's own epoch counted, and another tester took commits back by ending that epoch. A third did so by one start with a wrong hosts file
-(`nor_do_they_once_that_machine_has_been_started_with_a_wrong_hosts_file`), and stalled a sound run by one start with no peers. Nobody has attacked the mend of those two.
+(`nor_do_they_once_that_machine_has_been_started_with_a_wrong_hosts_file`), and stalled a sound run by one start with no peers. A fourth found that the mend missed a host which then returned to the same etcd:
+`nor_if_its_host_then_returns_to_the_same_etcd`. Nobody has attacked that last mend.
 
 **Cost.** `etcd.json` has three more fields. A fresh copy of a machine that had fallen behind looks outdated too, so more of the others are needed.
 

@@ -65,6 +65,10 @@ pub(crate) async fn serve(
                 if let Some(shared) = shared.as_ref().filter(|_| started.leader == context.me) {
                     keep_origin(context, shared, &started).await.unwrap_or_else(notice);
                 }
+                if started.members.len() > (context.config.locations.len() / 2).max(1) {
+                    let context = context.clone();
+                    offload(move || context.memory.note_company()).await;
+                }
                 plan = Some(started);
                 None
             }

@@ -236,6 +236,16 @@ impl Memory {
         self.contents.lock().unwrap_or_else(PoisonError::into_inner).past.etcd(self.id)
     }
 
+    /// Notes that this host works among most of the hosts. If it does so under its etcd's hosts file, its records say
+    /// how far they have come.
+    pub fn note_company(&self) {
+        let mut contents = self.contents.lock().unwrap_or_else(PoisonError::into_inner);
+        if contents.alone_from.is_some() && contents.past.etcd(self.id).is_some() {
+            contents.alone_from = None;
+            _ = contents.write(&self.folder);
+        }
+    }
+
     /// Syncs that the run has this etcd.
     pub fn remember(&self, etcd: &EtcdCluster) -> io::Result<()> {
         let mut contents = self.contents.lock().unwrap_or_else(PoisonError::into_inner);

@@ -95,8 +95,9 @@ impl SharedStore {
 fn folder_of_user(store: &Path, job: &str, user: u32) -> PathBuf {
     let (prefix, named) = (format!("{job}-"), store.join(format!("{job}-{}", outside_container(user))));
     let is_theirs = |folder: &PathBuf| folder.symlink_metadata().is_ok_and(|found| found.uid() == user);
-    if is_theirs(&named) {
-        return named;
+    // A store that all may write in may be one that none may list.
+    if let Some(found) = [named.clone(), store.join(format!("{job}-{user}"))].into_iter().find(is_theirs) {
+        return found;
     }
     let entries = entries_of(store).unwrap_or_default().into_iter();
     let of_job = entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()));

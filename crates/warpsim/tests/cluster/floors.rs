@@ -183,6 +183,35 @@ fn nor_do_they_once_that_machine_has_been_started_with_a_wrong_hosts_file() {
 }
 
 #[test]
+fn nor_if_its_host_then_returns_to_the_same_etcd() {
+    assert_old_copies_are_no_witnesses(|site| {
+        site.kill(3);
+        site.await_epoch(3, |_| true);
+        site.wait_until("etcd is whole without it", |site| {
+            let members = Vec::from_iter(site.etcd_members().into_iter().map(|(host, _)| host));
+            (members.len() == 3 && !members.contains(&3)).then_some(())
+        });
+        // Its first return tells it of any new member, so that the second has nothing to tell.
+        for is_wrong_first in [false, true] {
+            if is_wrong_first {
+                site.kill(3);
+                site.await_epoch(3, |_| true);
+                site.list_racks(&["rack=a", "rack=a", "rack=b", "rack=b"]);
+                let memory = |site: &Site| json_in(&site.disk(3).join("hosts/3/etcd.json")).unwrap();
+                site.start(3);
+                site.wait_until("it has noted that", |site| memory(site)["hosts_files"].get(1).map(drop));
+                site.kill(3);
+                site.list_hosts(4);
+            }
+            site.start(3);
+            site.await_epoch(4, |_| true);
+            (0..5).for_each(|_| site.await_commit());
+        }
+        gather_on_the_last_machine(site, 4);
+    });
+}
+
+#[test]
 fn nor_do_copies_that_a_run_on_that_machine_has_once_taken_over() {
     assert_old_copies_are_no_witnesses(|site| {
         site.cut_power();

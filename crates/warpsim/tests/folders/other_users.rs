@@ -441,6 +441,22 @@ fn a_user_who_has_another_number_in_a_container_resumes_from_their_own_part_of_a
 }
 
 #[test]
+fn so_does_one_who_keeps_their_number_there_though_the_store_cannot_be_listed() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.shell("mkdir -m 1733 store");
+    let run = "run design.toml --json --workers 1 --store store --run-name one";
+    caller(&desk)(STRANGER, &format!("{run} --out scratch/first --until 10us")).ends_with(0, "");
+    let mut nested = Command::new("unshare");
+    nested.args(format!("-r unshare --map-user={STRANGER} --map-group={STRANGER} ./rebuilt").split(' '));
+    nested.uid(STRANGER).gid(STRANGER);
+    let run = desk.spawn(nested, &format!("{run} --out scratch/second --until 20us")).finish();
+    assert_eq!(run.ends_with(0, "").times("resumed"), [10]);
+}
+
+#[test]
 fn colleagues_share_a_store_that_all_of_them_may_write_in() {
     if !has_root() {
         return;
