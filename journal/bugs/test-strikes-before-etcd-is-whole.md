@@ -1,6 +1,6 @@
 # Two tests lost a host for good before etcd had replaced a member
 
-**How it showed.** On a loaded machine, `a_host_that_dies_is_started_again` now and then got no commit after its last fault. The run said that a new etcd "takes the disks of 4 hosts".
+**How it showed.** Found by the project's own tests. On a loaded machine, `a_host_that_dies_is_started_again` now and then got no commit after its last fault. The run said that a new etcd "takes the disks of 4 hosts".
 
 **Cause.** The test was wrong. Four hosts have three voters. It killed a voter's host, waited for a commit, and then paused another's for good. A commit needs only two voters,
 so it does not show that the third has been replaced. If it has not, most members are lost, and a new etcd [takes all four hosts](../../docs/recovery.md#the-runs-own-etcd).
