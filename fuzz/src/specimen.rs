@@ -103,12 +103,12 @@ pub struct Recording {
 }
 
 impl Recording {
-    /// The entries in each of those frames, if all are from one sender.
+    /// The entries in each of those frames up to its first parcel, if all are from one sender.
     pub fn batches(&self) -> Vec<Batch> {
         let mut dictionary = Dictionary::default();
         let batch_of = |(_, frame): &(usize, Vec<u8>)| {
             let (&report_length, rest) = frame.split_last().unwrap();
-            decode(&rest[..rest.len() - usize::from(report_length)], &mut dictionary)
+            decode_batches(&rest[..rest.len() - usize::from(report_length)], &mut dictionary).0
         };
         self.frames.iter().map(batch_of).filter(|batch| !batch.is_empty()).collect()
     }
@@ -138,13 +138,20 @@ pub fn encode(batch: &Batch, dictionary: &mut Dictionary) -> Vec<u8> {
 }
 
 pub fn decode(bytes: &[u8], dictionary: &mut Dictionary) -> Batch {
+    let (batch, is_all) = decode_batches(bytes, dictionary);
+    assert!(is_all);
+    batch
+}
+
+/// The entries of the batches at the front of `bytes`, and whether nothing follows those.
+fn decode_batches(bytes: &[u8], dictionary: &mut Dictionary) -> (Batch, bool) {
     let mut batch = Batch::new();
     let keep = |entry| {
         batch.push(entry);
         Ok(())
     };
-    Codec::default().read(bytes, dictionary, keep).unwrap();
-    batch
+    let is_all = Codec::default().read(bytes, dictionary, keep).is_ok();
+    (batch, is_all)
 }
 
 /// Records a run on this many hosts, with one worker each.

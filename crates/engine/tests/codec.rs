@@ -3,12 +3,13 @@
 use serde::{Deserialize, Serialize};
 use warpsim_engine::{Codec, Dictionary, Entry, Malformed};
 use warpsim_model::kernel::{Envelope, Key};
-use warpsim_model::{Credit, Event, LpId, Packed, Portable, mix};
+use warpsim_model::{Event, LpId, Packed, Portable, mix};
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 enum Sample {
     Serialised([u64; 5]),
     OnLink([u32; 2]),
+    Credit(u32),
     Widest([u32; Packed::FIELDS]),
 }
 
@@ -17,16 +18,17 @@ impl Event for Sample {
         match *self {
             Self::Serialised(_) => None,
             Self::OnLink(fields) => Some(Packed::new(0, fields).on_link()),
+            Self::Credit(size) => Some(Packed::new(1, [size]).on_link()),
             Self::Widest(fields) => Some(Packed::new(Packed::FORMS - 1, fields)),
         }
     }
 
-    fn from_credit(_: Credit) -> Option<Self> {
-        Some(Self::OnLink([0; 2]))
-    }
-
     fn unpack(&Packed { form, fields, .. }: &Packed) -> Option<Self> {
-        Some(if form == 0 { Self::OnLink([fields[0], fields[1]]) } else { Self::Widest(fields) })
+        Some(match form {
+            0 => Self::OnLink([fields[0], fields[1]]),
+            1 => Self::Credit(fields[0]),
+            _ => Self::Widest(fields),
+        })
     }
 }
 
@@ -75,15 +77,11 @@ fn assorted(number: u64, links: u64) -> Entry<Sample> {
         (Envelope { key, to: LpId(link as u32 % LpId::LIMIT), event: () }, mix(number) as u32);
     match mix(number + 1) % 5 {
         0 => Entry::AntiMessage(envelope),
-        1 => Entry::Credit(envelope.map(|()| credit(link as u32))),
+        1 => Entry::Event(envelope.map(|()| Sample::Credit(link as u32))),
         2 => Entry::Event(envelope.map(|()| Sample::Serialised([!number >> (number % 64); 5]))),
         3 => Entry::Event(envelope.map(|()| Sample::OnLink([link as u32, field]))),
         _ => Entry::Event(envelope.map(|()| Sample::Widest(std::array::from_fn(|shift| field >> shift)))),
     }
-}
-
-fn credit(bits: u32) -> Credit {
-    zerocopy::transmute!(bits)
 }
 
 #[test]
@@ -99,10 +97,11 @@ fn entries_of_all_kinds_come_back_in_batch_after_batch() {
 
 #[test]
 fn both_ends_forget_their_links_together_when_there_are_too_many() {
-    let credit = |link| Entry::Credit(Envelope { key: Key::ZERO, to: LpId(link), event: credit(7) });
+    let event =
+        |link| Entry::Event(Envelope { key: Key::ZERO, to: LpId(link), event: Sample::OnLink([7, 0]) });
     let mut connection = Connection::default();
     for links in [0..200_000, 190_000..300_000, 100_000..310_000] {
-        connection.carry(&Vec::from_iter(links.map(credit)));
+        connection.carry(&Vec::from_iter(links.map(event)));
     }
 }
 
@@ -129,7 +128,7 @@ fn a_link_is_known_again_whatever_the_sizes_of_its_packets_and_credits() {
                 (Key::from_plain([round, mix(link / 2) >> 40]), mix(link ^ round << 20) as u32 % 4096);
             let envelope = Envelope { key, to: LpId(mix(!link / 2) as u32 >> 8), event: size };
             if link.is_multiple_of(2) {
-                Entry::Credit(envelope.map(credit))
+                Entry::Event(envelope.map(Sample::Credit))
             } else {
                 Entry::Event(envelope.map(|_| Sample::OnLink([size, 4])))
             }

@@ -8,10 +8,11 @@ use warpsim_engine::gvt::{Grid, Report};
 use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::worker::{BadInput, Checkpoint, NoPeers, Optimism, Options, Pool, Shard, Step, Worker};
 use warpsim_engine::{Entry, Malformed};
-use warpsim_model::kernel::{Counters, Envelope, Key, Neighbours};
+use warpsim_model::kernel::{Counters, Envelope, Key, Neighbours, REACH};
 use warpsim_model::{
-    Context, Credit, Distribution, Event, Impossible, LpId, Model, Output, Packed, Portable, Segment, Time,
+    Context, Distribution, Event, Header, Impossible, LpId, Model, Output, Packed, Portable, Segment, Time,
 };
+use zerocopy::IntoBytes;
 
 /// Two LPs, of which the second sends the first one event.
 struct Pair;
@@ -19,7 +20,13 @@ struct Pair;
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 struct Flag(bool);
 
-impl Event for Flag {}
+impl Event for Flag {
+    fn from_packet(_: u16, header: &Header) -> Option<Self> {
+        (*header == SOUND_HEADER).then_some(Self(true))
+    }
+}
+
+const SOUND_HEADER: Header = [7; _];
 
 /// Events of another model: one that is packed, and one that serde can't read as a [`Flag`].
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
@@ -110,10 +117,6 @@ fn a_frame_that_is_empty_or_has_only_a_part_of_its_report_is_refused() {
 fn an_event_that_does_not_decode_is_refused() {
     assert_refused(Malformed::Event, Entry::Event(sound_event().map(|_| Foreign(0))));
     assert_refused(Malformed::Event, Entry::Event(sound_event().map(|_| Foreign(2))));
-    assert_refused::<Flag>(
-        Malformed::Event,
-        Entry::Credit(sound_event().map(|_| Credit::new(0, 0, 0).unwrap())),
-    );
 }
 
 #[test]
@@ -127,6 +130,51 @@ fn an_event_for_another_lp_or_from_one_of_its_own_is_refused() {
 fn an_event_in_the_past_or_at_the_end_of_time_is_refused() {
     assert_refused(Malformed::Time, spoiled(0, 9, 1));
     assert_refused(Malformed::Time, spoiled(0, u64::MAX, 1));
+}
+
+/// A frame with one parcel for the LP `to`, of one event that is not compressed.
+fn parcel(to: u32, base: u64, lane: u8, event: &[&[u8]]) -> Vec<u8> {
+    let label = postcard::to_stdvec(&(1_u8, to, base, lane, false, 1_u8, event.concat().len())).unwrap();
+    [label, event.concat(), vec![0]].concat()
+}
+
+fn address(to: u32, time: u64) -> [u8; 8] {
+    ((u64::from(to) << 40) | (time % REACH.0)).to_le_bytes()
+}
+
+fn packet(labelled_for: u32, to: u32, time: u64, header: Header) -> Vec<u8> {
+    parcel(labelled_for, time, 0, &[header.as_bytes(), &address(to, time)])
+}
+
+#[test]
+fn a_sound_parcel_is_taken_and_one_that_is_cut_short_is_refused() {
+    let frame = packet(0, 0, 10, SOUND_HEADER);
+    for length in 1..frame.len() - 1 {
+        assert_eq!(receive([&frame[..length], &[0]].concat()), Err(Malformed::Framing));
+    }
+    assert_eq!(receive(parcel(0, 10, 0, &[&address(0, 10)])), Err(Malformed::Framing));
+    assert_eq!(receive(frame), Ok(()));
+}
+
+#[test]
+fn a_parcel_with_a_packet_or_a_credit_that_the_model_does_not_know_is_refused() {
+    for frame in [packet(0, 0, 10, [8; _]), parcel(0, 10, 1, &[&address(0, 10), &[0; 4]])] {
+        assert!(matches!(receive(frame), Err(Malformed::Event(_))));
+    }
+}
+
+#[test]
+fn a_parcel_or_a_packet_for_the_senders_own_lp_or_for_none_is_refused() {
+    for (labelled_for, to) in [(1, 0), (2, 0), (0, 1), (0, 2)] {
+        assert!(matches!(receive(packet(labelled_for, to, 10, SOUND_HEADER)), Err(Malformed::Route(_))));
+    }
+}
+
+#[test]
+fn a_packet_in_the_past_or_at_the_end_of_time_is_refused() {
+    for time in [9, u64::MAX] {
+        assert!(matches!(receive(packet(0, 0, time, SOUND_HEADER)), Err(Malformed::Time(_))));
+    }
 }
 
 #[test]

@@ -18,16 +18,18 @@ use crate::shared::{CHUNK_BYTES, Region, Ring, Sleep};
 /// How soon to try a full ring again.
 const RETRY: Duration = Duration::from_micros(100);
 
-/// A chunk's tag is its channel, and whether it ends a frame.
-fn tag(channel: usize, is_last: bool) -> u32 {
-    (channel as u32) << 1 | u32::from(is_last)
+/// A chunk's tag has whether it ends a frame, then its channel, and from this bit on the worker that sent it.
+const WORKER_SHIFT: u32 = 18;
+
+fn tag(worker: usize, channel: usize, is_last: bool) -> u32 {
+    (worker as u32) << WORKER_SHIFT | (channel as u32) << 1 | u32::from(is_last)
 }
 
 /// Pushes as many of a frame's chunks as fit, from the byte `sent` on. Returns true if that was all.
-fn push_chunks(ring: &mut Ring, channel: usize, frame: &[u8], sent: &mut usize) -> bool {
+fn push_chunks(ring: &mut Ring, (worker, channel): (usize, usize), frame: &[u8], sent: &mut usize) -> bool {
     loop {
         let end = frame.len().min(*sent + CHUNK_BYTES);
-        if !ring.try_push(tag(channel, end == frame.len()), &frame[*sent..end]) {
+        if !ring.try_push(tag(worker, channel, end == frame.len()), &frame[*sent..end]) {
             return false;
         }
         *sent = end;
@@ -46,7 +48,7 @@ pub(crate) struct WorkerTransport<'r> {
 impl Transport for WorkerTransport<'_> {
     fn send(&mut self, channel: usize, frame: &[u8]) {
         let (mut ring, mut sent, backoff) = (self.region.outgoing(), 0, Backoff::new());
-        while !push_chunks(&mut ring, channel, frame, &mut sent) {
+        while !push_chunks(&mut ring, (self.worker, channel), frame, &mut sent) {
             self.region.gateway().wake();
             if backoff.is_completed() {
                 // It sleeps on its futex, so that it counts as asleep. Otherwise a slow network would make this host
@@ -60,7 +62,7 @@ impl Transport for WorkerTransport<'_> {
 
     fn receive(&mut self, channel: usize, frame: &mut Vec<u8>) -> bool {
         let ring = self.region.incoming(channel);
-        std::iter::from_fn(|| ring.pop(|_| &mut *frame)).any(|found| found == tag(channel, true))
+        std::iter::from_fn(|| ring.pop(|_| &mut *frame)).any(|found| found == tag(0, channel, true))
     }
 
     fn has_input(&self, channel: usize) -> bool {
@@ -96,7 +98,8 @@ impl Gateway {
         let mut backlog = self.backlog(channel);
         if !backlog.is_empty() {
             let mut ring = region.incoming(channel);
-            let mut push = |(frame, sent): &mut (Vec<u8>, _)| push_chunks(&mut ring, channel, frame, sent);
+            let mut push =
+                |(frame, sent): &mut (Vec<u8>, _)| push_chunks(&mut ring, (0, channel), frame, sent);
             while backlog.pop_front_if(&mut push).is_some() {}
             region.wake_receiver();
         }
@@ -108,13 +111,16 @@ impl Gateway {
     }
 
     /// Passes on the workers' frames, and retries the backlogs, until it is stopped.
-    pub fn serve(&self, region: &Region, mut send_frame: impl FnMut(usize, Vec<u8>)) {
-        let (ring, mut partial) = (region.outgoing(), BTreeMap::<usize, Vec<u8>>::new());
+    pub fn serve(&self, region: &Region, mut send_frame: impl FnMut(usize, &mut Vec<u8>)) {
+        // Several workers may be sending by one channel, but each sends one frame at a time.
+        let (ring, mut partial) = (region.outgoing(), vec![Vec::new(); region.workers()]);
+        let worker_of = |tag: u32| (tag >> WORKER_SHIFT) as usize;
         while !self.is_stopped() {
-            while let Some(found) = ring.pop(|found| partial.entry(found as usize >> 1).or_default()) {
-                let channel = found as usize >> 1;
-                if found == tag(channel, true) {
-                    send_frame(channel, partial.remove(&channel).unwrap_or_default());
+            while let Some(found) = ring.pop(|found| &mut partial[worker_of(found)]) {
+                let (worker, channel) = (worker_of(found), (found % (1 << WORKER_SHIFT)) as usize >> 1);
+                if found == tag(worker, channel, true) {
+                    send_frame(channel, &mut partial[worker]);
+                    partial[worker].clear();
                 }
             }
             let is_backed_up =
@@ -155,7 +161,9 @@ mod tests {
         let (send, sent) = mpsc::channel();
         let mut received = vec![Vec::new(); frames.len()];
         std::thread::scope(|scope| {
-            scope.spawn(|| gateway.serve(&region, |channel, frame| send.send((channel, frame)).unwrap()));
+            scope.spawn(|| {
+                gateway.serve(&region, |channel, frame| send.send((channel, frame.clone())).unwrap())
+            });
             frames.iter().for_each(|frame| worker.send(7, frame));
             sent.iter()
                 .take(frames.len())
@@ -168,6 +176,20 @@ mod tests {
             gateway.stop(&region);
         });
         assert!(received == frames);
+    }
+
+    #[test]
+    fn long_frames_that_two_workers_send_by_one_channel_at_once_are_not_mixed() {
+        let region = Region::create(2, vec![7]).unwrap();
+        let (gateway, mut ring, mut sent) = (Gateway::new(&region), region.outgoing(), Vec::new());
+        for (worker, is_last) in [(0, false), (1, false), (0, true), (1, true)] {
+            assert!(ring.try_push(tag(worker, 7, is_last), &[worker as u8]));
+        }
+        gateway.serve(&region, |channel, frame| {
+            sent.push((channel, frame.clone()));
+            gateway.stop(&region);
+        });
+        assert_eq!(sent, [(7, vec![0, 0]), (7, vec![1, 1])]);
     }
 
     #[test]

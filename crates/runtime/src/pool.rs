@@ -162,10 +162,10 @@ impl WorkerPool {
             pool.start_starvation_monitor()?;
             let shared = pool.shared.clone();
             // A peer's channels share one connection, so a frame's last byte says which channel it belongs to.
-            let send_by_channel = move |channel, mut frame: Vec<u8>| {
+            let send_by_channel = move |channel, frame: &mut Vec<u8>| {
                 let (peer, place) = grid.peer_of(channel);
                 frame.push(place as u8);
-                send_frame(peer, &frame);
+                send_frame(peer, frame);
             };
             let serve = move || shared.gateway.serve(&shared.region, send_by_channel);
             thread::Builder::new().name("gateway".into()).spawn(serve).map_err(explain_refusal)?;

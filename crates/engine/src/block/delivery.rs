@@ -135,6 +135,7 @@ impl<M: Model> Turn<'_, M> {
         self.post_outgoing();
         let task = self.plan.routes.task_of(to);
         self.output.mail[task].push_anti_message(AntiMessage { to, key });
+        self.output.has_remote_anti_messages |= self.plan.routes.is_link(task);
         note_mail(self.output, key, self.plan.routes.is_link(task));
     }
 }

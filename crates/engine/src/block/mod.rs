@@ -218,12 +218,13 @@ impl<M: Model> Block<M> {
 
     /// Adds the block's part to the round's report, after a turn that took so much `work`.
     #[inline]
-    pub fn report(&mut self, work: usize, output: &mut RoundOutput<M>) {
+    pub fn report(&mut self, work: usize, plan: &RoundPlan, output: &mut RoundOutput<M>) {
         if work > 0 || self.last_cost > 0 || !self.is_trimmed {
             self.calendar.trim(work.max(self.last_cost as usize));
             self.is_trimmed = work == 0 && self.last_cost == 0;
         }
-        self.last_cost = work as u64;
+        // The rounds in which a host waits for frames say nothing of how busy the block's next real turn will be.
+        self.last_cost = if plan.has_advanced { work as u64 } else { self.last_cost.max(work as u64) };
         self.saving_debt = self.saving_debt.saturating_sub(work);
         self.work += work as u64;
         self.load += work as u64;
@@ -357,7 +358,7 @@ impl<M: Model> Turn<'_, M> {
         if self.block.inherited.is_some() {
             self.block.inherit_events();
         }
-        if self.setup.outgrows_cache {
+        if self.setup.outgrows_cache && self.plan.has_advanced {
             if self.block.last_cost >= BUSY_TURN {
                 self.block.calendar.warm_up(self.plan.horizon);
             }
@@ -371,8 +372,12 @@ impl<M: Model> Turn<'_, M> {
         self.block.calendar.swap_room(&mut self.worker.calendar_room);
         self.block.calendar.horizon = self.plan.horizon.time();
         // A busy block would have many events to look through, and one of them is likely to be near the horizon.
+        let (work, least) = match self.plan.has_advanced {
+            true => (work, self.plan.horizon.max(self.block.floor)),
+            false => (work.max(self.block.last_cost as usize), self.plan.horizon),
+        };
         self.block.floor = match work > BUSY_STEPS * self.setup.tuning.least_step {
-            true => self.block.calendar.floor(self.plan.horizon.max(self.block.floor)),
+            true => self.block.calendar.floor(least),
             false => self.block.calendar.earliest(),
         };
     }

@@ -3,8 +3,10 @@
 //! A worker has a mailbox for every task. What it puts there in one round is read in the next, straight
 //! from its memory, by whichever worker runs that task.
 
-use warpsim_model::kernel::{Arrival, Envelope, Key, Narrow, REACH, Refund, prefetch_end};
+use warpsim_model::kernel::{Arrival, Envelope, Key, REACH, Refund, prefetch_end};
 use warpsim_model::{Event, LpId, Time, touch};
+
+use crate::wire::Parcelled;
 
 /// A mailbox keeps room for so many events however few it had.
 const SPARE_ROOM: usize = 256;
@@ -16,6 +18,8 @@ pub(crate) struct Mailbox<E> {
     anti_messages: Vec<(usize, AntiMessage)>,
     /// These must be read last, since one may have the key of an event that is cancelled.
     pub narrow: NarrowMail,
+    /// For a link: the parcels that it is to relay. They too go last.
+    pub parcels: Vec<u8>,
 }
 
 /// Packets and credits, whose [base](super::plan::RoundPlan::base) is that of the round in which they were sent.
@@ -26,7 +30,7 @@ pub(crate) struct NarrowMail {
 }
 
 /// A narrow event, which has a list of its own in a mailbox.
-pub(crate) trait Mailed: Narrow {
+pub(crate) trait Mailed: Parcelled {
     fn list(mail: &mut NarrowMail) -> &mut Vec<Self>;
 }
 
@@ -53,7 +57,12 @@ pub(crate) struct AntiMessage {
 
 impl<E> Default for Mailbox<E> {
     fn default() -> Self {
-        Self { events: Vec::new(), anti_messages: Vec::new(), narrow: NarrowMail::default() }
+        Self {
+            events: Vec::new(),
+            anti_messages: Vec::new(),
+            narrow: NarrowMail::default(),
+            parcels: Vec::new(),
+        }
     }
 }
 
@@ -90,7 +99,12 @@ impl<E: Copy> Mailbox<E> {
     #[inline]
     pub fn is_empty(&self) -> bool {
         let NarrowMail { arrivals, refunds } = &self.narrow;
-        self.events.len() | arrivals.len() | refunds.len() | self.anti_messages.len() == 0
+        self.events.len() | arrivals.len() | refunds.len() | self.anti_messages.len() | self.parcels.len()
+            == 0
+    }
+
+    pub fn has_anti_messages(&self) -> bool {
+        !self.anti_messages.is_empty()
     }
 
     /// Brings it into the cache from wherever its sender left it.
@@ -126,6 +140,7 @@ impl<E: Copy> Mailbox<E> {
             clear(&mut self.narrow.arrivals);
             clear(&mut self.narrow.refunds);
             clear(&mut self.anti_messages);
+            clear(&mut self.parcels);
         }
     }
 }

@@ -79,6 +79,8 @@ pub struct Tuning {
     pub solo_round: u64,
     /// Whether frames for other hosts are compressed, which pays only on a slow network.
     pub compresses: bool,
+    /// A worker sends packets and credits before the round ends, once it has so many bytes of them for one link.
+    pub full_lanes: usize,
     /// About how many nanoseconds a round takes, however few events it has.
     pub round_time: u64,
     /// About how many it takes to move a unit of weight to another block, with its pending events.
@@ -107,6 +109,7 @@ impl Default for Tuning {
             speculation: 4096,
             solo_round: 48,
             compresses: true,
+            full_lanes: 256 << 10,
             round_time: 10_000,
             move_time: 100,
             review_time: 10_000,

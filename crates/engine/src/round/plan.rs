@@ -19,6 +19,8 @@ pub(crate) struct RoundPlan {
     pub mail_base: Time,
     /// No block can be sent anything below this key any more, once it has read its mail.
     pub horizon: Key,
+    /// Whether that is later than in the round before. If not, most turns only read their mail.
+    pub has_advanced: bool,
     /// Events below this key may run on speculation.
     pub limit: Key,
     /// Whether those are all certain to happen, and have a history only so that a cut can undo them.
@@ -31,6 +33,8 @@ pub(crate) struct RoundPlan {
     pub is_storm: bool,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,
+    /// Whether parcels may leave before the round ends, as they may unless they could overtake an anti-message.
+    pub may_send_early: bool,
     /// The workers that sent mail in the round before.
     pub senders: Vec<usize>,
     /// The reports that the links are to send, each with its step in the round between hosts.
@@ -58,6 +62,8 @@ pub(crate) struct RoundOutput<M: Model> {
     /// Its counts are of this round alone.
     pub report: Report,
     pub has_mail: bool,
+    /// Whether any of that is an anti-message for another host.
+    pub has_remote_anti_messages: bool,
     /// By task. Every worker reads where this is, so that is kept apart from what changes in each round.
     pub mail: CachePadded<Vec<Mailbox<M::Event>>>,
     /// The reports that have come from other hosts, each with its sender.
@@ -66,7 +72,13 @@ pub(crate) struct RoundOutput<M: Model> {
 
 impl<M: Model> Default for RoundOutput<M> {
     fn default() -> Self {
-        Self { report: Report::EMPTY, has_mail: false, mail: CachePadded::default(), received: Vec::new() }
+        Self {
+            report: Report::EMPTY,
+            has_mail: false,
+            has_remote_anti_messages: false,
+            mail: CachePadded::default(),
+            received: Vec::new(),
+        }
     }
 }
 
@@ -76,6 +88,7 @@ impl<M: Model> Reset for RoundOutput<M> {
         if std::mem::take(&mut self.has_mail) {
             self.mail.iter_mut().for_each(Mailbox::clear);
         }
+        self.has_remote_anti_messages = false;
         self.received.clear();
     }
 }

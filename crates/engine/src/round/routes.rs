@@ -8,11 +8,15 @@ use crate::range_index::RangeIndex;
 
 pub(crate) struct Routes {
     index: RangeIndex,
-    /// The first this many tasks are links, and the rest are blocks.
-    links: usize,
+    /// The first tasks are the links for these channels, and the rest are blocks.
+    channels: Vec<usize>,
     /// The end of each range of other hosts' LPs, and the link that leads there.
     remote: Vec<(u32, u32)>,
     all_lps: u32,
+    /// The rank of each LP's host, and how many hosts there are.
+    hosts: RangeIndex,
+    host_count: usize,
+    relays: bool,
 }
 
 impl Routes {
@@ -20,9 +24,12 @@ impl Routes {
     pub fn new(plan: &HostPlan, grid: &Grid) -> Self {
         Self {
             index: RangeIndex::new(Vec::new()),
-            links: grid.channels(plan.rank).len(),
+            channels: grid.channels(plan.rank),
             remote: grid.remote_ranges(plan.rank, &plan.owners),
             all_lps: plan.owners.all_lps(),
+            hosts: RangeIndex::new(plan.owners.iter().map(|(lps, rank)| (lps.end, rank as u32)).collect()),
+            host_count: plan.host_count(),
+            relays: grid.steps() > 1,
         }
     }
 
@@ -49,7 +56,27 @@ impl Routes {
     /// How many of the first tasks are links.
     #[inline(always)]
     pub fn links(&self) -> usize {
-        self.links
+        self.channels.len()
+    }
+
+    /// The channel of each link.
+    pub fn channels(&self) -> &[usize] {
+        &self.channels
+    }
+
+    /// Whether a link may lead to other hosts than its peer.
+    pub fn relays(&self) -> bool {
+        self.relays
+    }
+
+    pub fn host_count(&self) -> usize {
+        self.host_count
+    }
+
+    /// The rank of the host that has the LP.
+    #[inline(always)]
+    pub fn host_of(&self, lp: LpId) -> usize {
+        self.hosts.find(lp) as usize
     }
 
     /// Whether the model has such an LP.
@@ -61,7 +88,7 @@ impl Routes {
     /// Whether the mail for this task leaves the host.
     #[inline(always)]
     pub fn is_link(&self, task: usize) -> bool {
-        task < self.links
+        task < self.links()
     }
 
     /// Whether this host has the LP.

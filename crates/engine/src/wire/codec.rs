@@ -1,15 +1,14 @@
 //! Sorting entries into the tables of a batch, and getting them out again.
 //!
 //! ```text
-//! which tables are plain | the length of the serialised events | those events | those tables
-//! or: zero | likewise, the serialised events | for each table: whether it has rows, and those, compressed
+//! the tag of a batch | which tables are plain | the length of the serialised events | those events | those tables
+//! or: the tag | zero | likewise, the serialised events | for each table: whether it has rows, and those, compressed
 //! ```
 
 use std::array::from_fn;
 
 use warpsim_model::kernel::Envelope;
 use warpsim_model::{Event, Packed};
-use zerocopy::transmute;
 
 use super::append::append;
 use super::bits::{Reader, Writer};
@@ -20,12 +19,14 @@ use super::row::{self, NARROW, WIDE};
 use super::table::{MOST_ROWS, Table};
 use crate::panics::hook;
 
-/// The tables of narrow rows. An event with no packed form has its length for its field.
+/// The first byte of a batch.
+const TAG: u8 = 0;
+
+/// The tables of narrow rows, which have no links. An event with no packed form has its length for its field.
 const ANTI_MESSAGES: usize = 0;
-const CREDITS: usize = 1;
-const SERIALISED: usize = 2;
-const NARROW_TABLES: usize = 3;
-/// The tables of wide rows: two for each form. Here as above, only those with odd numbers have links.
+const SERIALISED: usize = 1;
+const NARROW_TABLES: usize = 2;
+/// The tables of wide rows: two for each form. Only those with odd numbers have links.
 const WIDE_TABLES: usize = 2 * Packed::FORMS as usize;
 
 const _: () = assert!(NARROW_TABLES + WIDE_TABLES <= u32::BITS as usize, "each has a bit in one number");
@@ -79,9 +80,6 @@ impl Codec {
         let narrow = |field| row::from_fields(key, to, [field]);
         match entry {
             Entry::AntiMessage(_) => self.narrow[ANTI_MESSAGES].rows.push(narrow(0)),
-            Entry::Credit(Envelope { event, .. }) => {
-                self.narrow[CREDITS].rows.push(narrow(transmute!(event)))
-            }
             Entry::Event(Envelope { event, .. }) => match hook(
                 "`pack`",
                 #[inline(always)]
@@ -117,7 +115,7 @@ impl Codec {
         );
         let with_rows = narrow.chain(wide).rev().fold(0_u32, |bits, rows| bits << 1 | u32::from(rows > 0));
         append(
-            &(if self.is_plain { with_rows } else { 0 }, serde_bytes::Bytes::new(&self.serialised)),
+            &(TAG, if self.is_plain { with_rows } else { 0 }, serde_bytes::Bytes::new(&self.serialised)),
             frame,
         );
         self.serialised.clear();
@@ -126,8 +124,8 @@ impl Codec {
             return write_plain(&mut self.wide, frame);
         }
         let mut bits = Writer::new(frame);
-        write_tables(&mut self.narrow, &mut dictionary.narrow, &mut bits);
-        write_tables(&mut self.wide, &mut dictionary.wide, &mut bits);
+        write_tables(&mut self.narrow, &mut dictionary.narrow, false, &mut bits);
+        write_tables(&mut self.wide, &mut dictionary.wide, true, &mut bits);
         bits.finish();
     }
 
@@ -140,32 +138,47 @@ impl Codec {
         mut visit: impl FnMut(Entry<E>) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
         while !batches.is_empty() {
-            let ((plain_tables, mut serialised), mut tables): ((u32, &[u8]), _) =
-                postcard::take_from_bytes(batches).map_err(|_| Malformed::Framing)?;
-            let (mut bits, is_compressed) = (Reader::new(tables), plain_tables == 0);
-            let (narrow, wide) = (&mut self.narrow[0], &mut self.wide[0]);
-            for (table, links) in dictionary.narrow.iter_mut().enumerate() {
-                if is_compressed && bits.take(1) == 1 {
-                    narrow.read(links, table % 2 == 1, &mut bits)?;
-                } else if plain_tables >> table & 1 == 1 {
-                    plain::read(&mut tables, &mut narrow.rows_read)?;
-                } else {
-                    continue;
-                }
-                visit_narrow(table, &narrow.rows_read, &mut serialised, &mut visit)?;
-            }
-            for (table, links) in dictionary.wide.iter_mut().enumerate() {
-                if is_compressed && bits.take(1) == 1 {
-                    wide.read(links, table % 2 == 1, &mut bits)?;
-                } else if plain_tables >> (NARROW_TABLES + table) & 1 == 1 {
-                    plain::read(&mut tables, &mut wide.rows_read)?;
-                } else {
-                    continue;
-                }
-                visit_wide(table, &wide.rows_read, &mut visit)?;
-            }
-            batches = if is_compressed { bits.rest()? } else { tables };
+            self.read_one(&mut batches, dictionary, &mut visit)?;
         }
+        Ok(())
+    }
+
+    /// The same for one batch, which it takes off the front of `frame`.
+    #[inline]
+    pub(crate) fn read_one<E: Event>(
+        &mut self,
+        frame: &mut &[u8],
+        dictionary: &mut Dictionary,
+        mut visit: impl FnMut(Entry<E>) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        let Ok(((TAG, plain_tables, mut serialised), mut tables)) =
+            postcard::take_from_bytes::<(u8, u32, &[u8])>(frame)
+        else {
+            return Err(Malformed::Framing);
+        };
+        let (mut bits, is_compressed) = (Reader::new(tables), plain_tables == 0);
+        let (narrow, wide) = (&mut self.narrow[0], &mut self.wide[0]);
+        for (table, links) in dictionary.narrow.iter_mut().enumerate() {
+            if is_compressed && bits.take(1) == 1 {
+                narrow.read(links, false, &mut bits)?;
+            } else if plain_tables >> table & 1 == 1 {
+                plain::read(&mut tables, &mut narrow.rows_read)?;
+            } else {
+                continue;
+            }
+            visit_narrow(table, &narrow.rows_read, &mut serialised, &mut visit)?;
+        }
+        for (table, links) in dictionary.wide.iter_mut().enumerate() {
+            if is_compressed && bits.take(1) == 1 {
+                wide.read(links, table % 2 == 1, &mut bits)?;
+            } else if plain_tables >> (NARROW_TABLES + table) & 1 == 1 {
+                plain::read(&mut tables, &mut wide.rows_read)?;
+            } else {
+                continue;
+            }
+            visit_wide(table, &wide.rows_read, &mut visit)?;
+        }
+        *frame = if is_compressed { bits.rest()? } else { tables };
         Ok(())
     }
 }
@@ -180,12 +193,6 @@ fn visit_narrow<E: Event>(
     let mut rows = rows.iter().map(|row| row::to_fields(row).map(|[field]| field));
     match table {
         ANTI_MESSAGES => rows.try_for_each(|row| visit(Entry::AntiMessage(row.map(drop)))),
-        CREDITS => {
-            for row in rows {
-                visit(Entry::Credit(row.map(|word| transmute!(word))))?;
-            }
-            Ok(())
-        }
         _ => rows.try_for_each(|Envelope { key, to, event: length }| {
             let bytes = serialised.split_off(..length as usize).ok_or(Malformed::Framing)?;
             let event = postcard::from_bytes(bytes).map_err(|_| Malformed::Event(key))?;
@@ -218,11 +225,16 @@ fn write_plain<const N: usize>(tables: &mut [Table<N>], frame: &mut Vec<u8>) {
 }
 
 /// Writes a bit for each table, and after it the table if it has any rows.
-fn write_tables<const N: usize>(tables: &mut [Table<N>], links: &mut [Links<N>], bits: &mut Writer) {
+fn write_tables<const N: usize>(
+    tables: &mut [Table<N>],
+    links: &mut [Links<N>],
+    are_wide: bool,
+    bits: &mut Writer,
+) {
     for (number, (table, links)) in tables.iter_mut().zip(links).enumerate() {
         bits.put(u32::from(!table.rows.is_empty()), 1);
         if !table.rows.is_empty() {
-            table.write(links, number % 2 == 1, bits);
+            table.write(links, are_wide && number % 2 == 1, bits);
         }
     }
 }

@@ -1,7 +1,6 @@
 //! What a batch holds, and what can be wrong with one.
 
 use serde::Serialize;
-use warpsim_model::Credit;
 use warpsim_model::kernel::{Envelope, Key};
 
 /// What one host sends another.
@@ -9,8 +8,6 @@ use warpsim_model::kernel::{Envelope, Key};
 pub enum Entry<E> {
     /// An ordinary event.
     Event(Envelope<E>),
-    /// A credit that will never be cancelled.
-    Credit(Envelope<Credit>),
     /// Cancels the event with this key and receiver.
     AntiMessage(Envelope<()>),
 }
@@ -21,7 +18,6 @@ impl<E: Copy> Entry<E> {
     pub fn address(&self) -> Envelope<()> {
         match *self {
             Self::Event(envelope) => envelope.map(drop),
-            Self::Credit(envelope) => envelope.map(drop),
             Self::AntiMessage(envelope) => envelope,
         }
     }

@@ -24,6 +24,9 @@ const RECENT: u64 = 8;
 const WORTH_SHARING: u64 = 32 << 10;
 /// A round gives up one part in so many of its span to end with a bucket, and one round in so many gives up what it takes.
 const IN_STEP: u64 = 64;
+/// An anti-message has left the host so many GVTs later. It may miss one report, and the next may be sent only in the
+/// round that follows its own GVT.
+const GVTS_TO_LEAVE: u64 = 3;
 
 pub(super) struct Coordinator {
     pub plan: RoundPlan,
@@ -50,6 +53,8 @@ pub(super) struct Coordinator {
     /// The bytes that it had sent at the last GVT, and a moving average of those between two, times [`RECENT`].
     sent_bytes: u64,
     recent_bytes: u64,
+    /// The round of GVT by which all its anti-messages so far have been sent.
+    anti_messages_gone: u64,
     termination: Termination,
     stride: Stride,
     /// The buckets that calendars prefer, if the model has a least delay.
@@ -95,12 +100,14 @@ impl Coordinator {
                 base: start,
                 mail_base: start,
                 horizon: Key::ZERO,
+                has_advanced: true,
                 limit: Key::ZERO,
                 is_certain: false,
                 barrier: termination.barrier(),
                 last_real: Key::ZERO,
                 gvt_rounds: 0,
                 is_storm: false,
+                may_send_early: false,
                 senders: Vec::new(),
                 reports: Vec::new(),
                 tasks,
@@ -119,6 +126,7 @@ impl Coordinator {
             is_conservative: host.has_peers() && options.optimism == Optimism::None,
             sent_bytes: 0,
             recent_bytes: 0,
+            anti_messages_gone: 0,
             termination,
             buckets: None,
             stride: Stride::new(layout, &options.tuning),
@@ -161,6 +169,8 @@ impl Coordinator {
         self.plan.decision = Some(run.map_or(Decision::Continue, |run| self.decide(&run, least_delay)));
         self.plan.base = host.gvt().min(self.safe).time();
         self.set_bounds(host.gvt());
+        self.plan.has_advanced = self.plan.horizon > before.0;
+        self.plan.may_send_early = self.exchange.is_some() && self.plan.gvt_rounds >= self.anti_messages_gone;
 
         let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
         let blocks = self.balancer.parts.len() as u64;
@@ -187,6 +197,9 @@ impl Coordinator {
             self.plan.senders.extend(output.has_mail.then_some(worker));
             if let Some(exchange) = &mut self.exchange {
                 output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
+                if output.has_remote_anti_messages {
+                    self.anti_messages_gone = self.plan.gvt_rounds + GVTS_TO_LEAVE;
+                }
             }
         }
         self.pace.busiest = self.pace.busiest.saturating_add(busiest);

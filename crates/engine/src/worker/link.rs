@@ -1,15 +1,16 @@
 //! The task that stands for a [channel](Grid) to another host: it turns mail into frames, and frames into mail.
 //!
-//! A *frame* is any number of [batches](crate::wire), then perhaps a GVT report, then that report's length in one byte.
+//! A *frame* is any number of [batches and parcels](crate::wire), then perhaps a GVT report, then that report's length in one byte.
 
 use rustc_hash::FxHashSet;
-use warpsim_model::kernel::{Envelope, Key, Narrow, Refund};
+use warpsim_model::kernel::{Arrival, Envelope, Key, Narrow, Refund};
 use warpsim_model::{Event, Model, Time};
 
+use super::export::Coders;
 use crate::gvt::{Grid, Report};
-use crate::round::mail::{AntiMessage, Mailbox, NarrowMail};
+use crate::round::mail::{AntiMessage, Mailbox, Mailed};
 use crate::round::plan::{RoundOutput, RoundPlan};
-use crate::wire::{self, Codec, Dictionary, Entry, Malformed};
+use crate::wire::{self, Codec, Dictionary, Entry, Lane, Malformed, Packer, Parcel};
 
 /// A frame does not wait for its report once it is this long, so that the network works while the workers do.
 const FRAME_BYTES: usize = 128 << 10;
@@ -76,19 +77,21 @@ impl Link {
     /// Sends the peer its mail, and then the host's reports that are due. Returns how many bytes that took.
     pub fn export<'a, E: Event>(
         &mut self,
-        mail: impl Iterator<Item = &'a Mailbox<E>>,
+        mail: impl Iterator<Item = &'a Mailbox<E>> + Clone,
         plan: &RoundPlan,
-        codec: &mut Codec,
+        coders: &mut Coders,
         transport: &mut impl Transport,
     ) -> usize {
         let mut bytes = 0;
-        for mailbox in mail {
+        for mailbox in mail.clone() {
             if self.outgoing.len() >= FRAME_BYTES {
                 bytes += self.send_frame(None, transport);
             }
-            self.encode(mailbox, plan.mail_base, codec);
+            self.encode(mailbox, &mut coders.codec);
         }
-        codec.finish(&mut self.sent, &mut self.outgoing);
+        coders.codec.finish(&mut self.sent, &mut self.outgoing);
+        mail.clone().for_each(|mailbox| self.outgoing.extend_from_slice(&mailbox.parcels));
+        coders.pack(mail.map(|mailbox| &mailbox.narrow), (&plan.routes, plan.mail_base), &mut self.outgoing);
         let own_step = self.step;
         for (_, report) in plan.reports.iter().filter(|&&(step, _)| Some(step) == own_step) {
             bytes += self.send_frame(Some(if self.is_first { report } else { &Report::EMPTY }), transport);
@@ -100,7 +103,7 @@ impl Link {
     }
 
     #[inline(never)]
-    fn encode<E: Event>(&mut self, mailbox: &Mailbox<E>, base: Time, codec: &mut Codec) {
+    fn encode<E: Event>(&mut self, mailbox: &Mailbox<E>, codec: &mut Codec) {
         let (dictionary, frame) = (&mut *self.sent, &mut self.outgoing);
         let mut in_this_batch = FxHashSet::default();
         for (events, anti_message) in mailbox.runs() {
@@ -114,23 +117,10 @@ impl Link {
             }
             codec.push::<E>(Entry::AntiMessage(Envelope { key, to, event: () }), dictionary, frame);
         }
-        let NarrowMail { arrivals, refunds } = &mailbox.narrow;
-        for arrival in arrivals {
-            codec.push::<E>(Entry::Event(arrival.widen(base)), dictionary, frame);
-        }
-        for refund in refunds {
-            let credit =
-                Envelope { key: refund.key(base), to: refund.address().to(), event: refund.credit() };
-            codec.push::<E>(Entry::Credit(credit), dictionary, frame);
-        }
     }
 
     fn send_frame(&mut self, report: Option<&Report>, transport: &mut impl Transport) -> usize {
-        let (batches, frame) = (self.outgoing.len(), &mut self.outgoing);
-        report.inspect(|report| wire::append(report, frame));
-        frame.push(u8::try_from(frame.len() - batches).expect("a report's length fits in a byte"));
-        transport.send(self.channel, frame);
-        frame.drain(..).len()
+        send_frame(self.channel, &mut self.outgoing, report, transport)
     }
 
     /// Turns the frames that have come into mail, for this host's blocks or for the links that relay it.
@@ -138,19 +128,24 @@ impl Link {
     pub fn import<M: Model>(
         &mut self,
         mut inbound: Inbound<M>,
-        codec: &mut Codec,
+        coders: &mut Coders,
         transport: &mut impl Transport,
     ) -> Result<(), Malformed> {
         while transport.receive(self.channel, &mut self.incoming) {
             let (&length, rest) = self.incoming.split_last().ok_or(Malformed::Framing)?;
-            let (batches, report) =
+            let (mut contents, report) =
                 rest.split_at(rest.len().checked_sub(length.into()).ok_or(Malformed::Framing)?);
-            codec.read(
-                batches,
-                &mut self.received,
-                #[inline(always)]
-                |entry| inbound.post(entry),
-            )?;
+            while !contents.is_empty() {
+                match Parcel::take(&mut contents)? {
+                    Some(parcel) => inbound.post_parcel(&parcel, &mut coders.packer)?,
+                    None => coders.codec.read_one(
+                        &mut contents,
+                        &mut self.received,
+                        #[inline(always)]
+                        |entry| inbound.post(entry),
+                    )?,
+                }
+            }
             if !report.is_empty() {
                 let report = postcard::from_bytes(report).ok().filter(|_| self.is_source);
                 inbound.output.received.push((self.channel, report.ok_or(Malformed::Framing)?));
@@ -159,6 +154,20 @@ impl Link {
         }
         Ok(())
     }
+}
+
+/// Ends a frame, sends it, and leaves it empty. Returns its length.
+pub(super) fn send_frame(
+    channel: usize,
+    frame: &mut Vec<u8>,
+    report: Option<&Report>,
+    transport: &mut impl Transport,
+) -> usize {
+    let contents = frame.len();
+    report.inspect(|report| wire::append(report, frame));
+    frame.push(u8::try_from(frame.len() - contents).expect("a report's length fits in a byte"));
+    transport.send(channel, frame);
+    frame.drain(..).len()
 }
 
 /// Checks the entries that a link receives, and puts them in the mail.
@@ -185,14 +194,59 @@ impl<M: Model> Inbound<'_, M> {
         }
         match entry {
             Entry::Event(envelope) => mailbox.push_event(&envelope),
-            Entry::Credit(envelope) => {
-                let refund = M::Event::from_credit(envelope.event).and(Refund::of_credit(&envelope));
-                mailbox.push_narrow(&refund.ok_or(Malformed::Event(key))?, key.time(), self.plan.base)
-            }
             Entry::AntiMessage(_) => mailbox.push_anti_message(AntiMessage { to, key }),
         }
         output.has_mail = true;
         output.report.floor = output.report.floor.min(own_key);
+        Ok(())
+    }
+
+    fn post_parcel(&mut self, parcel: &Parcel, packer: &mut Packer) -> Result<(), Malformed> {
+        let (routes, to, base) = (&self.plan.routes, parcel.label.to, parcel.label.base);
+        let task = routes.exists(to).then(|| routes.task_of(to)).filter(|&task| task != self.link_task);
+        let task = task.ok_or(Malformed::Route(Key::at(base)))?;
+        self.output.has_mail = true;
+        if routes.is_link(task) {
+            self.output.mail[task].parcels.extend_from_slice(parcel.whole);
+            return Ok(());
+        }
+        match parcel.label.lane {
+            Lane::Packets => self.post_lane(packer.open(parcel)?, base, |it: &Arrival| {
+                M::Event::from_packet(it.address().port(), &it.header).is_some()
+            }),
+            Lane::Credits => self.post_lane(packer.open(parcel)?, base, |it: &Refund| {
+                M::Event::from_credit(it.credit()).is_some()
+            }),
+        }
+    }
+
+    #[inline(never)]
+    fn post_lane<T: Mailed>(
+        &mut self,
+        events: impl Iterator<Item = T>,
+        base: Time,
+        is_valid: impl Fn(&T) -> bool,
+    ) -> Result<(), Malformed> {
+        let (plan, mail, mut floor) = (self.plan, &mut self.output.mail[..], self.output.report.floor);
+        let (routes, task_of) = (&**plan.routes, plan.routes.finder());
+        for event in events {
+            let (to, time) = (event.address().to(), event.address().time(base));
+            let task = routes.exists(to).then(|| task_of(to)).filter(|&task| !routes.is_link(task));
+            let task = task.ok_or_else(|| Malformed::Route(event.key(base)))?;
+            if !is_valid(&event) {
+                return Err(Malformed::Event(event.key(base)));
+            }
+            if time <= floor.time().max(plan.horizon.time()) || time == Time::MAX {
+                std::hint::cold_path();
+                let key = event.key(base);
+                if key < plan.horizon || time == Time::MAX {
+                    return Err(Malformed::Time(key));
+                }
+                floor = floor.min(key);
+            }
+            mail[task].push_narrow(&event, time, plan.base);
+        }
+        self.output.report.floor = floor;
         Ok(())
     }
 }

@@ -11,10 +11,11 @@
 //! | who runs which, and what a round is given and gives back | the module `round` |
 //! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
-//! | other hosts | `link` |
+//! | other hosts | `link`, and `export` for packets and credits |
 
 mod balancer;
 mod coordinator;
+mod export;
 mod link;
 mod pool;
 mod review;
@@ -30,6 +31,7 @@ use crate::round::plan::RoundOutput;
 pub use crate::round::scheduler::Demand;
 use crate::round::scheduler::{Access, Closing, Participant};
 use coordinator::Coordinator;
+use export::Coders;
 use link::Inbound;
 pub use link::{NoPeers, Transport};
 pub use pool::Pool;
@@ -42,7 +44,7 @@ pub use crate::block::shard::{Checkpoint, Damaged, Shard};
 use crate::block::{Turn, Workspace};
 use crate::gvt::{Decision, Pace, Report};
 use crate::panics::silence_model_panics;
-use crate::{Codec, Diagnostic, Ledger, Malformed, Profile};
+use crate::{Diagnostic, Ledger, Malformed, Profile};
 
 /// Has what is allocated from now on come from a worker's arena, and from one of its zones if that is given.
 pub type EnterArena<'p> = &'p dyn Fn(usize, Option<usize>);
@@ -57,7 +59,7 @@ pub struct Worker<'p, M: Model> {
     enter_arena: EnterArena<'p>,
     phase: Phase,
     workspace: Workspace<M>,
-    codec: Box<Codec>,
+    coders: Box<Coders>,
     /// What its own blocks are loaded from, in the first round.
     origin: Option<Checkpoint>,
     /// What it has gathered in a round that cuts a checkpoint or halts the run.
@@ -83,6 +85,8 @@ enum Phase {
     Claiming,
     /// This is what comes next in the task in hand.
     Running(Work),
+    /// It has ended a turn, and may have enough mail for another host to send it at once.
+    Sending,
     /// It has given its outcome of this round, and has yet to report.
     Reporting,
     /// It has closed a round, and is to open the next for these workers, or else when frames have come.
@@ -156,7 +160,7 @@ impl<'p, M: Model> Worker<'p, M> {
             enter_arena: &|_, _| {},
             phase: Phase::Claiming,
             workspace: Workspace::new(model, &pool.setup, me),
-            codec: Box::new(Codec::new(pool.setup.tuning.compresses)),
+            coders: Box::new(Coders::new(&pool.setup.tuning)),
             origin,
             shards: Vec::new(),
             diagnostic: None,
@@ -192,7 +196,16 @@ impl<'p, M: Model> Worker<'p, M> {
                     self.participant.never_steals = self.workspace.ledger.failure.is_some();
                     if self.workspace.work >= self.pause_at {
                         self.pause_at = self.workspace.work + self.pool.setup.tuning.least_step;
+                        if next.is_none() && !self.pool.links.is_empty() {
+                            self.phase = Phase::Sending;
+                        }
                         return Ok(Step::Worked(done));
+                    }
+                }
+                Phase::Sending => {
+                    self.phase = Phase::Claiming;
+                    if self.send_early(transport) {
+                        return Ok(Step::Worked(Work::Messaging));
                     }
                 }
                 Phase::Reporting => return self.report(),
@@ -222,9 +235,9 @@ impl<'p, M: Model> Worker<'p, M> {
             Task::Vacant => unreachable!("a vacant task was queued"),
             Task::Link(task, link) => {
                 output.report.frame_bytes +=
-                    link.export(mail_for(*task), plan, &mut self.codec, transport) as u64;
+                    link.export(mail_for(*task), plan, &mut self.coders, transport) as u64;
                 let inbound = Inbound { link_task: *task, plan, output };
-                link.import(inbound, &mut self.codec, transport)?;
+                link.import(inbound, &mut self.coders, transport)?;
                 worker.work += pool.setup.tuning.least_step;
                 return Ok((Work::Messaging, None));
             }
@@ -232,7 +245,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let mut mail = mail_for(block.task).peekable();
         let is_routine = plan.decision == Some(Decision::Continue);
         if work == Work::Messaging && is_routine && block.is_idle(plan) && mail.peek().is_none() {
-            block.report(0, output);
+            block.report(0, plan, output);
             return Ok((work, None));
         }
         let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output };
@@ -240,8 +253,12 @@ impl<'p, M: Model> Worker<'p, M> {
             // Histories and checkpoints come and go, so they are kept out of the zones.
             let lasts = !turn.is_optimistic() && (is_routine || plan.decision.is_none());
             (self.enter_arena)(owner, (lasts && pool.setup.outgrows_cache).then_some(turn.block.task));
-            self.turn_timed_from =
-                turn.worker.saving_time.clock.filter(|_| turn.block.is_busy()).map(|clock| clock());
+            self.turn_timed_from = turn
+                .worker
+                .saving_time
+                .clock
+                .filter(|_| plan.has_advanced && turn.block.is_busy())
+                .map(|clock| clock());
             turn.begin();
         }
         if work == Work::Messaging && plan.decision.is_some() {
@@ -284,7 +301,7 @@ impl<'p, M: Model> Worker<'p, M> {
             if next.is_none() {
                 let work = turn.worker.work - self.turn_began;
                 turn.end(work);
-                turn.block.report(work, turn.output);
+                turn.block.report(work, plan, turn.output);
                 if let Some((began, clock)) = self.turn_timed_from.zip(turn.worker.saving_time.clock) {
                     turn.block.note_time(clock() - began);
                 }
@@ -295,6 +312,17 @@ impl<'p, M: Model> Worker<'p, M> {
                 _ => return Ok((work, next)),
             }
         }
+    }
+
+    /// Says whether it had anything to send.
+    fn send_early(&mut self, transport: &mut impl Transport) -> bool {
+        let Access { control, output, .. } = self.participant.access().expect("it has just had a task");
+        let bytes = match control.plan.may_send_early {
+            true => self.coders.send_early(&mut output.mail, &control.plan, transport),
+            false => 0,
+        };
+        output.report.frame_bytes += bytes as u64;
+        bytes > 0
     }
 
     /// Its part of what a full round has brought about, now that it has run its tasks.

@@ -115,6 +115,7 @@ fn random_options(end: Time, random: &mut Random) -> Options {
             solo_round: random.pick(&[0, 0, 8, 24, u64::MAX]),
             cache: random.pick(&[0, 0, 0, usize::MAX]),
             compresses: random.chance(0.5),
+            full_lanes: 48,
             round_time: random.pick(&[0, 10, 100, 10_000]),
             move_time: random.pick(&[0, 0, 0, 100]),
             review_time: random.pick(&[0, 0, 100, 1000]),

@@ -4,6 +4,8 @@
 //! two events tie. A narrow event has only the low bits of its time, and whoever holds it knows a *base*: a time
 //! that is less than [`REACH`] before it. Anything that does not fit stays in an [`Envelope`].
 
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
 use crate::{Credit, Envelope, Event, Header, Key, LpId, Time};
 
 const LP_SHIFT: u32 = u64::BITS - LpId::LIMIT.ilog2();
@@ -13,7 +15,7 @@ const PORT_SHIFT: u32 = LP_SHIFT - Credit::PORT_BITS;
 pub const REACH: Time = Time(1 << PORT_SHIFT);
 
 /// At which LP a narrow event is due, at which of its ports, and when.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C, packed(4))]
 pub struct Address(u64);
 
@@ -92,7 +94,7 @@ pub trait Narrow: Copy {
 }
 
 /// A packet that is on its way to a port.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(8))]
 pub struct Arrival {
     /// All that the model knows of it.
@@ -132,7 +134,7 @@ impl Narrow for Arrival {
 }
 
 /// A credit that is on its way to a port.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Refund {
     address: Address,

@@ -1,0 +1,204 @@
+//! Packets and credits as they travel between hosts: in their narrow forms, many to a *parcel*.
+//!
+//! A parcel has the events of one lane for one host. It refers to nothing outside itself, so any worker can write one at
+//! any time, and a relay passes it on unread. Its contents are the lane's own bytes, or are [compressed](super::lane).
+//!
+//! ```text
+//! the tag of a parcel | its label | its contents
+//! ```
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::kernel::Narrow;
+use warpsim_model::{LpId, Time};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::append::append;
+use super::entry::Malformed;
+use super::lane::LaneCoder;
+
+/// The first byte of a parcel.
+const TAG: u8 = 1;
+/// The most events in a parcel, so that the work on it stays in the cache.
+const MOST_EVENTS: usize = 2048;
+
+/// The kinds of narrow event.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    Packets,
+    Credits,
+}
+
+/// A narrow event, which is a few words of which any values are valid.
+pub(crate) trait Parcelled: Narrow + FromBytes + IntoBytes + Immutable {
+    const LANE: Lane;
+    const WORDS: usize = size_of::<Self>() / size_of::<u32>();
+}
+
+impl Parcelled for warpsim_model::kernel::Arrival {
+    const LANE: Lane = Lane::Packets;
+}
+
+impl Parcelled for warpsim_model::kernel::Refund {
+    const LANE: Lane = Lane::Credits;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Label {
+    /// The receiver of one of the events. All take the same route.
+    pub to: LpId,
+    /// The base of their times.
+    pub base: Time,
+    pub lane: Lane,
+    is_compressed: bool,
+    events: usize,
+    bytes: usize,
+}
+
+/// A parcel in a frame.
+pub(crate) struct Parcel<'frame> {
+    pub label: Label,
+    contents: &'frame [u8],
+    /// All of it, as it is to be relayed.
+    pub whole: &'frame [u8],
+}
+
+impl<'frame> Parcel<'frame> {
+    /// Takes a parcel off the front of `frame`, if that begins with one.
+    pub fn take(frame: &mut &'frame [u8]) -> Result<Option<Self>, Malformed> {
+        let [TAG, rest @ ..] = *frame else { return Ok(None) };
+        let (label, rest): (Label, _) = postcard::take_from_bytes(rest).map_err(|_| Malformed::Framing)?;
+        let parts = rest.split_at_checked(label.bytes).filter(|_| (1..=MOST_EVENTS).contains(&label.events));
+        let (contents, rest) = parts.ok_or(Malformed::Framing)?;
+        let whole = &frame[..frame.len() - rest.len()];
+        *frame = rest;
+        Ok(Some(Self { label, contents, whole }))
+    }
+}
+
+/// Writes and opens parcels. It keeps nothing between them but its memory.
+#[derive(Default)]
+pub(crate) struct Packer {
+    /// Whether it compresses what it writes. It opens both kinds.
+    compresses: bool,
+    coder: LaneCoder,
+    compressed: Vec<u8>,
+    /// The events of the last parcel that was opened.
+    opened: Vec<u32>,
+}
+
+impl Packer {
+    pub fn new(compresses: bool) -> Self {
+        Self { compresses, ..Self::default() }
+    }
+
+    /// Appends events that all take one route to `frame`. They keep no order.
+    pub fn write<T: Parcelled>(&mut self, events: &[T], base: Time, frame: &mut Vec<u8>) {
+        for events in events.chunks(MOST_EVENTS) {
+            let mut contents = events.as_bytes();
+            if self.compresses {
+                let words = <[u32]>::ref_from_bytes(contents).expect("a narrow event is whole words");
+                let addresses = events.iter().map(Narrow::address);
+                let links = addresses.map(|it| u64::from(it.to().0) << u16::BITS | u64::from(it.port()));
+                self.compressed.clear();
+                self.coder.write(words, T::WORDS, links, &mut self.compressed);
+                contents = std::cmp::min_by_key(contents, &self.compressed, |contents| contents.len());
+            }
+            let label = Label {
+                to: events[0].address().to(),
+                base,
+                lane: T::LANE,
+                is_compressed: contents.len() < size_of_val(events),
+                events: events.len(),
+                bytes: contents.len(),
+            };
+            append(&(TAG, label), frame);
+            frame.extend_from_slice(contents);
+        }
+    }
+
+    /// The events of a parcel of their lane. If that was garbled, so may they be.
+    pub fn open<'a, T: Parcelled>(
+        &'a mut self,
+        Parcel { label, contents, .. }: &Parcel<'a>,
+    ) -> Result<impl Iterator<Item = T> + use<'a, T>, Malformed> {
+        let (mut bytes, length) = (*contents, label.events * size_of::<T>());
+        // No two events are the same, so each takes a bit at least. A short frame can't hold a vast number.
+        if label.is_compressed && label.events <= 8 * contents.len() {
+            self.opened.resize(self.opened.len().max(label.events * T::WORDS), 0);
+            let words = &mut self.opened[..label.events * T::WORDS];
+            self.coder.read(contents, words, T::WORDS)?;
+            bytes = words.as_bytes();
+        }
+        let event = |bytes| T::read_from_bytes(bytes).expect("it has the length of one");
+        (bytes.len() == length)
+            .then(|| bytes.chunks_exact(size_of::<T>()).map(event))
+            .ok_or(Malformed::Framing)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use warpsim_model::kernel::Arrival;
+    use warpsim_model::mix;
+
+    use super::*;
+
+    /// Packets on eight links, whose words have this many random bits, each in other places.
+    fn packets(count: u64, bits: u32) -> Vec<Arrival> {
+        let packet = |number: u64| {
+            let word =
+                |word| (mix(number << 8 | word) as u32).unbounded_shr(32 - bits).rotate_left(5 * word as u32);
+            let mut bytes = Vec::from_iter((2..Arrival::WORDS as u64).map(word).flat_map(u32::to_le_bytes));
+            bytes.extend(((mix(number) % 8) << 40 | number).to_le_bytes());
+            Arrival::read_from_bytes(&bytes).unwrap()
+        };
+        (0..count).map(packet).collect()
+    }
+
+    fn write(packets: &[Arrival], compresses: bool) -> Vec<u8> {
+        let mut frame = Vec::new();
+        Packer::new(compresses).write(packets, Time::ZERO, &mut frame);
+        frame
+    }
+
+    fn read(mut frame: &[u8]) -> Result<Vec<Arrival>, Malformed> {
+        let (mut packer, mut packets) = (Packer::default(), Vec::new());
+        while let Some(parcel) = Parcel::take(&mut frame)? {
+            packets.extend(packer.open::<Arrival>(&parcel)?);
+        }
+        Ok(packets)
+    }
+
+    #[test]
+    fn packets_come_back_whatever_their_number_and_their_bits() {
+        let as_set = |packets: &[Arrival]| {
+            let mut all = Vec::from_iter(packets.iter().map(|packet| packet.as_bytes().to_vec()));
+            all.sort_unstable();
+            all
+        };
+        for count in (1..40).chain([5000]) {
+            for (bits, compresses) in [(0, true), (1, true), (13, true), (31, true), (32, true), (9, false)] {
+                let packets = packets(count, bits);
+                assert!(as_set(&read(&write(&packets, compresses)).unwrap()) == as_set(&packets));
+            }
+        }
+    }
+
+    #[test]
+    fn a_compressed_packet_takes_a_byte_more_than_the_bits_that_vary_in_its_header_at_most() {
+        assert!(write(&packets(1000, 8), true).len() < 1000 * (Arrival::WORDS - 2 + 1));
+    }
+
+    #[test]
+    fn a_compressed_parcel_that_is_cut_short_is_refused_and_a_garbled_one_causes_no_panic() {
+        let frame = write(&packets(40, 5), true);
+        for at in 1..frame.len() {
+            assert_eq!(read(&frame[..at]).err(), Some(Malformed::Framing));
+            for flipped in [1, 0x80, 0xff, mix(at as u64) as u8] {
+                let mut garbled = frame.clone();
+                garbled[at] ^= flipped;
+                _ = read(&garbled);
+            }
+        }
+    }
+}
