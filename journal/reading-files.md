@@ -55,11 +55,13 @@ They were tried on public files of HPCC, SimAI, htsim, ibsim, NVIDIA's topograph
 - **`csv_core::Reader` can be cloned,** to look ahead for the heading. The clone compiles, but parts no cells.
 - **A brief second copy of the text costs nothing,** since the peak comes later. With it, reading a GOAL file of 32 MB peaked at 159 MB, which failed its test. Decoding now keeps the bytes in place, and the times above are from before that.
 
-## Checked independently, and still open
+## Checked independently
 
-About 60 further files gave four silent misreads. None has a test yet.
+About 60 further files gave four silent misreads.
 
-- A second heading after `# `, in the middle of a list of messages, is passed over, though it has another order of columns.
-- A row vanishes as a comment if its first cell, in a column of text, is such as `#1 flow`.
-- A line of counts at the top of an edge list, such as `4 3`, becomes a link.
-- A column called `one_way_latency_us` is not taken for the latency.
+| form | now | why not otherwise |
+| --- | --- | --- |
+| a second heading after `# `, with another order of columns | refused, in every kind of table, as is one with other units | To follow it would misread a file in which an old heading was commented out. |
+| a first cell such as `#1 flow`, in a column of text | refused | A row that was commented out looks just the same. |
+| a line of counts, such as `4 3`, above an edge list | refused where both counts fit the rest | Above `0 1`, `1 2` and `2 3` it is also the last link of a path of five routers. |
+| a column called `one_way_latency_us` | read, and any other name that suggests a latency or a bandwidth is refused | To take every name that has `latency` in it would take `round_trip_latency_us` too. |

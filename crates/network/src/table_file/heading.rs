@@ -41,8 +41,21 @@ impl Column {
         }
     }
 
+    pub(super) fn is_among_the_words_of(&self, text: &str) -> bool {
+        words(text).iter().any(|word| self.names.iter().any(|name| name.eq_ignore_ascii_case(word)))
+    }
+
+    /// Whether a cell that does not name it may still mean it, as `mean_latency` and `rtt_us` may.
+    pub fn is_suggested_by(&self, cell: &str) -> bool {
+        let (words, lower) = (words(cell), cell.to_lowercase());
+        // A lone `s` may be a plural, and a rate may be one of errors.
+        let is_unit = |word: String| word.len() > 1 && self.unit.is_some_and(|unit| unit(&word).is_some());
+        self.names.iter().any(|&name| name != "rate" && lower.contains(name))
+            || (words.len().saturating_sub(2)..words.len()).any(|first| is_unit(words[first..].join("/")))
+    }
+
     /// The cells that name it best: in the documents' own words, or else with a unit that is known or none.
-    fn candidates(&self, cells: &[&str]) -> Vec<(usize, Naming)> {
+    pub(super) fn candidates(&self, cells: &[&str]) -> Vec<(usize, Naming)> {
         let found = cells.iter().enumerate().filter_map(|(place, cell)| Some((place, self.naming(cell)?)));
         let mut found = Vec::from_iter(found);
         let doubt = |&(place, naming): &(usize, Naming)| {

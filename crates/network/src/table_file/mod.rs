@@ -8,6 +8,7 @@
 //! ```
 
 pub mod cell;
+mod comments;
 mod heading;
 mod rows;
 
@@ -65,7 +66,7 @@ impl<'t, const N: usize> Table<'t, N> {
             let titles = above.iter().take_while(|row| !row.row().filled().any(cell::is_numeric)).count();
             // Where rows have only names, they can't be told from titles.
             let first = above.get(titles).or(above.first());
-            heading = commented_heading(text, first, columns)?;
+            heading = comments::heading_above(text, first, columns)?;
             above.truncate(if heading.is_some() && titles == above.len() { 0 } else { titles });
             if let Some(last) = above.last() {
                 rows.skip_to(last.line);
@@ -75,7 +76,9 @@ impl<'t, const N: usize> Table<'t, N> {
         if let Some(heading) = &heading {
             rows.free_text = heading.others().filter(|place| place + 1 < heading.cells.len()).collect();
         }
-        Ok(Self { heading, titles: above, rows })
+        let table = Self { heading, titles: above, rows };
+        table.check_comments(text, columns)?;
+        Ok(table)
     }
 
     /// The same text as a table that has no heading, and whose rows begin on this line.
@@ -114,47 +117,4 @@ fn heading_cells(row: &Row, has_blanks: bool) -> Vec<String> {
         }
     }
     cells
-}
-
-/// The last heading among the comments above the `first` row. numpy writes it so, and with a separator of its own.
-fn commented_heading<const N: usize>(
-    text: &str,
-    first: Option<&Title>,
-    columns: &[Column; N],
-) -> Result<Option<Heading<N>>, Flaw> {
-    let Some(first) = first.map(Title::row) else { return Ok(None) };
-    let comments = (1..first.line).zip(text.lines()).filter(|(_, line)| line.trim_start().starts_with('#'));
-    for (line, comment) in Vec::from_iter(comments).into_iter().rev().take(LOOK_AHEAD) {
-        // As in `# columns: a b`.
-        let comment = comment.split_once(": ").map_or(comment, |(_, rest)| rest);
-        let mut rows = Rows::new(comment.trim_start_matches(['#', ' ']));
-        let has_blanks = rows.separator == BLANK;
-        let Ok(Some(row)) = rows.next() else { continue };
-        let cells = heading_cells(&row, has_blanks);
-        let cells = Vec::from_iter(cells.iter().map(String::as_str));
-        let fits = cells.len() == first.width() && !cells.iter().any(|cell| cell::is_numeric(cell));
-        let named = columns.iter().filter(|column| cells.iter().any(|cell| column.naming(cell).is_some()));
-        let named = named.count();
-        let is_plain = |heading: &Heading<N>| {
-            let found = heading.columns.iter().flatten();
-            found.clone().is_sorted_by_key(|column| column.0)
-                && found.clone().all(|column| column.1.unit().is_none())
-        };
-        match Heading::parse(line, &cells, columns) {
-            Ok(Some(heading)) if fits || named == cells.len() => {
-                return Ok(Some(Heading { is_comment: true, ..heading }));
-            }
-            // Whether it is a heading or a sentence, the rows mean the same.
-            Ok(Some(heading)) if is_plain(&heading) => continue,
-            Ok(Some(_)) => {}
-            _ if fits && named >= 2 => {}
-            _ => continue,
-        }
-        let fix = format!(
-            "write a heading with one name for each column, such as `{}`, or take out the line",
-            columns.each_ref().map(|column| column.names[0]).join(",")
-        );
-        return Err(at(line, &fix)("this comment may be a heading, but it does not fit the rows".into()));
-    }
-    Ok(None)
 }

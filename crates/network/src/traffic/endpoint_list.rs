@@ -14,7 +14,7 @@ const COLUMNS: [Column; 2] = [
         unit: None,
         is_required: true,
     },
-    Column { names: &["rank"], fillers: &["id"], unit: None, is_required: false },
+    Column { names: &["rank"], fillers: &["id", "global", "world", "mpi"], unit: None, is_required: false },
 ];
 
 pub type Span = RangeInclusive<u64>;

@@ -84,6 +84,54 @@ fn a_list_of_messages_that_might_be_misread_is_refused() {
     );
 }
 
+#[test]
+fn a_second_heading_in_a_comment_must_agree_with_the_first() {
+    let second = "may be a second heading";
+    assert_refused(
+        trace,
+        &[
+            ("# time_ps,src,dst,bytes\n0,0,1,9\n# src,dst,bytes,time_ps\n1,2,3,4", 3, second),
+            ("time_ps,src,dst,bytes\n0,0,1,9\n# time_us src dst bytes\n1,2,3,4", 3, second),
+            ("0,0,1,9\n# columns: src;dst;size;when\n1,2,3,4", 2, second),
+        ],
+    );
+    assert_refused(graph, &[("from,to,latency_ns\n0,1,5\n# from,to,latency_us\n1,2,5", 3, second)]);
+    assert_refused(distribution, &[("size,cdf\n1,0\n# size_kB,cdf\n9,1", 3, second)]);
+    assert_refused(|text| ring("file = 'list'", text), &[("rank,gpu\n0,2\n# gpu,rank\n1,3", 3, second)]);
+    let joined = "# src,dst,bytes,time_ns\n1,2,9,1\n# more from 0 to 3\n# from to size t_ns\n0,3,9,2";
+    assert_eq!(messages(&trace(joined)), [[1000, 1, 2, 9], [2000, 0, 3, 9]]);
+}
+
+#[test]
+fn a_row_whose_text_begins_with_a_hash_does_not_vanish() {
+    let doubt = "may be a comment, or a row";
+    assert_refused(
+        trace,
+        &[
+            ("name,time_ps,src,dst,bytes\n#1 flow,0,0,1,9\nnext,0,1,2,9", 2, doubt),
+            ("# name;time_ps;src;dst;bytes\nfirst;0;1;2;9\n# 2;0;0;1;9", 3, doubt),
+            ("name time_ps src dst bytes\nfirst 0 1 2 9\n#2 0 0 1 9", 3, doubt),
+        ],
+    );
+    assert_refused(graph, &[("cable,from,to\n#1,leaf,spine\nB,spine,top", 2, doubt)]);
+    let quoted = "name,time_ps,src,dst,bytes\n# one, two, three, four, five\n\"#1 flow\",5,0,1,9";
+    assert_eq!(messages(&trace(quoted)), [[5, 0, 1, 9]]);
+}
+
+#[test]
+fn a_line_of_counts_above_an_edge_list_is_no_link() {
+    let cases = [
+        "4 3\n0 1\n1 2\n2 3",
+        "4 3\n1,2,5ns\n2,3,5ns\n3,4,5ns",
+        "4 6\n0 1\n1 2\n2 3",
+        "3 2\n0 1\n1 2\n2 0",
+        "5 4\n0 1\n1 2\n2 3\n3 0\n0 2",
+        "4 3\n0 1\n0 e0\n1 e1",
+    ];
+    assert_refused(graph, &cases.map(|text| (text, 1, "the counts of the nodes")));
+    assert_eq!(graph("from to\n4 3\n0 1\n1 2\n2 3").run().count("routers"), 5);
+}
+
 fn graph(text: &str) -> Study {
     let entry = "kind = 'incast', endpoints.count = 1, to = [2], messages = 1, size = '1200B', load = 1";
     Study::new("topology = { kind = 'graph', file = 'wiring' }").traffic(entry).file(text)
@@ -101,6 +149,9 @@ fn an_edge_list_is_the_same_however_it_was_saved() {
         "# speed_gbps,latency_us,source,target\n25,0.007,0,1\n,,1,2",
         "Hall 2;;;;\nSwitch A;Port A;Switch B;Port B;Link Speed (Gb/s);Delay ns\nleaf 1;1;leaf 2;7;25;7,0\nleaf 2;2;leaf 10;7",
         "a,b,7ns,25Gbps\nb,c",
+        "a,b,7ns,25Gbps\n# b,a\n# from leaf to spine\nb,c",
+        "from,to,one_way_latency_us,cable_speed_Gbps\n0,1,0.007,25\n1,2,,",
+        "from,to,mean_latency,top_speed,error_rate\n0,1,7ns,25Gbps,0\n1,2,,,0",
         "b c\na b 7ns 25Gbps",
         "b c\nb a 7ns 25Gbps",
         "Cabling\nnode1,node2,7ns,25Gbps\nnode2,node3",
@@ -133,6 +184,9 @@ fn an_edge_list_that_might_be_misread_is_refused() {
             ("0 1 3\n1 2 3", 1, "`3` is not the link's latency or bandwidth"),
             ("from,to,latency\n0,1,5", 2, "has no known unit"),
             ("from,to,latency_cycles\n0,1,5", 1, "`latency_cycles` has no known unit"),
+            ("from,to,round_trip_latency_us\n0,1,5", 2, "`round_trip_latency_us` may be the link's latency"),
+            ("from,to,lat_ns\n0,1,5", 2, "`lat_ns` may be the link's latency"),
+            ("from,to,Throughput (Gb/s)\n0,1,5", 2, "may be the link's bandwidth"),
             ("from,to,speed (gb/s)\n0,1,5", 1, "has no known unit"),
         ],
     );
@@ -199,6 +253,7 @@ fn a_list_of_endpoints_may_have_ranges_and_a_heading() {
         "[6,1-3,0]",
         "6;1;2\n3;0",
         "Job A\nEndpoint\n6.0\n1-3\n0",
+        "gpu,global_rank\n0,4\n1,1\n2,2\n3,3\n6,0",
         "# endpoints\n6, 1, 2, 3, 0",
         "endpoint,rank,note\n0,4,x\n1,1,\n2,2,\n3,3,\n6,0,",
     ] {

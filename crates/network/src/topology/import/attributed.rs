@@ -46,5 +46,6 @@ pub fn rating(attributes: &[Attribute]) -> Result<Rating, String> {
         };
         read.map_err(|problem| format!("its `{key:.40}`: {problem}"))?;
     }
+    attributes.iter().try_for_each(|(key, value)| rating.check_unread(key, value))?;
     Ok(rating)
 }

@@ -1,6 +1,6 @@
 //! Reads an edge list: a table with a link in each row.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use unicode_normalization::UnicodeNormalization;
 
 use super::builder::{Builder, Id, Kind, Node};
@@ -87,6 +87,11 @@ impl<'a> Reader<'a> {
         let mut reader = Self { endpoint_prefix, has_semicolons: table.has_semicolons(), ..Self::default() };
         let (places, mut links) = (table.places(), 0);
         let others = Vec::from_iter(table.heading.iter().flat_map(|heading| heading.others()));
+        let is_doubtful = |name: &str| {
+            (2..4).any(|column| places[column].is_none() && COLUMNS[column].is_suggested_by(name))
+        };
+        let names = table.heading.iter().flat_map(|it| it.others().map(|place| (place, &it.cells[place])));
+        let doubtful = Vec::from_iter(names.filter(|(_, name)| is_doubtful(name)));
         while let Some(row) = table.rows.next()? {
             let cell = |column: usize| row.cell(places[column]);
             let rating = match &table.heading {
@@ -102,15 +107,28 @@ impl<'a> Reader<'a> {
                 }
                 None => reader.rating([("", None); 2], &[], &row.cells, 2),
             };
+            let rating = rating.and_then(|rating| {
+                doubtful
+                    .iter()
+                    .try_for_each(|&(place, name)| rating.check_unread(name, row.cell(Some(place))))?;
+                Ok(rating)
+            });
             reader.link([cell(0), cell(1)], rating, &row).map_err(at(row.line, FORM))?;
             links += 1;
         }
         if let Some((line, ends, is_bare)) = reader.first.filter(|_| links > 1 && table.heading.is_none())
             && is_bare
-            && !reader.is_first_like_others
-            && ends.iter().all(|end| end.starts_with(char::is_alphabetic))
         {
-            return Err(at(line, FORM)(AMBIGUOUS.into()));
+            if !reader.is_first_like_others && ends.iter().all(|end| end.starts_with(char::is_alphabetic)) {
+                return Err(at(line, FORM)(AMBIGUOUS.into()));
+            }
+            if counts_the_rest(&ends, &reader.builder) {
+                let fix =
+                    "take out the line if it has counts, and otherwise put the heading `from,to` above it";
+                return Err(at(line, fix)(
+                    "it may be a link, or the counts of the nodes and their links".into(),
+                ));
+            }
         }
         warn_of_mirrored_links(&mut reader.builder);
         Ok(reader.builder)
@@ -183,6 +201,24 @@ impl<'a> Reader<'a> {
         }
         Ok(node)
     }
+}
+
+/// Whether the `ends` of the first link are the count of the other links' nodes, and the count of those links.
+fn counts_the_rest(ends: &[String; 2], builder: &Builder) -> bool {
+    let [Some(first), Some(second)] = ends.each_ref().map(|end| cell::integer::<usize>(end)) else {
+        return false;
+    };
+    let (cables, endpoints) = (builder.wiring.cables.iter().skip(1), builder.wiring.endpoints.len());
+    let (links, attached) = (cables.len(), builder.wiring.endpoints.values().map(|link| link.0));
+    let routers = HashSet::from_iter(cables.flat_map(|cable| cable.ends).chain(attached));
+    let counts_nodes = |count| [routers.len(), routers.len() + endpoints].contains(&count);
+    // A link may be counted, or listed, from both of its ends.
+    let counts_links = |count| [links, links + endpoints, 2 * links].contains(&count) || 2 * count == links;
+    let is_router = |number| routers.contains(&(number as u32));
+    let is_degree = second * routers.len() == 2 * links;
+    links > 0
+        && (counts_nodes(first) && (counts_links(second) || is_degree && !is_router(first))
+            || counts_links(first) && counts_nodes(second) && first >= second && !is_router(first))
 }
 
 /// Whether two ends are the same, or begin with the same letters and go on to a number, as `r0` and `r7` do.

@@ -6,7 +6,7 @@ use crate::keys::LONGEST_DELAY;
 use crate::link::BANDWIDTHS;
 use crate::table_file::{Column, cell};
 
-const OF_LINKS: &[&str] = &["link", "cable", "in"];
+const OF_LINKS: &[&str] = &["link", "cable", "wire", "one", "way", "oneway", "propagation", "in"];
 /// What headings and attributes call them.
 pub const LATENCY: Column = Column {
     names: &["latency", "delay"],
@@ -47,6 +47,23 @@ impl Rating {
             return Err(format!("{bandwidth} is not from {} to {}", BANDWIDTHS.start(), BANDWIDTHS.end()));
         }
         self.bandwidth = Some(bandwidth);
+        Ok(())
+    }
+
+    /// Refuses to pass over a bare number whose `name` suggests what is still open.
+    pub fn check_unread(&self, name: &str, word: &str) -> Result<(), String> {
+        let is_bare = || word.replace(',', ".").parse::<f64>().is_ok();
+        for (column, is_open, example) in [
+            (LATENCY, self.latency.is_none(), "latency_ns"),
+            (BANDWIDTH, self.bandwidth.is_none(), "bandwidth_Gbps"),
+        ] {
+            if is_open && is_bare() && column.is_suggested_by(name) {
+                return Err(format!(
+                    "`{name:.40}` may be the link's {}: if so, name it like `{example}`, and if not, take it out",
+                    column.names[0]
+                ));
+            }
+        }
         Ok(())
     }
 

@@ -39,6 +39,9 @@ pub fn generate(dice: &mut Dice, scenario: &mut Scenario) -> Topology {
             if format == "ns3" {
                 scenario.router_numbers = endpoints..endpoints + routers;
             }
+        } else if links[0][0] == routers - 1 {
+            // Otherwise the first link might be the counts of the others.
+            lines.insert(0, "from,to".into());
         }
         scenario.add_file("txt", lines)
     });
