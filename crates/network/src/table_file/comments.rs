@@ -1,7 +1,8 @@
 //! Lines that begin with `#`, and yet may be a heading or a row.
 
-use super::rows::{BLANK, LOOK_AHEAD, Rows, is_spreadsheet_error};
-use super::{Column, Heading, Naming, Table, Title, cell, heading_cells};
+use super::cell;
+use super::heading::{Column, Heading, Naming};
+use super::rows::{BLANK, LOOK_AHEAD, Rows, Title, heading_cells, is_spreadsheet_error};
 use crate::text_file::{Flaw, at};
 
 fn comments(text: &str) -> impl Iterator<Item = (u32, &str)> {
@@ -58,10 +59,17 @@ pub fn heading_above<const N: usize>(
     Ok(None)
 }
 
-impl<const N: usize> Table<'_, N> {
+/// How a table's rows are going to be read.
+pub struct Layout<'a, 't, const N: usize> {
+    pub heading: Option<&'a Heading<N>>,
+    pub rows: &'a Rows<'t>,
+    pub places: [Option<usize>; N],
+}
+
+impl<const N: usize> Layout<'_, '_, N> {
     /// Refuses any comment below the heading that would change the result if it were not meant as one.
-    pub(super) fn check_comments(&self, text: &str, columns: &[Column; N]) -> Result<(), Flaw> {
-        let top = self.heading.as_ref().map_or(0, |heading| heading.line);
+    pub fn check(&self, text: &str, columns: &[Column; N]) -> Result<(), Flaw> {
+        let top = self.heading.map_or(0, |heading| heading.line);
         for (line, comment) in comments(text).filter(|&(line, _)| line > top) {
             let (problem, fix) = match self.agrees_with_heading(comment, columns) {
                 Some(false) => (
@@ -96,7 +104,7 @@ impl<const N: usize> Table<'_, N> {
                 Some(heading) => heading.columns[column].is_some_and(|(_, first)| first == naming),
                 None => cells[place] == columns[column].names[0],
             };
-            may_be_a_node || self.places()[column] == Some(place) && (has_the_unit || naming == Naming::Bare)
+            may_be_a_node || self.places[column] == Some(place) && (has_the_unit || naming == Naming::Bare)
         };
         (is_heading && !cells.iter().any(|cell| cell::is_numeric(cell)))
             .then(|| found.into_iter().enumerate().all(agrees))
@@ -104,7 +112,7 @@ impl<const N: usize> Table<'_, N> {
 
     /// Whether a comment begins in a column of text, and has a cell for each column that is required.
     fn may_be_a_row(&self, comment: &str, columns: &[Column; N]) -> bool {
-        let Some(heading) = self.heading.as_ref().filter(|_| self.rows.free_text.contains(&0)) else {
+        let Some(heading) = self.heading.filter(|_| self.rows.free_text.contains(&0)) else {
             return false;
         };
         let cells = match self.rows.separator {
@@ -113,7 +121,7 @@ impl<const N: usize> Table<'_, N> {
                 comment.split(char::from(separator)).map(|cell| cell.trim_matches([' ', '"'])).collect()
             }
         };
-        let required = columns.iter().zip(self.places()).filter(|(column, _)| column.is_required);
+        let required = columns.iter().zip(self.places).filter(|(column, _)| column.is_required);
         let mut required =
             required.map(|(_, place)| *place.and_then(|place| cells.get(place)).unwrap_or(&""));
         let has_blanks = self.rows.separator == BLANK;

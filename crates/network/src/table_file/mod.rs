@@ -13,7 +13,7 @@ mod heading;
 mod rows;
 
 pub use self::heading::{Column, Heading, Naming};
-use self::rows::{BLANK, LOOK_AHEAD, Rows};
+use self::rows::{BLANK, LOOK_AHEAD, Rows, Title, heading_cells};
 pub use self::rows::{Row, is_spreadsheet_error};
 use crate::text_file::{Flaw, at};
 
@@ -25,17 +25,6 @@ pub struct Table<'t, const N: usize> {
     pub titles: Vec<Title>,
     /// Those that follow.
     pub rows: Rows<'t>,
-}
-
-pub struct Title {
-    pub line: u32,
-    pub cells: Vec<String>,
-}
-
-impl Title {
-    pub fn row(&self) -> Row<'_> {
-        Row { line: self.line, cells: self.cells.iter().map(String::as_str).collect() }
-    }
 }
 
 impl<'t, const N: usize> Table<'t, N> {
@@ -77,7 +66,8 @@ impl<'t, const N: usize> Table<'t, N> {
             rows.free_text = heading.others().filter(|place| place + 1 < heading.cells.len()).collect();
         }
         let table = Self { heading, titles: above, rows };
-        table.check_comments(text, columns)?;
+        comments::Layout { heading: table.heading.as_ref(), rows: &table.rows, places: table.places() }
+            .check(text, columns)?;
         Ok(table)
     }
 
@@ -105,16 +95,4 @@ impl<'t, const N: usize> Table<'t, N> {
     pub fn has_semicolons(&self) -> bool {
         self.rows.separator == b';'
     }
-}
-
-/// Where blanks part the cells, a unit in brackets belongs to the name before it.
-fn heading_cells(row: &Row, has_blanks: bool) -> Vec<String> {
-    let mut cells = Vec::<String>::new();
-    for &cell in &row.cells[..row.width()] {
-        match cells.last_mut().filter(|_| has_blanks && cell.starts_with(['(', '['])) {
-            Some(name) => name.push_str(cell),
-            None => cells.push(cell.to_owned()),
-        }
-    }
-    cells
 }

@@ -34,6 +34,17 @@ impl<'a> Row<'a> {
     }
 }
 
+pub struct Title {
+    pub line: u32,
+    pub cells: Vec<String>,
+}
+
+impl Title {
+    pub fn row(&self) -> Row<'_> {
+        Row { line: self.line, cells: self.cells.iter().map(String::as_str).collect() }
+    }
+}
+
 pub struct Rows<'t> {
     lines: std::str::Lines<'t>,
     /// The number of the last line that was read.
@@ -174,4 +185,16 @@ pub fn is_spreadsheet_error(word: &str) -> bool {
     let Some(name) = word.strip_prefix('#') else { return false };
     let is_shouted = name.ends_with(['!', '?']) && name.len() > 1 && !name.contains(char::is_lowercase);
     is_shouted || ["N/A", "N/B", "N/D", "NV", "Н/Д", "GETTING_DATA"].contains(&name)
+}
+
+/// Where blanks part the cells, a unit in brackets belongs to the name before it.
+pub fn heading_cells(row: &Row, has_blanks: bool) -> Vec<String> {
+    let mut cells = Vec::<String>::new();
+    for &cell in &row.cells[..row.width()] {
+        match cells.last_mut().filter(|_| has_blanks && cell.starts_with(['(', '['])) {
+            Some(name) => name.push_str(cell),
+            None => cells.push(cell.to_owned()),
+        }
+    }
+    cells
 }
