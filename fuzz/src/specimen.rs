@@ -10,7 +10,7 @@ use warpsim_engine::worker::{
 };
 use warpsim_engine::{Codec, Dictionary, Entry};
 use warpsim_model::{FromScenario, Inputs, Invalid, LpId, Model, Time};
-use warpsim_network::Network;
+use warpsim_network::{CreditModel, EitherModel, Network};
 
 const SCENARIO: &str = r#"
     topology = { kind = "torus", dimensions = [4], endpoints_per_router = 1 }
@@ -21,9 +21,13 @@ const SCENARIO: &str = r#"
     traffic = [{ kind = "uniform", messages = 4, size = "2KiB", load = 0.9 }]
 "#;
 
-pub type Batch = Vec<Entry<<Network as Model>::Event>>;
+pub type Batch = Vec<Entry<<CreditModel as Model>::Event>>;
 
-pub static MODEL: LazyLock<Network> = LazyLock::new(|| build(SCENARIO, "").unwrap());
+pub static MODEL: LazyLock<&CreditModel> = LazyLock::new(|| {
+    let network = Box::leak(Box::new(build(SCENARIO, "").unwrap()));
+    let EitherModel::Credits(model) = network.model() else { panic!("its routers have credits") };
+    model
+});
 
 /// Any file that the scenario names has these `contents`.
 pub fn build(scenario: &str, contents: &str) -> Result<Network, Invalid> {
@@ -41,7 +45,7 @@ impl Inputs for AnyFile<'_> {
 }
 
 /// The pool of one host in an epoch that begins at `start`. Its workers run far ahead, a few events at a time.
-pub fn pool(shape: &ClusterShape, rank: usize, start: Time) -> Pool<Network> {
+pub fn pool(shape: &ClusterShape, rank: usize, start: Time) -> Pool<CreditModel> {
     let (layout, hosts) = (MODEL.layout(), shape.hosts());
     let options = Options {
         optimism: Optimism::Unbounded,
@@ -81,7 +85,7 @@ impl Port {
     }
 
     /// Lets a host's only worker close this many rounds, or fewer if it has to wait.
-    pub fn run(&mut self, worker: &mut Worker<Network>, mut rounds: usize) -> Result<(), BadInput> {
+    pub fn run(&mut self, worker: &mut Worker<CreditModel>, mut rounds: usize) -> Result<(), BadInput> {
         while rounds > 0 {
             match worker.step(self, false)? {
                 Step::Closed(_) => rounds -= 1,
@@ -151,7 +155,7 @@ pub fn decode(bytes: &[u8], dictionary: &mut Dictionary) -> Batch {
 pub fn recording(hosts: usize) -> Recording {
     let pools =
         Vec::from_iter((0..hosts).map(|rank| pool(&ClusterShape::even(hosts, hosts), rank, Time::ZERO)));
-    let mut workers = Vec::from_iter(pools.iter().map(|pool| Worker::new(&*MODEL, pool, 0, None)));
+    let mut workers = Vec::from_iter(pools.iter().map(|pool| Worker::new(*MODEL, pool, 0, None)));
     let (mut ports, mut recording) =
         (Vec::from_iter(pools.iter().map(|_| Port::default())), Recording::default());
     for host in (0..hosts).cycle() {

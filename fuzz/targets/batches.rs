@@ -15,7 +15,7 @@ libfuzzer_sys::fuzz_target!(init: sow(batch_seeds()), |input: &[u8]| run(input))
 
 fn run(input: &[u8]) {
     let (pool, mut port) = (pool(&ClusterShape::even(2, 2), 0, Time::ZERO), Port::default());
-    let mut worker = Worker::new(&*MODEL, &pool, 0, None);
+    let mut worker = Worker::new(*MODEL, &pool, 0, None);
     let mut frame = postcard::to_stdvec(&Report { floor: Key::ZERO, ..Report::EMPTY }).unwrap();
     frame.push(frame.len() as u8);
     port.deliver(1, frame);

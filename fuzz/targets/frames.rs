@@ -17,7 +17,7 @@ libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| run(input));
 fn run(input: &[u8]) {
     let Ok(frames) = postcard::from_bytes::<Vec<(bool, &[u8])>>(input) else { return };
     let (pool, mut port) = (pool(&ClusterShape::even(HOSTS, HOSTS), 0, Time::ZERO), Port::default());
-    let mut worker = Worker::new(&*MODEL, &pool, 0, None);
+    let mut worker = Worker::new(*MODEL, &pool, 0, None);
     for (is_second, frame) in frames.into_iter().take(32) {
         port.deliver(PEERS[usize::from(is_second)], frame.to_vec());
         if port.run(&mut worker, 4).is_err() {

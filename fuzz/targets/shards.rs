@@ -13,7 +13,7 @@ fn run(input: &[u8]) {
     let Ok(checkpoint) = postcard::from_bytes::<Checkpoint>(input) else { return };
     for workers in [1, 2, 4] {
         let pool = pool(&ClusterShape::even(1, workers), 0, checkpoint.time);
-        _ = Port::default().run(&mut Worker::new(&*MODEL, &pool, 0, Some(checkpoint.clone())), 1);
+        _ = Port::default().run(&mut Worker::new(*MODEL, &pool, 0, Some(checkpoint.clone())), 1);
     }
 }
 

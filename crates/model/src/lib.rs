@@ -114,6 +114,7 @@ extern crate self as warpsim_model;
 mod change;
 mod context;
 mod credits;
+mod design;
 mod event;
 mod impossible;
 #[doc(hidden)]
@@ -136,6 +137,7 @@ mod wires;
 pub use change::{Change, Divergence};
 pub use context::{Context, Link};
 pub use credits::{Credit, Credits, Moment};
+pub use design::{Design, ModelUser};
 use event::{Envelope, Key};
 pub use event::{Event, LpId};
 pub use impossible::Impossible;

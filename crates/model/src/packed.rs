@@ -1,5 +1,7 @@
 //! An event laid out by hand, for models in which sending events is a large part of the cost.
 
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
+
 /// An event as a few numbers; see [`Event::pack`](crate::Event::pack).
 ///
 /// Between machines, events of one form are sent as a table, and each field as its difference from that of an
@@ -26,6 +28,20 @@ impl Packed {
         let mut fields = [0; Self::FIELDS];
         fields[..N].copy_from_slice(&used);
         Self { form, is_on_link: false, fields }
+    }
+
+    /// A value's bytes as they lie in memory, four to a field.
+    #[inline]
+    pub fn of_bytes<T: IntoBytes + Immutable>(form: u8, value: &T) -> Self {
+        let mut packed = Self::new(form, []);
+        packed.fields.as_mut_bytes()[..size_of::<T>()].copy_from_slice(value.as_bytes());
+        packed
+    }
+
+    /// The inverse of [`Self::of_bytes`].
+    #[inline]
+    pub fn read<T: TryFromBytes>(&self) -> Option<T> {
+        Some(T::try_read_from_prefix(self.fields.as_bytes()).ok()?.0)
     }
 
     /// Says that the event crosses a link: many others have the same sender, receiver and form.

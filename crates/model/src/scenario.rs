@@ -8,10 +8,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
 
-use crate::{Bytes, Model, Summary};
+use crate::{Bytes, Design, Summary};
 
 /// A model that the command line can run.
-pub trait FromScenario: Model {
+pub trait FromScenario: Design {
     /// The scenario's `model` value that selects it.
     const NAME: &'static str;
     /// Raise it whenever a scenario's events or saved state change, so that old checkpoints are refused.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use warpsim_model::{Change, Divergence, LpId, Time};
 
 use crate::Network;
-use crate::device::Device;
+use crate::fabric::AnyDevice;
 use crate::ids::EntryId;
 use crate::port::Booking;
 use crate::state::AnyState;
@@ -89,7 +89,7 @@ impl<'a> Differences<'a> {
     }
 
     /// A message that is sure to have its scale-up ports to itself is sent whole, so both designs must be as sure.
-    fn check_scale_up(&self, device: &mut Device) -> Result<(), String> {
+    fn check_scale_up(&self, device: &mut impl AnyDevice) -> Result<(), String> {
         let Some((me, host)) = device.endpoint().zip(device.host()) else { return Ok(()) };
         let ([old, new], until) =
             ([self.old, self.new].map(|it| it.contention.begins_at(me)), host.scale_up_booking());
@@ -102,7 +102,7 @@ impl<'a> Differences<'a> {
         Ok(())
     }
 
-    fn change_roles(&self, device: &mut Device, mut fresh: Device, time: Time) -> Result<(), String> {
+    fn change_roles<D: AnyDevice>(&self, device: &mut D, mut fresh: D, time: Time) -> Result<(), String> {
         let is_replaced = |entry: EntryId| {
             self.entries[entry.index()] != EntryChange::None && time <= self.start_of(entry.index())
         };
@@ -120,7 +120,12 @@ impl<'a> Differences<'a> {
         Ok(())
     }
 
-    fn change_length(&self, entry: EntryId, role: &mut AnyState, device: &Device) -> Result<(), String> {
+    fn change_length(
+        &self,
+        entry: EntryId,
+        role: &mut AnyState,
+        device: &impl AnyDevice,
+    ) -> Result<(), String> {
         let (old, new) = (&self.old.traffic[entry.index()], &self.new.traffic[entry.index()]);
         match old
             .length()
@@ -135,7 +140,7 @@ impl<'a> Differences<'a> {
     }
 }
 
-impl Change<Device> for Differences<'_> {
+impl<D: AnyDevice> Change<D> for Differences<'_> {
     fn divergence(&self) -> Divergence {
         let Self { old, new, .. } = self;
         let from = |time: Time, what: &str| Divergence { time, reason: format!("{what} from {time} on") };
@@ -177,7 +182,7 @@ impl Change<Device> for Differences<'_> {
         ))
     }
 
-    fn apply(&self, device: &mut Device, fresh: Device, time: Time) -> Result<(), String> {
+    fn apply(&self, device: &mut D, fresh: D, time: Time) -> Result<(), String> {
         device.refit_ports(self.new).into_iter().try_for_each(|booking| self.check_booking(booking))?;
         self.check_scale_up(device)?;
         self.change_roles(device, fresh, time)

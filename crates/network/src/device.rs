@@ -1,17 +1,21 @@
-//! What an LP is: a router or an endpoint, of either kind of fabric.
+//! An LP of a fabric with credits: a router or an endpoint.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Portable;
+use warpsim_model::{Credits, Hops, Impossible, Output, Portable, Time};
 
-use crate::Network;
 use crate::endpoint::{Endpoint, HostInterface, HostState, MultiQueueNic};
-use crate::ethernet::{device, port};
-use crate::ids::{EndpointId, EntryId};
+use crate::event::Event;
+use crate::fabric::AnyDevice;
+use crate::ids::EndpointId;
+use crate::packet::Packet;
+use crate::placement::Node;
 use crate::port::Booking;
-use crate::router::Router;
-use crate::state::AnyState;
+use crate::report::tables;
+use crate::report::totals::Tally;
+use crate::router::{Router, express};
+use crate::{Context, Network, NetworkModel};
 
 /// The state of one LP.
 #[derive(Serialize, Deserialize, Portable)]
@@ -23,7 +27,6 @@ use crate::state::AnyState;
 pub enum Device {
     Router(Router),
     Endpoint(Endpoint),
-    Ethernet(device::Device),
     /// An endpoint of a network with several planes or priority classes.
     MultiQueue(Box<Endpoint<MultiQueueNic>>),
 }
@@ -36,44 +39,100 @@ impl fmt::Debug for Device {
         match self {
             Self::Router(router) => router.fmt(f),
             Self::Endpoint(endpoint) => endpoint.fmt(f),
-            Self::Ethernet(device) => device.fmt(f),
             Self::MultiQueue(endpoint) => endpoint.fmt(f),
         }
     }
 }
 
-/// What a what-if needs of every kind of device.
-impl Device {
-    /// The endpoint that it is, if it is one.
-    pub(crate) fn endpoint(&self) -> Option<EndpointId> {
+impl AnyDevice for Device {
+    type Packet = Packet;
+
+    fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
+        match node {
+            Node::Router(id) => Self::Router(Router::start(id, network, cx)),
+            Node::Endpoint(id) if network.placement.planes > 1 || network.priorities.are_several() => {
+                Self::MultiQueue(Box::new(Endpoint::start(id, network, cx)))
+            }
+            Node::Endpoint(id) => Self::Endpoint(Endpoint::start(id, network, cx)),
+        }
+    }
+
+    #[inline(always)]
+    fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        match self {
+            Self::Router(router) => router.handle(event, network, cx),
+            Self::Endpoint(endpoint) => endpoint.handle(event, network, cx),
+            Self::MultiQueue(endpoint) => {
+                std::hint::cold_path();
+                endpoint.handle(event, network, cx)
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn credits(&mut self, port: u16) -> Option<&mut Credits> {
+        #[cold]
+        #[inline(never)]
+        fn of_other(device: &mut Device, port: u16) -> Option<&mut Credits> {
+            let Device::MultiQueue(endpoint) = device else { return None };
+            endpoint.nic.credits(port)
+        }
+
+        match self {
+            Self::Router(router) => router.ports.all.get_mut(usize::from(port)).map(|port| &mut port.credits),
+            Self::Endpoint(endpoint) => (port == 0).then_some(&mut endpoint.nic.port.credits),
+            _ => of_other(self, port),
+        }
+    }
+
+    #[inline(always)]
+    fn hop(network: &Network, hops: impl Hops<NetworkModel<Self>>) {
+        express::offer(network, hops);
+    }
+
+    #[inline(always)]
+    fn anticipate(&self, event: &Event, network: &Network) {
+        match self {
+            Self::Router(router) => router.anticipate(event, network),
+            Self::Endpoint(endpoint) => endpoint.anticipate(event),
+            Self::MultiQueue(_) => {}
+        }
+    }
+
+    #[inline]
+    fn warm_up(&self) {
+        match self {
+            Self::Router(router) => router.warm_up(),
+            Self::Endpoint(endpoint) => endpoint.warm_up(),
+            Self::MultiQueue(_) => {}
+        }
+    }
+
+    fn finish(&self, _: Time, network: &Network, output: &mut Output<Tally>) {
+        match self {
+            Self::Router(router) => tables::finish_router(router, network, output),
+            Self::Endpoint(endpoint) => tables::finish_endpoint(endpoint, network, output),
+            Self::MultiQueue(endpoint) => tables::finish_endpoint(endpoint, network, output),
+        }
+    }
+
+    fn endpoint(&self) -> Option<EndpointId> {
         match self {
             Self::Endpoint(endpoint) => Some(endpoint.nic.id()),
             Self::MultiQueue(endpoint) => Some(endpoint.nic.id()),
-            Self::Ethernet(device::Device::Endpoint(endpoint)) => Some(endpoint.sender.id),
-            Self::Router(_) | Self::Ethernet(device::Device::Switch(_)) => None,
+            Self::Router(_) => None,
         }
     }
 
-    /// What an endpoint has above its NIC.
-    pub(crate) fn host(&mut self) -> Option<&mut HostState> {
+    fn host(&mut self) -> Option<&mut HostState> {
         match self {
             Self::Endpoint(endpoint) => Some(&mut endpoint.host),
             Self::MultiQueue(endpoint) => Some(&mut endpoint.host),
-            Self::Ethernet(device::Device::Endpoint(endpoint)) => Some(&mut endpoint.host),
-            Self::Router(_) | Self::Ethernet(device::Device::Switch(_)) => None,
+            Self::Router(_) => None,
         }
     }
 
-    /// Exchanges an endpoint's parts in the traffic entries. A router has none.
-    pub(crate) fn replace_roles(&mut self, roles: Vec<(EntryId, AnyState)>) -> Vec<(EntryId, AnyState)> {
-        self.host().map_or(Vec::new(), |host| std::mem::replace(&mut host.roles, roles.into()).into())
-    }
-
-    /// Fits its ports to the faults of another network, and returns how far those that are wired are booked.
-    pub(crate) fn refit_ports(&mut self, network: &Network) -> Vec<Booking> {
-        let of_ethernet = |ports: &mut [port::Port]| {
-            Vec::from_iter(ports.iter_mut().filter_map(|port| port.refit(network)))
-        };
+    fn refit_ports(&mut self, network: &Network) -> Vec<Booking> {
         match self {
             Self::Router(router) => {
                 router.ports.all.iter_mut().filter_map(|port| port.refit(network)).collect()
@@ -82,8 +141,6 @@ impl Device {
             Self::MultiQueue(endpoint) => {
                 endpoint.nic.ports_mut().iter_mut().filter_map(|port| port.refit(network)).collect()
             }
-            Self::Ethernet(device::Device::Switch(switch)) => of_ethernet(switch.ports_mut()),
-            Self::Ethernet(device::Device::Endpoint(endpoint)) => of_ethernet(&mut endpoint.sender.ports),
         }
     }
 }

@@ -1,28 +1,24 @@
 //! Everything that can happen at a router or an endpoint.
 
+use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Credit, Impossible, Packed, Portable, Time, impossible};
-use zerocopy::IntoBytes;
+use warpsim_model::{Bytes, Credit, Header, Impossible, Packed, Portable, Time, impossible};
 
-use crate::ethernet::frame::{Frame, Kind, Signal};
-use crate::ids::{Channel, EndpointId, EntryId, PortId};
-use crate::packet::{Header, Leg, Packet};
+use crate::fabric::{AnyPacket, AnySignal};
+use crate::ids::{EndpointId, EntryId, PortId};
+use crate::packet::Packet;
 use crate::scale_up::{Flow, Side, Transfer};
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+/// An event of the fabric whose packets are `P`.
+#[derive(Clone, Copy, Serialize, Deserialize, Portable)]
+#[serde(bound = "")]
 #[repr(u8)]
-pub enum Event {
-    /// At a router, a packet's head has come through the router's delay. At an endpoint, its last bit
-    /// has arrived.
-    Arrival(Packet),
-    /// So many bytes of the buffer at the far end of a port are free again.
-    Credit {
-        port: PortId,
-        channel: Channel,
-        bytes: u32,
-    },
+pub enum Event<P: AnyPacket = Packet> {
+    /// At a router, a packet has come through the router's delay. At an endpoint, its last bit has arrived.
+    Arrival(P),
+    Signal(P::Signal),
     /// A port for which a packet waits may have become free.
     Wake(PortId),
     /// A source has begun to transmit a message to this endpoint.
@@ -32,24 +28,14 @@ pub enum Event {
         entry: EntryId,
         tag: u32,
     },
-    /// An endpoint's oldest unacknowledged packet may be overdue.
-    Timeout,
     /// It is time for a router to greet its neighbours.
-    HelloTimer,
+    HelloTimer = 6,
     /// A neighbour's greeting.
     Greeting(Greeting),
     /// One of the scenario's faults.
     Fault(Fault),
-    /// A transmission of a data packet to this endpoint has been [dropped](crate::loss).
-    Loss {
-        source: EndpointId,
-        sequence: u32,
-    },
-    /// In an Ethernet fabric: a frame has come through a switch's delay, or its last bit has reached an endpoint.
-    Frame(Frame),
-    Signal(Signal),
     /// An endpoint's host has a message ready for the NIC.
-    Handover,
+    Handover = 12,
     /// A message's first bit has come through a server's scale-up switch.
     ScaleUpHead(Transfer),
     /// The last bit of a flow's oldest message has.
@@ -58,16 +44,6 @@ pub enum Event {
     ScaleUpWhole(Transfer),
     /// A scale-up port may have finished with a message, or may have one to begin.
     ScaleUpAlarm(Side),
-    /// A source has given up a message to this endpoint, and will not send this packet of it, or any later one.
-    Abandonment {
-        source: EndpointId,
-        sequence: u32,
-    },
-    /// A watched transmission of this endpoint's has been [dropped](crate::loss), or the answer to it has.
-    OwnLoss {
-        destination: EndpointId,
-        sequence: u32,
-    },
 }
 
 const _: () = assert!(size_of::<Event>() == 36);
@@ -98,7 +74,9 @@ impl Event {
         "scale-up-tail",
         "scale-up-alarm",
     ];
+}
 
+impl<P: AnyPacket> Event<P> {
     #[cold]
     pub fn unexpected_at(self, device: &str) -> Impossible {
         impossible!("{device} has no use for {self:?}")
@@ -106,30 +84,14 @@ impl Event {
 
     pub fn kind(&self) -> u8 {
         match self {
-            Self::Arrival(packet) => packet.is_ack().into(),
-            Self::Credit { .. } => 2,
+            Self::Arrival(packet) => packet.event_kind(),
+            Self::Signal(signal) => signal.event_kind(),
             Self::Wake(_) => 3,
             Self::Manifest(_) => 4,
             Self::Traffic { .. } => 5,
-            Self::Timeout => 6,
             Self::HelloTimer => 7,
             Self::Greeting(_) => 8,
             Self::Fault(_) => 9,
-            Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. } => 10,
-            Self::Signal(Signal::Lost { .. }) => 10,
-            Self::Frame(frame) => match frame.kind() {
-                Kind::Data => 0,
-                Kind::Ack => 1,
-                Kind::Trimmed => 11,
-                Kind::Request => 12,
-                Kind::Nack => 13,
-                Kind::Grant => 14,
-            },
-            Self::Signal(Signal::Pace { .. } | Signal::NextGrant { .. } | Signal::AckDue { .. }) => 3,
-            Self::Signal(Signal::Timeout { .. }) => 6,
-            Self::Signal(Signal::Pause { .. }) => 15,
-            Self::Signal(Signal::Resume { .. }) => 16,
-            Self::Signal(Signal::Close { .. }) => 17,
             Self::Handover => 18,
             Self::ScaleUpHead(_) => 19,
             Self::ScaleUpTail(_) | Self::ScaleUpWhole(_) => 20,
@@ -138,100 +100,94 @@ impl Event {
     }
 }
 
+/// As deriving it would give, but for a signal, which speaks for itself.
+impl<P: AnyPacket> fmt::Debug for Event<P> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (name, content): (_, &dyn fmt::Debug) = match self {
+            Self::Signal(signal) => return signal.fmt(f),
+            Self::Traffic { entry, tag } => return write!(f, "Traffic {{ entry: {entry:?}, tag: {tag} }}"),
+            Self::HelloTimer => return f.write_str("HelloTimer"),
+            Self::Handover => return f.write_str("Handover"),
+            Self::Arrival(it) => ("Arrival", it),
+            Self::Wake(it) => ("Wake", it),
+            Self::Manifest(it) => ("Manifest", it),
+            Self::Greeting(it) => ("Greeting", it),
+            Self::Fault(it) => ("Fault", it),
+            Self::ScaleUpHead(it) => ("ScaleUpHead", it),
+            Self::ScaleUpTail(it) => ("ScaleUpTail", it),
+            Self::ScaleUpWhole(it) => ("ScaleUpWhole", it),
+            Self::ScaleUpAlarm(it) => ("ScaleUpAlarm", it),
+        };
+        f.debug_tuple(name).field(content).finish()
+    }
+}
+
 /// Much as deriving it would give, but sure to be inlined into the engines' loops.
-impl Hash for Event {
+impl<P: AnyPacket> Hash for Event<P> {
     #[inline(always)]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         // The common case needs no word to say what it is.
-        if let Self::Arrival(packet) = self {
-            return hasher.write(packet.as_bytes());
-        }
-        std::mem::discriminant(self).hash(hasher);
         match self {
-            Self::Credit { port, channel, bytes } => (port, channel, bytes).hash(hasher),
+            Self::Arrival(packet) => return hasher.write(packet.as_bytes()),
+            Self::Signal(signal) => {
+                P::Signal::TAG.inspect(|tag| tag.hash(hasher));
+                return signal.hash(hasher);
+            }
+            _ => std::mem::discriminant(self).hash(hasher),
+        }
+        match self {
             Self::Wake(port) => port.hash(hasher),
             Self::Manifest(it) => it.hash(hasher),
             Self::ScaleUpHead(it) | Self::ScaleUpWhole(it) => it.hash(hasher),
             Self::ScaleUpTail(flow) => flow.hash(hasher),
             Self::ScaleUpAlarm(side) => side.hash(hasher),
             Self::Traffic { entry, tag } => (entry, tag).hash(hasher),
-            Self::Arrival(_) | Self::Timeout | Self::HelloTimer | Self::Handover => {}
+            Self::Arrival(_) | Self::Signal(_) | Self::HelloTimer | Self::Handover => {}
             Self::Greeting(greeting) => greeting.hash(hasher),
             Self::Fault(fault) => fault.hash(hasher),
-            Self::Loss { source, sequence } | Self::Abandonment { source, sequence } => {
-                (source, sequence).hash(hasher)
-            }
-            Self::OwnLoss { destination, sequence } => (destination, sequence).hash(hasher),
-            Self::Frame(frame) => hasher.write(frame.as_bytes()),
-            Self::Signal(signal) => signal.hash(hasher),
         }
     }
 }
 
-/// The forms of packed events. Those below are packets: data or not, and direct or not, since in each
-/// of those some numbers never vary.
-const CREDIT: u8 = 4;
+/// The forms of packed events. Those below are packets.
+pub const SIGNAL_FORM: u8 = 4;
 const MANIFEST: u8 = 5;
 const GREETING: u8 = 6;
-const DATA_FRAME: u8 = 7;
-const CONTROL_FRAME: u8 = 8;
 
-impl warpsim_model::Event for Event {
+impl<P: AnyPacket> warpsim_model::Event for Event<P> {
     #[inline]
     fn is_maintenance(&self) -> bool {
-        matches!(
-            self,
-            Self::HelloTimer
-                | Self::Greeting(_)
-                | Self::Fault(_)
-                | Self::Loss { .. }
-                | Self::Abandonment { .. }
-                | Self::OwnLoss { .. }
-        )
+        match self {
+            Self::Signal(signal) => signal.is_maintenance(),
+            _ => matches!(self, Self::HelloTimer | Self::Greeting(_) | Self::Fault(_)),
+        }
     }
 
     #[inline(always)]
     fn as_credit(&self) -> Option<Credit> {
-        match *self {
-            Self::Credit { port, channel, bytes } => Credit::new(port.0, channel.0, bytes),
-            _ => None,
-        }
+        if let Self::Signal(signal) = self { signal.as_credit() } else { None }
     }
 
     #[inline(always)]
     fn from_credit(credit: Credit) -> Option<Self> {
-        Some(Self::Credit {
-            port: PortId(credit.port()),
-            channel: Channel(credit.channel()),
-            bytes: credit.amount(),
-        })
+        P::Signal::from_credit(credit).map(Self::Signal)
     }
 
     #[inline(always)]
-    fn as_packet(&self) -> Option<(u16, warpsim_model::Header)> {
-        match self {
-            Self::Arrival(packet) => Some((packet.input.0, packet.words())),
-            _ => None,
-        }
+    fn as_packet(&self) -> Option<(u16, Header)> {
+        if let Self::Arrival(packet) = self { packet.to_header() } else { None }
     }
 
     #[inline(always)]
-    fn from_packet(port: u16, words: &warpsim_model::Header) -> Option<Self> {
-        Some(Self::Arrival(Packet { header: *Header::of(words)?, input: PortId(port) }))
+    fn from_packet(port: u16, header: &Header) -> Option<Self> {
+        Some(Self::Arrival(P::from_header(port, header)?))
     }
 
     #[inline]
     fn pack(&self) -> Option<Packed> {
         match *self {
-            Self::Arrival(packet) => {
-                let form = u8::from(packet.is_ack()) | u8::from(packet.leg != Leg::Direct) << 1;
-                Some(Packed::new(form, packet.to_fields()).on_link())
-            }
-            Self::Credit { port: PortId(port), channel: Channel(channel), bytes } => {
-                let fits = bytes >> 16 == 0 && port >> 10 == 0 && channel >> 6 == 0;
-                let all = bytes << 16 | u32::from(channel) << 10 | u32::from(port);
-                fits.then(|| Packed::new(CREDIT, [all]).on_link())
-            }
+            Self::Arrival(packet) => Some(Packed::of_bytes(packet.form(), &packet).on_link()),
+            Self::Signal(signal) => signal.pack(),
             Self::Manifest(Announcement {
                 source,
                 manifest: Manifest { first, size, created, entry, tag, origin: 0 },
@@ -243,10 +199,6 @@ impl warpsim_model::Event for Event {
                 let [low, high] = Packed::split(sequence);
                 Some(Packed::new(GREETING, [port.0.into(), low, high]).on_link())
             }
-            Self::Frame(frame) => {
-                let form = if frame.kind() == Kind::Data { DATA_FRAME } else { CONTROL_FRAME };
-                Some(Packed::new(form, frame.to_fields()).on_link())
-            }
             _ => None,
         }
     }
@@ -255,12 +207,8 @@ impl warpsim_model::Event for Event {
     fn unpack(packed: &Packed) -> Option<Self> {
         let fields: [u32; 7] = *packed.fields.first_chunk()?;
         Some(match (packed.form, fields) {
-            (..CREDIT, _) => Self::Arrival(Packet::from_fields(&packed.fields)?),
-            (CREDIT, [all, ..]) => Self::Credit {
-                port: PortId(all as u16 % (1 << 10)),
-                channel: Channel((all as u16 >> 10) as u8),
-                bytes: all >> 16,
-            },
+            (..SIGNAL_FORM, _) => Self::Arrival(packed.read()?),
+            (SIGNAL_FORM, _) => Self::Signal(P::Signal::unpack(packed)?),
             (MANIFEST, [source, first, size, early, late, entry, tag]) => {
                 let (size, created) = (Bytes(size.into()), Time(Packed::join(early, late)));
                 let manifest =
@@ -270,7 +218,6 @@ impl warpsim_model::Event for Event {
             (GREETING, [port, low, high, ..]) => {
                 Self::Greeting(Greeting { port: PortId(port as u16), sequence: Packed::join(low, high) })
             }
-            (DATA_FRAME | CONTROL_FRAME, _) => Self::Frame(Frame::from_fields(&packed.fields)?),
             _ => return None,
         })
     }
@@ -329,7 +276,9 @@ mod tests {
     use warpsim_model::{Event as _, mix};
 
     use super::*;
-    use crate::ids::RouterId;
+    use crate::ids::{Channel, RouterId};
+    use crate::packet::Leg;
+    use crate::signal::Signal;
 
     #[test]
     fn whatever_is_packed_comes_back_and_only_large_numbers_are_not() {
@@ -356,13 +305,13 @@ mod tests {
             };
             for event in [
                 Event::Arrival(packet),
-                Event::Credit { port, channel: Channel(small), bytes: source.0 },
+                Event::Signal(Signal::Credit { port, channel: Channel(small), bytes: source.0 }),
                 Event::Manifest(Announcement { source, manifest }),
                 Event::Greeting(Greeting { port, sequence: time.0 }),
             ] {
                 let Some(fields) = event.pack() else { continue };
                 assert_eq!(
-                    serde_json::to_string(&Event::unpack(&fields)).unwrap(),
+                    serde_json::to_string(&<Event>::unpack(&fields)).unwrap(),
                     serde_json::to_string(&event).unwrap()
                 );
                 packed += 1;

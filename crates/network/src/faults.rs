@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use warpsim_model::{Context, Inputs, Invalid, LpId, Model, Random, Time};
+use warpsim_model::{Inputs, Invalid, LpId, Random, Time};
 
 use crate::event::{Event, Fault};
 use crate::ids::{PortId, RouterId};
@@ -12,6 +12,7 @@ use crate::keys::{HORIZON, Keys};
 use crate::placement::Placement;
 use crate::scenario::{self, FaultKind, RouterKind, Scenario, TransportKind};
 use crate::topology::{Topology, far_end, wires};
+use crate::{AnyDevice, Context};
 
 /// The first of the seed's streams from which random links are drawn.
 const STREAMS: u64 = 1 << 32;
@@ -60,7 +61,7 @@ impl Faults {
     }
 
     /// Schedules the faults of the LP that is starting.
-    pub fn plan(&self, cx: &mut Context<impl Model<Event = Event>>) {
+    pub fn plan(&self, cx: &mut Context<impl AnyDevice>) {
         let mine = (cx.me(), Time::ZERO, Fault::Failure)..(cx.me(), HORIZON, Fault::Failure);
         for &(_, at, fault) in self.events.range(mine) {
             cx.plan(at, Event::Fault(fault));

@@ -15,7 +15,8 @@ use crate::ids::EndpointId;
 use crate::packet::{Header, Packet};
 use crate::placement::Node;
 use crate::report::{DropSite, Observation, Transmission};
-use crate::{Context, Network};
+use crate::signal::Signal;
+use crate::{AnyDevice, Context, Network};
 
 impl Network {
     /// Whether a link may have lost a packet by this time, however light the load: it is lossy, or has been down.
@@ -37,7 +38,7 @@ pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network
     if packet.is_watched() {
         let [sender, destination] =
             if packet.is_ack() { [destination, source] } else { [source, destination] };
-        tell(sender, Event::OwnLoss { destination, sequence }, network, cx);
+        tell(sender, Event::Signal(Signal::OwnLoss { destination, sequence }), Time::ZERO, network, cx);
     }
     if packet.is_ack() {
         return;
@@ -45,22 +46,29 @@ pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network
     cx.observe(Observation::Dropped(time));
     cx.observe(Observation::Lost { packet: Transmission { source, sequence, sent }, time, site });
     if network.transport.has_few_retries() {
-        tell(destination, Event::Loss { source, sequence }, network, cx);
+        // It must not come before the message's manifest.
+        let manifest = delay_ahead([source, destination], network);
+        tell(destination, Event::Signal(Signal::Loss { source, sequence }), manifest, network, cx);
     }
 }
 
-/// Sends a notice of a loss from this LP.
-pub fn tell(endpoint: EndpointId, notice: Event, network: &Network, cx: &mut Context) {
+/// Sends a notice of a loss from this LP, which takes `longer_than` so long.
+pub fn tell<D: AnyDevice>(
+    endpoint: EndpointId,
+    notice: Event<D::Packet>,
+    longer_than: Time,
+    network: &Network,
+    cx: &mut Context<D>,
+) {
     let placement = &network.placement;
     let here = match placement.node(cx.me()) {
         Node::Router(router) => placement.twin(router),
         Node::Endpoint(endpoint) => placement.home(endpoint).0,
     };
     let delay = network.router.delay + placement.separation(here, placement.home(endpoint).0) + Time(1);
-    // It must not come before the message's manifest.
-    let manifest = match notice {
-        Event::Loss { source, .. } => delay_ahead([source, endpoint], network),
-        _ => Time::ZERO,
-    };
-    cx.send(placement.endpoint_lp(endpoint), delay.max(manifest + Time(1)).max(network.least_delay), notice);
+    cx.send(
+        placement.endpoint_lp(endpoint),
+        delay.max(longer_than + Time(1)).max(network.least_delay),
+        notice,
+    );
 }

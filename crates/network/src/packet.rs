@@ -8,7 +8,11 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
+use crate::Network;
+use crate::fabric::{AnyPacket, Cargo};
 use crate::ids::{Channel, EndpointId, PortId, RouterId};
+use crate::report::Transmission;
+use crate::signal::Signal;
 
 /// A data packet or an acknowledgement, at one of a device's ports.
 #[derive(Clone, Copy, Serialize, Deserialize, Portable, IntoBytes, TryFromBytes, Immutable)]
@@ -44,7 +48,6 @@ pub struct Header {
 
 /// The source of the data is to be [told](crate::loss) if this packet is dropped.
 const WATCHED: u32 = 1 << 31;
-const WORDS: usize = size_of::<Packet>().div_ceil(size_of::<u32>());
 
 /// The part of its route that a packet is on.
 #[derive(
@@ -102,18 +105,44 @@ impl Packet {
         let payload = self.payload | if is_watched { WATCHED } else { 0 };
         Self { header: Header { payload, ..self.header }, ..self }
     }
+}
 
-    /// Its bytes, as the fields of a [`Packed`](warpsim_model::Packed) event.
+impl AnyPacket for Packet {
+    type Signal = Signal;
+
+    fn event_kind(&self) -> u8 {
+        self.is_ack().into()
+    }
+
+    /// Data or not, and direct or not, since in each of those some numbers never vary.
     #[inline]
-    pub fn to_fields(self) -> [u32; WORDS] {
-        let mut fields = [0; WORDS];
-        fields.as_mut_bytes()[..size_of::<Self>()].copy_from_slice(self.as_bytes());
-        fields
+    fn form(&self) -> u8 {
+        u8::from(self.is_ack()) | u8::from(self.leg != Leg::Direct) << 1
+    }
+
+    #[inline(always)]
+    fn to_header(&self) -> Option<(u16, warpsim_model::Header)> {
+        Some((self.input.0, self.words()))
+    }
+
+    #[inline(always)]
+    fn from_header(port: u16, words: &warpsim_model::Header) -> Option<Self> {
+        Some(Self { header: *Header::of(words)?, input: PortId(port) })
+    }
+
+    fn ends(&self) -> [EndpointId; 2] {
+        [self.source, self.destination]
     }
 
     #[inline]
-    pub fn from_fields(fields: &[u32]) -> Option<Self> {
-        Some(Self::try_read_from_prefix(fields.as_bytes()).ok()?.0)
+    fn cargo(&self, network: &Network) -> Cargo {
+        let Header { source, sequence, transmission: sent, .. } = self.header;
+        Cargo {
+            data: (!self.is_ack()).then_some(Transmission { source, sequence, sent }),
+            is_trimmed: false,
+            bytes: network.transport.wire_bytes(self.payload()),
+            input: self.input,
+        }
     }
 }
 

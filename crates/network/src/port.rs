@@ -16,6 +16,7 @@ use crate::loss::drop_packet;
 use crate::meter::{Booked, Meter};
 use crate::packet::{Header, Packet};
 use crate::report::DropSite;
+use crate::signal::Signal;
 use crate::{Context, Network, Wires};
 
 /// What is at the other end of a port's link.
@@ -260,7 +261,8 @@ impl Port {
     fn lose(&self, packet: Packet, hop: Hop, start: Time, network: &Network, cx: &mut Context) {
         drop_packet(packet, start, DropSite::Link(self.peer.lp(), self.peer_port), network, cx);
         if self.far == Far::Router {
-            let credit = Event::Credit { port: hop.output, channel: hop.channel, bytes: hop.bytes };
+            let credit =
+                Event::Signal(Signal::Credit { port: hop.output, channel: hop.channel, bytes: hop.bytes });
             cx.schedule(
                 self.free_at - cx.now() + network.links[self.link].latency * 2 + network.router.credit_delay,
                 credit,

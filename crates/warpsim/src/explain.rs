@@ -1,6 +1,5 @@
 //! `warpsim explain`: replays a finished run, and says why it was slow or why it halted.
 
-use std::any::Any;
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -115,7 +114,7 @@ fn explain_delay(
     arguments: &Arguments,
     progress: OnProgress,
 ) -> Result<Answer, Failure> {
-    let network: &Network = (simulation as &dyn Any).downcast_ref().ok_or_else(not_a_network)?;
+    let network = Network::of_model(simulation).ok_or_else(not_a_network)?;
     let checkpoint = arguments.since.map(|since| {
         traced_replay::latest_checkpoint(&arguments.folder, arguments.store.as_deref(), job, since)
     });

@@ -9,8 +9,8 @@ use warpsim_engine::watching::{self, Original, Watcher};
 use warpsim_engine::worker::Checkpoint;
 use warpsim_model::kernel::Envelope;
 use warpsim_model::{LpId, Model, Time};
-use warpsim_network::Network;
 use warpsim_network::explain::{Findings, Note, Tracer};
+use warpsim_network::{AnyDevice, Network, NetworkModel, with_model};
 use warpsim_runtime::Job;
 
 use crate::failure::{Failure, While};
@@ -32,8 +32,9 @@ pub(crate) fn find_causes(
     };
     warpsim_runtime::start_rayon();
     let watcher_of = |lps| Watching(Tracer::new(network, lps, slowest));
-    let (tracers, totals) = watching::replay(network, original, watcher_of, progress)
-        .filter(|(_, totals)| result["digest"] == totals.digest.to_string())?;
+    let (tracers, totals) =
+        with_model!(network, |model| watching::replay(model, original, watcher_of, progress))
+            .filter(|(_, totals)| result["digest"] == totals.digest.to_string())?;
     let tracer = tracers.into_iter().map(|Watching(tracer)| tracer).reduce(Tracer::join)?;
     Some(tracer.finish(checkpoint.map_or(Time::ZERO, |checkpoint| checkpoint.time), totals.end))
 }
@@ -62,13 +63,14 @@ pub(crate) fn latest_checkpoint(
 
 struct Watching<'a>(Tracer<'a>);
 
-type Event = Envelope<<Network as Model>::Event>;
+type Event<D> = Envelope<<NetworkModel<D> as Model>::Event>;
+type Observation<D> = <NetworkModel<D> as Model>::Observation;
 
-impl Watcher<Network> for Watching<'_> {
+impl<D: AnyDevice> Watcher<NetworkModel<D>> for Watching<'_> {
     type Note = Note;
 
     #[inline]
-    fn watch(&mut self, event: Option<&Event>, sends: &[Event], seen: &[<Network as Model>::Observation]) {
+    fn watch(&mut self, event: Option<&Event<D>>, sends: &[Event<D>], seen: &[Observation<D>]) {
         self.0.watch(event, sends, seen);
     }
 

@@ -14,7 +14,7 @@ use crate::report::{Message, Observation};
 use crate::scale_up::{Side, Transfer};
 use crate::state::AnyState;
 use crate::traffic::{Tally, start_entry};
-use crate::{Context, Network};
+use crate::{AnyDevice, Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
@@ -37,7 +37,11 @@ struct Wide(u128);
 
 impl HostState {
     /// Starts its traffic patterns.
-    pub fn start(nic: &mut impl HostInterface, network: &Network, cx: &mut Context) -> Self {
+    pub fn start<D: AnyDevice>(
+        nic: &mut impl HostInterface<D>,
+        network: &Network,
+        cx: &mut Context<D>,
+    ) -> Self {
         let mut chassis = Chassis::if_needed(network);
         let entries = (0..).map(EntryId).zip(&network.traffic);
         let roles = entries.filter_map(|(entry, pattern)| {
@@ -57,12 +61,12 @@ impl HostState {
 
     /// A traffic pattern's timer has gone off.
     #[inline(always)]
-    pub fn on_timer(
+    pub fn on_timer<D: AnyDevice>(
         &mut self,
         (entry, tag): (EntryId, u32),
-        nic: &mut impl HostInterface,
+        nic: &mut impl HostInterface<D>,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<D>,
     ) -> Result<(), Impossible> {
         let role = role(&mut self.roles, entry)?;
         let host = &mut HostView { entry, nic, chassis: &mut self.chassis, network, cx };
@@ -71,12 +75,12 @@ impl HostState {
 
     /// Takes the events of its chassis, and refuses any other.
     #[inline(never)]
-    pub fn handle_in_chassis(
+    pub fn handle_in_chassis<D: AnyDevice>(
         &mut self,
-        event: &Event,
-        nic: &mut impl HostInterface,
+        event: &Event<D::Packet>,
+        nic: &mut impl HostInterface<D>,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<D>,
     ) -> Result<(), Impossible> {
         match (*event, &mut self.chassis, network.servers.scale_up) {
             (Event::Handover, Some(chassis), _) => {
@@ -100,12 +104,12 @@ impl HostState {
     }
 
     /// All of a message has come through the scale-up switch, for this endpoint or for its NIC.
-    fn on_transfer(
+    fn on_transfer<D: AnyDevice>(
         &mut self,
         Transfer { source, destination, size, created, entry, tag }: Transfer,
-        nic: &mut impl HostInterface,
+        nic: &mut impl HostInterface<D>,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<D>,
     ) -> Result<(), Impossible> {
         if let Some(chassis) = self.chassis.as_mut().filter(|_| destination != nic.id()) {
             cx.observe(Observation::Forwarded);
@@ -127,12 +131,12 @@ impl HostState {
 
     /// All of a message has arrived.
     #[inline(always)]
-    pub fn on_message(
+    pub fn on_message<D: AnyDevice>(
         &mut self,
         (sender, manifest): (EndpointId, Manifest),
-        nic: &mut impl HostInterface,
+        nic: &mut impl HostInterface<D>,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<D>,
     ) -> Result<(), Impossible> {
         let Manifest { entry, tag, created, .. } = manifest;
         self.messages_received += 1;
@@ -154,12 +158,12 @@ impl HostState {
 
     /// The packets with these sequence numbers have been acknowledged.
     #[cold]
-    pub fn on_acknowledged(
+    pub fn on_acknowledged<D: AnyDevice>(
         &mut self,
         packets: Range<u32>,
-        nic: &mut impl HostInterface,
+        nic: &mut impl HostInterface<D>,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<D>,
     ) -> Result<(), Impossible> {
         for (entry, role) in &mut self.roles {
             let host = &mut HostView { entry: *entry, nic, chassis: &mut self.chassis, network, cx };

@@ -7,14 +7,15 @@ use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
 use super::chassis::Chassis;
 use super::out_of_band;
 use super::submission::Submission;
+use crate::device::Device;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::report::Observation;
 use crate::traffic::{Activity, Host};
-use crate::{Context, Network};
+use crate::{AnyDevice, Context, Network};
 
 /// What a host asks of its NIC, in either kind of fabric.
-pub trait HostInterface {
+pub trait HostInterface<D: AnyDevice = Device> {
     fn id(&self) -> EndpointId;
 
     /// Of all its links together.
@@ -23,18 +24,23 @@ pub trait HostInterface {
     /// The sequence number that its next message will begin with.
     fn next_sequence(&self) -> u32;
 
-    fn submit(&mut self, message: Submission, network: &Network, cx: &mut Context) -> Result<(), Impossible>;
+    fn submit(
+        &mut self,
+        message: Submission,
+        network: &Network,
+        cx: &mut Context<D>,
+    ) -> Result<(), Impossible>;
 }
 
-pub struct HostView<'a, 'cx, N> {
+pub struct HostView<'a, 'cx, N, D: AnyDevice> {
     pub entry: EntryId,
     pub nic: &'a mut N,
     pub chassis: &'a mut Option<Box<Chassis>>,
     pub network: &'a Network,
-    pub cx: &'a mut Context<'cx>,
+    pub cx: &'a mut Context<'cx, D>,
 }
 
-impl<N: HostInterface> Host for HostView<'_, '_, N> {
+impl<N: HostInterface<D>, D: AnyDevice> Host for HostView<'_, '_, N, D> {
     fn me(&self) -> EndpointId {
         self.nic.id()
     }

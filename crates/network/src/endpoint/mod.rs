@@ -33,6 +33,7 @@ use crate::event::{Announcement, Event, Fault, Manifest};
 use crate::ids::{EndpointId, EntryId};
 use crate::packet::Packet;
 use crate::report::{Delivery, Message, Observation};
+use crate::signal::Signal;
 use crate::traffic::Tally;
 use crate::{Context, Network};
 
@@ -94,25 +95,27 @@ impl<N: AnyNic> Endpoint<N> {
     #[inline(never)]
     fn handle_other(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match *event {
-            Event::Credit { port, channel, bytes } => {
+            Event::Signal(Signal::Credit { port, channel, bytes }) => {
                 self.nic.on_credit(port, channel, bytes, network, cx)?
             }
             Event::Manifest(Announcement { source, manifest }) => {
                 self.inbox.expect(source, manifest, &network.transport)
             }
             Event::Traffic { entry, tag } => self.host.on_timer((entry, tag), &mut self.nic, network, cx)?,
-            Event::Loss { source, sequence } => {
+            Event::Signal(Signal::Loss { source, sequence }) => {
                 if let Some(closed) = self.inbox.lose(PacketId { source, sequence }, &network.transport) {
                     self.on_message(source, closed, network, cx)?;
                 }
             }
-            Event::Abandonment { source, sequence } => {
+            Event::Signal(Signal::Abandonment { source, sequence }) => {
                 if let Some(closed) = self.inbox.cut_short(PacketId { source, sequence }) {
                     self.on_message(source, closed, network, cx)?;
                 }
             }
-            Event::OwnLoss { destination, sequence } => self.nic.on_loss(destination, sequence),
-            Event::Timeout => self.nic.on_timeout(network, cx),
+            Event::Signal(Signal::OwnLoss { destination, sequence }) => {
+                self.nic.on_loss(destination, sequence)
+            }
+            Event::Signal(Signal::Timeout) => self.nic.on_timeout(network, cx),
             Event::Fault(Fault::DuplicateAck) => self.nic.duplicate_next_ack(),
             _ => self.host.handle_in_chassis(event, &mut self.nic, network, cx)?,
         }

@@ -21,6 +21,7 @@ use crate::packet::Packet;
 use crate::port::{Port, PortCounters};
 use crate::priority::Priority;
 use crate::report::{Observation, SenderStalls, WindowStall};
+use crate::signal::Signal;
 use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -172,7 +173,7 @@ impl MultiQueueNic {
         let deadline = deadline.map(|deadline| next_check(deadline, last_sent, cx.now()));
         if let Some(deadline) = deadline.filter(|&deadline| deadline < self.timeout_at) {
             self.timeout_at = deadline;
-            cx.schedule(deadline - cx.now(), Event::Timeout);
+            cx.schedule(deadline - cx.now(), Event::Signal(Signal::Timeout));
         }
     }
 

@@ -13,6 +13,7 @@ use crate::ids::{Channel, EndpointId, PortId};
 use crate::packet::Packet;
 use crate::port::{Far, Hop, Port, PortCounters, excess_credit};
 use crate::report::{Observation, SenderStalls, WindowStall};
+use crate::signal::Signal;
 use crate::{Context, Network};
 
 /// An endpoint has one port, with one channel.
@@ -272,7 +273,7 @@ impl Nic {
         if deadline < self.timeout_at {
             std::hint::cold_path();
             self.timeout_at = deadline;
-            cx.schedule(deadline - cx.now(), Event::Timeout);
+            cx.schedule(deadline - cx.now(), Event::Signal(Signal::Timeout));
         }
     }
 }

@@ -4,12 +4,18 @@ use warpsim_model::Time;
 
 use crate::event::Event;
 use crate::ids::EndpointId;
-use crate::{Context, Network};
+use crate::{AnyDevice, Context, Network};
 
 /// Sends an event that must get to another endpoint before any packet that starts now, and need be there no sooner.
 /// Those between two endpoints all take the same time, so they keep their order.
 #[inline(always)]
-pub fn send_ahead(from: EndpointId, to: EndpointId, event: Event, network: &Network, cx: &mut Context) {
+pub fn send_ahead<D: AnyDevice>(
+    from: EndpointId,
+    to: EndpointId,
+    event: Event<D::Packet>,
+    network: &Network,
+    cx: &mut Context<D>,
+) {
     cx.send(network.placement.endpoint_lp(to), delay_ahead([from, to], network), event);
 }
 

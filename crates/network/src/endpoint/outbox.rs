@@ -18,6 +18,7 @@ use crate::event::{Event, Manifest};
 use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
 use crate::report::{Message, Observation};
+use crate::signal::Signal;
 use crate::{Context, Network};
 
 /// A destination is unreachable once the packets that were given up with no acknowledgement in between would fill its
@@ -234,7 +235,7 @@ fn abandon(message: Outgoing, source: EndpointId, network: &Network, cx: &mut Co
     if packets_sent == 0 {
         cx.observe(Observation::Failed(Message::new(source, destination, manifest, Time::MAX)));
     } else {
-        let notice = Event::Abandonment { source, sequence: manifest.first + packets_sent };
+        let notice = Event::Signal(Signal::Abandonment { source, sequence: manifest.first + packets_sent });
         send_ahead(source, destination, notice, network, cx);
     }
 }

@@ -3,55 +3,82 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable};
+use warpsim_model::{Impossible, Output, Portable, Time};
 
+use super::frame::Frame;
 use super::nic::endpoint::Endpoint;
 use super::switch::Switch;
-use crate::event::Event;
+use super::{Context, Event};
+use crate::endpoint::HostState;
+use crate::fabric::AnyDevice;
+use crate::ids::EndpointId;
 use crate::placement::Node;
-use crate::{Context, Network};
+use crate::port::Booking;
+use crate::report::totals::Tally;
+use crate::{Network, report};
 
-/// Its methods are out of line, so that they cost a network of credit routers nothing.
 #[derive(Serialize, Deserialize, Portable)]
 #[allow(
     clippy::large_enum_variant,
-    reason = "an LP has room for it, and a box would cost each event a cache miss"
+    reason = "most LPs are endpoints, and a box would cost each event a cache miss"
 )]
 pub enum Device {
     Switch(Switch),
     Endpoint(Endpoint),
 }
 
-impl Device {
-    pub fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
+impl AnyDevice for Device {
+    type Packet = Frame;
+
+    fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
         match node {
             Node::Router(id) => Self::Switch(Switch::start(id, network, cx)),
             Node::Endpoint(id) => Self::Endpoint(Endpoint::start(id, network, cx)),
         }
     }
 
-    #[inline(never)]
-    pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+    #[inline]
+    fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match self {
             Self::Switch(switch) => switch.handle(event, network, cx),
             Self::Endpoint(endpoint) => endpoint.handle(event, network, cx),
         }
     }
 
-    #[inline(never)]
-    pub fn anticipate(&self, event: &Event, network: &Network) {
+    #[inline]
+    fn anticipate(&self, event: &Event, network: &Network) {
         match self {
             Self::Switch(switch) => switch.anticipate(event, network),
             Self::Endpoint(endpoint) => endpoint.anticipate(event),
         }
     }
 
-    #[inline(never)]
-    pub fn warm_up(&self) {
+    #[inline]
+    fn warm_up(&self) {
         match self {
             Self::Switch(switch) => switch.warm_up(),
             Self::Endpoint(endpoint) => endpoint.warm_up(),
         }
+    }
+
+    fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>) {
+        report::ethernet::finish(self, end, network, output);
+    }
+
+    fn endpoint(&self) -> Option<EndpointId> {
+        if let Self::Endpoint(endpoint) = self { Some(endpoint.sender.id) } else { None }
+    }
+
+    fn host(&mut self) -> Option<&mut HostState> {
+        if let Self::Endpoint(endpoint) = self { Some(&mut endpoint.host) } else { None }
+    }
+
+    fn refit_ports(&mut self, network: &Network) -> Vec<Booking> {
+        let ports = match self {
+            Self::Switch(switch) => switch.ports_mut(),
+            Self::Endpoint(endpoint) => &mut endpoint.sender.ports,
+        };
+        ports.iter_mut().filter_map(|port| port.refit(network)).collect()
     }
 }
 

@@ -3,11 +3,14 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time};
+use warpsim_model::{Header, Portable, Time};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
+use crate::Network;
+use crate::fabric::{AnyPacket, AnySignal, Cargo};
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::packet::Leg;
+use crate::report::Transmission;
 
 /// A data packet, or a control packet. Every hop copies it, and the digest reads it, as it lies in memory.
 /// Three of its fields mean different things in different kinds, and have a method for each meaning.
@@ -36,7 +39,6 @@ pub struct Frame {
     pub input: PortId,
 }
 
-const WORDS: usize = size_of::<Frame>().div_ceil(size_of::<u32>());
 const KIND_MASK: u8 = 0b111;
 const CLASS_SHIFT: u8 = 3;
 const LEG_SHIFT: u8 = 6;
@@ -247,18 +249,50 @@ impl Frame {
         (self.kind_class_leg, self.waypoint) =
             ((self.kind_class_leg % (1 << LEG_SHIFT)) | (leg as u8) << LEG_SHIFT, narrow(waypoint.0));
     }
+}
 
-    /// Its bytes, as the fields of a [`Packed`](warpsim_model::Packed) event.
-    #[inline]
-    pub fn to_fields(self) -> [u32; WORDS] {
-        let mut fields = [0; WORDS];
-        fields.as_mut_bytes()[..size_of::<Self>()].copy_from_slice(self.as_bytes());
-        fields
+impl AnyPacket for Frame {
+    type Signal = Signal;
+
+    fn event_kind(&self) -> u8 {
+        match self.kind() {
+            Kind::Data => 0,
+            Kind::Ack => 1,
+            Kind::Trimmed => 11,
+            Kind::Request => 12,
+            Kind::Nack => 13,
+            Kind::Grant => 14,
+        }
     }
 
     #[inline]
-    pub fn from_fields(fields: &[u32]) -> Option<Self> {
-        Some(Self::read_from_prefix(fields.as_bytes()).ok()?.0)
+    fn form(&self) -> u8 {
+        (self.kind() != Kind::Data).into()
+    }
+
+    #[inline(always)]
+    fn to_header(&self) -> Option<(u16, Header)> {
+        None
+    }
+
+    #[inline(always)]
+    fn from_header(_: u16, _: &Header) -> Option<Self> {
+        None
+    }
+
+    fn ends(&self) -> [EndpointId; 2] {
+        [self.source(), self.destination()]
+    }
+
+    #[inline]
+    fn cargo(&self, network: &Network) -> Cargo {
+        let data = Transmission { source: self.source(), sequence: self.sequence, sent: self.sent() };
+        Cargo {
+            data: self.is_counted().then_some(data),
+            is_trimmed: self.kind() == Kind::Trimmed,
+            bytes: network.ethernet().wire_bytes(self),
+            input: self.input,
+        }
     }
 }
 
@@ -334,4 +368,26 @@ pub enum Signal {
     /// A sender has forgotten the part of a message that has this `first` packet, so its receiver can. It takes no
     /// bandwidth, like the manifest that opened it.
     Close { source: EndpointId, first: u32, is_acknowledged: bool },
+}
+
+impl warpsim_model::Event for Signal {}
+
+impl AnySignal for Signal {
+    const TAG: Option<u8> = Some(11);
+
+    fn event_kind(&self) -> u8 {
+        match self {
+            Self::Pace { .. } | Self::NextGrant { .. } | Self::AckDue { .. } => 3,
+            Self::Timeout { .. } => 6,
+            Self::Lost { .. } => 10,
+            Self::Pause { .. } => 15,
+            Self::Resume { .. } => 16,
+            Self::Close { .. } => 17,
+        }
+    }
+
+    #[inline]
+    fn released_port(&self, _: bool) -> Option<PortId> {
+        if let Self::Resume { port, .. } = *self { Some(port) } else { None }
+    }
 }

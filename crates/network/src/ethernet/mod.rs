@@ -13,3 +13,6 @@ mod path;
 mod path_cost;
 pub mod port;
 pub mod switch;
+
+pub type Event = crate::event::Event<frame::Frame>;
+pub type Context<'a> = crate::Context<'a, device::Device>;

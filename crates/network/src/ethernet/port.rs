@@ -10,13 +10,13 @@ use warpsim_model::{Impossible, Link, Portable, Time, ensure};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::frame::{Flag, Frame, Loss, Signal};
-use crate::event::Event;
+use super::{Context, Event};
 use crate::ids::PortId;
 use crate::link::LinkKind;
 use crate::port::{Booking, Far};
 use crate::report::{DropSite, Observation, Transmission};
 use crate::router::hello::HelloPort;
-use crate::{Context, Network, loss};
+use crate::{Network, loss};
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
 #[derive(Default, Serialize, Deserialize, IntoBytes, TryFromBytes, Immutable, Portable)]
@@ -148,7 +148,7 @@ impl Port {
             }
         }
         let onward = frame.on_link(self.peer_port, frame.hops.saturating_add(self.hops.into()));
-        cx.send_over(self.peer, cx.within_step_limit(due - cx.now()), || Event::Frame(onward));
+        cx.send_over(self.peer, cx.within_step_limit(due - cx.now()), || Event::Arrival(onward));
     }
 
     /// Takes the next free stretch of the link, and returns its start.
@@ -265,6 +265,7 @@ pub fn report_loss(frame: &Frame, cause: Loss, network: &Network, cx: &mut Conte
         loss::tell(
             sender,
             Event::Signal(Signal::Lost { destination, sequence: frame.sequence, cause }),
+            Time::ZERO,
             network,
             cx,
         );

@@ -10,9 +10,9 @@ use foldhash::HashMap;
 use warpsim_model::kernel::Envelope;
 use warpsim_model::{Bytes, LpId, Time, touch};
 
-use super::crossing::{Cargo, Crossing, LinkId, MessageId, Wiring, departure};
+use super::crossing::{Crossing, LinkId, MessageId, Wiring, departure};
 use crate::Network;
-use crate::event::Event;
+use crate::fabric::Cargo;
 use crate::ids::PortId;
 use crate::link::LinkKind;
 use crate::placement::Node;
@@ -144,7 +144,7 @@ impl Links {
     #[inline]
     pub fn book(
         &mut self,
-        (here, sent): (LpId, &Envelope<Event>),
+        (here, sent): (LpId, &Envelope<()>),
         (cargo, message): (&Cargo, Option<MessageId>),
         network: &Network,
     ) -> Crossing {

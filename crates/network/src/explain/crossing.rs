@@ -3,12 +3,11 @@
 use warpsim_model::{LpId, Time};
 
 use crate::Network;
-use crate::ethernet::frame::Kind;
 use crate::event::Event;
+use crate::fabric::{AnyPacket, Cargo};
 use crate::ids::{EndpointId, PortId};
 use crate::link::LinkKind;
 use crate::placement::Node;
-use crate::report::Transmission;
 use crate::report::bottleneck::LinkName;
 
 /// One direction of a link, by the LP and the port that send on it.
@@ -47,41 +46,10 @@ impl Wiring {
     }
 }
 
-/// What an event carries over a link.
-pub struct Cargo {
-    /// There is none in an acknowledgement or any other control packet.
-    pub data: Option<Transmission>,
-    pub is_trimmed: bool,
-    pub bytes: u32,
-    pub input: PortId,
-}
-
 impl Cargo {
     #[inline]
-    pub fn of(event: &Event, network: &Network) -> Option<Self> {
-        match *event {
-            Event::Arrival(packet) => Some(Self {
-                data: (!packet.is_ack()).then_some(Transmission {
-                    source: packet.source,
-                    sequence: packet.sequence,
-                    sent: packet.transmission,
-                }),
-                is_trimmed: false,
-                bytes: network.transport.wire_bytes(packet.payload()),
-                input: packet.input,
-            }),
-            Event::Frame(frame) => Some(Self {
-                data: frame.is_counted().then_some(Transmission {
-                    source: frame.source(),
-                    sequence: frame.sequence,
-                    sent: frame.sent(),
-                }),
-                is_trimmed: frame.kind() == Kind::Trimmed,
-                bytes: network.ethernet().wire_bytes(&frame),
-                input: frame.input,
-            }),
-            _ => None,
-        }
+    pub(super) fn of(event: &Event<impl AnyPacket>, network: &Network) -> Option<Self> {
+        if let Event::Arrival(packet) = event { Some(packet.cargo(network)) } else { None }
     }
 }
 

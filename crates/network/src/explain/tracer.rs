@@ -12,15 +12,15 @@ use warpsim_model::{LpId, Time, touch};
 
 use super::back_pressure::{Blocker, Links, Reason, Root};
 use super::blame::{Accounts, Charge, Evidence};
-use super::crossing::{Cargo, LinkId, MessageId};
+use super::crossing::{LinkId, MessageId};
 use super::flight::{Fate, Flight, Hop, Journey, OpenMessage};
-use crate::Network;
-use crate::ethernet::frame::Signal;
 use crate::event::{Announcement, Event};
+use crate::fabric::{AnyPacket, AnySignal, Cargo};
 use crate::idle_latency::{self, Stage};
 use crate::ids::EndpointId;
 use crate::placement::Node;
 use crate::report::{DropSite, Observation, Transmission};
+use crate::{Network, with_model};
 
 /// Watches some consecutive LPs. It remembers only the links that they send on, the packets that are at them, the messages
 /// that they have begun to send, and the slowest of those so far.
@@ -77,10 +77,10 @@ impl<'a> Tracer<'a> {
 
     /// Takes the next event, or none for the start of an LP, with what was sent and observed.
     #[inline]
-    pub fn watch(
+    pub fn watch<P: AnyPacket>(
         &mut self,
-        event: Option<&Envelope<Event>>,
-        sends: &[Envelope<Event>],
+        event: Option<&Envelope<Event<P>>>,
+        sends: &[Envelope<Event<P>>],
         seen: &[Observation],
     ) {
         if let Some(event) = event {
@@ -98,8 +98,11 @@ impl<'a> Tracer<'a> {
         for sent in sends {
             if let Some(cargo) = Cargo::of(&sent.event, self.network) {
                 self.on_send(
-                    event.map_or_else(|| sent.key.sender(self.network), |event| event.to),
-                    sent,
+                    event.map_or_else(
+                        || with_model!(self.network, |model| sent.key.sender(model)),
+                        |event| event.to,
+                    ),
+                    &sent.map(drop),
                     cargo,
                 );
             }
@@ -158,16 +161,18 @@ impl<'a> Tracer<'a> {
     }
 
     #[inline]
-    fn on_event(&mut self, event: &Envelope<Event>, sends: &[Envelope<Event>], seen: &[Observation]) {
+    fn on_event<P: AnyPacket>(
+        &mut self,
+        event: &Envelope<Event<P>>,
+        sends: &[Envelope<Event<P>>],
+        seen: &[Observation],
+    ) {
         let (here, now) = (event.to, event.key.time());
-        match event.event {
-            Event::Signal(Signal::Resume { port, .. }) => self.links.release((here, port), now),
-            Event::Credit { port, .. }
-                if sends.iter().any(|sent| matches!(sent.event, Event::Arrival(_))) =>
-            {
-                self.links.release((here, port), now);
-            }
-            _ => {}
+        if let Event::Signal(signal) = event.event
+            && let Some(port) =
+                signal.released_port(sends.iter().any(|sent| matches!(sent.event, Event::Arrival(_))))
+        {
+            self.links.release((here, port), now);
         }
         if let Some(packet) = Cargo::of(&event.event, self.network).and_then(|cargo| cargo.data)
             && let Node::Endpoint(destination) = self.node(here)
@@ -197,7 +202,7 @@ impl<'a> Tracer<'a> {
         Some(flight)
     }
 
-    fn on_send(&mut self, here: LpId, sent: &Envelope<Event>, cargo: Cargo) {
+    fn on_send(&mut self, here: LpId, sent: &Envelope<()>, cargo: Cargo) {
         let arrival = sent.key.time();
         // A packet that a router sends to itself, to let its tail catch up, crosses no link.
         if here == sent.to {

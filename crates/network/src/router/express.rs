@@ -9,11 +9,11 @@ use crate::device::Device;
 use crate::ids::{Channel, PortId, RouterId};
 use crate::numbering::Numbering;
 use crate::packet::Header;
-use crate::{Network, Wires};
+use crate::{Network, NetworkModel, Wires};
 
 /// Offers the express hop to the packets at some routers.
 #[inline(always)]
-pub fn offer(network: &Network, hops: impl Hops<Network>) {
+pub fn offer(network: &Network, hops: impl Hops<NetworkModel<Device>>) {
     match only_exit_in_dragonfly(network) {
         Some(only_exit) => offer_with(network, hops, only_exit),
         None => offer_with(
@@ -28,7 +28,7 @@ pub fn offer(network: &Network, hops: impl Hops<Network>) {
 #[inline(always)]
 fn offer_with(
     network: &Network,
-    hops: impl Hops<Network>,
+    hops: impl Hops<NetworkModel<Device>>,
     only_exit: impl Fn(&Router, PortId, &Header) -> Option<Exit>,
 ) {
     hops.each(

@@ -19,7 +19,7 @@ use crate::link::LinkKind;
 use crate::placement::Node;
 use crate::port::{Far, Port};
 use crate::topology::far_end;
-use crate::{Context, Network};
+use crate::{AnyDevice, Context, Network};
 
 impl Hello {
     /// The round in which a router gives up on a link, if it hears nothing after greeting `heard`.
@@ -107,7 +107,7 @@ pub struct HelloState {
 }
 
 impl HelloState {
-    pub fn start(ports: u16, network: &Network, cx: &mut Context) -> Self {
+    pub fn start(ports: u16, network: &Network, cx: &mut Context<impl AnyDevice>) -> Self {
         let Some(hello) = network.hello else { return Self::default() };
         cx.schedule(hello.every - hello.lead, Event::HelloTimer);
         Self { heard: vec![0; ports.into()], ..Self::default() }
@@ -120,7 +120,7 @@ impl HelloState {
         me: RouterId,
         ports: &mut [impl HelloPort],
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<impl AnyDevice>,
     ) {
         let Some(hello) = network.hello else { return };
         if cx.now() == hello.every * self.round {

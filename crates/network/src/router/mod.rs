@@ -34,6 +34,7 @@ use crate::packet::{Header, Leg, Packet};
 use crate::port::{Buffered, Far, Hop, Port, PortCounters};
 use crate::report::{DropSite, Observation};
 use crate::routing::Origin;
+use crate::signal::Signal;
 use crate::state::AnyState;
 use crate::topology::Previous;
 use crate::topology::compass::Seat;
@@ -144,7 +145,7 @@ impl Router {
     #[inline(never)]
     fn handle_other(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match *event {
-            Event::Credit { port, channel, bytes } => {
+            Event::Signal(Signal::Credit { port, channel, bytes }) => {
                 self.ports.refund(port, channel, bytes, cx)?;
                 if self.ports[port].waiting > 0 {
                     match &mut self.queues {
@@ -312,7 +313,7 @@ impl Router {
     pub fn anticipate(&self, event: &Event, network: &Network) {
         let fetch = |port: u16| self.ports.all.get(usize::from(port)).map_or((), prefetch_one);
         match *event {
-            Event::Credit { port, channel, .. } => {
+            Event::Signal(Signal::Credit { port, channel, .. }) => {
                 fetch(port.0);
                 if let Queues::Voq(queues) = &self.queues {
                     queues.anticipate_credit(port, channel);

@@ -12,6 +12,7 @@ use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::packet::Packet;
 use crate::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
+use crate::signal::Signal;
 use crate::{Context, Network};
 
 #[derive(Serialize, Deserialize, Portable)]
@@ -224,7 +225,9 @@ impl Ports {
         let Port { peer, peer_port, .. } = self[packet.input];
         let delay = self[packet.input].credit_due(gone_at, network) - cx.now();
         for _ in 0..1 + u8::from(std::mem::take(&mut self.duplicates_next_credit)) {
-            cx.send_over(peer, delay, || Event::Credit { port: peer_port, channel: packet.channel, bytes });
+            cx.send_over(peer, delay, || {
+                Event::Signal(Signal::Credit { port: peer_port, channel: packet.channel, bytes })
+            });
         }
     }
 

@@ -11,7 +11,7 @@ use crate::capacity::ReleaseSpare;
 use crate::event::Event;
 use crate::ids::EndpointId;
 use crate::server_keys::ScaleUp;
-use crate::{Context, Network};
+use crate::{AnyDevice, Context, Network};
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Sender {
@@ -32,7 +32,7 @@ impl Sender {
         ready: Time,
         switch: ScaleUp,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<impl AnyDevice>,
     ) {
         self.booked_until =
             self.booked_until.max(ready).saturating_add(switch.bandwidth.time_for(message.size));
@@ -47,8 +47,14 @@ impl Sender {
     }
 
     /// Ends and begins the messages whose time has come.
-    pub fn serve(&mut self, me: EndpointId, switch: ScaleUp, network: &Network, cx: &mut Context) {
-        let tell = |flow: Flow, event, cx: &mut Context| {
+    pub fn serve(
+        &mut self,
+        me: EndpointId,
+        switch: ScaleUp,
+        network: &Network,
+        cx: &mut Context<impl AnyDevice>,
+    ) {
+        let tell = |flow: Flow, event, cx: &mut Context<_>| {
             cx.send(network.placement.endpoint_lp(flow.peer), switch.latency, event)
         };
         while let Some((flow, _)) = self.port.pop(cx.now(), switch.bandwidth) {

@@ -2,6 +2,7 @@
 
 use warpsim_engine::sequential::{Pause, Sequential};
 use warpsim_model::Time;
+use warpsim_network::with_model;
 
 use crate::study::*;
 
@@ -40,7 +41,8 @@ fn lone_flow(study: &Study, from: u32, to: u32, size: &str) -> Outcome {
 /// Runs a study that must end by a `deadline`, and might otherwise never.
 fn run_by(deadline: &str, study: &Study) -> Outcome {
     let network = study.clone().build().unwrap();
-    let pause = Sequential::new(&network).run(deadline.parse::<Time>().unwrap(), u64::MAX).unwrap();
+    let until = deadline.parse::<Time>().unwrap();
+    let pause = with_model!(network, |model| Sequential::new(model).run(until, u64::MAX)).unwrap();
     assert!(matches!(pause, Pause::Ended), "it still runs at {deadline}:\n{study}");
     study.run()
 }

@@ -1,6 +1,6 @@
 //! Wirings that are read from files.
 
-use warpsim_model::{FromScenario, Model, Time};
+use warpsim_model::{FromScenario, Time};
 
 use crate::study::*;
 

@@ -4,16 +4,21 @@ use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::worker::{NoPeers, Options, Outcome, Pool, Step, Worker};
 use warpsim_model::{Model, Time};
+use warpsim_network::with_model;
 
 use crate::study::*;
 
 /// The size of the checkpoint at `time`, less the time series, which has a row for each interval by design.
 fn checkpoint_bytes(study: &Study, time: &str) -> usize {
     let network = study.with(WHOLE_RUN).with("output.sample_every = '1s'").build().unwrap();
+    with_model!(network, |model| checkpoint_bytes_of(model, time))
+}
+
+fn checkpoint_bytes_of(network: &impl Model, time: &str) -> usize {
     let plan = Partition::new(&network.layout(), &ClusterShape::even(1, 1)).plan(0, 1);
     let options = Options { until: Some(time.parse::<Time>().unwrap()), ..Options::default() };
     let pool = Pool::new(&network.layout(), &plan, Grid::new(1), &options, Time::ZERO);
-    let mut worker = Worker::new(&network, &pool, 0, None);
+    let mut worker = Worker::new(network, &pool, 0, None);
     loop {
         match worker.step(&mut NoPeers, false).unwrap() {
             Step::Outcome(Outcome::Cut(checkpoint)) => {

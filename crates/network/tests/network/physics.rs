@@ -1,6 +1,6 @@
 //! Results that theory knows.
 
-use warpsim_model::{Model, Time};
+use warpsim_model::Time;
 
 use crate::study::*;
 

@@ -8,7 +8,7 @@ use toml::Table;
 use warpsim_engine::{Diagnostic, Ledger, Totals, check, sequential};
 use warpsim_model::kernel::Shares;
 use warpsim_model::{FromScenario, Inputs, Invalid, Model, TableId};
-use warpsim_network::Network;
+use warpsim_network::{Network, with_model};
 
 /// A full packet takes 100 ns on any link: 1,250 bytes at 100 Gbps.
 const BASE: &str = r#"
@@ -155,7 +155,7 @@ impl Study {
 
     pub fn try_run(&self) -> Result<Outcome, Box<Diagnostic>> {
         let network = self.clone().build().unwrap();
-        self.outcome(&network, sequential::simulate(&network)?)
+        with_model!(network, |model| self.outcome(model, sequential::simulate(model)?))
     }
 
     pub fn run(&self) -> Outcome {
@@ -165,15 +165,16 @@ impl Study {
     /// Runs it in the check mode.
     pub fn check(&self) -> Outcome {
         let network = self.clone().build().unwrap();
-        let ledger = check::simulate(&network).unwrap_or_else(|failure| panic!("{failure:#?} in\n{self}"));
-        self.outcome(&network, ledger).unwrap()
+        let fail = |failure| panic!("{failure:#?} in\n{self}");
+        with_model!(network, |model| self.outcome(model, check::simulate(model).unwrap_or_else(fail)))
+            .unwrap()
     }
 
     /// Every run of every test must account for all its packets and credits.
-    fn outcome(
+    fn outcome<M: Model>(
         &self,
-        network: &Network,
-        ledger: Ledger<<Network as Model>::Statistics>,
+        network: &M,
+        ledger: Ledger<M::Statistics>,
     ) -> Result<Outcome, Box<Diagnostic>> {
         let totals = ledger.totals;
         let (mut summary, output) = ledger.conclude(network)?;

@@ -1,6 +1,7 @@
 //! The topology files of other programs: each gives the network that its edge list gives.
 
 use warpsim_model::{LpId, Model};
+use warpsim_network::with_model;
 
 use crate::study::Study;
 
@@ -27,7 +28,7 @@ fn assert_same(text: &str, edge_list: &str) {
 fn names(study: &Study) -> Vec<String> {
     let network = study.clone().build().unwrap();
     let lps: u32 = network.layout().iter().map(|segment| segment.lps).sum();
-    let mut names = Vec::from_iter((0..lps).map(|lp| network.name(LpId(lp))));
+    let mut names = Vec::from_iter((0..lps).map(|lp| with_model!(network, |model| model.name(LpId(lp)))));
     names.sort();
     names
 }

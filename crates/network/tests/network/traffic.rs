@@ -135,7 +135,10 @@ fn the_events_that_the_progress_bar_expects_are_nearly_right_even_past_saturatio
     let dragonfly = Study::new(DRAGONFLY).with("transport.retransmit_after = '1s'");
     for mut study in [dragonfly.traffic(incast), dragonfly.with("routing.kind = 'valiant'").uniform(200, 1.0)]
     {
-        let expected = warpsim_model::Model::expected_events(&study.build().unwrap()).unwrap();
+        let network = study.build().unwrap();
+        let expected =
+            warpsim_network::with_model!(network, |model| warpsim_model::Model::expected_events(model))
+                .unwrap();
         let share = expected as f64 / study.run().totals.real as f64;
         assert!((0.7..1.1).contains(&share), "{share} of the events of\n{study}");
     }

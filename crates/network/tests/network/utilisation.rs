@@ -1,6 +1,7 @@
 //! Utilisations cover the measuring window, and nothing else.
 
 use warpsim_engine::sequential;
+use warpsim_network::with_model;
 
 use crate::study::*;
 
@@ -64,7 +65,9 @@ fn with_no_end_to_the_window_the_rows_of_links_still_stay_out_of_the_ledger() {
     let ledger_bytes = |measure| {
         let network =
             mesh("[20, 20]").uniform(1, 0.1).with(&format!("output.measure = {measure}")).build().unwrap();
-        postcard::to_stdvec(&sequential::simulate(&network).unwrap()).unwrap().len()
+        postcard::to_stdvec(&with_model!(network, |model| sequential::simulate(model)).unwrap())
+            .unwrap()
+            .len()
     };
     let (open, closed) = (ledger_bytes("{}"), ledger_bytes("{ to = '1ms' }"));
     assert!(open < closed + 1000, "{open} bytes against {closed}");

@@ -16,6 +16,7 @@ mod source;
 mod table_check;
 
 use std::any::TypeId;
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -33,7 +34,7 @@ pub(crate) use overrides::Override;
 use serde_json::Value;
 use settings::Settings;
 pub(crate) use source::Source;
-use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Malformed, Summary};
+use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Malformed, Model, ModelUser, Summary};
 use warpsim_runtime::{Job, Simulation};
 
 use crate::display;
@@ -65,17 +66,38 @@ pub(crate) trait Overview: Send + Sync {
     fn verdicts(&self) -> Summary;
 }
 
-impl<M: FromScenario> Overview for M {
+impl<D: FromScenario> Overview for SharedDesign<D> {
     fn description(&self) -> Vec<String> {
-        self.describe()
+        self.get().describe()
     }
 
     fn inventory(&self) -> Option<Value> {
-        FromScenario::inventory(self)
+        self.get().inventory()
     }
 
     fn verdicts(&self) -> Summary {
-        FromScenario::verdicts(self)
+        self.get().verdicts()
+    }
+}
+
+/// A design, within the model that runs it.
+struct SharedDesign<D>(Arc<dyn Borrow<D> + Send + Sync>);
+
+impl<D> SharedDesign<D> {
+    fn get(&self) -> &D {
+        (*self.0).borrow()
+    }
+}
+
+/// Hides the type of a design's model.
+struct Erase;
+
+impl<D> ModelUser<D> for Erase {
+    type Output = (Arc<dyn Simulation>, SharedDesign<D>);
+
+    fn take<M: Model + Borrow<D>>(self, model: M) -> Self::Output {
+        let model = Arc::new(model);
+        (model.clone(), SharedDesign(model))
     }
 }
 
@@ -99,15 +121,15 @@ impl ModelKind {
             // Even a key that does not apply must be well formed.
             M::check_form(&parse(table.clone())?).map_err(explain)?;
             inputs.ignored.extend(ignored::remove_other_kinds(&mut table, schema, ""));
-            let model = Arc::new(M::build(parse(table)?, inputs)?);
+            let (simulation, design) = M::build(parse(table)?, inputs)?.into_model(Erase);
             Ok(Built {
-                overview: model.clone(),
-                model_warnings: model.warnings().into_iter().map(Warning::from).collect(),
+                simulation,
+                model_warnings: design.get().warnings().into_iter().map(Warning::from).collect(),
                 memory: match inputs.was_validated() {
                     true => MemoryEstimate::default(),
-                    false => MemoryEstimate::of(&*model, &inputs.read),
+                    false => MemoryEstimate::of(design.get(), &inputs.read),
                 },
-                simulation: model,
+                overview: Arc::new(design),
             })
         };
         Self { name: M::NAME, version: M::VERSION, build, schema: schema_of::<M> }

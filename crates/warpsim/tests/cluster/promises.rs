@@ -8,7 +8,7 @@ use std::process::Command;
 use tempfile::TempDir;
 use warpsim_engine::sequential::Sequential;
 use warpsim_model::{FromScenario, Inputs, Invalid, Time};
-use warpsim_network::Network;
+use warpsim_network::{EitherModel, Network};
 
 use crate::files::files_in;
 use crate::site::{Line, SCENARIO, WARPSIM};
@@ -40,7 +40,8 @@ pub fn check_lines(lines: &[Line]) {
     commits.sort_by_key(|(time, _)| *time);
     let scenario = toml::from_str(&fs::read_to_string(SCENARIO).unwrap()).unwrap();
     let network = Network::build(scenario, &mut NoInputs).unwrap();
-    let mut reference = Sequential::new(&network);
+    let EitherModel::Credits(model) = network.model() else { panic!("{SCENARIO} has credit routers") };
+    let mut reference = Sequential::new(model);
     for (time, line) in commits {
         reference.run(time, u64::MAX).unwrap();
         assert_eq!(line["events"], reference.totals().events(), "{line}");

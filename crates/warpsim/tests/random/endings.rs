@@ -7,7 +7,7 @@ use serde_json::Value;
 use warpsim_engine::sequential::{Pause, Sequential};
 use warpsim_model::kernel::ColumnKind;
 use warpsim_model::{FromScenario, Inputs, Invalid, Model, TableId, Time};
-use warpsim_network::Network;
+use warpsim_network::{Network, with_model};
 
 use crate::conservation::has_collapsed;
 use crate::generator::Scenario;
@@ -76,6 +76,10 @@ fn watch(scenario: &Scenario, series: &Series, limit: u64) -> Last {
     keys["output"]["records"] = ["messages", "events"].into();
     keys.as_object_mut().unwrap().remove("model");
     let network = Network::build(serde_json::from_value(keys).unwrap(), &mut Files(scenario)).unwrap();
+    with_model!(network, |model| watch_model(model, series, limit))
+}
+
+fn watch_model(network: &impl Model, series: &Series, limit: u64) -> Last {
     let tables = network.tables();
     let [messages, events] =
         ["messages", "events"].map(|name| tables.iter().position(|table| table.name == name).unwrap());
@@ -83,7 +87,7 @@ fn watch(scenario: &Scenario, series: &Series, limit: u64) -> Last {
     let [time, kind] =
         ["time_ps", "event"].map(|name| columns.iter().position(|it| it.name == name).unwrap());
     let ColumnKind::Label(kinds) = columns[kind].kind else { panic!("an event's kind is a word") };
-    let (mut run, mut last, mut fruitful_until) = (Sequential::new(&network), Last::default(), 0);
+    let (mut run, mut last, mut fruitful_until) = (Sequential::new(network), Last::default(), 0);
     let mut deliveries = series.counts("packets_delivered").peekable();
     loop {
         let (pause, rows) = (run.run(Time::MAX, 10_000), run.take_rows());

@@ -8,12 +8,13 @@ use super::incoming::{Incoming, Reception};
 use super::pacer::Pacer;
 use super::receiver::{Arrival, Closed, Receiver};
 use super::sender::Sender;
+use crate::Network;
 use crate::endpoint::HostState;
 use crate::ethernet::frame::{Flag, Frame, Handle, Kind, Signal};
-use crate::event::{Announcement, Event};
+use crate::ethernet::{Context, Event};
+use crate::event::Announcement;
 use crate::ids::EndpointId;
 use crate::report::{Delivery, Message, Observation};
-use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Endpoint {
@@ -35,7 +36,7 @@ impl Endpoint {
     pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let sender = &mut self.sender;
         match *event {
-            Event::Frame(ref frame) => self.on_frame(frame, network, cx)?,
+            Event::Arrival(ref frame) => self.on_frame(frame, network, cx)?,
             Event::Wake(_) => sender.on_wake(network, cx),
             Event::Manifest(Announcement { source, manifest }) => {
                 self.receiver.expect([source, sender.id], manifest, network);
@@ -197,7 +198,7 @@ impl Endpoint {
     pub fn anticipate(&self, event: &Event) {
         prefetch(&self.sender.ports);
         match event {
-            Event::Frame(frame) if !frame.is_answer() => self.receiver.prefetch(),
+            Event::Arrival(frame) if !frame.is_answer() => self.receiver.prefetch(),
             _ => self.sender.prefetch(),
         }
     }

@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Time};
 
+use crate::Network;
+use crate::ethernet::Context;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::port::Port;
 use crate::ids::PortId;
-use crate::{Context, Network};
 
 /// An output has a queue here only while control packets wait in it.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]

@@ -25,13 +25,14 @@ use self::pfc::{Ingress, Input};
 use self::queues::Queues;
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
 use super::port::{Port, PortCounters, drop_frame, report_loss};
-use crate::event::{Event, Greeting};
+use super::{Context, Event};
+use crate::Network;
+use crate::event::Greeting;
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
 use crate::report::{DropSite, Observation};
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
-use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
@@ -92,10 +93,10 @@ impl Switch {
         }
     }
 
-    #[inline(always)]
+    #[inline(never)]
     pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match *event {
-            Event::Frame(ref frame) => return self.on_frame(frame, network, cx),
+            Event::Arrival(ref frame) => return self.on_frame(frame, network, cx),
             Event::Wake(output) => {
                 self.ports[output.index()].is_waking = false;
                 self.serve(output, network, cx);
@@ -270,7 +271,7 @@ impl Switch {
     pub fn anticipate(&self, event: &Event, network: &Network) {
         let output = match event {
             Event::Wake(output) => Some(*output),
-            Event::Frame(frame) => self.plain_output(frame, network),
+            Event::Arrival(frame) => self.plain_output(frame, network),
             _ => None,
         };
         if let Some(output) = output {

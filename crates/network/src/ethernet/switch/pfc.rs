@@ -6,8 +6,9 @@ use warpsim_model::{Impossible, Portable, ensure};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::design::Pfc;
+use crate::Network;
+use crate::ethernet::Context;
 use crate::ethernet::port::Port;
-use crate::{Context, Network};
 
 /// One class of one input.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable)]

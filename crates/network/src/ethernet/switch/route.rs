@@ -3,12 +3,13 @@
 use warpsim_model::{Random, Time, mix};
 
 use super::Switch;
+use crate::ethernet::Context;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::port::Port;
 use crate::ids::PortId;
 use crate::packet::{Leg, Packet};
 use crate::topology::Trip;
-use crate::{Context, Network, routing};
+use crate::{Network, routing};
 
 impl Switch {
     /// The port by which a frame goes on, live or not, where that takes no routing rule: at its last switch, and
