@@ -128,9 +128,12 @@ impl<P: AnyPacket> Hash for Event<P> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         // The common case needs no word to say what it is.
         match self {
-            Self::Arrival(packet) => return hasher.write(packet.as_bytes()),
+            Self::Arrival(packet) => {
+                P::TAGS.inspect(|[tag, _]| tag.hash(hasher));
+                return hasher.write(packet.as_bytes());
+            }
             Self::Signal(signal) => {
-                P::Signal::TAG.inspect(|tag| tag.hash(hasher));
+                P::TAGS.inspect(|[_, tag]| tag.hash(hasher));
                 return signal.hash(hasher);
             }
             _ => std::mem::discriminant(self).hash(hasher),

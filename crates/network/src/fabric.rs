@@ -70,6 +70,9 @@ pub trait AnyPacket:
 {
     type Signal: AnySignal;
 
+    /// What the digest puts before a packet, and before a signal, if anything.
+    const TAGS: Option<[u8; 2]> = None;
+
     /// Its place in [`Event::KINDS`].
     fn event_kind(&self) -> u8;
 
@@ -99,9 +102,6 @@ pub struct Cargo {
 
 /// An event that is no packet, and that only one kind of fabric has.
 pub trait AnySignal: warpsim_model::Event {
-    /// What tells it from other events in the digest, unless its own numbers do.
-    const TAG: Option<u8> = None;
-
     /// Its place in [`Event::KINDS`].
     fn event_kind(&self) -> u8;
 

@@ -254,6 +254,8 @@ impl Frame {
 impl AnyPacket for Frame {
     type Signal = Signal;
 
+    const TAGS: Option<[u8; 2]> = Some([10, 11]);
+
     fn event_kind(&self) -> u8 {
         match self.kind() {
             Kind::Data => 0,
@@ -373,8 +375,6 @@ pub enum Signal {
 impl warpsim_model::Event for Signal {}
 
 impl AnySignal for Signal {
-    const TAG: Option<u8> = Some(11);
-
     fn event_kind(&self) -> u8 {
         match self {
             Self::Pace { .. } | Self::NextGrant { .. } | Self::AckDue { .. } => 3,
