@@ -64,6 +64,7 @@ Some things that the entries take for granted:
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back, and why we keep etcd.
 - [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit.
+- [Tables at `--until`, and verifying by windows](partial-tables.md).
 - [Sweeps on hosts](sweeps-on-hosts.md): an agent on each machine, whose loss costs only the runs under way.
 - [Slurm, signals and sweeps](slurm.md): a signal only hurries the next checkpoint.
 - [Runs that share machines](shared-machines.md): ports, secrets, and hosts of other runs.

@@ -26,6 +26,7 @@ mod manifest;
 mod outcome;
 mod output;
 mod parent_death;
+mod partial_tables;
 mod peers;
 mod processor_time;
 mod publication;
@@ -52,6 +53,7 @@ pub use host::{Host, StopHandle};
 pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use output::{write_output, write_output_after};
 pub use parent_death::die_with_parent;
+pub use partial_tables::{DraftFolder, PARTIAL_TABLES, reveal_partial_tables, shut_out_partial_tables};
 pub use publication::{
     FINAL_FILES, PARTIAL, Publication, REPORT, draft_of, drafted_name, write_atomically, write_once,
 };

@@ -135,6 +135,9 @@ impl PublicationWriter {
         if self.needs_chunk() {
             return Err(io::Error::other("the tables have not all arrived"));
         }
+        let _sign = crate::shut_out_partial_tables(&self.out)?;
+        // Nothing would remove it after a crash, once the verdict is here.
+        withdraw_output(&self.out, PARTIAL)?;
         if let Some(draft) = &self.draft {
             File::open(draft)?.sync_all()?;
             Publication::reveal_tables(draft, &self.out)?;
@@ -142,8 +145,6 @@ impl PublicationWriter {
         if Publication::is_in(&self.out) {
             return Ok(());
         }
-        // Nothing would remove it after a crash, once the verdict is here.
-        withdraw_output(&self.out, PARTIAL)?;
         Publication::withdraw_report(&self.out);
         let tables = Vec::from_iter(self.publication.tables.iter().map(Table::path));
         let mut earlier = Vec::from_iter([JOB].into_iter().chain(tables.iter().map(String::as_str)));

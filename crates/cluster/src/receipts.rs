@@ -103,9 +103,18 @@ pub fn require_outputs(out: &Path, names: &[&str]) -> io::Result<()> {
 
 /// Removes an output or a folder of tables, but for what is the user's.
 pub fn withdraw_output(out: &Path, name: &str) -> io::Result<()> {
+    withdraw_by(out, name, fs::remove_file)
+}
+
+/// The same, with another way to `remove` a file.
+pub(crate) fn withdraw_by(
+    out: &Path,
+    name: &str,
+    remove: impl Fn(PathBuf) -> io::Result<()>,
+) -> io::Result<()> {
     for file in files_under(out, name)? {
         if !is_users(out, &file)? {
-            unless_absent(fs::remove_file(out.join(file)))?;
+            unless_absent(remove(out.join(file)))?;
         }
     }
     _ = fs::remove_dir(out.join(name));

@@ -1,5 +1,7 @@
 //! The reference: one queue, no speculation. What this engine does is what a scenario means.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use warpsim_model::kernel::{Call, Effects, Envelope, Rows};
 use warpsim_model::{Event, Impossible, LpId, Model, Time};
 
@@ -7,9 +9,10 @@ use crate::block::shard::{Checkpoint, Damaged, OpenShard, Shard};
 use crate::event_queue::EventQueue;
 use crate::execution::{Process, count_lps};
 use crate::fetch::fetch_ahead;
+use crate::ledger::fingerprint;
 use crate::lookahead::Lookaheads;
 use crate::panics::silence_model_panics;
-use crate::{Diagnostic, Ledger, Totals};
+use crate::{Diagnostic, Ledger, Totals, wire};
 
 /// About as many as a block of the parallel engine has, which unpacks every shard that it overlaps.
 const LPS_IN_A_SHARD: usize = 256;
@@ -86,6 +89,21 @@ impl<'m, M: Model> Sequential<'m, M> {
             Shard::of_lps(first..first + lps.len() as u32, lps.iter(), pending)
         });
         Checkpoint { time, shards: shards.chain([Shard::of_ledger::<M>(&self.ledger, 0)]).collect() }
+    }
+
+    /// For each LP, a hash of its saved state and of the events that are pending at it.
+    pub fn fingerprints(&self) -> Vec<u128> {
+        let mut bytes = Vec::new();
+        let mut hashes = Vec::from_iter(self.lps.iter().map(|lp| {
+            bytes.clear();
+            wire::append(lp, &mut bytes);
+            u128::from(BuildHasherDefault::<DefaultHasher>::new().hash_one(&bytes))
+        }));
+        for envelope in self.pending() {
+            let hash = &mut hashes[envelope.to.index()];
+            *hash = hash.wrapping_add(fingerprint(envelope));
+        }
+        hashes
     }
 
     fn without_lps(model: &'m M) -> Self {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{io, process, thread};
 
 use rustix::process::Signal;
+use rustix::thread::gettid;
 use warpsim_engine::current_event::CurrentEvent;
 
 use crate::procfs;
@@ -18,9 +19,15 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// of its size.
 const LEAST_HEADROOM: u64 = 32;
 
-static WORDS: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3];
 static IS_STOPPED: AtomicBool = AtomicBool::new(false);
-static ABORTING: AtomicBool = AtomicBool::new(false);
+
+/// What a watched thread tells its watchdog. It has cache lines of its own, since it is written for every event.
+#[derive(Default)]
+#[repr(align(128))]
+struct Marks {
+    current_event: [AtomicU64; 3],
+    is_aborting: AtomicBool,
+}
 
 /// Watches the handlers that this thread calls. If one loops or aborts, or memory runs out, `report` is
 /// called, perhaps on another thread, and the process ends with the status that it returns.
@@ -28,22 +35,23 @@ pub fn watch_this_thread(
     limit: Duration,
     report: impl Fn(ProcessFailure) -> u8 + Send + Sync + 'static,
 ) -> io::Result<()> {
-    let (current_event, report) = (CurrentEvent(&WORDS), Arc::new(report));
+    let (marks, watched): (&Marks, _) = (Box::leak(Box::default()), gettid());
+    let (current_event, report) = (CurrentEvent(&marks.current_event), Arc::new(report));
     current_event.install();
     let report_memory = report.clone();
     memory::on_out_of_memory(move || report_memory(ProcessFailure::OutOfMemory(current_event.read())));
     let hold_the_abort = move || {
-        while current_event.read().is_some() {
-            ABORTING.store(true, Relaxed);
+        while gettid() == watched && current_event.read().is_some() {
+            marks.is_aborting.store(true, Relaxed);
             thread::sleep(CHECK_EVERY);
         }
     };
-    // SAFETY: the signal handler only touches atomics and sleeps, which are async-signal-safe.
+    // SAFETY: the signal handler only touches atomics, asks for its thread and sleeps, which are async-signal-safe.
     unsafe { signal_hook::low_level::register(Signal::ABORT.as_raw(), hold_the_abort) }?;
     let (mut watchdog, limits) =
         (Watchdog::default(), WatchdogLimits { handler: limit, pause: Duration::MAX });
     let mut look = move || match current_event.read() {
-        Some(call) if ABORTING.load(Relaxed) => Some(ProcessFailure::Aborted(call)),
+        Some(call) if marks.is_aborting.load(Relaxed) => Some(ProcessFailure::Aborted(call)),
         call if is_nearly_out_of_memory() => Some(ProcessFailure::OutOfMemory(call)),
         call => watchdog.check(process::id(), call, limits),
     };

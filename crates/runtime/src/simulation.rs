@@ -89,6 +89,9 @@ pub trait Replay {
     /// See [`Sequential::cut`].
     fn cut(&self, time: Time) -> Checkpoint;
 
+    /// See [`Sequential::fingerprints`].
+    fn fingerprints(&self) -> Vec<u128>;
+
     /// See [`Sequential::take_rows`].
     fn take_rows(&mut self) -> Rows;
 
@@ -259,6 +262,10 @@ impl<M: Model> Replay for Reference<'_, M> {
 
     fn cut(&self, time: Time) -> Checkpoint {
         self.run.cut(time)
+    }
+
+    fn fingerprints(&self) -> Vec<u128> {
+        self.run.fingerprints()
     }
 
     fn take_rows(&mut self) -> Rows {

@@ -1,5 +1,6 @@
 //! The flags of `run`, `host` and `verify`.
 
+use std::num::NonZero;
 use std::path::{self, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
@@ -142,6 +143,18 @@ pub(crate) struct Verify {
     #[arg(value_name = "DIR")]
     pub folder: PathBuf,
 
+    /// Replay only so many stretches between kept checkpoints, side by side, for a run that is too long
+    #[arg(long, value_name = "N")]
+    pub windows: Option<NonZero<usize>>,
+
+    /// With --windows: how many to replay at once. Each holds the whole model [default: one for each core]
+    #[arg(long, value_name = "N", requires = "windows")]
+    pub jobs: Option<NonZero<usize>>,
+
+    /// With --windows: the run's --store, if it had one
+    #[arg(long, value_name = "URL", requires = "windows")]
+    pub store: Option<String>,
+
     /// The processor time after which one call of a handler counts as endless, and stops the run
     #[arg(long, value_name = "WALL", default_value = HANDLER_LIMIT, value_parser = wall_time)]
     pub handler_limit: Duration,
@@ -162,7 +175,7 @@ pub(crate) struct CommonFlags {
     #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(1..=16_384))]
     pub workers: Option<usize>,
 
-    /// Stop after committing the events earlier than this virtual time, such as 40us, and write partial.json
+    /// Stop after committing the events earlier than this virtual time, such as 40us, and write partial.json and the tables so far
     #[arg(long, value_name = "TIME")]
     pub until: Option<Time>,
 

@@ -246,7 +246,11 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
     let name = saved_name(job);
     let has_our_checkpoints = hosts.iter().any(|(_, host)| host.join(&name).exists());
     // Checkpoints show that a run was here. They don't show that it was the last, and so made the verdict.
-    let names = if has_our_checkpoints { VERDICT.into() } else { [VERDICT, BY_PRODUCTS, ADDITIONS].concat() };
+    let names = match has_our_checkpoints {
+        true if out.join(directory::PARTIAL).exists() => warpsim_cluster::FINAL_FILES.into(),
+        true => VERDICT.into(),
+        false => [VERDICT, BY_PRODUCTS, ADDITIONS].concat(),
+    };
     let taken = directory::first_taken(out, &names)?;
     let taken = taken.or([HOSTS, LAUNCHER, RECEIPTS].into_iter().find(|name| out.join(name).is_file()));
     let taken = taken.or(hosts.iter().any(|(_, host)| Folder::is_lookalike(host)).then_some(HOSTS));

@@ -11,8 +11,8 @@ use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use warpsim_cluster::{
-    Error, LOCK, Publication, RECEIPTS, REPORT, drafted_name, require_outputs, withdraw_output,
-    write_atomically, write_once, write_output_after,
+    Error, LOCK, PARTIAL_TABLES, Publication, RECEIPTS, REPORT, drafted_name, require_outputs,
+    withdraw_output, write_atomically, write_once, write_output_after,
 };
 use warpsim_store::{Lock, held, is_absent, own};
 
@@ -52,7 +52,7 @@ fn is_output(name: &str) -> bool {
 }
 
 fn is_draft(name: &str) -> bool {
-    drafted_name(name).is_some_and(is_output)
+    drafted_name(name).is_some_and(|name| is_output(name) || name == PARTIAL_TABLES)
 }
 
 /// The first of these names that is taken. An empty folder is in nobody's way.
@@ -152,7 +152,7 @@ pub(crate) fn remove_draft_folders(out: &Path, file: &str) {
 
 /// Removes the drafts of a run that may yet rename them, if the folder has lost all these `signs` of that run.
 pub(crate) fn revoke_drafts(out: &Path, signs: &[&str]) {
-    let is_runs = |name: &str| VERDICT.contains(&name) || BY_PRODUCTS.contains(&name);
+    let is_runs = |name: &str| [VERDICT, BY_PRODUCTS, &[PARTIAL_TABLES]].concat().contains(&name);
     // Another host may have come by now. A draft that is listed before there is a sign of its run is not that run's.
     let is_vacant = || signs.iter().all(|sign| is_absent(&out.join(sign)));
     remove_where(out, |name| drafted_name(name).is_some_and(is_runs) && is_vacant());

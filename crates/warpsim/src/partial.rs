@@ -4,23 +4,27 @@
 //! files is boiled down to a small [`Part`] by whoever can read it, and the parts are then added up.
 
 use std::collections::BTreeMap;
+use std::error::Error;
 use std::path::Path;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_catalog::CheckpointId;
-use warpsim_cluster::{Publication, Settings, draft_of, is_written};
+use warpsim_cluster::{
+    DraftFolder, PARTIAL_TABLES, Publication, Settings, draft_of, is_written, reveal_partial_tables,
+};
 use warpsim_model::Time;
 use warpsim_model::kernel::Rows;
+use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Job, Simulation, Verdict};
 use warpsim_store::{DataFile, FileId, is_absent, unless_absent};
 
 use crate::directory::{self, JOB, PARTIAL};
 use crate::display::Display;
 use crate::failure::{Failure, While};
-use crate::publish;
 use crate::records::Stores;
+use crate::{claim, publish, tables};
 
 const READING: &str = "making partial.json from the last checkpoint";
 
@@ -104,25 +108,72 @@ pub(crate) fn publish_checkpoint(
     simulation: &dyn Simulation,
     display: &Display,
 ) -> Result<(), Failure> {
+    let (out, job, until) = (&settings.out, &settings.job, checkpoint.time);
+    let stores = Stores::for_reading(out, job, settings.store.as_deref());
+    match stores.map(|stores| with_rows(checkpoint, &stores, simulation, out)) {
+        Ok(Ok((conclusion, rows))) => return publish(out, job, until, Ok(conclusion), Some(rows), display),
+        Ok(Err(error)) if error.is::<io::Error>() => return Err(error).while_(READING),
+        // What the stores lack, the hosts may have sent.
+        _ => {}
+    }
     if parts.ledgers(checkpoint).is_none() {
-        let stores = Stores::of_run(&settings.out, &settings.job, settings.own_store()?)?;
+        let stores = Stores::of_run(out, job, settings.own_store()?)?;
         let found = Part::all_in(&stores, checkpoint, |_| true, simulation)?;
         parts.extend(Result::<Vec<_>, _>::from_iter(found)?);
     }
     if parts.ledgers(checkpoint).is_none() && !may_be_elsewhere {
         return Err("not all of its files have reached this machine").while_(READING);
     }
-    publish(&settings.out, &settings.job, checkpoint.time, parts.conclude(checkpoint, simulation), display)
+    publish(out, job, until, parts.conclude(checkpoint, simulation), None, display)
 }
 
-/// Writes `partial.json`, or says why there can be none.
+/// What a run would publish if it ended at a checkpoint whose files and rows are all in these stores. The rows are
+/// sorted in a `scratch` folder.
+pub(crate) fn with_rows(
+    checkpoint: CheckpointId,
+    stores: &Stores,
+    simulation: &dyn Simulation,
+    scratch: &Path,
+) -> Result<(Conclusion, Sorter), Box<dyn Error>> {
+    let files: Vec<_> = stores.files_of(checkpoint).and_then(Iterator::collect)?;
+    let (mut parts, mut rows) = (Parts::default(), Sorter::new(simulation.tables(), scratch)?);
+    for file in files {
+        let (part, its_rows) = Part::new(&file, simulation)?;
+        parts.extend([part]);
+        rows.add_rows(&its_rows)?;
+    }
+    let conclusion = parts.conclude(checkpoint, simulation)?;
+    for piece in stores.commit(checkpoint)?.rows.into_iter().flat_map(|pieces| pieces.ids()) {
+        rows.add_piece(stores.get(FileId::Piece(piece))?.rows()?)?;
+    }
+    Ok((conclusion, rows))
+}
+
+/// Writes the tables, if their `rows` are at hand, and then `partial.json`. Or it says why there can be none.
 pub(crate) fn publish(
     out: &Path,
     job: &Job,
     until: Time,
     conclusion: Result<Conclusion, String>,
+    rows: Option<Sorter>,
     display: &Display,
 ) -> Result<(), Failure> {
+    withdraw_if_earlier(out, until)?;
+    let doing = format!("writing tables in {}", out.display());
+    let draft = DraftFolder::new(out, PARTIAL_TABLES).while_(&doing)?;
+    match (conclusion.as_ref().ok().filter(|conclusion| !conclusion.table_sizes.is_empty()), rows) {
+        (Some(conclusion), Some(rows)) => {
+            drop(tables::write_into(draft.path(), conclusion, rows).while_(&doing)?)
+        }
+        (Some(_), None) => {
+            display.note("There are no tables so far, since not all rows can be read from this machine.")
+        }
+        (None, _) => {}
+    }
+    // If the folder has become another run's meanwhile, writing `partial.json` says so.
+    if claim::has_job(out, job) {
+        reveal_partial_tables(draft, out).while_(&doing)?;
+    }
     match conclusion {
         Ok(conclusion) => {
             write(out, &json(&conclusion, job, until))?;

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use warpsim_cluster::{Outcome, Publication, RunStatistics, withdraw_output};
+use warpsim_cluster::{Outcome, Publication, RunStatistics, shut_out_partial_tables, withdraw_output};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::worker::Activity;
 use warpsim_recovery::HostId;
@@ -151,6 +151,7 @@ pub(crate) fn result(
     let tables = Vec::from_iter(tables.into_iter().flatten().map(|name| format!("{TABLES}/{name}")));
     // Large tables take long to write.
     claim.confirm().inspect_err(|_| _ = draft.as_ref().map(fs::remove_dir_all))?;
+    let _sign = shut_out_partial_tables(out).while_(&doing)?;
     withdraw(out, &["diagnostic.json", PARTIAL])?;
     draft.as_ref().map_or(Ok(()), |draft| Publication::reveal_tables(draft, out)).while_(&doing)?;
     publish_after(&[JOB], out, "summary.txt", summary_text(conclusion, &claim.job))?;
@@ -173,6 +174,7 @@ pub(crate) fn diagnostic(
     }
     let out = &claim.out;
     claim.confirm()?;
+    let _sign = shut_out_partial_tables(out).while_(format_args!("writing in {}", out.display()))?;
     withdraw(out, &["result.json", PARTIAL, "summary.txt", TABLES])?;
     self::metrics(claim, metrics, launch)?;
     Publication::withdraw_report(out);

@@ -12,17 +12,14 @@ use rustix::io::Errno;
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{Publication, REPORT};
 use warpsim_report::{Snapshot, Study};
-use warpsim_rows::Sorter;
 use warpsim_runtime::{Job, Simulation};
-use warpsim_store::FileId;
 
 use crate::directory::{PARTIAL, TABLES};
 use crate::failure::{Failure, While};
-use crate::partial::{self, Part, Parts};
 use crate::publish::summary_text;
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
-use crate::{claim, directory, display, tables};
+use crate::{claim, directory, display, partial, tables};
 
 /// A run that is going on removes old checkpoints, perhaps while one is being read. Then a newer one is tried.
 const ATTEMPTS: usize = 3;
@@ -98,18 +95,8 @@ fn write_files(
     (job, simulation): (&Job, &dyn Simulation),
     scratch: &Path,
 ) -> Result<PathBuf, Box<dyn Error>> {
-    let files: Vec<_> = stores.files_of(checkpoint).and_then(Iterator::collect)?;
     let folder = tempfile::tempdir_in(scratch)?.keep();
-    let (mut parts, mut rows) = (Parts::default(), Sorter::new(simulation.tables(), &folder)?);
-    for file in files {
-        let (part, its_rows) = Part::new(&file, simulation)?;
-        parts.extend([part]);
-        rows.add_rows(&its_rows)?;
-    }
-    let conclusion = parts.conclude(checkpoint, simulation)?;
-    for piece in stores.commit(checkpoint)?.rows.into_iter().flat_map(|pieces| pieces.ids()) {
-        rows.add_piece(stores.get(FileId::Piece(piece))?.rows()?)?;
-    }
+    let (conclusion, rows) = partial::with_rows(checkpoint, stores, simulation, &folder)?;
     fs::create_dir(folder.join(TABLES))?;
     tables::write_into(&folder.join(TABLES), &conclusion, rows)?;
     fs::write(folder.join("summary.txt"), summary_text(&conclusion, job))?;

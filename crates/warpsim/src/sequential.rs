@@ -139,7 +139,7 @@ pub(crate) fn run(
                 }
                 claim.confirm()?;
                 let conclusion = partial::unless_panicked(replay.conclude_partial(until));
-                partial::publish(&out, &scenario.job, until, conclusion, display)?;
+                partial::publish(&out, &scenario.job, until, conclusion, Some(rows), display)?;
                 publish::metrics(claim, metrics(processed), launch)?;
                 if !is_silent {
                     display.stopped_at(until, totals);

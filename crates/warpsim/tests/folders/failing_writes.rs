@@ -322,9 +322,10 @@ fn assert_a_fresh_run_gets_no_old_file(removed: &str) {
             assert!(turn < 10, "the old run never takes its lock");
             continue;
         }
-        for name in ["result.json", "summary.txt", "tables"] {
+        for name in ["result.json", "summary.txt"] {
             assert!(!desk.path("out").join(name).exists(), "{turn}: it has the old {name}: {}", old.stderr);
         }
+        assert!(desk.files("out/tables") == desk.files("fresh/tables"), "{turn}: it has the old tables");
         assert_eq!(desk.read("out/run.json"), desk.read("fresh/run.json"), "{turn}");
     }
 }

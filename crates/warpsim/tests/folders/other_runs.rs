@@ -11,7 +11,7 @@ use crate::desk::{Desk, wait_until};
 fn tables_whose_job_is_gone_are_not_published_with_another_scenarios_result() {
     let desk = Desk::new();
     desk.run("--workers 1 --out out --until 10us");
-    desk.shell("rm out/*.json");
+    desk.shell("rm -r out/*.json out/tables");
     desk.run("--sequential --out out --set seed=2");
     desk.shell("rm out/*.json out/summary.txt");
     let before = desk.files("out");

@@ -1,16 +1,20 @@
 //! `warpsim verify`: replays a run sequentially, and compares all that the run recorded with the replay.
 
+mod windows;
+
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
+use std::thread;
 
 use miette::miette;
 use warpsim_cluster::Publication;
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::{Diagnostic, Totals, check};
 use warpsim_model::Time;
+use warpsim_model::kernel::Rows;
 use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Job, Progress, Replay, Simulation};
 use warpsim_store::{own, unless_absent};
@@ -41,6 +45,12 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     let simulation = scenario::rebuild(&job, models)?;
     let mut commits = records::audit(out, &job)?;
     let has_result = Publication::look_in(out).while_("looking for a result")?;
+    if let Some(count) = arguments.windows {
+        let stores = records::Stores::for_reading(out, &job, arguments.store.as_deref())?;
+        let jobs = arguments.jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
+        let run = windows::Run { out, job: &job, simulation: &simulation, stores, has_result };
+        return run.verify(count, jobs, arguments.handler_limit);
+    }
     // A run that goes on may replace or remove the file before the replay gets there.
     let (partial_until, partial_text) = read_partial(out)?.unzip();
     if commits.is_empty() && !has_result {
@@ -68,15 +78,8 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     commits
         .extend(partial_until.filter(|until| !commits.contains_key(until)).map(|until| (until, Vec::new())));
     for (&time, copies) in &commits {
-        let reached = advance(&mut *replay, time, &mut rows, &mut bar)?.is_none();
-        let replayed = replay.totals();
-        if let Some(wrong) = copies.iter().find(|&&recorded| !reached || recorded != replayed) {
-            let describe = |totals: &Totals| format!("{} events, digest {}", totals.events(), totals.digest);
-            let (wrong, replayed) = (describe(wrong), describe(&replayed));
-            return Err(Failure::Other(miette!(
-                "the checkpoint at {time} has {wrong}; the replay has {replayed}"
-            )));
-        }
+        let reached = advance(&mut *replay, time, recording(&mut rows, &mut bar))?.is_none();
+        compare_totals(time, copies, replay.totals(), reached)?;
         if partial_until == Some(time) {
             compare_partial(
                 out,
@@ -94,9 +97,15 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     });
     if !has_result {
         bar.note("the run has no result here yet, so only its checkpoints were compared");
-        return Ok(());
+        let is_last = |until: &Time| commits.keys().last() == Some(until);
+        let until = partial_until.filter(is_last).filter(|_| !list_tables(&out.join(TABLES)).is_empty());
+        let Some(Ok(conclusion)) = until.map(|until| replay.conclude_partial(until)) else { return Ok(()) };
+        tables::write_into(scratch.path(), &conclusion, rows).while_(STORING)?;
+        let compared = compare_tables(&out.join(TABLES), scratch.path());
+        let has_gone_on = read_partial(out)?.unzip().0 != until;
+        return if has_gone_on { Ok(()) } else { compared };
     }
-    let bug = advance(&mut *replay, Time::MAX, &mut rows, &mut bar)?;
+    let bug = advance(&mut *replay, Time::MAX, recording(&mut rows, &mut bar))?;
     drop(bar);
     let conclusion = match bug.map_or_else(|| replay.conclude(), Err) {
         Ok(conclusion) => conclusion,
@@ -107,21 +116,44 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     compare_tables(&out.join(TABLES), scratch.path())
 }
 
+/// Compares the records of a commit with a replay, which may have halted before it `reached` their time.
+fn compare_totals(time: Time, recorded: &[Totals], replayed: Totals, reached: bool) -> Result<(), Failure> {
+    let Some(wrong) = recorded.iter().find(|&&recorded| !reached || recorded != replayed) else {
+        return Ok(());
+    };
+    let describe = |totals: &Totals| format!("{} events, digest {}", totals.events(), totals.digest);
+    let (wrong, replayed) = (describe(wrong), describe(&replayed));
+    Err(Failure::Other(miette!("the checkpoint at {time} has {wrong}; the replay has {replayed}")))
+}
+
+/// Keeps a replay's rows, and shows its progress.
+fn recording(
+    rows: &mut Sorter,
+    bar: &mut Display,
+) -> impl FnMut(Rows, Option<Progress>) -> Result<(), Failure> {
+    |new_rows, progress| {
+        progress.into_iter().for_each(|progress| bar.progress(progress));
+        rows.add_rows(&new_rows).while_(STORING)
+    }
+}
+
 /// Replays the events before `until`. Returns the impossible state that it meets, if any.
 fn advance(
     replay: &mut dyn Replay,
     until: Time,
-    rows: &mut Sorter,
-    bar: &mut Display,
+    mut on_pause: impl FnMut(Rows, Option<Progress>) -> Result<(), Failure>,
 ) -> Result<Option<Box<Diagnostic>>, Failure> {
     loop {
-        let pause = replay.run(until, sequential::EVENTS_PER_UPDATE);
-        rows.add_rows(&replay.take_rows()).while_(STORING)?;
-        match pause {
+        let (pause, events) = (replay.run(until, sequential::EVENTS_PER_UPDATE), replay.totals().events());
+        let progress = match pause {
             Ok(Pause::BudgetSpent(time)) => {
-                let events = replay.totals().events();
-                bar.progress(Progress { time, committed: events, processed: events, rolled_back: 0 });
+                Some(Progress { time, committed: events, processed: events, rolled_back: 0 })
             }
+            _ => None,
+        };
+        on_pause(replay.take_rows(), progress)?;
+        match pause {
+            Ok(Pause::BudgetSpent(_)) => {}
             Ok(Pause::Reached | Pause::Ended) => return Ok(None),
             Err(check::Failure::Impossible(bug) | check::Failure::Handler(bug)) => return Ok(Some(bug)),
             Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),

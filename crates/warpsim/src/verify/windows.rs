@@ -1,0 +1,146 @@
+//! `verify --windows`: replays stretches between a run's kept checkpoints, side by side.
+
+use std::num::NonZero;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use miette::miette;
+use warpsim_catalog::Commit;
+use warpsim_engine::Diagnostic;
+use warpsim_model::Time;
+use warpsim_runtime::{Job, Replay, Simulation, Verdict};
+
+use super::{compare_diagnostic, compare_result, compare_totals};
+use crate::failure::{Failure, While};
+use crate::records::Stores;
+use crate::{display, publish, sequential, what_if};
+
+const READING: &str = "reading the checkpoints";
+/// As much as the main thread usually has.
+const STACK_BYTES: usize = 8 << 20;
+
+/// The run that is being verified.
+pub(super) struct Run<'a> {
+    pub out: &'a Path,
+    pub job: &'a Job,
+    pub simulation: &'a Arc<dyn Simulation>,
+    pub stores: Stores,
+    pub has_result: bool,
+}
+
+/// From one checkpoint, or from zero, to the next, or to the run's end.
+#[derive(Clone, Copy)]
+struct Window<'a> {
+    start: Option<&'a Commit>,
+    end: Option<&'a Commit>,
+}
+
+impl Run<'_> {
+    /// Replays so many windows, and at most `jobs` at once.
+    pub fn verify(&self, count: NonZero<usize>, jobs: usize, handler_limit: Duration) -> Result<(), Failure> {
+        let mut kept = self.stores.whole_checkpoints().while_(READING)?;
+        kept.dedup_by_key(|(commit, _)| commit.time());
+        if kept.is_empty() {
+            let help = "run it with --keep-checkpoints, give its --store, or leave out --windows";
+            return Err(Failure::Other(miette!(
+                help = help,
+                "{} has no whole checkpoint",
+                self.out.display()
+            )));
+        }
+        let ends = kept.iter().map(|(commit, _)| Some(commit)).chain(self.has_result.then_some(None));
+        let starts = [None].into_iter().chain(ends.clone());
+        let all = Vec::from_iter(starts.zip(ends).map(|(start, end)| Window { start, end }));
+        let chosen = Vec::from_iter(spread(count.get(), all.len()).map(|index| all[index]));
+
+        let (next, has_failed, failure) = (AtomicUsize::new(0), AtomicBool::new(false), Mutex::new(None));
+        let work = || {
+            sequential::watch_handlers(self.simulation.clone(), handler_limit)?;
+            while let Some(&window) = chosen.get(next.fetch_add(1, Relaxed)) {
+                self.verify_window(window, &has_failed)?;
+            }
+            Ok(())
+        };
+        // The first failure is the one to tell, since it cuts the other replays short.
+        let note = |outcome: Result<(), Failure>| {
+            if let Err(first) = outcome {
+                failure.lock().expect("no thread panics with it").get_or_insert(first);
+                has_failed.store(true, Relaxed);
+            }
+        };
+        thread::scope(|scope| {
+            for _ in 1..jobs.min(chosen.len()) {
+                // This thread does the work of any that can't be started.
+                _ = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, || note(work()));
+            }
+            note(work());
+        });
+        failure.into_inner().expect("no thread panics with it").map_or(Ok(()), Err)?;
+        display::print(&format!("{} of {} windows were replayed, and all match", chosen.len(), all.len()));
+        Ok(())
+    }
+
+    fn verify_window(&self, Window { start, end }: Window, has_failed: &AtomicBool) -> Result<(), Failure> {
+        let mut replay = start.map_or_else(|| Ok(self.simulation.replay(None)), |start| self.load(start))?;
+        let (from, events_before) = (start.map_or(Time::ZERO, Commit::time), replay.totals().events());
+        let bug = advance(&mut *replay, end.map_or(Time::MAX, Commit::time), has_failed)?;
+        let events = replay.totals().events() - events_before;
+        let Some(end) = end else {
+            display::print(&format!("from {from} to the end: {events} events were replayed"));
+            return match bug.map_or_else(|| replay.conclude(), Err) {
+                Ok(conclusion) => compare_result(self.out, &conclusion, self.job),
+                Err(diagnostic) => compare_diagnostic(self.out, &diagnostic),
+            };
+        };
+        let time = end.time();
+        compare_totals(time, &[end.totals], replay.totals(), bug.is_none())?;
+        let (states, figures) = (replay.fingerprints(), self.figures(replay.conclude_partial(time)));
+        let kept = self.load(end)?;
+        let differs = |what| {
+            Failure::Other(miette!(
+                "in the checkpoint at {time}, {what} not as the replay from {from} has it"
+            ))
+        };
+        if let Some(lp) = states.iter().zip(kept.fingerprints()).position(|(&ours, theirs)| ours != theirs) {
+            return Err(differs(format!("LP {lp} is")));
+        }
+        if figures != self.figures(kept.conclude_partial(time)) {
+            return Err(differs("a figure is".into()));
+        }
+        display::print(&format!(
+            "from {from} to {time}: {events} events, every LP's state and all figures match"
+        ));
+        Ok(())
+    }
+
+    fn load(&self, commit: &Commit) -> Result<Box<dyn Replay + '_>, Failure> {
+        let files: Vec<_> =
+            self.stores.files_of(commit.checkpoint).and_then(Iterator::collect).while_(READING)?;
+        self.simulation.resume(&what_if::checkpoint_in(&files, commit.time())?).while_(READING)
+    }
+
+    /// There are none if the model can't sum up a run that has not ended.
+    fn figures(&self, verdict: Verdict) -> Option<String> {
+        verdict.ok().map(|conclusion| publish::result_json(&conclusion, self.job))
+    }
+}
+
+/// So many places, evenly spread among `all`, and ending with the last.
+fn spread(count: usize, all: usize) -> impl Iterator<Item = usize> {
+    let count = count.min(all);
+    (1..=count).map(move |nth| nth * all / count - 1)
+}
+
+fn advance(
+    replay: &mut dyn Replay,
+    until: Time,
+    has_failed: &AtomicBool,
+) -> Result<Option<Box<Diagnostic>>, Failure> {
+    super::advance(replay, until, |_, _| match has_failed.load(Relaxed) {
+        true => Err(Failure::Other(miette!("another window differs"))),
+        false => Ok(()),
+    })
+}
