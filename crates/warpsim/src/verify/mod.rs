@@ -1,34 +1,32 @@
 //! `warpsim verify`: replays a run sequentially, and compares all that the run recorded with the replay.
 
+mod comparison;
+mod replay;
 mod windows;
 
-use std::collections::BTreeSet;
-use std::ffi::OsString;
-use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 use std::thread;
 
 use miette::miette;
 use warpsim_cluster::Publication;
-use warpsim_engine::sequential::Pause;
-use warpsim_engine::{Diagnostic, Totals, check};
 use warpsim_model::Time;
 use warpsim_model::kernel::Rows;
 use warpsim_rows::Sorter;
-use warpsim_runtime::{Conclusion, Job, Progress, Replay, Simulation};
+use warpsim_runtime::Progress;
 use warpsim_store::{own, unless_absent};
 
+use self::comparison::{
+    compare_diagnostic, compare_partial, compare_result, compare_tables, compare_totals, list_tables,
+};
+use self::replay::advance;
 use crate::directory::{JOB, PARTIAL, SWEEP, TABLES};
-use crate::display::{self, Display};
+use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::scenario::{self, ModelKind};
-use crate::{arguments, claim, directory, partial, publish, records, sequential, tables};
+use crate::{arguments, claim, directory, records, sequential, tables};
 
 const STORING: &str = "writing the replay's tables to a temporary folder, which TMPDIR chooses";
-const EXTRA: &str = "is there, and the sequential run has none";
-const DIFFERS: &str = "differs from the sequential run's";
 
 pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
@@ -116,16 +114,6 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     compare_tables(&out.join(TABLES), scratch.path())
 }
 
-/// Compares the records of a commit with a replay, which may have halted before it `reached` their time.
-fn compare_totals(time: Time, recorded: &[Totals], replayed: Totals, reached: bool) -> Result<(), Failure> {
-    let Some(wrong) = recorded.iter().find(|&&recorded| !reached || recorded != replayed) else {
-        return Ok(());
-    };
-    let describe = |totals: &Totals| format!("{} events, digest {}", totals.events(), totals.digest);
-    let (wrong, replayed) = (describe(wrong), describe(&replayed));
-    Err(Failure::Other(miette!("the checkpoint at {time} has {wrong}; the replay has {replayed}")))
-}
-
 /// Keeps a replay's rows, and shows its progress.
 fn recording(
     rows: &mut Sorter,
@@ -137,31 +125,6 @@ fn recording(
     }
 }
 
-/// Replays the events before `until`. Returns the impossible state that it meets, if any.
-fn advance(
-    replay: &mut dyn Replay,
-    until: Time,
-    mut on_pause: impl FnMut(Rows, Option<Progress>) -> Result<(), Failure>,
-) -> Result<Option<Box<Diagnostic>>, Failure> {
-    loop {
-        let (pause, events) = (replay.run(until, sequential::EVENTS_PER_UPDATE), replay.totals().events());
-        let progress = match pause {
-            Ok(Pause::BudgetSpent(time)) => {
-                Some(Progress { time, committed: events, processed: events, rolled_back: 0 })
-            }
-            _ => None,
-        };
-        on_pause(replay.take_rows(), progress)?;
-        match pause {
-            Ok(Pause::BudgetSpent(_)) => {}
-            Ok(Pause::Reached | Pause::Ended) => return Ok(None),
-            Err(check::Failure::Impossible(bug) | check::Failure::Handler(bug)) => return Ok(Some(bug)),
-            Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
-            Err(check::Failure::Witness(_)) => unreachable!("only the check mode has a witness"),
-        }
-    }
-}
-
 /// The time at which `partial.json` says that it ends, and its text, if there is one.
 fn read_partial(out: &Path) -> Result<Option<(Time, Vec<u8>)>, Failure> {
     let file = out.join(PARTIAL);
@@ -170,92 +133,5 @@ fn read_partial(out: &Path) -> Result<Option<(Time, Vec<u8>)>, Failure> {
     match serde_json::from_slice::<serde_json::Value>(&text).while_(&reading)?["until_ps"].as_u64() {
         Some(until) => Ok(Some((Time(until), text))),
         None => Err(Failure::Other(miette!("{} has no until_ps", file.display()))),
-    }
-}
-
-/// There is a `replay` unless the run ends before `until`.
-fn compare_partial(
-    out: &Path,
-    (until, text): (Time, &[u8]),
-    replay: Option<&dyn Replay>,
-    (job, simulation): (&Job, &dyn Simulation),
-) -> Result<(), Failure> {
-    const DOING: &str = "summing up the replay";
-    let object = |problem| Err(Failure::Other(miette!("{} {problem}", out.join(PARTIAL).display())));
-    let Some(replay) = replay else { return object(EXTRA) };
-    let (ledger, _) = simulation.partial_ledger(&replay.cut(until).shards, until).while_(DOING)?;
-    match simulation.conclude_partial(&[&ledger], until).while_(DOING)? {
-        Ok(conclusion) if partial::json(&conclusion, job, until).as_bytes() == text => Ok(()),
-        Ok(_) => object(DIFFERS),
-        Err(_) => object(EXTRA),
-    }
-}
-
-fn compare_result(out: &Path, conclusion: &Conclusion, job: &Job) -> Result<(), Failure> {
-    refuse_extra(&out.join("diagnostic.json"))?;
-    compare(&out.join("result.json"), publish::result_json(conclusion, job).as_bytes())?;
-    display::print("result.json matches the sequential run, byte for byte");
-    compare(&out.join("summary.txt"), publish::summary_text(conclusion, job).as_bytes())
-}
-
-fn compare_diagnostic(out: &Path, diagnostic: &Diagnostic) -> Result<(), Failure> {
-    let tables = out.join(TABLES);
-    refuse_extra(&out.join("result.json"))?;
-    list_tables(&tables).iter().try_for_each(|name| refuse_extra(&tables.join(name)))?;
-    compare(&out.join("diagnostic.json"), directory::pretty(diagnostic).as_bytes())?;
-    display::print("diagnostic.json matches the sequential run, byte for byte");
-    Ok(())
-}
-
-fn compare_tables(published: &Path, replayed: &Path) -> Result<(), Failure> {
-    let names = list_tables(replayed);
-    for name in &names {
-        let expected = File::open(replayed.join(name)).while_("reading the replay's tables")?;
-        compare(&published.join(name), expected)?;
-    }
-    list_tables(published).difference(&names).try_for_each(|name| refuse_extra(&published.join(name)))?;
-    match names.len() {
-        0 => {}
-        1 => display::print("its one table matches the sequential run"),
-        count => display::print(&format!("all {count} tables match the sequential run")),
-    }
-    Ok(())
-}
-
-fn list_tables(folder: &Path) -> BTreeSet<OsString> {
-    let names = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
-    names.filter(|name| name.as_encoded_bytes().ends_with(b".parquet")).collect()
-}
-
-fn refuse_extra(file: &Path) -> Result<(), Failure> {
-    match file.exists() {
-        true => Err(Failure::Other(miette!("{} {EXTRA}", file.display()))),
-        false => Ok(()),
-    }
-}
-
-fn compare(file: &Path, expected: impl Read) -> Result<(), Failure> {
-    let problem = match own::open(file).and_then(|published| are_equal(published, expected)) {
-        Ok(true) => return Ok(()),
-        Ok(false) => DIFFERS.into(),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            "is missing, and the sequential run has one".into()
-        }
-        Err(error) => format!("can't be read: {error}"),
-    };
-    Err(Failure::Other(miette!("{} {problem}", file.display())))
-}
-
-/// Compares a piece at a time, since a table may be larger than memory.
-fn are_equal(left: impl Read, right: impl Read) -> io::Result<bool> {
-    let (mut left, mut right) = (BufReader::new(left), BufReader::new(right));
-    loop {
-        let (ours, theirs) = (left.fill_buf()?, right.fill_buf()?);
-        let length = ours.len().min(theirs.len());
-        if length == 0 || ours[..length] != theirs[..length] {
-            return Ok(ours.is_empty() && theirs.is_empty());
-        }
-        left.consume(length);
-        right.consume(length);
     }
 }

@@ -13,7 +13,7 @@ use warpsim_engine::Diagnostic;
 use warpsim_model::Time;
 use warpsim_runtime::{Job, Replay, Simulation, Verdict};
 
-use super::{compare_diagnostic, compare_result, compare_totals};
+use super::comparison::{compare_diagnostic, compare_result, compare_totals};
 use crate::failure::{Failure, While};
 use crate::records::Stores;
 use crate::{display, publish, sequential, what_if};
@@ -139,7 +139,7 @@ fn advance(
     until: Time,
     has_failed: &AtomicBool,
 ) -> Result<Option<Box<Diagnostic>>, Failure> {
-    super::advance(replay, until, |_, _| match has_failed.load(Relaxed) {
+    super::replay::advance(replay, until, |_, _| match has_failed.load(Relaxed) {
         true => Err(Failure::Other(miette!("another window differs"))),
         false => Ok(()),
     })
