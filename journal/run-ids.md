@@ -22,11 +22,24 @@ A later commit shows that it has been taken over from, and it is forgotten. A fo
 | question | options | chosen |
 | --- | --- | --- |
 | Is every change of authority explicit? | Always `--take-over`; or go on when all former machines are there; or only when the former authority can be read | The last. Editing a hosts file by hand, and going from one machine to several, must keep working. "All former machines" is unsound for a store, an etcd or a launcher, which may have gone on with others. |
-| Does a launcher need a majority? | Never; always; until its first commit after a restart | The last. With "never", its rolled-back disk alone takes a commit back that a slow majority made, which the old design survived. A store and an etcd are trusted alone. |
+| Does a launcher need a majority? | Never; always; until its first commit after a restart | "Until its first commit" at first, and then "always": see [below](#a-minority-under-a-launcher). With "never", its rolled-back disk alone takes a commit back that a slow majority made. A store and an etcd are trusted alone. |
 | Does the id replace the check that a launcher's folder is no copy? | Yes; no | No. A backup has the same id, so `an_old_copy_of_a_launchers_folder_does_not_stand_in_for_its_hosts` would take a commit back. The id's file keeps that check. A copy draws a new id, and takes over by itself once all of the same hosts are up. |
 | Do fresh copies of hosts' folders stand in for their machines? | Yes, unless something shows them to be old; no | No. It took three kinds of marks, and [was never sure](bugs/copied-folders-count-as-witnesses.md). `--take-over` says the same thing. |
 | Is the id in each commit's record, and in each link's hello? | | No. It is beside the records, and in every status. Hosts that are started by hand meet before they know it. Records keep their format. |
 | Does `--take-over` wait? | Not at all; for all hosts; for all or 30 s | The last. It is the way out when a machine is dead, and must not pass over one that is merely slow. |
+
+## A minority under a launcher
+
+At first a launcher that had caught up let any three machines commit. If its disk was then rolled back and none of the three answered, commits began again from an earlier one, with only one bad disk.
+To a launcher that starts again, "eight hosts of eleven fell behind while three went on" looks just like "three did not survive the power cut". So one of these must go:
+
+| what goes | what it costs |
+| --- | --- |
+| surviving the launcher's old disk | A promise. |
+| starting again without dead hosts: the launcher hears so many that the rest could not have committed | That is all hosts but two, or all if two disks may be lost too. A run of a thousand machines would need `--take-over` at nearly every start, so users would always give it, and it would protect nobody. 0.1.0 needed 502. |
+| **commits by a minority** | With most hosts lost, work and checkpoints go on, but no `commit` line comes until they return or their lines are removed. That is what 0.1.0 did. A store or an etcd lifts it. |
+
+The last was chosen. It also removes the one case in which an epoch's quorum changed while it ran, and the simulated launcher no longer drops any line.
 
 ## Leases
 
@@ -58,16 +71,12 @@ The tests of floors, old disks, histories and late lines were kept, with these c
 Tests that a minority announces nothing now start their hosts by hand. Two tests that were expected to fail describe a new run, and now say so. One, of launched hosts that are never up together, now passes.
 The tests of etcd's members, their ports and their memory went with them. `scripts/weakened-rules` then missed three of its 52 rules, and each got a test.
 
-**Checked independently,** by reading. The ported tests are as strict as before, with these exceptions.
-
-- A launcher that forgets its record keeps any commit that a minority made, so the tests of old disks leave that case out, and it has no test. It is a real limit. Three things can't all hold: that a minority commits under a launcher,
-  that a launcher which is started again goes on without dead hosts, and that its own disk may come back old. After such a commit, a seed's check of dropped lines is also looser.
-- `no_first_host_that_keeps_restarting…` runs one case and not all seeds, and the random faults that stopped etcd's members do nothing to hosts that were started by hand.
-- `scripts/weakened-rules` now counts the directed tests too.
-- The test of a damaged `authority.json` flips one field. A script that flipped each of four found each named.
+**Checked independently,** by reading. Four ported tests were looser than before, and have been tightened since. The tests of old disks had left out commits by a minority.
+`no_first_host_that_keeps_restarting…` runs all seeds again. The random faults that stopped etcd's members now restart hosts that were started by hand, since their memory is what took etcd's place.
+The test of a damaged `authority.json` flips a bit in each of four fields. `scripts/weakened-rules` now counts the directed tests too.
 
 Of the older scripts for fixed bugs, `idle-connections-to-etcd` and `stranger-takes-the-etcd-ports` have lost their subject, and pass. `flipped-bit-in-etcd-json` can't set its case up;
-`floors::a_damaged_authority_json_is_named_and_moves_no_stop` is its copy.
+`floors::a_flipped_bit_in_any_field_of_authority_json_is_named_and_moves_no_stop` is its copy.
 
 ## Room for machines that join and leave
 

@@ -109,13 +109,10 @@ impl Config {
         (!self.needs_majority() || self.is_majority(hosts.len())) && self.has_room_for_copies(hosts)
     }
 
-    /// Whether it is the hosts' own records that keep a commit from being taken back.
+    /// Whether the hosts' own records must keep a commit from being taken back. They do under a launcher too, whose disk
+    /// may come back old like any other.
     pub(crate) fn needs_majority(&self) -> bool {
-        match self.authority {
-            AuthorityKind::Hosts(_) | AuthorityKind::Disk => true,
-            AuthorityKind::Launcher(_) => !(self.has_launcher_caught_up || self.takes_over),
-            AuthorityKind::Etcd | AuthorityKind::Store => false,
-        }
+        !matches!(self.authority, AuthorityKind::Etcd | AuthorityKind::Store)
     }
 
     /// Whether several hosts print the run's lines. A launcher prints them all, and drops any that comes late.

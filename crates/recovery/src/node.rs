@@ -148,13 +148,7 @@ impl Node {
                 self.out.lease.round_trip = round_trip;
                 (self.participant.round_trip, self.config.most_working) = (round_trip, hosts)
             }
-            (Input::LauncherCaughtUp(has), role) => {
-                self.config.has_launcher_caught_up = has;
-                if let Role::Leading(leading) = role {
-                    let Self { now, participant, config, out, .. } = self;
-                    leading.0.check_quorum(&mut Context { now: *now, me: participant, config, out });
-                }
-            }
+            (Input::LauncherCaughtUp(has), _) => self.config.has_launcher_caught_up = has,
             (Input::Message(from, message), _) => self.receive(from, message),
             (Input::Gone(host), Role::Leading(leading)) => _ = leading.0.followers.remove(&host),
             (Input::Gone(host), Role::Finished(shutdown)) => _ = shutdown.awaited.remove(&host),

@@ -1,8 +1,8 @@
 //! The launcher's folder as the authority. The launcher syncs each commit there before it prints the line, and drops any line
-//! below that, so any hosts that can make the copies may commit.
+//! below that, so a commit outlives the disks of all hosts.
 //!
-//! Its disk may come back old like any other. So a launcher that has found its record on the disk must catch up once, from
-//! most of the hosts, before it is trusted alone.
+//! Its own disk may come back old like any other. So most of the hosts record each commit too, and a launcher that has found
+//! its record on the disk must catch up from them once, before it is trusted alone.
 
 use warpsim_catalog::{CommitDelta, RunId};
 use warpsim_model::Time;

@@ -185,15 +185,6 @@ impl Leader {
         }
     }
 
-    /// Ends the epoch if its members have come to be enough to commit, or have ceased to be.
-    pub fn check_quorum(&mut self, cx: &mut Context) {
-        if let Phase::Epoch(epoch) = &self.phase
-            && epoch.is_durable != cx.config.can_commit(epoch.plan.members.iter().map(|member| member.host))
-        {
-            self.change_view(true, cx);
-        }
-    }
-
     /// Does whatever is now possible. It fails with the run's ending.
     pub fn advance(&mut self, cx: &mut Context) -> Result<(), Ending> {
         // Such a host follows no leader that lacks experience, so two that lacked it would never agree.

@@ -7,13 +7,9 @@ use crate::world::{STEP, Setup, Starter, World};
 use crate::{SECOND, hosts, under_way};
 
 /// A run of so many hosts under each authority that needs no majority.
-fn with_authorities(hosts: usize) -> [Setup; 3] {
+fn with_authorities(hosts: usize) -> [Setup; 2] {
     let hand = Setup { starter: Starter::Hand, ..Setup::of(hosts) };
-    [
-        Setup { has_site_etcd: true, ..hand.clone() },
-        Setup { has_store: true, ..hand.clone() },
-        Setup { starter: Starter::Launcher, ..hand },
-    ]
+    [Setup { has_site_etcd: true, ..hand.clone() }, Setup { has_store: true, ..hand }]
 }
 
 #[test]
@@ -108,10 +104,9 @@ fn hosts_that_missed_commits_and_one_with_an_old_or_empty_disk_announce_nothing_
 }
 
 #[test]
-fn any_three_hosts_of_nine_go_on_committing_unless_the_hosts_are_the_authority() {
-    let hand = Setup { starter: Starter::Hand, ..Setup::of(9) };
-    for (setup, goes_on) in with_authorities(9).map(|setup| (setup, true)).into_iter().chain([(hand, false)])
-    {
+fn any_three_hosts_of_nine_go_on_committing_only_in_a_store_or_an_etcd() {
+    let others = [Starter::Hand, Starter::Launcher].map(|starter| (Setup { starter, ..Setup::of(9) }, false));
+    for (setup, goes_on) in with_authorities(9).map(|setup| (setup, true)).into_iter().chain(others) {
         let mut world = under_way(setup);
         (0..6).for_each(|host| world.destroy(HostId(host)));
         world.run_for(SECOND);
@@ -120,7 +115,7 @@ fn any_three_hosts_of_nine_go_on_committing_unless_the_hosts_are_the_authority()
 }
 
 #[test]
-fn three_hosts_of_nine_begin_a_run_that_has_another_authority() {
+fn three_hosts_of_nine_begin_a_run_that_has_a_store_or_an_etcd() {
     for setup in with_authorities(9) {
         let mut world = World::new(1, setup);
         (6..9).for_each(|host| world.boot(HostId(host)));
@@ -145,7 +140,7 @@ fn hosts_that_are_lost_one_after_another_catch_up_so_that_a_dead_one_is_never_wa
 
 #[test]
 fn a_store_or_an_etcd_that_is_emptied_under_running_hosts_gets_a_new_id() {
-    for setup in with_authorities(5).into_iter().take(2) {
+    for setup in with_authorities(5) {
         let mut world = under_way(setup);
         world.store = Default::default();
         world.site_etcd.iter_mut().for_each(|state| *state = Default::default());
@@ -170,5 +165,17 @@ fn a_launcher_that_comes_back_with_an_old_record_heeds_no_minority_that_has_fall
     world.relaunch();
     assert!(!world.commits_within(100 * SECOND) && world.has_said("need most of the hosts"));
     world.heal();
+    assert!(world.commits_within(20 * SECOND));
+}
+
+/// To the launcher, this looks just like a power cut that three machines have not survived.
+#[test]
+fn a_launcher_that_comes_back_with_an_old_record_takes_nothing_back_from_a_minority_that_went_on_alone() {
+    let mut world = under_way(Setup::of(11));
+    (0..8).for_each(|host| world.crash(HostId(host)));
+    world.run_for(60 * SECOND);
+    world.cut_power();
+    world.run_for(STEP * 2);
+    (0..8).for_each(|host| world.boot(HostId(host)));
     assert!(world.commits_within(20 * SECOND));
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use warpsim_recovery::{Failure, HostId, Input};
 
 use crate::machine::{Disk, DiskTask};
-use crate::world::{STEP, World};
+use crate::world::{STEP, Starter, World};
 
 #[derive(Default)]
 struct Losses {
@@ -56,6 +56,17 @@ impl World {
     pub fn kill_worker(&mut self, host: HostId) {
         if let Some(epoch) = self.process(host).and_then(|process| Some(process.epoch.as_ref()?.plan.epoch)) {
             self.tell(host, Input::Failed(epoch, Failure::Killed("a worker was killed".into())));
+        }
+    }
+
+    /// The authority forgets all that is not on a disk. That is the launcher, or with none, these hosts.
+    pub fn restart_authority(&mut self, hosts: &[HostId]) {
+        self.relaunch();
+        for &host in hosts {
+            if self.setup.starter == Starter::Hand && self.process(host).is_some() {
+                self.crash(host);
+                self.boot(host);
+            }
         }
     }
 
@@ -113,7 +124,7 @@ impl World {
                 }
                 7 => self.heal(),
                 8 => {
-                    self.relaunch();
+                    self.restart_authority(&Vec::from_iter(self.hosts()));
                     self.heal();
                 }
                 9 => {
@@ -233,7 +244,7 @@ impl World {
             2 => self.kill_worker(host),
             3 => self.loss = if coin { 0.2 } else { 0.02 },
             4 => self.cuts.extend(group.first().filter(|&&other| other != host).map(|&other| (host, other))),
-            5 => self.relaunch(),
+            5 => self.restart_authority(group),
             6 => self.is_etcd_down = coin,
             7 => self.machines[host.index()].is_starved = coin,
             8 => self.machines[host.index()].disk_delay = span / 2,

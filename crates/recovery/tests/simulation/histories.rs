@@ -41,10 +41,6 @@ impl Way {
             let starters = [Starter::Hand, Starter::Hand, Starter::Launcher, Starter::ForgetfulLauncher];
             way.starter = starters[world.random.below(4) as usize];
         }
-        // A record that goes back to some commit is promised to do no harm only while the authority stays the same.
-        if way.starter == Starter::ForgetfulLauncher && world.launcher.of_minority.is_some() {
-            way.starter = Starter::Launcher;
-        }
         if world.random.chance(0.5) {
             way.site_etcd = world.random.below(3).checked_sub(1);
         }
@@ -98,7 +94,7 @@ impl Way {
 
 /// Crashes as many machines as commits can do without, and returns the others.
 fn commit_on_few(world: &mut World, site: &Site) -> Vec<usize> {
-    if !(world.setup.has_site_etcd || world.setup.has_store || world.setup.starter == Starter::Launcher) {
+    if !(world.setup.has_site_etcd || world.setup.has_store) {
         return site.leave_some_behind(world);
     }
     let listed = site.listed();

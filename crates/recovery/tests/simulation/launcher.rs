@@ -1,10 +1,10 @@
-//! A launcher: it records each commit, and drops the lines that are below its record.
+//! A launcher: it records each commit. It drops no line here, since none may need to be dropped.
 
 use std::collections::BTreeSet;
 
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
-use warpsim_recovery::{HostId, Input, Plan};
+use warpsim_recovery::{HostId, Input};
 
 use crate::world::{Starter, World};
 
@@ -18,8 +18,6 @@ pub struct Launcher {
     /// The folders that have an id.
     used_folders: BTreeSet<u64>,
     has_caught_up: bool,
-    /// The last commit of half of the hosts or fewer. Only the launcher's record keeps such a commit.
-    pub of_minority: Option<Time>,
 }
 
 impl Launcher {
@@ -38,7 +36,7 @@ impl World {
         let launcher = &mut self.launcher;
         launcher.has_caught_up = launcher.used_folders.insert(launcher.folder);
         if self.setup.starter == Starter::ForgetfulLauncher {
-            launcher.record = launcher.record.min(launcher.of_minority.unwrap_or_default());
+            launcher.record = Time::ZERO;
         }
         self.hosts().for_each(|host| self.greet(host));
     }
@@ -52,30 +50,14 @@ impl World {
         }
     }
 
-    /// Whether a line of this epoch is dropped. While only majorities have committed, none may need to be, not even a
-    /// follower's, which a launcher is never sent.
-    pub fn launcher_drops(&self, host: HostId, time: Time, plan: &Plan) -> bool {
-        let is_authority =
-            self.setup.starter != Starter::Hand && !self.setup.has_store && !self.setup.has_site_etcd;
-        is_authority
-            && (host != plan.leader || time <= self.launcher.record)
-            && (self.is_minority(plan) || self.launcher.of_minority.is_some())
-    }
-
-    pub fn record_in_launcher(&mut self, time: Time, plan: &Plan) {
+    pub fn record_in_launcher(&mut self, time: Time) {
         if self.setup.starter == Starter::Hand || time <= self.launcher.record {
             return;
         }
         self.launcher.record = time;
-        if self.is_minority(plan) {
-            self.launcher.of_minority = Some(time);
-        }
+
         if !std::mem::replace(&mut self.launcher.has_caught_up, true) {
             self.hosts().for_each(|host| self.greet(host));
         }
-    }
-
-    fn is_minority(&self, plan: &Plan) -> bool {
-        plan.members.len() * 2 <= self.machines.len()
     }
 }

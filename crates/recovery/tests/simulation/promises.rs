@@ -50,7 +50,7 @@ impl Promises {
         std::mem::take(&mut self.announced)
     }
 
-    pub fn plan_of(&self, epoch: EpochId) -> Arc<Plan> {
+    fn plan_of(&self, epoch: EpochId) -> Arc<Plan> {
         self.plans.iter().rfind(|plan| plan.epoch == epoch).unwrap().clone()
     }
 

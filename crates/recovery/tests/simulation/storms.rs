@@ -129,7 +129,7 @@ fn strike(world: &mut World, disks_to_lose: &mut usize) {
             world.machines[host.index()].disk = old_disk;
         }
         10 => machine.disk.files.values_mut().for_each(|is_intact| *is_intact &= world.random.chance(0.5)),
-        11 => world.relaunch(),
+        11 => world.restart_authority(&[host]),
         12 => world.kill_worker(host),
         13 => world.boot(host),
         _ => world.boot_all(),

@@ -349,18 +349,23 @@ fn no_hosts_that_come_and_go_stop_the_commits_of_enough_sound_ones() {
 
 /// A leader that no etcd has answered has only its experience to keep the lead by.
 #[test]
-fn a_first_host_that_keeps_restarting_does_not_take_the_lead_while_etcd_is_down() {
-    let mut world = World::new(1, Setup { has_site_etcd: true, ..endless(7) });
-    world.is_etcd_down = true;
-    world.boot_all();
-    world.run_for(5 * SECOND);
-    world.crash(HostId(0));
-    world.run_for(2 * SECOND);
-    let habit =
-        Habit { host: HostId(0), spans: [5 * SECOND, 15 * SECOND], phase: Duration::ZERO, restarts: true };
-    assert!(!world.despite(&[habit], 80 * SECOND, |world| world.last_plan().leader == HostId(0)));
-    world.is_etcd_down = false;
-    assert!(world.keeps_committing(&[habit], 20 * SECOND));
+fn no_first_host_that_keeps_restarting_takes_the_lead_while_etcd_is_down() {
+    for_each_seed(|world| {
+        if !world.is_enough_to_commit(&Vec::from_iter(world.hosts().skip(1))) {
+            return;
+        }
+        *world = World::new(world.random.bits(), Setup { has_site_etcd: true, ..world.setup.clone() });
+        world.is_etcd_down = true;
+        world.boot_all();
+        world.run_for(5 * SECOND);
+        world.crash(HostId(0));
+        world.run_for(2 * SECOND);
+        let spans = [5, 15].map(|least| SECOND * least + STEP * world.random.below(250) as u32);
+        let habit = Habit { host: HostId(0), spans, phase: Duration::ZERO, restarts: true };
+        assert!(!world.despite(&[habit], 80 * SECOND, |world| world.last_plan().leader == HostId(0)));
+        world.is_etcd_down = false;
+        assert!(world.keeps_committing(&[habit], 20 * SECOND), "commits stop");
+    });
 }
 
 /// Each span is of so many steps at most.

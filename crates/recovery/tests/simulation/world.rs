@@ -26,7 +26,6 @@ pub enum Starter {
     Hand,
     Launcher,
     /// One whose folder comes back with no record in it at each launch, so that only the hosts' quorum keeps commits.
-    /// Those of a minority are not promised to outlive that, so they stay.
     ForgetfulLauncher,
 }
 
@@ -456,10 +455,7 @@ impl World {
             Announcement::Resumed(time) => *time,
             _ => return,
         };
-        let plan = self.process(host).and_then(|process| Some(process.epoch.as_ref()?.plan.clone()));
-        if !self.launcher_drops(host, time, &plan.unwrap_or(self.last_plan())) {
-            self.promises.check_not_late(host, time);
-        }
+        self.promises.check_not_late(host, time);
     }
 
     fn perform(&mut self, host: HostId, action: Action) {
@@ -512,15 +508,10 @@ impl World {
                 if machine.backup.commits.is_empty() || self.random.chance(0.02) {
                     machine.backup = machine.disk.clone();
                 }
-                let plan = self.promises.plan_of(commit.checkpoint.epoch);
                 self.promises.check_commit(&commit, has_etcd);
-                if !self.launcher_drops(host, commit.time(), &plan) {
-                    self.promises.check_commit_line(self.now, host, &commit, self.setup.until);
-                    self.record_in_launcher(commit.time(), &plan);
-                }
+                self.promises.check_commit_line(self.now, host, &commit, self.setup.until);
+                self.record_in_launcher(commit.time());
             }
-            Action::Announce(Announcement::Resumed(time))
-                if plan.as_ref().is_some_and(|plan| self.launcher_drops(host, time, plan)) => {}
             Action::Announce(line) => self.promises.check_line(host, plan.map(|plan| plan.epoch), line),
             Action::End(Ending::Published(bytes)) => self.machines[host.index()].disk.published = Some(bytes),
             Action::End(Ending::Reached(commit)) => {

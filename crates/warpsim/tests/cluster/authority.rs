@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::files::{files_in, records_in};
 use crate::floors::assert_commits_wait;
-use crate::launcher::launch;
+use crate::launcher::{launch, pid_of};
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::Wiring;
 
@@ -107,7 +107,7 @@ fn two_hosts_of_five_go_on_committing_in_a_store() {
 }
 
 #[test]
-fn three_hosts_of_seven_go_on_committing_through_their_launcher() {
+fn four_launched_hosts_of_seven_go_on_committing_and_three_do_not() {
     let mut site = Site::new(Wiring::loopback(7));
     let prelude = format!("[ -e {:?}/$machine ] && exit 255;", site.path(""));
     launch(&mut site, "7", &prelude);
@@ -117,11 +117,13 @@ fn three_hosts_of_seven_go_on_committing_through_their_launcher() {
     signal(&last["pid"], Signal::KILL);
     site.wait_until("it is back", |site| site.roster()["hosts"].get(6).filter(|&now| *now != last).map(drop));
     site.await_commit();
-    site.survive(3, |site| {
-        (0..4).for_each(|host| std::fs::write(site.path(&site.wiring.address(host)), "").unwrap());
-        site.roster()["hosts"].as_array().unwrap()[..4]
-            .iter()
-            .for_each(|host| signal(&host["pid"], Signal::KILL));
-    });
+    let lose = |site: &mut Site, hosts: std::ops::Range<usize>| {
+        for host in hosts {
+            std::fs::write(site.path(&site.wiring.address(host)), "").unwrap();
+            signal(&pid_of(site, host), Signal::KILL);
+        }
+    };
+    site.survive(4, |site| lose(site, 0..3));
+    site.await_notice("commits need most of the hosts", |site| lose(site, 3..4));
     site.finish();
 }

@@ -495,20 +495,27 @@ fn fewer_hosts_find_the_checkpoint_on_a_file_system_without_locks() {
 }
 
 #[test]
-fn a_damaged_authority_json_is_named_and_moves_no_stop() {
-    let mut site = Site::new(Wiring::loopback(2));
-    for until in [100, 110, 200] {
-        if until == 200 {
-            let file = site.disk(0).join("hosts/0/authority.json");
-            fs::write(&file, fs::read_to_string(&file).unwrap().replace(r#""floor":"1"#, r#""floor":"5"#))
-                .unwrap();
-        }
+fn a_flipped_bit_in_any_field_of_authority_json_is_named_and_moves_no_stop() {
+    let run_until = |site: &mut Site, until: u64| {
         site.flags = format!("--until {until}us");
-        (0..2).for_each(|host| site.start(host));
-        assert_eq!([0, 1].map(|host| site.await_exit(host)), [Some(0); 2]);
+        (0..3).for_each(|host| site.start(host));
+        assert_eq!([0, 1, 2].map(|host| site.await_exit(host)), [Some(0); 3]);
         assert_eq!(site.committed(), until * 1_000_000);
+    };
+    // The last `machines` names this host. Each flip leaves a digit, so that the file can still be parsed.
+    for (host, key, digit, bit) in
+        [(0, "floor", 0, 4), (0, "committed", 0, 4), (1, "machines", 0, 8), (1, "id", 9, 1)]
+    {
+        let mut site = Site::new(Wiring::loopback(3));
+        [10, 11].into_iter().for_each(|until| run_until(&mut site, until));
+        let file = site.disk(host).join(format!("hosts/{host}/authority.json"));
+        let text = fs::read_to_string(&file).unwrap();
+        let (field, mut bytes) = (text.rfind(&format!("\"{key}\":")).unwrap(), text.into_bytes());
+        *bytes[field..].iter_mut().filter(|byte| byte.is_ascii_digit()).nth(digit).unwrap() ^= bit;
+        fs::write(&file, bytes).unwrap();
+        run_until(&mut site, 20);
+        assert!(site.stderr().contains("authority.json is damaged"), "{key}: {}", site.stderr());
     }
-    assert!(site.stderr().contains("authority.json is damaged"), "{}", site.stderr());
 }
 
 #[test]
