@@ -1,0 +1,190 @@
+//! Which of the hosts' lines are shown. Their times never go back, and each commit is recorded first.
+
+use std::time::{Duration, Instant};
+
+use warpsim_catalog::CommitDelta;
+use warpsim_cluster::{Error, Source, Status, StatusEvent};
+use warpsim_model::Time;
+use warpsim_recovery::{Announcement, HostId, timeouts};
+use warpsim_runtime::PROCESS_ADVICE;
+
+use super::Launcher;
+use super::backlog::Backlog;
+use super::failures::LeaderFailures;
+use super::recorder::Recorder;
+use super::restarts::note_shortage;
+use super::supervisor::Supervisor;
+
+/// For this long after the leader of a quorum was heard, the output of a minority is not shown.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Launcher<'_> {
+    pub(super) fn show_status(&mut self, host: HostId, StatusEvent { source, status }: StatusEvent) {
+        self.waits.note_news();
+        if let Status::Announcement(Announcement::Notice(text)) = &status {
+            self.must_give_way |= self.fleet.is_local()
+                && text.starts_with("waiting")
+                && text.contains(PROCESS_ADVICE)
+                && note_shortage(1);
+        }
+        if source == Source::Leader {
+            self.quorum_last_heard = Some(Instant::now());
+        }
+        if matches!(status, Status::Announcement(Announcement::Resumed(_))) {
+            self.raise_floor();
+        }
+        if let Status::Announcement(Announcement::Commit(commit)) = &status {
+            self.say_if_behind(commit.time());
+        }
+        let has_time =
+            matches!(status, Status::Announcement(Announcement::Commit(_) | Announcement::Resumed(_)));
+        let is_old = has_time && self.may_be_old(host);
+        if is_old || self.is_outdated(source, &status) || self.preemption.withholds(&status) {
+            return;
+        }
+        // A commit counts only once it is shown.
+        if !matches!(status, Status::Announcement(Announcement::Commit(_))) {
+            self.preemption.observe(&status);
+        }
+        match status {
+            Status::Announcement(Announcement::Commit(commit)) => {
+                self.worked_at = Some(Instant::now());
+                self.supervisors.iter_mut().for_each(Supervisor::note_commit);
+                self.leader_failures = LeaderFailures::default();
+                // A deposed leader's `started` line may have come late, and must not stand for the epoch that commits.
+                if self.starts.last().is_some_and(|(leader, _)| *leader != host)
+                    && let Some((_, started)) = self.starts.iter().find(|(leader, _)| *leader == host)
+                {
+                    self.show_start(host, started.clone());
+                }
+                self.show_commit(commit)
+            }
+            Status::Announcement(started @ Announcement::Started { .. }) => self.show_start(host, started),
+            status => self.display.show(status),
+        }
+    }
+
+    /// Any few hosts may commit, so those that are left may be behind some that have been lost.
+    fn say_if_behind(&mut self, commit: Time) {
+        let (floor, is_idle) =
+            (self.floor(), self.worked_at.is_some_and(|at| at.elapsed() > timeouts::HOLDUP_NOTICE));
+        if commit < floor && is_idle && std::mem::replace(&mut self.said_behind, floor) != floor {
+            self.display.warn(&format!(
+                "commits are not announced until these hosts have passed {floor}, which others have committed; work goes on"
+            ));
+        }
+    }
+
+    pub(super) fn is_catching_up(&mut self) -> bool {
+        self.backlog.as_mut().is_some_and(Backlog::look)
+    }
+
+    /// Whether what a host has just said may have been held up, here or on its way.
+    pub(super) fn may_be_old(&mut self, host: HostId) -> bool {
+        self.is_catching_up() || self.supervisors[host.index()].is_behind()
+    }
+
+    /// Whether a status is behind what has been shown, or comes from a minority while a quorum is at work.
+    fn is_outdated(&self, source: Source, status: &Status) -> bool {
+        match status {
+            Status::Announcement(Announcement::Commit(commit)) => {
+                !self.is_news(commit) || self.is_of_another_run(commit.time())
+            }
+            Status::Announcement(Announcement::Resumed(time))
+                if *time < self.floor() || self.is_of_another_run(*time) =>
+            {
+                true
+            }
+            _ => {
+                source == Source::MinorityLeader
+                    && self.quorum_last_heard.is_some_and(|heard| heard.elapsed() < QUORUM_TIMEOUT)
+            }
+        }
+    }
+
+    fn show_start(&mut self, leader: HostId, started: Announcement) {
+        // It would seem to be the new epoch's, and that may resume from a later time.
+        self.held_back = None;
+        self.worked_at.get_or_insert_with(Instant::now);
+        self.starts.retain(|(other, _)| *other != leader);
+        self.starts.push((leader, started.clone()));
+        self.display.show(Status::Announcement(started));
+    }
+
+    /// No line may be earlier than this.
+    pub(super) fn floor(&self) -> Time {
+        self.floor.max(self.last_commit.unwrap_or_default())
+    }
+
+    /// Allows for another launcher in this folder, whose hosts are on other machines and may be further on.
+    fn raise_floor(&mut self) {
+        self.floor = self.floor.max(self.recorder.as_mut().and_then(Recorder::look).unwrap_or_default());
+    }
+
+    /// Fails if such a launcher has committed a later time, since the folder's partial result is then for it to write.
+    pub(super) fn check_not_overtaken(&mut self, reached: Time) -> Result<(), Error> {
+        let floor = self.floor.max(self.recorder.as_mut().and_then(Recorder::look_now).unwrap_or_default());
+        if floor <= reached {
+            return Ok(());
+        }
+        self.is_taken_over = true;
+        Err(Error::Other(format!(
+            "this launch reached {reached}, but another launcher has taken the run on to {floor}"
+        )))
+    }
+
+    /// Whether a commit is past `--until` though the folder has none, as when its user has removed it to start afresh, but
+    /// not on the hosts' machines.
+    fn is_of_another_run(&self, commit: Time) -> bool {
+        self.recorder.is_some()
+            && self.floor() == Time::ZERO
+            && self.until.is_some_and(|until| until < commit)
+    }
+
+    pub(super) fn refuse_another_run(&self, commit: Time) -> Result<(), Error> {
+        if self.is_of_another_run(commit) {
+            return Err(Error::BadInput(format!(
+                "the hosts have a run in {} that is at {}, past --until, and this machine's folder of that name has no \
+                     record of it. To start afresh, give --out another folder; or give a \
+                     later --until to go on with that run",
+                self.out.display(),
+                commit
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_news(&self, commit: &CommitDelta) -> bool {
+        commit.time() >= self.floor && Some(commit.time()) > self.last_commit
+    }
+
+    /// Records a commit and then shows it, unless a later one has been shown already.
+    pub(super) fn show_commit(&mut self, commit: CommitDelta) {
+        if self.is_news(&commit) {
+            // Lines keep their order while the disk is well. One that is not must not hold up all else.
+            let is_well = self.recorder.as_mut().is_none_or(|recorder| recorder.record(&commit));
+            self.held_back = Some(commit);
+            self.release_commit(if is_well { timeouts::WAIT_NOTICE } else { Duration::ZERO });
+        }
+    }
+
+    /// Shows the commit that is held back, if it is recorded within this time. Returns whether none is left.
+    pub(super) fn release_commit(&mut self, wait: Duration) -> bool {
+        let Some(time) = self.held_back.as_ref().map(CommitDelta::time) else { return true };
+        let warn = |text: &str| self.display.warn(text);
+        let is_recorded = self.recorder.as_mut().is_none_or(|recorder| recorder.await_sync(time, wait, warn));
+        if is_recorded {
+            self.raise_floor();
+        }
+        if let Some(commit) = self.held_back.take_if(|_| is_recorded).filter(|_| time >= self.floor) {
+            self.last_commit = Some(time);
+            if !std::mem::replace(&mut self.has_caught_up, true) {
+                self.supervisors.iter().for_each(Supervisor::say_caught_up);
+            }
+            self.outage.reset();
+            self.display.commit(time, commit.totals);
+            self.preemption.observe(&Status::Announcement(Announcement::Commit(commit)));
+        }
+        is_recorded
+    }
+}
