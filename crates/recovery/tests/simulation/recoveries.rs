@@ -79,7 +79,7 @@ fn a_host_that_returns_with_an_empty_disk_takes_a_share_and_not_the_lead() {
     assert!(world.working().len() == 4 && world.last_plan().leader != HostId(0));
 }
 
-/// Hosts that are their own authority must be most. With a launcher or an etcd, any three will do.
+/// With an etcd any three hosts can commit, and otherwise it takes most.
 #[test]
 fn a_run_publishes_whichever_rack_of_three_is_lost_with_its_disks() {
     for racks in [vec![0, 0, 0, 1, 1, 1, 2, 2, 2], vec![0, 1, 2, 0, 1, 2], vec![0, 0, 0, 0, 0, 0, 1, 1, 2]] {
@@ -91,7 +91,7 @@ fn a_run_publishes_whichever_rack_of_three_is_lost_with_its_disks() {
             let committed = world.promises.announced;
             let (gone, left): (Vec<_>, Vec<_>) = world.hosts().partition(|host| racks[host.index()] == lost);
             gone.iter().for_each(|&host| world.destroy(host));
-            let may_commit = starter == Starter::Launcher || left.len() > gone.len();
+            let may_commit = has_site_etcd || left.len() > gone.len();
             assert_eq!(world.commits_within(13 * SECOND), may_commit, "rack {lost} of {racks:?}");
             assert!(may_commit || world.has_said("commits need most of the hosts"));
             assert!(world.publishes_within(30 * SECOND, left[0]));
