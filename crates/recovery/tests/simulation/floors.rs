@@ -485,7 +485,7 @@ fn a_launch_from_an_old_copy_of_its_folder_waits_for_all_of_the_same_machines() 
         site.list(&mut world, (0..7).filter(|it| keeps_lines || !witnesses.contains(it)).collect());
         world.launcher.copy_of = Some(world.launcher.run());
         (world.launcher.record, world.launcher.folder) = (old_record, 1);
-        site.boot_without(&mut world, &witnesses);
+        site.boot_without(&mut world, &witnesses[..1]);
         assert!(!world.commits_within(60 * SECOND) && world.has_said(LACKS_LAUNCHER));
         world.boot_all();
         assert_eq!(world.commits_within(60 * SECOND), keeps_lines);
