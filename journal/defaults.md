@@ -33,8 +33,7 @@ The first two got a warning, but the figure was still that of a design which nob
 - **The window** is what an endpoint sends in 15 µs. If it went by the longest round trip, a link that no packet takes would change it.
 - **The timeout of 4 ms does not double.** At first it did, so a packet took 2 s to be given up. One dead router under an allreduce then cost over 380 million events of hellos, 40 times as many as before.
 
-**Still open.** Default algorithms change at fixed sizes. On 128 GPUs an allreduce of 2,048 B takes 3.3 µs and one of 2,049 B takes 159, and a broadcast of 4,095 KiB takes 400 µs and one of 4 MiB 78.
-A library chooses by an estimate of each algorithm's time, and so should the default.
+Fixed sizes for the algorithms made cliffs, so the default is now [chosen by an estimate](choosing-algorithms.md).
 
 ## Credit fabrics
 

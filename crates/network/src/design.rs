@@ -233,6 +233,7 @@ impl Network {
                 bandwidth: self.injection_bandwidth,
                 servers: &self.servers,
                 host: &self.host,
+                router_delay: self.router.delay,
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,

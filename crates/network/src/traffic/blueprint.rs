@@ -14,6 +14,7 @@ use crate::keys::Keys;
 use crate::link::{BIT_PICOSECONDS_PER_BYTE, Links};
 use crate::placement::Placement;
 use crate::servers::Servers;
+use crate::shortest_path;
 use crate::topology::Topology;
 
 /// What traffic needs to know of the network that carries it.
@@ -27,9 +28,19 @@ pub struct Fabric<'a> {
     pub bandwidth: Bandwidth,
     pub servers: &'a Servers,
     pub host: &'a HostCosts,
+    pub router_delay: Time,
     pub mtu: u32,
     pub header: u32,
     pub acknowledges: bool,
+}
+
+/// How far one endpoint is from another in the fabric.
+#[derive(Clone, Copy)]
+pub(super) struct Distance {
+    /// The picoseconds in links and routers.
+    pub latency: f64,
+    /// How many times as long a message takes on the wire, if every endpoint sends as far.
+    pub crowding: f64,
 }
 
 /// When a traffic entry begins, and where it runs.
@@ -147,6 +158,21 @@ impl<'a> Blueprint<'a> {
             (count, sum, most) = (count + 1, sum + u128::from(bandwidth.0), most.max(bandwidth));
         }
         Some([Bandwidth(sum.checked_div(count)? as u64), most])
+    }
+
+    /// Where the fabric has no path, it is that from the server's endpoint on the rail of the destination.
+    pub(super) fn distance(&self, from: EndpointId, to: EndpointId) -> Distance {
+        let Fabric { topology, placement, links, servers, router_delay, .. } = self.fabric;
+        let forwarder = servers.through_switch(from, to).filter(|&forwarder| forwarder != to);
+        let path =
+            shortest_path::links([forwarder.unwrap_or(from), to], topology, placement).unwrap_or_default();
+        let forwarding = forwarder.and(servers.scale_up).map_or(Time::ZERO, |switch| switch.latency);
+        let in_links: f64 = path.iter().map(|&link| links[link].latency.0 as f64).sum();
+        let in_routers = path.len().saturating_sub(1) as f64 * router_delay.0 as f64;
+        let (shape, hops) = (topology.shape(), path.len().saturating_sub(2) as f64);
+        let flows_on_link = f64::from(shape.endpoints) * hops / (2.0 * shape.links.max(1) as f64);
+        let crowding = flows_on_link * f64::from(placement.planes);
+        Distance { latency: forwarding.0 as f64 + in_links + in_routers, crowding: crowding.max(1.0) }
     }
 
     /// No message may be larger.

@@ -50,7 +50,7 @@ fn the_kth_collective_of_a_group_is_the_same_in_each_file_whenever_it_runs() {
         |group| [Node::collective(ALLREDUCE, 600, group).after(1), Node::collective(ALLGATHER, 300, group)];
     let (even, odd) = (nodes("even"), nodes("odd"));
     let study = trace(&[&even, &odd, &even, &odd]).named_file("x.json", r#"{"even": [0, 2], "odd": [3, 1]}"#);
-    let run = study.traffic("kind = 'trace', file = 'x.0.et', element = '4B'").check();
+    let run = study.traffic("kind = 'trace', file = 'x.0.et', element = '4B', algorithm = 'ring'").check();
     assert_eq!(run.count("traffic/0/collectives"), 4);
     assert_eq!(run.count("traffic/0/collective_bytes"), 4 * 4 * (600 + 300));
     // The size of an all-gather is that of a rank's own block.

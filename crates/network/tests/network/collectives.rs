@@ -28,6 +28,8 @@ fn a_collective_takes_a_latency_for_each_step_and_the_time_of_the_blocks_on_its_
         (8, "allreduce", "binomial", 6, 6 * 8),
         (7, "allreduce", "tree", 4, 8 * 7),
         (6, "allreduce", "direct", 2, 10),
+        (6, "allreduce", "bruck", 6, 10),
+        (6, "reduce-scatter", "bruck", 3, 5),
         (6, "allgather", "ring", 5, 5),
         (8, "allgather", "recursive-doubling", 3, 7),
         (6, "allgather", "bruck", 3, 5),
@@ -97,7 +99,10 @@ fn a_hierarchical_allreduce_leaves_the_fabric_only_each_rail_s_share() {
 #[test]
 fn iterations_and_groups_are_counted_and_the_pauses_are_not_exposed() {
     let entry = "kind = 'collective', operation = 'allgather', size = '4800B', group_size = 4, start = '7us'";
-    let run = switch(8).with(UNRELIABLE).traffic(&format!("{entry}, iterations = 5, compute = '1us'")).run();
+    let run = switch(8)
+        .with(UNRELIABLE)
+        .traffic(&format!("{entry}, algorithm = 'ring', iterations = 5, compute = '1us'"))
+        .run();
     let each = 3 * (LATENCY_PS + PACKET_PS);
     assert_eq!(run.count("traffic/0/collectives"), 2 * 5);
     assert_eq!(run.count("traffic/0/iteration_time_ps"), each + 4 * 1_000_000 / 5);

@@ -36,14 +36,3 @@ fn one_flow_fills_a_fast_link() {
     let on_the_wire = 4096 * 83_200;
     assert!(flood(1, "16MiB").run().count("completion_time_ps") < on_the_wire + on_the_wire / 50);
 }
-
-#[test]
-fn a_short_allreduce_takes_few_steps() {
-    let run = |ranks: u32, keys: &str| {
-        tree().traffic(&format!("kind = 'allreduce', endpoints = {{ count = {ranks} }}, {keys}")).run().totals
-    };
-    for (ranks, size, algorithm) in [(16, 2048, "recursive-doubling"), (12, 8, "tree"), (16, 2049, "ring")] {
-        let size = format!("size = '{size}B'");
-        assert_eq!(run(ranks, &size), run(ranks, &format!("{size}, algorithm = '{algorithm}'")), "{size}");
-    }
-}

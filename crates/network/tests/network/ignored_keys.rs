@@ -40,7 +40,7 @@ fn so_are_the_costs_and_algorithms_of_work_that_no_entry_does() {
     let cases: [(Study, &[&str]); 4] = [
         (host.uniform(1, 0.5), &["host.reduce_rate", "host.copy_rate", "host.flops"]),
         (host.traffic("kind = 'allreduce', size = '1KiB'"), &["host.flops"]),
-        (training("bruck"), &["traffic.0.algorithm"]),
+        (training("pairwise"), &["traffic.0.algorithm"]),
         (training("tree"), &[]),
     ];
     for (mut study, expected) in cases {

@@ -9,6 +9,7 @@ mod chakra_writer;
 mod collectives;
 mod deadlock;
 mod deadlock_proofs;
+mod default_algorithms;
 mod defaults;
 mod endings;
 mod ethernet;

@@ -92,25 +92,6 @@ fn two_rings_through_an_odd_number_of_servers_change_rails_once() {
 }
 
 #[test]
-fn other_groups_and_small_broadcasts_keep_their_algorithms() {
-    for (operation, algorithm, size, endpoints) in [
-        ("allreduce", "ring", "1MB", "count = 4"),
-        ("allreduce", "ring", "1MB", "stride = 4, count = 8"),
-        ("allreduce", "ring", "1MB", "count = 9"),
-        ("allreduce", "recursive-doubling", "1kB", "count = 32"),
-        ("broadcast", "binomial", "1MB", "stride = 4, count = 8"),
-        ("broadcast", "binomial", "100kB", "count = 32"),
-    ] {
-        let entry = format!(
-            "kind = 'collective', operation = '{operation}', size = '{size}', endpoints = {{ {endpoints} }}"
-        );
-        let [default, named] = [entry.clone(), format!("{entry}, algorithm = '{algorithm}'")]
-            .map(|it| rails().traffic(&it).run().rows("messages", ["source", "destination", "delivered_ps"]));
-        assert_eq!(default, named, "{entry}");
-    }
-}
-
-#[test]
 fn a_rank_reduces_for_one_ring_at_a_time() {
     // At 8 Gb/s a byte takes a nanosecond.
     let run = collective(&rails().with("host.reduce_rate = '8Gbps'"), "reduce-scatter", "");

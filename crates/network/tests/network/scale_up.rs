@@ -57,7 +57,8 @@ fn an_all_to_all_keeps_every_port_full_with_a_few_events_a_message() {
 
 #[test]
 fn a_ring_takes_one_event_a_message_until_other_traffic_may_come_and_no_time_changes_by_that() {
-    let ring = "{ kind = 'allreduce', size = '400kB', group_size = 4, endpoints.count = 4, iterations = 50 }";
+    let ring =
+        "{ kind = 'allreduce', algorithm = 'ring', size = '400kB', endpoints.count = 4, iterations = 50 }";
     let beside = |start: &str| {
         let other = "kind = 'incast', endpoints.list = [4], to = [5], messages = 1, size = '1B', arrivals = 'together'";
         let study = switch(8).with(SERVERS).with("host.rendezvous = { from = '1kB', delay = '70ns' }");

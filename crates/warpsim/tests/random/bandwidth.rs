@@ -45,16 +45,19 @@ pub fn check(trial: &Trial) -> &'static str {
     keys["traffic"] = json!([{
         "kind": "collective",
         "operation": operation,
-        "algorithm": (nics == 1).then_some("multi-ring"),
         "size": format!("{}B", packets * MTU),
         "endpoints": { "list": ranks },
     }]);
     remove_nulls(&mut keys);
-    trial.write_variant("bound", &keys);
-    let run = trial.run_variant("bound", "bound", "--sequential", None);
-    assert_eq!(run.status, Some(0), "{}", run.stderr);
-    let time =
-        run.json("result.json").unwrap()["network"]["traffic"][0]["iteration_time_ps"].as_f64().unwrap();
+    let time_of = |name, keys: &Value| {
+        trial.write_variant(name, keys);
+        let run = trial.run_variant(name, name, "--sequential", None);
+        assert_eq!(run.status, Some(0), "{}", run.stderr);
+        run.json("result.json").unwrap()["network"]["traffic"][0]["iteration_time_ps"].as_f64().unwrap()
+    };
+    let default = time_of("default", &keys);
+    keys["traffic"][0]["algorithm"] = json!("multi-ring");
+    let time = time_of("bound", &keys);
     let bound = vectors * (packets * (MTU + HEADER) * 8000) as f64 / (nics * planes * gbps) as f64;
     let share = if ["broadcast", "reduce"].contains(&operation) || keys["topology"]["kind"] == "graph" {
         LOWER_SHARE
@@ -62,6 +65,10 @@ pub fn check(trial: &Trial) -> &'static str {
         SHARE
     };
     assert!((share..=1.0).contains(&(bound / time)), "{operation} takes {time} ps, and its bound is {bound}");
+    assert!(
+        bound / default >= share,
+        "the default {operation} takes {default} ps, and the rings' bound is {bound}"
+    );
     operation
 }
 

@@ -70,7 +70,7 @@ pub enum Algorithm {
 }
 
 impl Operation {
-    /// The algorithms that it has. The first suits a group of any size, and is the default outside servers.
+    /// The algorithms that it has. The first suits a group of any size, and is the usual one outside servers.
     pub fn algorithms(self) -> &'static [Algorithm] {
         use Algorithm::*;
         match self {
@@ -80,6 +80,7 @@ impl Operation {
                 RecursiveDoubling,
                 HalvingDoubling,
                 Rabenseifner,
+                Bruck,
                 Direct,
                 Binomial,
                 Tree,
@@ -87,7 +88,9 @@ impl Operation {
                 Hierarchical,
             ],
             Self::Allgather => &[Ring, MultiRing, RecursiveDoubling, Bruck, Pairwise, Direct, Hierarchical],
-            Self::ReduceScatter => &[Ring, MultiRing, RecursiveHalving, Pairwise, Direct, Hierarchical],
+            Self::ReduceScatter => {
+                &[Ring, MultiRing, RecursiveHalving, Bruck, Pairwise, Direct, Hierarchical]
+            }
             Self::Alltoall => &[Direct, Pairwise, Bruck, Hierarchical],
             Self::Broadcast | Self::Reduce => &[Binomial, Tree, MultiRing, Hierarchical],
             Self::Gather | Self::Scatter => &[Direct],
@@ -122,13 +125,11 @@ pub struct Spread {
     /// The most servers that a group has, and the most [rings](super::rings) that one can have.
     pub servers: u32,
     pub rings: u32,
-    /// Whether servers have scale-up switches.
-    pub has_switches: bool,
 }
 
 /// Which of a group's ranks go through a phase together.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Among {
+pub enum Among {
     All,
     /// Those of each server.
     Server,
@@ -141,14 +142,12 @@ enum Among {
 /// One rank's part in one step: it sends all its messages, and waits for those that are sent to it.
 pub struct Step {
     part: Part,
-    /// The phase's ranks are so many, so far apart in the group, from this place on.
-    ranks: u32,
+    /// The phase's ranks are so far apart in the group, from this place on.
     stride: u32,
     base: u32,
     /// Of each message, sent or received.
     pub size: Bytes,
-    reduces: bool,
-    packs: bool,
+    phase: Phase,
     /// Whether the rank begins a chain through NICs. Nothing holds it back then, so it sends no faster than its own NIC
     /// could, or its chunks would all queue in front of other rings'.
     pub is_paced: bool,
@@ -157,7 +156,7 @@ pub struct Step {
 impl Step {
     /// The places in the group that it sends to.
     pub fn peers(&self) -> impl Iterator<Item = u32> {
-        let run = (0..self.part.sends).map(|nth| (self.part.first_peer + nth) % self.ranks);
+        let run = (0..self.part.sends).map(|nth| (self.part.first_peer + nth) % self.phase.ranks);
         run.chain(self.part.other_peers.iter().copied()).map(|peer| self.base + peer * self.stride)
     }
 
@@ -168,11 +167,7 @@ impl Step {
     /// How long the rank works once the step's messages have come.
     pub fn work(&self, costs: &HostCosts) -> Time {
         let received = Bytes(self.size.0.saturating_mul((self.part.receives - self.part.only_copied).into()));
-        match (self.reduces, self.packs) {
-            (true, _) => costs.reducing(received),
-            (_, true) => costs.copying(received),
-            _ => Time::ZERO,
-        }
+        self.phase.work(received, costs)
     }
 }
 
@@ -194,10 +189,10 @@ impl Collective {
         Self { vector, spread, ..self }
     }
 
-    fn phases(&self) -> SmallVec<[(Among, Phase); 4]> {
+    pub fn phases(&self) -> SmallVec<[(Among, Phase); 4]> {
         use Algorithm::*;
         use Among::*;
-        use Exchange::{Binary, BruckAllgather, BruckAlltoall, Butterfly, Chain, Star};
+        use Exchange::{Binary, BruckAlltoall, Butterfly, Chain, Star};
         use Operation::*;
         let phase = |among, exchange, reduces| {
             let ranks = match among {
@@ -242,7 +237,11 @@ impl Collective {
             (Allreduce, RecursiveDoubling) => Butterfly(NearestFirst, Whole),
             (_, RecursiveDoubling) => Butterfly(NearestFirst, MostToFurthest),
             (_, RecursiveHalving) => Butterfly(FurthestFirst, MostToFurthest),
-            (Allgather, Bruck) => BruckAllgather,
+            (Allreduce, Bruck) => {
+                return there_and_back(Exchange::Bruck(FurthestFirst), Exchange::Bruck(NearestFirst));
+            }
+            (Allgather, Bruck) => Exchange::Bruck(NearestFirst),
+            (ReduceScatter, Bruck) => Exchange::Bruck(FurthestFirst),
             (_, Bruck) => BruckAlltoall,
             (Broadcast, Binomial) => down,
             (_, Binomial) => up,
@@ -281,12 +280,10 @@ impl Collective {
             return Some(Step {
                 is_paced: part.sends > 0 && phase.chain_link(rank) == Some(0) && self.spread.servers > 1,
                 part,
-                ranks: phase.ranks,
                 stride,
                 base,
                 size: phase.size(step),
-                reduces: phase.reduces,
-                packs: phase.exchange == Exchange::BruckAlltoall,
+                phase,
             });
         }
         None
@@ -357,7 +354,7 @@ mod tests {
                 algorithm,
                 vector: Bytes(99_999),
                 ranks,
-                spread: Spread { per_server, servers: ranks / per_server, rings: 1, has_switches: true },
+                spread: Spread { per_server, servers: ranks / per_server, rings: 1 },
             })
         };
         let pairs = operations.into_iter().flat_map(|it| it.algorithms().iter().map(move |&how| (it, how)));

@@ -14,6 +14,7 @@ mod collective;
 mod double_tree;
 mod estimate;
 mod groups;
+mod layout;
 mod part;
 mod pattern;
 mod phase;
@@ -23,5 +24,6 @@ pub mod repeated;
 mod rings;
 pub mod training;
 mod transformer;
+mod tuner;
 
 pub use self::pattern::Job;

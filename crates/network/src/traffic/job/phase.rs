@@ -1,9 +1,10 @@
 //! The exchanges that collectives are made of. Each is a few steps, which any rank can work out by formula.
 
-use warpsim_model::Bytes;
+use warpsim_model::{Bytes, Time};
 
 use super::double_tree::DoubleTree;
 use super::part::Part;
+use crate::host_costs::HostCosts;
 
 /// A chain has so many chunks for each rank, so that filling it takes little of its time, unless they would be too small.
 const CHUNKS_PER_RANK: u64 = 8;
@@ -20,8 +21,8 @@ pub enum Exchange {
     Direct,
     /// For each power of two d below p: a swap with rank r xor d.
     Butterfly(Order, Share),
-    /// For d = 1, 2, 4… below p: min(d, p − d) blocks to rank r − d.
-    BruckAllgather,
+    /// For d = 1, 2, 4… below p: min(d, p − d) blocks to rank r − d. Furthest first, all of that runs backwards.
+    Bruck(Order),
     /// For d = 1, 2, 4… below p: the blocks whose numbers have that bit, packed together, to rank r + d.
     BruckAlltoall,
     /// The vector, along a binomial tree: for d = 1, 2, 4… ranks r below d are joined to r + d.
@@ -96,9 +97,10 @@ impl Phase {
     }
 
     /// The power of two that a step goes by: a distance, or the width of the upper of two levels of a tree.
-    fn power(&self, step: u32) -> u32 {
+    pub fn power(&self, step: u32) -> u32 {
         match self.exchange {
             Exchange::Butterfly(Order::FurthestFirst, _)
+            | Exchange::Bruck(Order::FurthestFirst)
             | Exchange::Binomial(Direction::ToRoot)
             | Exchange::Binary(Direction::ToRoot) => 1 << (self.steps() - 1 - step),
             _ => 1 << step,
@@ -117,13 +119,22 @@ impl Phase {
             Exchange::Butterfly(_, Share::Whole) | Exchange::Binomial(_) | Exchange::Binary(_) => p,
             Exchange::Butterfly(_, Share::MostToFurthest) => self.power(step),
             Exchange::Butterfly(_, Share::MostToNearest) => p / 2 / self.power(step),
-            Exchange::BruckAllgather => self.power(step).min(p - self.power(step)),
+            Exchange::Bruck(_) => self.power(step).min(p - self.power(step)),
             Exchange::BruckAlltoall => {
                 let d = self.power(step);
                 p / (2 * d) * d + (p % (2 * d)).saturating_sub(d)
             }
         };
         Bytes((u128::from(self.vector.0) * u128::from(blocks)).div_ceil(p.into()).max(1) as u64)
+    }
+
+    /// How long a rank works on what it has received in a step.
+    pub fn work(&self, received: Bytes, costs: &HostCosts) -> Time {
+        match self.exchange {
+            _ if self.reduces => costs.reducing(received),
+            Exchange::BruckAlltoall => costs.copying(received),
+            _ => Time::ZERO,
+        }
     }
 
     pub fn part(&self, rank: u32, step: u32) -> Part {
@@ -134,8 +145,8 @@ impl Phase {
             Exchange::Pairwise => swap(rank + step + 1),
             Exchange::Direct => Part::new(rank + 1, p - 1, p - 1),
             Exchange::Butterfly(..) => swap(rank ^ self.power(step)),
-            Exchange::BruckAllgather => swap(rank + p - self.power(step)),
-            Exchange::BruckAlltoall => swap(rank + self.power(step)),
+            Exchange::Bruck(Order::NearestFirst) => swap(rank + p - self.power(step)),
+            Exchange::Bruck(Order::FurthestFirst) | Exchange::BruckAlltoall => swap(rank + self.power(step)),
             Exchange::Binomial(direction) => {
                 let d = self.power(step);
                 let children = u32::from(rank < d && rank + d < p);

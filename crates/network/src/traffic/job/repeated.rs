@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Invalid, Portable, Random, Time, Warning};
 
 use super::choice;
-use super::collective::{Algorithm, Collective, Operation, Spread};
+use super::collective::{Algorithm, Collective, Operation};
 use super::estimate::Estimate;
+use super::layout::Layout;
 use super::pattern::Job;
 use super::program::{Group, Program, Task};
 use crate::key_set::Both;
@@ -27,8 +28,7 @@ pub struct OperationKeys {
 pub struct VectorKeys {
     /// The whole vector, which must be fixed: all that is reduced or gathered, or that a rank sends in an all-to-all.
     size: Size,
-    /// The order of the exchanges. Default: `"multi-ring"` for a group with several ranks in each of several servers.
-    /// Otherwise `"ring"`, or `"direct"` or `"binomial"` for an operation that has no ring.
+    /// The order of the exchanges. Default: the one that is estimated to be quickest for this size and group.
     algorithm: Option<Algorithm>,
 }
 
@@ -75,11 +75,11 @@ pub fn collective(
         let problem = "all ranks of a collective have the same vector";
         return Err(entry.keys.invalid("size", problem, "give one size, such as \"1MiB\""));
     };
-    let shape = groups.shape(entry)?;
+    let layout = groups.layout(entry)?;
     if let Some(algorithm) = algorithm {
-        choice::check(algorithm, own.operation, shape.0, entry)?;
+        choice::check(algorithm, own.operation, layout.ranks, entry)?;
     }
-    groups.repeat(choice::preferring(algorithm, own.operation, vector, shape), None, entry)
+    groups.repeat(choice::preferring(algorithm, own.operation, vector, &layout, entry), None, entry)
 }
 
 pub fn allreduce(
@@ -98,14 +98,14 @@ pub fn alltoall(
         Sizes::Fixed(size) => (size, None),
         Sizes::Measured(_) => (Bytes(sizes.mean().round() as u64), Some(sizes)),
     };
-    let shape = groups.shape(entry)?;
-    let vector = Bytes(block.0.saturating_mul(shape.0.into()));
-    groups.repeat(choice::preferring(None, Operation::Alltoall, vector, shape), drawn_sizes, entry)
+    let layout = groups.layout(entry)?;
+    let vector = Bytes(block.0.saturating_mul(layout.ranks.into()));
+    let direct = choice::preferring(Some(Algorithm::Direct), Operation::Alltoall, vector, &layout, entry);
+    groups.repeat(direct, drawn_sizes, entry)
 }
 
 impl GroupKeys {
-    /// The ranks in a group, and how they lie in servers.
-    fn shape(&self, entry: &Blueprint) -> Result<(u32, Spread), Invalid> {
+    fn layout(&self, entry: &Blueprint) -> Result<Layout, Invalid> {
         let (keys, all) = (entry.keys, entry.members.count);
         let size =
             keys.within("group_size", self.group_size.unwrap_or(all.into()), 2..=all.max(2).into())? as u32;
@@ -113,7 +113,7 @@ impl GroupKeys {
             let problem = format!("{all} endpoints do not divide into groups of {size}");
             return Err(keys.invalid("group_size", problem, "change it, or the `endpoints` that take part"));
         }
-        Ok((size, choice::spread((0..all / size).map(|group| group * size..(group + 1) * size), entry)))
+        Ok(Layout::new((0..all / size).map(|group| group * size..(group + 1) * size), entry))
     }
 
     fn repeat(

@@ -10,6 +10,7 @@ use warpsim_model::{Bytes, Invalid, Portable, Random, Time};
 use super::choice;
 use super::collective::{Collective, Operation};
 use super::estimate::Estimate;
+use super::layout::Layout;
 use super::pattern::Job;
 use super::program::{Program, Task};
 use super::transformer::{Axis, Stragglers, TrainingKeys, Transformer};
@@ -74,8 +75,8 @@ impl Training {
         choice::check_servers(given.algorithm, entry)?;
         entry.require_flops()?;
         let collective = |operation, vector: Bytes, axis: Axis| {
-            let shape = (axis.ranks, choice::spread(axis.groups(model.ranks), entry));
-            let collective = choice::preferring(given.algorithm, operation, vector, shape);
+            let layout = Layout::new(axis.groups(model.ranks), entry);
+            let collective = choice::preferring(given.algorithm, operation, vector, &layout, entry);
             (axis.ranks > 1).then_some(Work::Collective(collective, axis))
         };
         let compute = |operations| Some(Work::Compute(entry.host_costs().computing(operations)));

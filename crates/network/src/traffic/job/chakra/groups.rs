@@ -14,8 +14,7 @@ use super::keys::Flaw;
 use super::pytorch;
 use crate::keys::Keys;
 use crate::traffic::blueprint::Blueprint;
-use crate::traffic::job::choice;
-use crate::traffic::job::collective::Spread;
+use crate::traffic::job::layout::Layout;
 use crate::traffic::job::program::Group;
 
 /// PyTorch's and ASTRA-sim's name for the group of all ranks.
@@ -40,7 +39,7 @@ pub struct Members {
     pub group: Group,
     /// By rank.
     pub places: BTreeMap<u32, u32>,
-    pub spread: Spread,
+    pub layout: Layout,
 }
 
 pub struct Groups<'a> {
@@ -180,7 +179,7 @@ impl<'a> Groups<'a> {
         self.used.push(Members {
             group: Group { first: self.members.len() as u32, stride: 1 },
             places: ranks.iter().copied().zip(0..).collect(),
-            spread: choice::spread([ranks.iter().copied()], entry),
+            layout: Layout::new([ranks.iter().copied()], entry),
         });
         self.members.extend(ranks);
         self.ids.insert(identity, id);

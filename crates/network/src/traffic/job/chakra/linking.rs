@@ -193,14 +193,14 @@ impl Linker<'_> {
             format::operation(comm_type).ok_or(format!("its `comm_type`, {comm_type}, is unknown"))?;
         let (id, place) = self.groups.of_collective(rank, node, entry)?;
         let members = &self.groups[id];
-        let (group, shape) = (members.group, (members.places.len() as u32, members.spread));
+        let (group, layout) = (members.group, &members.layout);
         // A trace gives the size of a rank's input.
         let (algorithm, vector) = match operation {
             _ if comm_type == format::BARRIER => (Some(Algorithm::Bruck), Bytes::ZERO),
-            Operation::Allgather | Operation::Gather => (self.algorithm, self.work.size(node, shape.0)?),
+            Operation::Allgather | Operation::Gather => (self.algorithm, self.work.size(node, layout.ranks)?),
             _ => (self.algorithm, self.work.size(node, 1)?),
         };
-        let collective: Collective = choice::preferring(algorithm, operation, vector, shape);
+        let collective: Collective = choice::preferring(algorithm, operation, vector, layout, entry);
         let own = (Channel::Group(id), rank, false);
         let first_tag = self.meet(own, (Some(operation), collective.input()), collective.steps().max(1))?;
         Ok(Task::Collective { collective, group, place, first_tag })
