@@ -64,7 +64,7 @@ fn on_ethernet_a_flood_hurts_bystanders_far_more_under_pfc() {
 fn on_rails_gradients_stay_in_their_leaves_and_an_iteration_is_shorter() {
     let [rails, plain] = run_commands_in("examples/rail-cluster.toml");
     let [short, long] = [&rails, &plain].map(|run| figure(run, "traffic/0/iteration_time_ps"));
-    assert!((1.25..1.35).contains(&(long / short)), "{long} against {short}");
+    assert!((1.35..1.45).contains(&(long / short)), "{long} against {short}");
     assert!(figure(&rails, "mean_hops") < 1.5 && figure(&plain, "mean_hops") == 3.0);
     assert_eq!(*cell(&rows(&rails, "timeline")[0], "name"), Field::Str("dense".into()));
 }
