@@ -372,12 +372,9 @@ impl<M: Model> Turn<'_, M> {
         self.block.calendar.swap_room(&mut self.worker.calendar_room);
         self.block.calendar.horizon = self.plan.horizon.time();
         // A busy block would have many events to look through, and one of them is likely to be near the horizon.
-        let (work, least) = match self.plan.has_advanced {
-            true => (work, self.plan.horizon.max(self.block.floor)),
-            false => (work.max(self.block.last_cost as usize), self.plan.horizon),
-        };
+        let work = if self.plan.has_advanced { work } else { work.max(self.block.last_cost as usize) };
         self.block.floor = match work > BUSY_STEPS * self.setup.tuning.least_step {
-            true => self.block.calendar.floor(least),
+            true => self.block.calendar.floor(self.plan.horizon.max(self.block.floor)),
             false => self.block.calendar.earliest(),
         };
     }
