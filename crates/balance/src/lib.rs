@@ -7,10 +7,15 @@
 //! no regret.
 
 mod autoscaling;
+mod graph;
+mod history;
+mod holdings;
+mod measurement;
 mod regret;
 mod repartitioning;
 mod sharing;
 mod speeds;
+mod units;
 
 use std::time::Duration;
 
@@ -108,7 +113,9 @@ impl Balancer {
         let pace =
             if self.repartitioner.has_load_changed() { MISFIT } else { (1.0 - regret.gain).clamp(0.0, 1.0) };
         let (price, checkpoint_wait) = self.price(now, pace, Duration::ZERO);
-        regret.is_worth(price).then(|| Migration { sharing: sharing.clone(), checkpoint_wait })
+        regret
+            .is_worth(price)
+            .then(|| Migration { sharing: self.repartitioner.with_history(sharing), checkpoint_wait })
     }
 
     /// The best other number of hosts, up to `most`, if changing to it is worth its price.
@@ -125,7 +132,7 @@ impl Balancer {
         let sharing = Sharing {
             most_working: Some(hosts),
             round_trip: self.autoscaler.round_trip,
-            ..Sharing::clone(&self.placement.sharing)
+            ..self.repartitioner.with_history(&self.placement.sharing)
         };
         regret.is_worth(price).then_some(Resize {
             hosts,

@@ -1,30 +1,32 @@
 //! Evening out the load between the hosts that work.
 //!
-//! Two partitions are kept ready. One gives each host a single range of LPs, which keeps neighbours together and
-//! suits a load that stays where it is. The other deals them out, which suits one that wanders, and may cut
-//! a group that is too hot for one host.
+//! Two kinds of partition are kept ready. One is cut as a run's first is, but by the recent load, which keeps neighbours together
+//! and suits a load that stays where it is. The other is [made](crate::graph) from the whole history. It suits a load that
+//! has phases or whose traffic does not follow the layout, and may cut a group that is too hot for one host.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_engine::{Load, Owners, Profile};
+use warpsim_engine::{Load, Profile};
 use warpsim_model::Time;
 
+use crate::graph;
+use crate::history::History;
+use crate::holdings::Holdings;
+use crate::measurement::{MARGIN, Measurement, PartitionSummary};
 use crate::regret::Regret;
 use crate::speeds::Speeds;
+use crate::units::{self, Units};
 use crate::{Placement, Sharing};
 
-/// A move must take at least this share of the load off the busiest host. A smaller gain would be lost again, because
-/// events that are spread more widely need more messages.
-const MARGIN: f64 = 0.15;
-/// Dealing must have saved this many times as much as single ranges, since it needs still more messages.
-const MARGIN_OF_DEALING: f64 = 1.25;
-/// A host's busy time is capped at this multiple of its average worker's. Beyond that the host is waiting for one hot
-/// block of its own, and taking other blocks off it would not make it quicker.
-const MOST_UNEVEN_WORKERS: u32 = 2;
+/// The partition by history must have saved this many times as much as the other, since it has more ranges.
+const MARGIN_OF_SCATTERING: f64 = 1.25;
 /// When the rate of events falls by this factor, the traffic that was measured has ended, so the regret is forgotten.
 const THINNING: f64 = 4.0;
-/// About what a round of GVT within a host costs.
-const ROUND: Duration = Duration::from_micros(20);
+/// But after this many phases, more are expected.
+const MANY_PHASES: usize = 4;
+/// A partition by history that fails on a known phase is kept for this many measurements, since another may do no better.
+const LEAST_AGE: u32 = 8;
 /// Older measurements fade with this time constant.
 const MEMORY: Duration = Duration::from_secs(1);
 /// Into how many stretches of LPs a profile is divided.
@@ -34,10 +36,14 @@ pub(crate) struct Repartitioner {
     /// The epoch's own partition, once it has been needed.
     current: Option<PartitionSummary>,
     speeds: Speeds,
-    /// The recent load, while it is uneven.
+    /// The recent load while it is uneven, and the partition by that.
     profile: Option<Profile>,
-    /// The best partition with one range for each host, and the best in which LPs are dealt out.
-    candidates: [Option<Candidate>; 2],
+    by_load: Option<Candidate>,
+    history: Arc<History>,
+    /// The lookaheads at which hosts could be cut, the longest first. For those that have been needed: the partition by
+    /// the history, and how many measurements it was made from.
+    lookaheads: Vec<Time>,
+    by_history: Vec<(Candidate, u32)>,
     /// The greatest rate of events since it last fell sharply.
     peak: f64,
     /// How many reviews have begun with no regret. The first two always do, since nothing has been measured before
@@ -45,94 +51,121 @@ pub(crate) struct Repartitioner {
     even_reviews: u32,
 }
 
-/// A way to even out the recent load.
+/// Another way to share the work.
 struct Candidate {
     sharing: Sharing,
     division: PartitionSummary,
     regret: Regret,
 }
 
-/// The facts about a partition that decide what it costs.
-struct PartitionSummary {
-    owners: Owners,
-    /// How many rounds it needs for a picosecond: within a host, and between hosts.
-    rounds: f64,
-    exchanges: f64,
-}
-
-impl PartitionSummary {
-    fn new(sharing: &Sharing, Placement { layout, working, .. }: &Placement) -> Self {
-        let (partition, rounds) =
-            (sharing.partition(layout, working), |lookahead: Time| (lookahead.0.max(1) as f64).recip());
-        Self {
-            owners: partition.owners().clone(),
-            rounds: rounds(partition.lookahead()),
-            exchanges: rounds(partition.between_hosts().unwrap_or(Time::MAX)),
-        }
+impl Candidate {
+    /// One that takes over the regret of the `last`.
+    fn after(last: Option<&Self>, sharing: Sharing, placement: &Placement) -> Self {
+        let regret = last.map(|last| last.regret).unwrap_or_default();
+        Self { division: PartitionSummary::new(&sharing, placement), sharing, regret }
     }
 }
 
 impl Repartitioner {
-    pub fn new(Placement { working, sharing, .. }: &Placement) -> Self {
-        let speeds = Speeds::new(&sharing.shape(working).speeds);
-        Self { current: None, speeds, profile: None, candidates: [None, None], peak: 0.0, even_reviews: 0 }
+    pub fn new(Placement { layout, working, sharing }: &Placement) -> Self {
+        Self {
+            current: None,
+            speeds: Speeds::new(&sharing.shape(working).speeds),
+            profile: None,
+            by_load: None,
+            history: sharing.history.clone().unwrap_or_else(|| History::new(layout).into()),
+            lookaheads: units::lookaheads(layout),
+            by_history: Vec::new(),
+            peak: 0.0,
+            even_reviews: 0,
+        }
     }
 
     /// Takes each working host's load in the `span` since the last review.
     pub fn review(&mut self, placement: &Placement, loads: &[&Load], span: Duration) {
         let Placement { working, sharing, .. } = placement;
-        let has_regret = self.candidates.iter().flatten().any(|candidate| !candidate.regret.total.is_zero());
+        let has_regret = self.best().is_some_and(|(_, regret)| !regret.total.is_zero());
         self.even_reviews = self.even_reviews.saturating_add((!has_regret).into());
-        let mut fading = span.div_duration_f64(span + MEMORY);
-        let (mut measured, mut shape) = (Sharing::clone(sharing), sharing.shape(working));
+        let fading = span.div_duration_f64(span + MEMORY);
+        let mut shape = sharing.shape(working);
         self.speeds.measure(loads, &shape.workers, fading);
         shape.speeds = self.speeds.percentages().collect();
+        let mut measured = Sharing { holdings: None, history: None, ..Sharing::clone(sharing) };
         measured.speeds.extend(working.iter().map(|&(host, _)| host).zip(self.speeds.percentages()));
-
-        let capacities = shape.capacities();
-        let heaviest = |loads: &[f64]| {
-            loads
-                .iter()
-                .zip(&capacities)
-                .map(|(load, &capacity)| load / capacity as f64)
-                .fold(f64::MIN_POSITIVE, f64::max)
-        };
-        let totals = Vec::from_iter(loads.iter().map(|load| load.profile.total() as f64));
-        let (most, mean) =
-            (heaviest(&totals), totals.iter().sum::<f64>() / capacities.iter().sum::<usize>() as f64);
-        self.peak = self.peak.max(mean);
-        if mean < self.peak / THINNING {
-            (self.profile, self.candidates, self.peak) = (None, [None, None], mean);
+        if loads.len() < 2 {
+            return;
         }
-        // A hot group that was cut may have cooled, so an even load may still be better off with longer lookahead.
-        if loads.len() < 2 || mean == 0.0 || mean > most * (1.0 - MARGIN) && !sharing.is_dealt {
-            return (self.profile, self.candidates) = Default::default();
-        }
-        let holding_up = |(load, &workers): (&&Load, &usize)| {
-            load.busy.min(load.work * MOST_UNEVEN_WORKERS / workers as u32)
-        };
-        let busy = loads.iter().zip(&shape.workers).map(holding_up).max().unwrap_or_default().as_secs_f64();
-        let waiting =
-            1.0 - loads.iter().map(|load| load.busy).max().unwrap_or_default().as_secs_f64().min(1.0);
-        let current = self.current.get_or_insert_with(|| PartitionSummary::new(sharing, placement));
+        let current = self.current.take().unwrap_or_else(|| PartitionSummary::new(sharing, placement));
         let latest =
-            Profile::of_hosts(&current.owners, &Vec::from_iter(loads.iter().map(|load| &load.profile)));
-
-        for Candidate { division, regret, .. } in self.candidates.iter_mut().flatten() {
-            let would_be = heaviest(&latest.by_host(&division.owners));
-            let added_rounds =
-                (division.rounds - current.rounds).max(0.0) * loads[0].stride.0 as f64 * ROUND.as_secs_f64();
-            let added_exchanges = waiting * (division.exchanges / current.exchanges - 1.0);
-            regret.add(busy * (1.0 - would_be / most - MARGIN) - added_rounds - added_exchanges, span);
-            // Old measurements fade faster if they predicted this one badly.
-            fading = fading.max(1.0 - mean / would_be);
+            Measurement::new(loads, &shape, &current, Arc::make_mut(&mut self.history).note_exchanges(loads));
+        let events = latest.profile.total() as f64;
+        self.peak = self.peak.max(events);
+        if events <= self.peak / THINNING {
+            (self.profile, self.by_load, self.peak) = (None, None, events);
+            self.by_history.retain(|_| self.history.phases.len() >= MANY_PHASES);
         }
-        self.profile = Some(self.profile.as_ref().unwrap_or(&latest).blend(&latest, fading, GRAIN));
-        for (candidate, is_dealt) in self.candidates.iter_mut().zip([false, true]) {
-            let sharing = Sharing { profile: self.profile.clone(), is_dealt, ..measured.clone() };
-            let regret = candidate.as_ref().map_or(Regret::default(), |last| last.regret);
-            *candidate =
-                Some(Candidate { division: PartitionSummary::new(&sharing, placement), sharing, regret });
+        if events > 0.0 {
+            self.review_by_load(placement, (&latest, span), &measured, fading);
+            self.review_by_history(placement, (&latest, span), &measured);
+        }
+        self.current = Some(current);
+    }
+
+    fn review_by_load(
+        &mut self,
+        placement: &Placement,
+        (latest, span): (&Measurement, Duration),
+        measured: &Sharing,
+        mut fading: f64,
+    ) {
+        if latest.excess(&latest.current.owners) < MARGIN {
+            return (self.profile, self.by_load) = (None, None);
+        }
+        if let Some(Candidate { division, regret, .. }) = &mut self.by_load {
+            regret.add(latest.gain(division), span);
+            // Old measurements fade faster if they predicted this one badly.
+            fading = fading.max(latest.excess(&division.owners));
+        }
+        self.profile =
+            Some(self.profile.as_ref().unwrap_or(&latest.profile).blend(&latest.profile, fading, GRAIN));
+        let sharing = Sharing { profile: self.profile.clone(), ..measured.clone() };
+        self.by_load = Some(Candidate::after(self.by_load.as_ref(), sharing, placement));
+    }
+
+    fn review_by_history(
+        &mut self,
+        placement: &Placement,
+        (latest, span): (&Measurement, Duration),
+        measured: &Sharing,
+    ) {
+        let is_new_phase = Arc::make_mut(&mut self.history).note(&latest.profile, latest.loads);
+        for (Candidate { division, regret, .. }, _) in &mut self.by_history {
+            regret.add(latest.gain(division), span);
+        }
+        let is_uneven = |candidate: &Candidate| latest.excess(&candidate.division.owners) > MARGIN;
+        for (level, &lookahead) in self.lookaheads.iter().enumerate() {
+            // Making one takes a while, so it is kept until much more is known, or until it fails.
+            let is_stale = |(candidate, made_from): &(Candidate, u32)| {
+                let age = self.history.measurements - made_from;
+                age >= made_from / 2 || is_uneven(candidate) && (is_new_phase || age >= LEAST_AGE)
+            };
+            let last = self.by_history.get(level);
+            if last.is_none_or(is_stale) {
+                let units = Units::new(&placement.layout, lookahead);
+                let owners = graph::divide(&self.history, &units, &latest.capacities);
+                let sharing = Sharing {
+                    profile: Some(self.history.profile(GRAIN)),
+                    holdings: Some(Holdings::new(&placement.working, owners)),
+                    ..measured.clone()
+                };
+                let made = Candidate::after(last.map(|(last, _)| last), sharing, placement);
+                let replaced = level..self.by_history.len().min(level + 1);
+                self.by_history.splice(replaced, [(made, self.history.measurements)]);
+            }
+            // Shorter seams could only add exchanges.
+            if !is_uneven(&self.by_history[level].0) {
+                break;
+            }
         }
     }
 
@@ -143,10 +176,16 @@ impl Repartitioner {
 
     /// The better candidate, and what it would have saved.
     pub fn best(&self) -> Option<(&Sharing, Regret)> {
-        let [Some(ranges), Some(dealt)] = &self.candidates else { return None };
-        let best =
-            if dealt.regret.total > ranges.regret.total.mul_f64(MARGIN_OF_DEALING) { dealt } else { ranges };
+        let by_history = self.by_history.iter().rev().map(|(it, _)| it).max_by_key(|it| it.regret.total)?;
+        let is_enough =
+            |it: &&Candidate| it.regret.total.mul_f64(MARGIN_OF_SCATTERING) >= by_history.regret.total;
+        let best = self.by_load.as_ref().filter(is_enough).unwrap_or(by_history);
         Some((&best.sharing, best.regret))
+    }
+
+    /// The same `sharing`, with all that the next epoch is to know of this one.
+    pub fn with_history(&self, sharing: &Sharing) -> Sharing {
+        Sharing { history: Some(self.history.clone()), ..sharing.clone() }
     }
 }
 
@@ -167,7 +206,7 @@ mod tests {
         let second = Duration::from_secs(1);
         let loads = [1000, 1].map(|each| {
             let profile = Profile::of_lps(&[[each; 16], [1; 16]].concat(), 32);
-            Load { work: 2 * second, busy: second, stride, rounds: 1, profile }
+            Load { work: 2 * second, busy: second, stride, rounds: 1, profile, traffic: Default::default() }
         });
         let mut repartitioner = Repartitioner::new(&placement);
         (0..10).for_each(|_| repartitioner.review(&placement, &loads.each_ref(), second));

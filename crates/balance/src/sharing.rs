@@ -9,6 +9,12 @@ use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::{HostId, Profile};
 use warpsim_model::Segment;
 
+use crate::history::History;
+use crate::holdings::Holdings;
+
+/// When hosts come or go, all LPs are divided afresh only if the busiest host would otherwise take this many times as long.
+const WORTH_AN_UPHEAVAL: f64 = 1.15;
+
 /// The speed of the median host.
 pub(crate) const USUAL_SPEED: usize = 100;
 
@@ -19,8 +25,11 @@ pub struct Sharing {
     pub most_working: Option<usize>,
     /// The measured load to divide the LPs by.
     pub(crate) profile: Option<Profile>,
-    /// Whether they are dealt out even if that loses locality.
-    pub(crate) is_dealt: bool,
+    /// Who has which of them, once that is settled.
+    pub(crate) holdings: Option<Holdings>,
+    /// It is too large to be sent, so a new leader begins another.
+    #[serde(skip)]
+    pub(crate) history: Option<Arc<History>>,
     /// The hosts' measured speeds, as percentages of the median's.
     pub(crate) speeds: BTreeMap<HostId, usize>,
     /// The round trip that would explain what exchanges between hosts have cost.
@@ -35,11 +44,38 @@ impl Sharing {
 
     /// Divides the LPs among the `working` hosts, each of which has this many workers.
     pub fn partition(&self, layout: &[Segment], working: &[(HostId, usize)]) -> Partition {
-        let shape = self.shape(working);
+        match self.holdings_for(layout, working) {
+            Some(holdings) => self.partition_of(layout, &holdings),
+            None => self.fresh_partition(layout, working),
+        }
+    }
+
+    /// Records that partition, so that the next one differs from it only where it must.
+    #[must_use]
+    pub fn settled(&self, layout: &[Segment], working: &[(HostId, usize)]) -> Self {
+        let fresh = || Holdings::new(working, self.fresh_partition(layout, working).owners().clone());
+        Self { holdings: Some(self.holdings_for(layout, working).unwrap_or_else(fresh)), ..self.clone() }
+    }
+
+    fn holdings_for(&self, layout: &[Segment], working: &[(HostId, usize)]) -> Option<Holdings> {
+        let last = self.holdings.as_ref()?;
+        if last.working == working {
+            return Some(last.clone());
+        }
+        let adapted =
+            last.adapt(&self.partition_of(layout, last), working, &self.shape(working).capacities());
+        let tolerable = self.fresh_partition(layout, working).unevenness() * WORTH_AN_UPHEAVAL;
+        (self.partition_of(layout, &adapted).unevenness() <= tolerable).then_some(adapted)
+    }
+
+    fn partition_of(&self, layout: &[Segment], Holdings { working, owners, .. }: &Holdings) -> Partition {
+        Partition::given(layout, &self.shape(working), owners, self.profile.as_ref())
+    }
+
+    fn fresh_partition(&self, layout: &[Segment], working: &[(HostId, usize)]) -> Partition {
         match &self.profile {
-            Some(profile) if self.is_dealt => Partition::dealt(layout, &shape, profile),
-            Some(profile) => Partition::by_load(layout, &shape, profile),
-            None => Partition::new(layout, &shape),
+            Some(profile) => Partition::by_load(layout, &self.shape(working), profile),
+            None => Partition::new(layout, &self.shape(working)),
         }
     }
 

@@ -69,6 +69,7 @@ impl Run {
                 stride,
                 rounds: rounds as u32,
                 profile: Profile::of_lps(&loads, 256),
+                traffic: Default::default(),
             }
         };
         (0..shares.len()).map(load).collect()

@@ -41,6 +41,11 @@ impl Owners {
         self.ranges.iter().scan(0, |start, &(end, rank)| Some((std::mem::replace(start, end)..end, rank)))
     }
 
+    /// The rank of the host that has an LP, if there is such an LP.
+    pub fn rank_of(&self, lp: u32) -> Option<usize> {
+        self.ranges.get(self.ranges.partition_point(|&(end, _)| end <= lp)).map(|&(_, rank)| rank)
+    }
+
     /// The LPs of one host, ascending.
     pub fn lps_of(&self, rank: usize) -> Vec<Range<u32>> {
         self.iter().filter(|&(_, owner)| owner == rank).map(|(lps, _)| lps).collect()

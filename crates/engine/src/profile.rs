@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
+use crate::Traffic;
 use crate::owners::Owners;
 
 /// What one host has lately had to do in a second.
@@ -21,6 +22,8 @@ pub struct Load {
     pub rounds: u32,
     /// The events of its blocks.
     pub profile: Profile,
+    /// Those of them that came from other segments.
+    pub traffic: Traffic,
 }
 
 /// Stretches of LPs, one after another, each with the load that is spread evenly over it.

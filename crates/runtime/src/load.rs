@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use warpsim_engine::gvt::Report;
 use warpsim_engine::partition::HostPlan;
-use warpsim_engine::{Load, Profile};
+use warpsim_engine::{Load, Profile, Traffic};
 use warpsim_model::Time;
 
 use crate::shared::Region;
 
 /// The least time between readings.
 const PERIOD: Duration = Duration::from_millis(200);
-/// About how many stretches all hosts' profiles have together. They travel with heartbeats.
+/// About how many stretches all hosts' profiles have together, and how many pairs their traffic has. They
+/// travel with heartbeats.
 const STRETCHES: usize = 4096;
 
 /// Counts a round of GVT, and gives the load since the last reading if another is due. It is for the worker that
@@ -22,7 +23,7 @@ pub(crate) fn read_load(
     region: &Region,
     plan: &HostPlan,
     (now, run): (Duration, &Report),
-    profile: impl FnOnce(f64, usize) -> Profile,
+    profile: impl FnOnce(f64, usize) -> (Profile, Traffic),
 ) -> Option<Load> {
     let [read_at, rounds, totals @ ..] = region.last_load_reading();
     rounds.fetch_add(1, Relaxed);
@@ -37,12 +38,14 @@ pub(crate) fn read_load(
         latest[it].saturating_sub(totals[it].swap(latest[it], Relaxed)) as f64 * per_second
     });
     let work = Duration::from_nanos((on_events * (1.0 - rolled_back / processed.max(1.0))) as u64);
+    let (profile, traffic) = profile(per_second, (STRETCHES / plan.host_count()).clamp(4, 256));
     let load = Load {
         work,
         busy: work.min(Duration::from_secs(1).saturating_sub(Duration::from_nanos(awaited as u64))),
         stride: Time(stride as u64),
         rounds: (rounds.swap(0, Relaxed) as f64 * per_second).ceil() as u32,
-        profile: profile(per_second, (STRETCHES / plan.host_count()).clamp(4, 256)),
+        profile,
+        traffic,
     };
     // The first reading only sets the counters to measure from.
     (!before.is_zero()).then_some(load)

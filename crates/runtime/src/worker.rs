@@ -335,9 +335,8 @@ impl<M: Model> Seat<'_, M> {
         }
         let now = self.stopwatch.last() - self.forked;
         if self.config.reports_load
-            && let Some(load) = load::read_load(region, plan, (now, run), |scale, grain| {
-                self.worker.take_profile(scale, grain)
-            })
+            && let Some(load) =
+                load::read_load(region, plan, (now, run), |scale, grain| self.worker.take_load(scale, grain))
         {
             control::write(ToHost, &WorkerMessage::Load(load))?;
         }

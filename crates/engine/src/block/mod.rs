@@ -34,6 +34,7 @@ mod safe;
 mod saving_time;
 pub mod shard;
 mod speculation;
+mod survey;
 mod suspension;
 mod unconfirmed;
 
@@ -47,6 +48,7 @@ use history::History;
 use lp::Lp;
 use quantum_room::{CensusClock, QuantumRoom, Warmth};
 pub(crate) use saving_time::SavingTime;
+use survey::Survey;
 use unconfirmed::LazyCancellation;
 use warpsim_model::kernel::{Call, EarlyCredits, Effects, Envelope, Key, Places, STAGES};
 use warpsim_model::{Impossible, LpId, Model, Output, Time};
@@ -94,7 +96,8 @@ pub(crate) struct Block<M: Model> {
     /// Its work in events: in its last turn, since the balancer last looked, and since the host's load was measured.
     last_cost: u64,
     pub work: u64,
-    pub load: u64,
+    load: u64,
+    survey: Survey,
     /// A moving average of the nanoseconds that an event takes in its long turns.
     pub event_time: f64,
 
@@ -180,6 +183,7 @@ impl<M: Model> Block<M> {
             last_cost: 0,
             work: 0,
             load: 0,
+            survey: Survey::default(),
             event_time: 0.0,
             quota,
             is_settling: false,
@@ -228,6 +232,7 @@ impl<M: Model> Block<M> {
         self.saving_debt = self.saving_debt.saturating_sub(work);
         self.work += work as u64;
         self.load += work as u64;
+        self.survey.countdown = self.survey.countdown.saturating_sub(work as u64);
         output.report.floor = output.report.floor.min(self.floor);
         output.report.trigger = output.report.trigger.min(self.first_trigger());
     }

@@ -118,10 +118,9 @@ mod tests {
     }
 
     #[test]
-    fn a_torus_keeps_one_range_for_each_host_unless_it_is_asked_to_be_dealt() {
+    fn a_torus_keeps_one_range_for_each_host() {
         let (torus, shape) = (groups(80, 500), ClusterShape::even(4, 8));
         assert_eq!(counts(&Partition::new(&torus, &shape), 0..80), [80, 0, 0, 0]);
-        assert_eq!(counts(&Partition::dealt(&torus, &shape, &Profile::of_lps(&[1; 320], 8)), 0..80), [20; 4]);
     }
 
     #[test]

@@ -1,12 +1,13 @@
 //! Dealing a model's LPs out to hosts, their workers, and the workers' blocks.
 //!
 //! Shares are cut at the seams with the longest lookahead that still leave them fair. A host has one range of LPs,
-//! or else is [dealt](dealing) several, which it divides as if they were one. Each process works the same partition
-//! out for itself.
+//! or else is [dealt](dealing) several, which it divides as if they were one. The hosts' ranges may also be
+//! [given](Partition::given), by a leader that has measured the run.
 
 mod dealing;
 mod seams;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use dealing::Deal;
@@ -92,32 +93,45 @@ pub struct HostPlan {
 impl Partition {
     /// Divides the layout among the hosts, in proportion to their capacities. It is dealt if that loses no locality.
     pub fn new(layout: &[Segment], shape: &ClusterShape) -> Self {
-        Self::divide(layout, shape, None, false)
+        Self::divide(layout, shape, None)
     }
 
     /// Likewise, by a measured load. No balance is worth shorter lookahead between hosts, so they keep theirs.
     pub fn by_load(layout: &[Segment], shape: &ClusterShape, profile: &Profile) -> Self {
-        Self::divide(layout, shape, Some(profile), false)
+        Self::divide(layout, shape, Some(profile))
     }
 
-    /// Deals it by a measured load, even if that sends more events between hosts, or if a hot group must be cut.
-    pub fn dealt(layout: &[Segment], shape: &ClusterShape, profile: &Profile) -> Self {
-        Self::divide(layout, shape, Some(profile), true)
+    /// Takes these `owners`, whose ranges must end at seams. Each host divides its LPs by the `profile`, if there is one.
+    pub fn given(
+        layout: &[Segment],
+        shape: &ClusterShape,
+        owners: &Owners,
+        profile: Option<&Profile>,
+    ) -> Self {
+        let (mut seams, mut deal) = (Seams::new(layout), Deal::new());
+        profile.inspect(|profile| seams.weigh(profile));
+        for (lps, rank) in owners.iter() {
+            // Segments with no LPs put several seams in one place, and the longest of them holds.
+            let here =
+                seams.lps.partition_point(|&lp| lp < lps.end)..seams.lps.partition_point(|&lp| lp <= lps.end);
+            let end = here.max_by_key(|&seam| (seam == layout.len(), seams.lookahead[seam]));
+            let start = deal.last().map_or(0, |(range, _)| range.end);
+            deal.push((start..end.expect("a host's range ends at a seam"), rank));
+        }
+        Self { shape: shape.clone(), seams, deal, owners: owners.clone() }
     }
 
-    fn divide(layout: &[Segment], shape: &ClusterShape, profile: Option<&Profile>, must_deal: bool) -> Self {
+    fn divide(layout: &[Segment], shape: &ClusterShape, profile: Option<&Profile>) -> Self {
         let (mut seams, all, capacities) = (Seams::new(layout), 0..layout.len(), shape.capacities());
         let mut cuts = seams.split(all.clone(), &shape.workers, HOST_SLACK, Time::ZERO);
         let mut least = seams.least_lookahead(&cuts);
         if let Some(profile) = profile {
             seams.weigh(profile);
-            cuts =
-                seams.split(all, &capacities, HOST_SLACK, least.filter(|_| !must_deal).unwrap_or(Time::ZERO));
+            cuts = seams.split(all, &capacities, HOST_SLACK, least.unwrap_or(Time::ZERO));
             least = seams.least_lookahead(&cuts).into_iter().chain(least).min();
         }
         let may_deal = |least| profile.is_some() || seams.is_worth_dealing(shape.hosts(), least);
-        let deal: Deal = match least.filter(|&least| must_deal || may_deal(least) && seams.has_groups(least))
-        {
+        let deal: Deal = match least.filter(|&least| may_deal(least) && seams.has_groups(least)) {
             Some(least) => seams.deal(&capacities, least),
             None => cuts.windows(2).map(|ends| ends[0]..ends[1]).zip(0..).collect(),
         };
@@ -129,6 +143,30 @@ impl Partition {
     /// Which host has each LP.
     pub fn owners(&self) -> &Owners {
         &self.owners
+    }
+
+    /// How many times as long as with fair shares the busiest host is expected to take.
+    pub fn unevenness(&self) -> f64 {
+        let (capacities, mut shares) = (self.shape.capacities(), vec![0.0; self.shape.hosts()]);
+        self.deal.iter().for_each(|(segments, rank)| shares[*rank] += self.seams.share_of(segments.clone()));
+        let times = shares.iter().zip(&capacities).map(|(share, &capacity)| share / capacity as f64);
+        times.fold(0.0, f64::max) * capacities.iter().sum::<usize>() as f64
+    }
+
+    /// Cuts the hosts' ranges into about `count` pieces, at no shorter seams than they have, and before each of the LPs
+    /// in `cuts`. Each piece has the rank of its host, and its share of the load.
+    pub fn pieces(&self, count: usize, cuts: &BTreeSet<u32>) -> Vec<(Range<u32>, usize, f64)> {
+        let (seams, least, mut pieces) = (&self.seams, self.between_hosts().unwrap_or(Time::MAX), Vec::new());
+        for (segments, rank) in &self.deal {
+            let parts = (seams.share_of(segments.clone()) * count as f64).round().max(1.0) as usize;
+            let mut ends = seams.split_at(segments, &vec![1; parts], least);
+            ends.extend(interior(segments).filter(|&seam| cuts.contains(&seams.lps[seam])));
+            ends.sort_unstable();
+            let piece =
+                |it: &[usize]| (seams.lps[it[0]]..seams.lps[it[1]], *rank, seams.share_of(it[0]..it[1]));
+            pieces.extend(ends.windows(2).map(piece).filter(|(lps, ..)| !lps.is_empty()));
+        }
+        pieces
     }
 
     /// The least delay between two workers.

@@ -48,6 +48,12 @@ impl Seams {
         }
     }
 
+    /// The share of the load that these segments have.
+    pub fn share_of(&self, segments: Range<usize>) -> f64 {
+        (self.load[segments.end] - self.load[segments.start]) as f64
+            / self.load[self.load.len() - 1].max(1) as f64
+    }
+
     pub fn longest_finite(&self) -> Time {
         self.lookahead.iter().copied().filter(|&lookahead| lookahead < Time::MAX).max().unwrap_or(Time::ZERO)
     }

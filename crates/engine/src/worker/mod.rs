@@ -44,7 +44,7 @@ pub use crate::block::shard::{Checkpoint, Damaged, Shard};
 use crate::block::{Turn, Workspace};
 use crate::gvt::{Decision, Pace, Report};
 use crate::panics::silence_model_panics;
-use crate::{Diagnostic, Ledger, Malformed, Profile};
+use crate::{Diagnostic, Ledger, Malformed, Profile, Traffic};
 
 /// Has what is allocated from now on come from a worker's arena, and from one of its zones if that is given.
 pub type EnterArena<'p> = &'p dyn Fn(usize, Option<usize>);
@@ -263,6 +263,7 @@ impl<'p, M: Model> Worker<'p, M> {
         }
         if work == Work::Messaging && plan.decision.is_some() {
             turn.read_mail(mail)?;
+            turn.survey_if_due();
         }
         loop {
             let next = match (work, plan.decision) {
@@ -482,16 +483,16 @@ impl<'p, M: Model> Worker<'p, M> {
         (output.rows().cell_count() >= least_cells).then(|| output.take_rows())
     }
 
-    /// The work of each of the host's blocks since this was last asked, times `scale`. Only the worker that
-    /// has just [closed](Step::Closed) a round may ask.
-    pub fn take_profile(&mut self, scale: f64, grain: usize) -> Profile {
+    /// The work of each of the host's blocks since this was last asked, times `scale`, and its traffic. Only
+    /// the worker that has just [closed](Step::Closed) a round may ask.
+    pub fn take_load(&mut self, scale: f64, grain: usize) -> (Profile, Traffic) {
         let Closing { control, mut tasks, .. } =
             self.participant.closing().expect("it closed the last round");
-        let loads = control.balancer.parts.iter().filter_map(|part| {
-            let block = tasks.get(part.task?).block();
-            Some((block.ids.len() as u32, (std::mem::take(&mut block.load) as f64 * scale) as u32))
-        });
-        Profile::of_stretches(&Vec::from_iter(loads), grain)
+        let (blocks, mut stretches) =
+            (control.balancer.parts.iter().filter_map(|part| part.task), Vec::new());
+        let traffic =
+            Vec::from_iter(blocks.map(|task| tasks.get(task).block().take_load(scale, &mut stretches)));
+        (Profile::of_stretches(&stretches, grain), Traffic::sum(&traffic, grain))
     }
 
     /// What the worker has done so far.

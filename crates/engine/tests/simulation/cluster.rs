@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use warpsim_engine::Owners;
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{HostPlan, Partition};
 use warpsim_engine::worker::{Activity, Checkpoint, Outcome, Pool};
@@ -26,7 +27,14 @@ impl Deployment {
     pub fn new(model: &Tangle, setup: &Setup, start: Time) -> Self {
         let layout = model.layout();
         let partition = match &setup.profile {
-            Some(profile) if setup.is_dealt => Partition::dealt(&layout, &setup.shape, profile),
+            Some(profile) if setup.is_dealt => {
+                let (hosts, mut random) = (setup.shape.hosts(), Random::new(profile.total(), 0));
+                let ends = layout.iter().scan(0, |end, segment| {
+                    *end += segment.lps;
+                    Some((*end, random.index(hosts)))
+                });
+                Partition::given(&layout, &setup.shape, &Owners::new(hosts, ends), Some(profile))
+            }
             Some(profile) => Partition::by_load(&layout, &setup.shape, profile),
             None => Partition::new(&layout, &setup.shape),
         };

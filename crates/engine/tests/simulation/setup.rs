@@ -16,7 +16,7 @@ pub struct Setup {
     pub grid: Grid,
     /// The load to divide the model by, if it is not divided by its own weights.
     pub profile: Option<Profile>,
-    /// Whether it is then dealt out, even if it has no groups.
+    /// Whether its segments then go to hosts at random.
     pub is_dealt: bool,
     pub options: Options,
     pub timing: Timing,

@@ -326,6 +326,8 @@ impl Leader {
             })
             .clone();
         plan.set_spares_aside(cx.config.may_resize);
+        plan.sharing =
+            self.sharing.insert(plan.sharing.settled(&cx.config.layout, &plan.workers()).into()).clone();
         if !cx.config.shared_store {
             plan.assign_replicas();
         }

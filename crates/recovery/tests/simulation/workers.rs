@@ -196,7 +196,14 @@ impl World {
                 32,
             );
             let (busy, workers) = (Duration::from_secs(1), plan.member(host).unwrap().workers);
-            let load = Load { work: busy * workers, busy, stride: Time(1_000_000_000), rounds: 50, profile };
+            let load = Load {
+                work: busy * workers,
+                busy,
+                stride: Time(1_000_000_000),
+                rounds: 50,
+                profile,
+                traffic: Default::default(),
+            };
             self.tell(host, Input::Load(plan.epoch, load.into()));
         }
     }

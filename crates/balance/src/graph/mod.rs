@@ -1,0 +1,109 @@
+//! Partitioning by a run's [history](History): so that each phase is even, and few events cross between hosts.
+//!
+//! Units are the nodes of a graph, and their traffic gives its edges. The method is the usual one of several levels.
+//! Nodes that talk most are [joined](coarsening) again and again, while they would fit on one host in every phase. What
+//! is left, such as a rail of a fabric, is [given](assignment) to the hosts. Then the nodes are taken apart again, level
+//! by level, and each moves to another host wherever that lowers the cost.
+//!
+//! All costs are shares of the time that the run's events take.
+
+mod assignment;
+mod coarsening;
+
+use assignment::Assignment;
+use warpsim_engine::Owners;
+use warpsim_model::LpId;
+
+use crate::history::History;
+use crate::units::Units;
+
+/// An event that crosses between hosts costs as much again as this many that do not.
+pub(crate) const CROSSING: f64 = 1.0;
+/// LPs that have been quiet may not stay so, and busy ones tend to be neighbours. So each of this many regions of the
+/// model counts as a phase, by the model's own weights. Together they count for `PRIOR` of what has been measured.
+const REGIONS: usize = 8;
+const PRIOR: f64 = 0.1;
+/// What it costs if no unit is on the host of its neighbour, since each range of LPs needs a block of its own.
+const SCATTERING: f64 = 0.02;
+
+struct Graph {
+    /// Each node's share of each phase in which it has any, by ascending phase.
+    shares: Vec<Vec<(u32, f32)>>,
+    /// Each node's neighbours, ascending, with the cost of parting it from them.
+    edges: Vec<Vec<(u32, f32)>>,
+}
+
+/// What a graph is partitioned for.
+struct Aim {
+    /// How much each phase counts.
+    phases: Vec<f64>,
+    /// Each host's fair share of a phase.
+    hosts: Vec<f64>,
+}
+
+/// Gives the `units` to hosts with these `capacities`.
+pub(crate) fn divide(history: &History, units: &Units, capacities: &[usize]) -> Owners {
+    let (events, capacity) = (history.events(), capacities.iter().sum::<usize>() as f64);
+    let measured = history.phases.iter().map(|phase| phase.events / events);
+    let aim = Aim {
+        phases: measured.chain([PRIOR / REGIONS as f64; REGIONS]).collect(),
+        hosts: capacities.iter().map(|&own| own as f64 / capacity).collect(),
+    };
+    let assignment = Graph::new(history, units).assign(&aim);
+    Owners::new(capacities.len(), units.ends.iter().copied().zip(assignment.hosts))
+}
+
+impl Graph {
+    fn new(history: &History, units: &Units) -> Self {
+        let last_lps = history.units.ends.iter().map(|end| LpId(end.saturating_sub(1)));
+        let node_of = Vec::from_iter(last_lps.map(|lp| units.of(lp)));
+        let mut graph = Self { shares: vec![Vec::new(); units.len()], edges: vec![Vec::new(); units.len()] };
+        for (number, phase) in (0..).zip(&history.phases) {
+            for (&node, &share) in node_of.iter().zip(&phase.shares).filter(|(_, share)| **share > 0.0) {
+                graph.shares[node].push((number, share));
+            }
+        }
+        let (region_weight, mut before) = (units.weights.iter().sum::<f64>() / REGIONS as f64, 0.0);
+        for (shares, weight) in graph.shares.iter_mut().zip(&units.weights) {
+            let region = (((before + weight / 2.0) / region_weight) as usize).min(REGIONS - 1);
+            shares.push(((history.phases.len() + region) as u32, (weight / region_weight) as f32));
+            before += weight;
+        }
+        let each = CROSSING / history.events();
+        let flows = history
+            .flows
+            .iter()
+            .map(|(pair, events)| (pair.map(|unit| node_of[unit as usize]), events * each));
+        let seams = (1..units.len()).map(|node| ([node - 1, node], SCATTERING / units.len() as f64));
+        for ([a, b], cost) in flows.chain(seams).filter(|([a, b], _)| a != b) {
+            graph.edges[a].push((b as u32, cost as f32));
+            graph.edges[b].push((a as u32, cost as f32));
+        }
+        let [shares, edges] =
+            [graph.shares, graph.edges].map(|lists| lists.into_iter().map(added_up).collect());
+        Self { shares, edges }
+    }
+
+    fn len(&self) -> usize {
+        self.shares.len()
+    }
+
+    fn assign<'a>(&self, aim: &'a Aim) -> Assignment<'a> {
+        let mut assignment = match self.coarsen(aim) {
+            Some((coarse, clusters)) => {
+                let mut assignment = coarse.assign(aim);
+                assignment.hosts = clusters.iter().map(|&cluster| assignment.hosts[cluster]).collect();
+                assignment
+            }
+            None => Assignment::heaviest_first(self, aim),
+        };
+        assignment.refine(self);
+        assignment
+    }
+}
+
+/// Sorts a list, and adds up the entries that have the same number.
+fn added_up(mut list: Vec<(u32, f32)>) -> Vec<(u32, f32)> {
+    list.sort_by_key(|&(number, _)| number);
+    list.chunk_by(|a, b| a.0 == b.0).map(|same| (same[0].0, same.iter().map(|entry| entry.1).sum())).collect()
+}
