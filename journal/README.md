@@ -85,6 +85,7 @@ Some things that the entries take for granted:
 - [Reading Chakra traces](chakra.md): every field of the schema, and one order for a group's collectives.
 - [Ties in GOAL](goal-ties.md): why the order of lines no longer matters.
 - [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.
+- [Signing a design off](sign-off.md): expectations, the verdict in the result, and `--overwrite`.
 - [Reading files as people save them](reading-files.md): one reader of tables, routers' own numbers and names, and importers.
 - [Kinds that another crate can add](kinds.md): built-in topologies, rules and patterns use the same traits as a user's.
 

@@ -254,3 +254,12 @@ def test_runs_sweeps_and_searches_take_hosts(design):
     assert 0 < warpsim.saturate(small, messages=50, **on_hosts)["load"] < 1
     assert sorted(Path("logins").read_text().split()) == ["0", "0", "1", "1"]
     assert warpsim.run(design, hosts=2, workers=2).account["hosts"] == 2
+
+
+def test_an_unmet_expectation_is_raised_by_a_run_and_listed_by_a_sweep(design):
+    strict = design.set({"expect": [{"figure": "routers", "at_most": 1}]})
+    warpsim.run(design, out="gate", workers=1)
+    with pytest.raises(warpsim.UnmetExpectation, match="must be at most 1") as caught:
+        warpsim.run(strict, out="gate", workers=1, overwrite=True)
+    assert not caught.value.run.result["network"]["expectations"][0]["met"]
+    assert list(warpsim.sweep(strict, {"expect.0.at_most": [1, 1000]}, workers=2)["unmet"]) == ["routers", ""]

@@ -1,7 +1,7 @@
 """warpsim from Python: a thin layer over the program. docs/python.md is the guide."""
 
 from .commands import Run, check, explain, report, run, saturate, sweep
-from .errors import BadInput, Error, ImpossibleState
+from .errors import BadInput, Error, ImpossibleState, UnmetExpectation
 from .scenario import Scenario
 
 __all__ = [
@@ -10,6 +10,7 @@ __all__ = [
     "ImpossibleState",
     "Run",
     "Scenario",
+    "UnmetExpectation",
     "check",
     "explain",
     "report",

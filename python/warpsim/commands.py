@@ -14,7 +14,7 @@ from typing import Any
 
 import pandas
 
-from .errors import BadInput, Error, ImpossibleState
+from .errors import BadInput, Error, ImpossibleState, UnmetExpectation
 from .program import execute, locate
 from .scenario import Scenario, StrPath, to_toml
 
@@ -77,6 +77,8 @@ def run(
     # main job took 2.5 times as long as one. See journal/what-if.md.
     keep_checkpoints: bool = False,
     start_from: StrPath | None = None,
+    # Off since it destroys a result. Turn it on to keep only the latest in `out`. See journal/sign-off.md.
+    overwrite: bool = False,
     flags: Sequence[str] = (),
     progress: bool | None = None,
 ) -> Run:
@@ -87,6 +89,8 @@ def run(
     """
     if keep_checkpoints:
         flags = ["--keep-checkpoints", *flags]
+    if overwrite:
+        flags = ["--overwrite", *flags]
     if start_from is not None:
         flags = [f"--from={Path(start_from)}", *flags]
     folders: Iterable[StrPath]
@@ -109,6 +113,9 @@ def run(
                 raise
         except ImpossibleState as error:
             error.diagnostic = _read(Path(folder, "diagnostic.json"))
+            raise
+        except UnmetExpectation as error:
+            error.run = Run(folder)
             raise
     if done.get("outcome", "completed") != "completed":
         warnings.warn(f"the run's outcome is {done['outcome']}", stacklevel=2)

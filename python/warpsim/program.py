@@ -12,7 +12,7 @@ from typing import Any
 
 from tqdm.auto import tqdm
 
-from .errors import BadInput, Error, ImpossibleState
+from .errors import BadInput, Error, ImpossibleState, UnmetExpectation
 
 BAR = "{desc} {percentage:3.0f}%|{bar}| {elapsed}<{remaining}"
 
@@ -57,9 +57,10 @@ def execute(command: str, arguments: Sequence[str], progress: bool | None = Fals
         status = process.wait()
         log.seek(0)
         said = log.read().rstrip()
-    # A sweep in which some runs met a bug has its table all the same.
-    if status != 0 and (status, line.get("type")) != (3, "table"):
-        raise {2: BadInput, 3: ImpossibleState}.get(status, Error)(said or f"it ended with status {status}")
+    # A sweep in which some runs met a bug, or missed an expectation, has its table all the same.
+    if status != 0 and not (status in (3, 4) and line.get("type") == "table"):
+        failure = {2: BadInput, 3: ImpossibleState, 4: UnmetExpectation}.get(status, Error)
+        raise failure(said or f"it ended with status {status}")
     if said:
         warnings.warn(said, stacklevel=3)
     return line

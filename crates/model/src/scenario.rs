@@ -113,6 +113,11 @@ pub trait Inputs {
         false
     }
 
+    /// In that case, the text of the first warning with this code that was given there.
+    fn earlier_warning(&self, _code: &str) -> Option<&str> {
+        None
+    }
+
     /// Whether this copy of the model only repeats the calls of a checked run, and has each call's writes undone. Then a
     /// cache that handlers fill is of no use. The built-in model fills its own ahead, or does without.
     #[doc(hidden)]

@@ -1,7 +1,7 @@
 //! What-ifs: from when the runs of two scenarios can differ. `docs/what-if.md` gives the rules.
 //!
-//! Only the faults, the traffic entries and the measuring window may change. Any other key acts from time zero, and so
-//! does any key that is added later, until it is dealt with here.
+//! Only the faults, the traffic entries, the measuring window, the expectations and the costs may change. Any other key acts
+//! from time zero, and so does any key that is added later, until it is dealt with here.
 
 use std::collections::BTreeSet;
 
@@ -43,7 +43,7 @@ impl<'a> Differences<'a> {
         let mut entries = Vec::from_iter(entries);
         for key in keys {
             match Vec::from_iter(key.split('.'))[..] {
-                ["faults", ..] | ["output", "measure", ..] | ["traffic", _, "name"] => {}
+                ["faults" | "expect" | "cost", ..] | ["output", "measure", ..] | ["traffic", _, "name"] => {}
                 ["traffic", entry, own_key, ..] if let Ok(entry) = entry.parse::<usize>() => {
                     let is_length = |network: &Network| {
                         let length = network.traffic.get(entry).and_then(|pattern| pattern.length());

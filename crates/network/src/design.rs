@@ -10,14 +10,15 @@ use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
-use crate::inventory::Inventory;
+use crate::inventory::{Inventory, describe_cost};
 use crate::keys::Keys;
 use crate::kinds::Kinds;
 use crate::link::{BANDWIDTHS, Links, Tier};
 use crate::names::Names;
 use crate::placement::Placement;
 use crate::priority::Priorities;
-use crate::report::Recording;
+use crate::report::cost::Costs;
+use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Detours, Routing};
@@ -91,6 +92,8 @@ impl FromScenario for Network {
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
+            expectations: Vec::new(),
+            costs: given.cost.map(Costs::checked).transpose()?,
             least_delay,
             least_delay_except_downlinks,
             injection_bandwidth,
@@ -135,9 +138,8 @@ impl FromScenario for Network {
         if network.transport.reliable && !inputs.was_validated() {
             round_trip::check(&network, inputs);
         }
-        if !inputs.was_validated() {
-            network.warn_of_deadlock(inputs);
-        }
+        network.judge_deadlock(inputs);
+        network.expectations = summary::expectations(&given.expect, &network)?;
         Ok(network)
     }
 
@@ -158,7 +160,7 @@ impl FromScenario for Network {
             1 => String::new(),
             count => format!(", in each of {count} priority classes"),
         };
-        vec![
+        let lines = [
             format!(
                 "{}: {} routers, {} endpoints, {} links between routers",
                 shape.name, shape.routers, shape.endpoints, shape.links
@@ -175,7 +177,8 @@ impl FromScenario for Network {
                 self.total(|volume| volume.messages),
                 self.total(|volume| volume.packets)
             ),
-        ]
+        ];
+        lines.into_iter().chain(describe_cost(self)).collect()
     }
 
     fn inventory(&self) -> Option<Value> {

@@ -5,6 +5,7 @@ use serde::Serialize;
 use crate::Network;
 use crate::ids::RouterId;
 use crate::link::Tier;
+use crate::report::cost::TotalCost;
 use crate::topology::wires;
 
 #[derive(Serialize)]
@@ -18,6 +19,8 @@ pub struct Inventory {
     buffer_bytes_per_router: u64,
     /// In one direction. It is known only for topologies that have a formula for it.
     bisection_bandwidth_bps: Option<u64>,
+    #[serde(flatten)]
+    cost: Option<TotalCost>,
 }
 
 /// The two directions of a link count as one.
@@ -40,14 +43,16 @@ impl Inventory {
         let global = outputs.filter(|(_, wire)| links[wire.link].tier == Tier::Global).count() as u64 / 2;
         let cuts = topology.bisections().into_iter().filter(|&(count, _)| count > 0);
         let cuts = cuts.filter_map(|(count, tier)| count.checked_mul(links.bandwidth(tier).ok()?.0));
+        let (endpoint, local) =
+            (u64::from(shape.endpoints) * u64::from(network.placement.planes), shape.links - global);
+        let ports = || routers().map(|router| u64::from(topology.radix(router))).sum();
         Self {
             routers: shape.routers,
             max_radix,
-            links: LinkCounts {
-                endpoint: u64::from(shape.endpoints) * u64::from(network.placement.planes),
-                local: shape.links - global,
-                global,
-            },
+            links: LinkCounts { endpoint, local, global },
+            cost: network
+                .costs
+                .map(|costs| costs.total(shape.routers.into(), ports(), [endpoint, local, global])),
             buffer_bytes_per_router: match &network.ethernet {
                 Some(fabric) => routers()
                     .map(|router| fabric.switch.buffer_bytes(router, network.parts()))
@@ -58,6 +63,12 @@ impl Inventory {
             bisection_bandwidth_bps: cuts.min(),
         }
     }
+}
+
+/// The network's cost in words, if the scenario has a `[cost]`.
+pub fn describe_cost(network: &Network) -> Option<String> {
+    let TotalCost { price, watts } = network.costs.and_then(|_| Inventory::new(network, 0).cost)?;
+    Some(format!("a price of {price}, and {watts} W"))
 }
 
 /// All of a credit router's buffers. An unused port counts as having the largest.

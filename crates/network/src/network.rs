@@ -12,6 +12,8 @@ use crate::link::Links;
 use crate::placement::Placement;
 use crate::priority::Priorities;
 use crate::report::Recording;
+use crate::report::cost::Costs;
+use crate::report::expectations::Expectation;
 use crate::router::design::{Hello, RouterDesign};
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Routing};
@@ -45,6 +47,8 @@ pub struct Network {
     /// Whether any of the patterns wants to hear of acknowledgements.
     pub(crate) traffic_awaits_acks: bool,
     pub(crate) recording: Recording,
+    pub(crate) expectations: Vec<Expectation>,
+    pub(crate) costs: Option<Costs>,
     /// No event takes less from one router or endpoint to another.
     pub(crate) least_delay: Time,
     /// The same, but for those from a router to an endpoint.

@@ -11,6 +11,8 @@ use warpsim_model::{Bandwidth, Bytes, Time};
 use crate::by_tier::ByTier;
 use crate::number_or_text::NumberOrText;
 use crate::registry::{KindChoice, KindTable};
+use crate::report::cost::Costs;
+use crate::report::expectations::ExpectKeys;
 use crate::server_keys::{HostCosts, ServerKeys};
 use crate::text_or_table::text_or_table;
 
@@ -53,6 +55,11 @@ pub struct Scenario {
     /// What is measured and written.
     #[serde(default)]
     pub(crate) output: Output,
+    /// Bounds on the result's figures. If one is not met, the result is published all the same, and the exit status is 4.
+    #[serde(default)]
+    pub(crate) expect: Vec<ExpectKeys>,
+    /// The price and the power of each part. With this table, the inventory has the network's `price` and `watts`.
+    pub(crate) cost: Option<Costs>,
 }
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]

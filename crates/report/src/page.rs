@@ -28,6 +28,8 @@ const SCRIPTS: &[&str] = &[
     include_str!("../web/network/jobs.js"),
     include_str!("../web/network/links.js"),
     include_str!("../web/network/rankings.js"),
+    include_str!("../web/network/verdict.js"),
+    include_str!("../web/network/merit.js"),
     include_str!("../web/network/comparison.js"),
     include_str!("../web/network/view.js"),
     include_str!("../web/main.js"),

@@ -3,18 +3,20 @@
 /**
  * A view draws runs that have a result: `sections(run)` one, and `comparison(runs)` several. Its
  * `conditions(runs)` are the keys that say how a design was tried, and are not part of the design.
+ * It may have `verdicts(runs)`, which lead the page, and `merits(runs)`, the results that matter most.
  * A run gets the first view that `suits` it.
  */
 const VIEWS = [networkView, anyModelView];
 
 const viewOf = (run) => VIEWS.find((view) => view.suits(run));
 
-function comparisonSection(runs) {
+function comparisonSections(runs) {
   const finished = runs.filter((run) => run.result);
   const views = [...new Set(finished.map(viewOf))];
-  const results = views.map((view) => view.comparison(finished.filter((run) => viewOf(run) === view)));
+  const ask = (what) => views.flatMap((view) => view[what]?.(finished.filter((run) => viewOf(run) === view)) ?? []);
   const notices = [modelsNotice(runs), failuresNotice(runs), warningsNotice(runs)];
-  return section("Side by side", notices, differencesCard(runs), sweepCard(runs), results, executionsCard(runs));
+  const cards = [differencesCard(runs), sweepCard(runs, ask("merits")), ask("comparison"), executionsCard(runs)];
+  return [ask("verdicts"), section("Side by side", notices, cards)];
 }
 
 function pendingSection(pending) {
@@ -60,7 +62,7 @@ function showStudy({ title, runs, pending }) {
   const conditions = [...VIEWS.flatMap((view) => view.conditions(runs)), ...seedKeys(runs)];
   styleRuns(runs, conditions);
   const box = element("div");
-  const several = runs.length > 1 && [comparisonSection(runs), runPicker(runs, box)];
+  const several = runs.length > 1 && [comparisonSections(runs), runPicker(runs, box)];
   document.querySelector("main").replaceChildren(element("div", pendingSection(pending), several, box));
   if (runs.length) showRun(box, runs[0]);
 }

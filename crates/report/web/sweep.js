@@ -1,6 +1,5 @@
 // Means over seeds with their confidence intervals, and a chart of any result against any varied key.
 
-const USUAL_RESULT = "network.message_latency_ps.p99";
 const SCALES = [
   ["Linear", "linear"],
   ["Log", "log"],
@@ -62,6 +61,24 @@ function numbersIn(value, name) {
   return Object.entries(value ?? {}).flatMap(([key, part]) => numbersIn(part, name ? `${name}.${key}` : key));
 }
 
+/** The `names` of all numbers in the runs that completed, the first of the `merits` among those, and a `measure` for each. */
+function figuresOf(runs, merits) {
+  const results = new Map(runs.filter(succeeded).map((run) => [run, new Map(numbersIn(run.result))]));
+  const all = new Set([...results.values()].flatMap((numbers) => [...numbers.keys()]));
+  const names = [...all].filter((name) => name !== "model_version" && !name.includes(".expectations."));
+  const merit = merits.find((name) => all.has(name)) ?? "events.real";
+  return { names, merit, measure: (name) => (run) => results.get(run)?.get(name) };
+}
+
+/** How a `measure` is put on an axis. On a linear one, a time is in the unit that suits the largest. */
+function scaleOf(runs, name, measure, scale) {
+  const isTime = /_ps\b/.test(name);
+  const largest = greatest(runs.map((run) => measure(run) ?? 0));
+  const unit = isTime && scale === "linear" ? unitFor(largest, TIME_UNITS) : { size: 1 };
+  const format = (value) => (isTime ? time(value * unit.size) : figure(value));
+  return { isTime, format, scaled: (run) => measure(run) / unit.size, ticksuffix: isTime ? ` ${unit.name}` : "" };
+}
+
 /** Draws `measure` of the result `name` against the varied `key`, with a line for each value of the other keys. */
 function drawSweep(box, runs, key, name, measure, scale) {
   const isOwn = ([part]) => part === key || part.startsWith(`${key}.`);
@@ -73,10 +90,7 @@ function drawSweep(box, runs, key, name, measure, scale) {
   };
   const pooled = seedKeys(runs);
   const others = (run) => run.varied.filter((setting) => !isOwn(setting) && !pooled.includes(setting[0]));
-  const isTime = /_ps\b/.test(name);
-  const largest = greatest(runs.map((run) => measure(run) ?? 0));
-  const unit = isTime && scale === "linear" ? unitFor(largest, TIME_UNITS) : { size: 1 };
-  const format = (value) => (isTime ? time(value * unit.size) : figure(value));
+  const { isTime, scaled, format, ticksuffix } = scaleOf(runs, name, measure, scale);
   // Names have no order, so no line joins them.
   const mode = key !== "design" && runs.every((run) => /^\d/.test(run.values[key])) ? "lines+markers" : "markers";
   const groups = groupBy(pointsOf(runs), ([run]) => [run.name, others(run)]);
@@ -85,31 +99,29 @@ function drawSweep(box, runs, key, name, measure, scale) {
     if (isNumeric) points.sort(([a], [b]) => a - b);
     const [[first]] = group;
     const label = first.name || others(first).length ? labelOf(first.name, others(first)) : "";
-    const scaled = (run) => measure(run) / unit.size;
     return meansLine(label, lineStyle(number, groups.length), points, scaled, format, { mode });
   });
   const xaxis = axis(plain(key), { type: isNumeric ? "linear" : "category" });
-  const usual = axis(plain(name), { type: scale, ticksuffix: isTime ? ` ${unit.name}` : "" });
+  const usual = axis(plain(name), { type: scale, ticksuffix });
   const yaxis = isTime && scale === "log" ? logTimeAxis(plain(name), lines) : usual;
   draw(box, lines, { height: 380, xaxis, yaxis });
 }
 
-function sweepCard(runs) {
+/** It begins with the figure of merit against what was varied. */
+function sweepCard(runs, merits) {
   const isCommon = (key) => runs.every((run) => key in run.values) && !seedKeys(runs).includes(key);
   const keys = Object.keys(runs[0].values).filter(isCommon);
-  const results = new Map(runs.filter(succeeded).map((run) => [run, new Map(numbersIn(run.result))]));
-  results.forEach((numbers) => numbers.delete("model_version"));
-  const names = [...new Set([...results.values()].flatMap((numbers) => [...numbers.keys()]))];
+  const { names, merit, measure } = figuresOf(runs, merits);
   if (!keys.length || !names.length) return null;
 
   const box = chartBox();
   const picked = {
-    name: names.includes(USUAL_RESULT) ? USUAL_RESULT : "events.real",
+    name: merit,
     key: keys.findLast((key) => Number.isFinite(Number(runs[0].values[key]))) ?? keys.at(-1),
   };
   const pick = (what) => (value) => {
     const { key, name, scale } = Object.assign(picked, { [what]: value });
-    drawSweep(box, runs, key, name, (run) => results.get(run)?.get(name), scale);
+    drawSweep(box, runs, key, name, measure(name), scale);
   };
   const controls = [
     menu("result", names, picked.name, pick("name")),

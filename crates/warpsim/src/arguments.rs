@@ -30,6 +30,12 @@ pub(crate) struct Run {
     #[arg(long, value_name = "DIR", conflicts_with = "check_handlers", help_heading = "What-ifs")]
     pub from: Option<PathBuf>,
 
+    // It spares a script a new folder for each edit. It is off since it destroys a result. Turn it on where only the latest
+    // matters, as in CI. See journal/sign-off.md.
+    /// Replace the run of another scenario or build that --out holds. Files of your own there are left alone
+    #[arg(long)]
+    pub overwrite: bool,
+
     // It gains the answer that every other run is held to. It is off since it is slow: the main job takes about 20
     // minutes, and not 9 s. Turn it on to renew a kept result, or if you doubt a parallel one. See
     // journal/first-version.md.

@@ -5,8 +5,10 @@ use serde_json::{Value, json};
 use warpsim_engine::{Scaling, count_lps};
 use warpsim_model::Time;
 
+use crate::arguments::HostsFlag;
 use crate::display;
 use crate::failure::Failure;
+use crate::host::{count_machines, parse_hosts};
 use crate::outcome::Warning;
 use crate::scenario::{Finding, ModelKind, Scenario, Source, memory};
 
@@ -21,15 +23,27 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     pub source: Source,
 
+    /// Judge memory by the machines of these hosts, as `run` would, taking each to be like this one
+    #[arg(long, value_name = "H|FILE")]
+    hosts: Option<HostsFlag>,
+
     // Off, since people read the default; turn it on for a script. No gain was measured, and it has no journal entry.
     /// Print one JSON object, with the inventory, the warnings and any error
     #[arg(long)]
     json: bool,
 }
 
-pub(crate) fn command(Arguments { source, json }: &Arguments, models: &[ModelKind]) -> Result<(), Failure> {
+pub(crate) fn command(
+    Arguments { source, hosts, json }: &Arguments,
+    models: &[ModelKind],
+) -> Result<(), Failure> {
     let read = if *json { Scenario::read } else { Scenario::load };
-    let checked = read(source, models).and_then(|scenario| scenario.require_memory(1).map(|()| scenario));
+    let machines = || match hosts {
+        Some(HostsFlag::File(file)) => parse_hosts(file, false).map(|hosts| count_machines(&hosts)),
+        _ => Ok(1),
+    };
+    let checked =
+        read(source, models).and_then(|scenario| scenario.require_memory(machines()?).map(|()| scenario));
     match (&checked, json) {
         (Ok(scenario), false) => display::print(&as_text(scenario)),
         (Ok(scenario), true) => display::print(&as_json(scenario).to_string()),

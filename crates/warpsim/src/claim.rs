@@ -47,6 +47,8 @@ struct JobFile {
 pub(crate) struct Claim {
     pub out: PathBuf,
     pub job: Job,
+    /// Whether its hosts are to remove another job's run from disks of their own.
+    pub overwrites: bool,
     folder_lock: Option<Arc<FolderLock>>,
 }
 
@@ -88,7 +90,7 @@ impl Claim {
                 return Err(directory::occupied(out, "a sweep"));
             }
         }
-        let claim = Self { out: out.to_owned(), job: job.clone(), folder_lock: None };
+        let claim = Self { out: out.to_owned(), job: job.clone(), overwrites: false, folder_lock: None };
         claim.require_room().map(|()| claim)
     }
 
@@ -223,7 +225,7 @@ impl Claim {
             compiled,
             warnings: Vec::new(),
         };
-        Self { out: "unused".into(), job, folder_lock: None }
+        Self { out: "unused".into(), job, overwrites: false, folder_lock: None }
     }
 }
 
@@ -274,6 +276,13 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
         (None, None) => return Ok(Standing::Free),
     };
     Err(directory::occupied(out, &what))
+}
+
+/// Whether the folder's `job.json` is a run's, of another job or build.
+pub(crate) fn holds_another_run(out: &Path, job: &Job) -> Result<bool, Failure> {
+    let build = build_hash().while_("reading this program")?;
+    let is_another = |found: JobFile| found.job != *job || found.build != build;
+    Ok(!has_job(out, job) && !out.join(SWEEP).exists() && read_json(&out.join(JOB)).is_ok_and(is_another))
 }
 
 /// Writes the text of `job.json` a piece at a time, since it may hold a trace of many megabytes.

@@ -195,7 +195,7 @@ pub(crate) fn start_log(out: &Path) -> Result<fs::File, Failure> {
     blame_users_file(out, start(), format_args!("opening the log in {}", out.display()))
 }
 
-fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
+pub(crate) fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
     // It is listed and emptied as the open folder, since its name may be made to lead to another.
     let Ok(folder) = own::open_folder(out) else { return };
     for entry in fs::read_dir(format!("/proc/self/fd/{}", folder.as_raw_fd())).into_iter().flatten().flatten()

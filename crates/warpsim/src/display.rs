@@ -270,8 +270,7 @@ impl Display {
         }
         let read = |name: &str| warpsim_store::own::read(&out.join(name)).ok();
         let name = held::named(&result.to_string_lossy());
-        self.summarise(&read_json(&result)?, read, ("result", json!(name)), &format!("in {name}"));
-        Ok(())
+        self.summarise(&read_json(&result)?, read, ("result", json!(name)), &format!("in {name}"))
     }
 
     /// Tells of a result that only other hosts have.
@@ -286,18 +285,17 @@ impl Display {
             read,
             location_json,
             &format!("on {keepers}"),
-        );
-        Ok(())
+        )
     }
 
-    /// Prints a result's summary, outcome and warnings, and where the result is.
+    /// Prints a result's summary, outcome and warnings, and where the result is. It fails if an expectation is not met.
     fn summarise(
         &self,
         published: &Value,
         read: impl Fn(&str) -> Option<Vec<u8>>,
         location_json: (&str, Value),
         location_text: &str,
-    ) {
+    ) -> Result<(), Failure> {
         let read = |name| read(name).unwrap_or_default();
         let metrics: RunMetrics = serde_json::from_slice(&read("run.json")).unwrap_or_default();
         let number = |pointer| published.pointer(pointer).and_then(Value::as_u64).unwrap_or(0);
@@ -313,6 +311,7 @@ impl Display {
             "already_finished": self.was_finished,
             "outcome": assessment.outcome,
             "warnings": assessment.warnings,
+            "unmet": Vec::from_iter(assessment.unmet().map(|unmet| &unmet.figure)),
             location_json.0: location_json.1,
         }));
         let summary = String::from_utf8(read("summary.txt")).unwrap_or_default();
@@ -345,6 +344,7 @@ impl Display {
         }
         assessment.lines().iter().for_each(|line| self.print_final(line));
         self.print_final(&format!("The result is {location_text}"));
+        assessment.require_met()
     }
 
     /// Prints a line above the bar, if there is one.

@@ -25,6 +25,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "fifo-switch.toml",
     "torus.toml",
     "protocol-bug.toml",
+    "sign-off.toml",
     "topologies.designs",
 ];
 /// The examples point editors at this schema, which is written beside them.

@@ -9,6 +9,8 @@ use warpsim_runtime::explain_limit;
 /// How much of an LP's state the terminal shows. The file has all of it.
 const STATE_SHOWN: usize = 1500;
 
+pub(crate) const UNMET_STATUS: u8 = 4;
+
 #[derive(Debug)]
 pub(crate) enum Failure {
     /// A scenario, a flag or a folder that can't be used.
@@ -17,6 +19,8 @@ pub(crate) enum Failure {
     Impossible(Box<Diagnostic>),
     /// The model reached an impossible state in some runs of a sweep.
     Bugs(String),
+    /// There is a result, but it misses an expectation.
+    Unmet(String),
     /// The check mode found a handler that breaks the model API's rules.
     Handler(Box<Diagnostic>),
     /// Anything else.
@@ -38,6 +42,7 @@ impl Failure {
             Self::BadInput(report) => (2, format!("{report:?}")),
             Self::Other(report) => (1, format!("{report:?}")),
             Self::Bugs(text) => (3, text),
+            Self::Unmet(text) => (UNMET_STATUS, text),
             Self::Handler(diagnostic) => {
                 (1, explain("A handler breaks the rules of the model API.", &diagnostic))
             }
@@ -53,7 +58,7 @@ impl Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::BadInput(report) | Self::Other(report) => report.fmt(f),
-            Self::Bugs(text) => text.fmt(f),
+            Self::Bugs(text) | Self::Unmet(text) => text.fmt(f),
             Self::Impossible(diagnostic) | Self::Handler(diagnostic) => diagnostic.reason.fmt(f),
         }
     }

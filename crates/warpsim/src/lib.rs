@@ -19,6 +19,7 @@ mod kept_checkpoints;
 mod launch;
 mod outcome;
 mod outlet;
+mod overwrite;
 mod partial;
 mod preemption;
 mod publish;

@@ -1,10 +1,12 @@
-//! The `outcome` and the `warnings` in a result, which say how far its figures can be trusted.
+//! The `outcome`, the `warnings` and the `expectations` in a result: how far its figures can be trusted, and whether they suffice.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use warpsim_runtime::Job;
+
+use crate::failure::Failure;
 
 const COMPLETED: &str = "completed";
 
@@ -14,6 +16,14 @@ pub(crate) struct Assessment {
     /// What the outcome means for the figures, unless the run completed.
     pub failure: Option<String>,
     pub warnings: Vec<Warning>,
+    pub expectations: Vec<Expectation>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Expectation {
+    pub figure: String,
+    met: bool,
+    text: String,
 }
 
 impl Assessment {
@@ -26,6 +36,19 @@ impl Assessment {
             outcome: outcome.to_owned(),
             failure: (outcome != COMPLETED).then(|| explain(outcome, &part["messages"])),
             warnings: serde_json::from_value(part["warnings"].clone()).unwrap_or_default(),
+            expectations: serde_json::from_value(part["expectations"].clone()).unwrap_or_default(),
+        }
+    }
+
+    pub fn unmet(&self) -> impl Iterator<Item = &Expectation> {
+        self.expectations.iter().filter(|expectation| !expectation.met)
+    }
+
+    pub fn require_met(&self) -> Result<(), Failure> {
+        let lines = String::from_iter(self.unmet().map(|unmet| format!("\n  {}", unmet.text)));
+        match self.unmet().count() {
+            0 => Ok(()),
+            count => Err(Failure::Unmet(format!("The result misses {count} of its expectations:{lines}"))),
         }
     }
 

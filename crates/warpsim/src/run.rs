@@ -14,7 +14,7 @@ use crate::preemption::{StopSignals, await_threads, await_turn, explain_interrup
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
-use crate::{directory, host, sequential, tiny_run, upgrade};
+use crate::{directory, host, overwrite, sequential, tiny_run, upgrade};
 
 /// The fewest threads that a sequential run starts.
 const SEQUENTIAL_THREADS: usize = 3;
@@ -65,7 +65,7 @@ fn run_in_folder(
         false => Scenario::load(&common.source, models)?,
     };
     // A sequential run is a reference, so it must compute its result.
-    if !arguments.is_sequential()
+    if !(arguments.is_sequential() || arguments.overwrite)
         && let Some(verdict) =
             upgrade::show_stored_verdict(&common.out(), &scenario.job, || common.display(&scenario))
     {
@@ -90,7 +90,19 @@ fn run_in_folder(
     // A what-if that has begun can do without its parent.
     let parent = parent
         .or_else(|failure| if claim::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
-    let claim = Claim::hold(&out, &scenario.job)?;
+    if arguments.overwrite {
+        if arguments
+            .from
+            .iter()
+            .flat_map(|from| from.canonicalize())
+            .any(|from| out.canonicalize().is_ok_and(|out| out == from))
+        {
+            return Err(directory::occupied(&out, "the run that --from starts from"));
+        }
+        overwrite::remove_other_run(&out, &scenario.job)?;
+    }
+    let mut claim = Claim::hold(&out, &scenario.job)?;
+    claim.overwrites = arguments.overwrite;
     let out = claim.out.clone();
     let _lock = claim.lock(exclusive)?;
     if exclusive {

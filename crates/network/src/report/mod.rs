@@ -2,9 +2,11 @@
 
 mod arrival;
 pub mod bottleneck;
+pub mod cost;
 mod credits;
 mod deadlock;
 pub mod ethernet;
+pub mod expectations;
 mod late_faults;
 mod link_load;
 mod quarters;

@@ -1,17 +1,19 @@
 //! The `network` part of `result.json`, and the same in a few lines for the terminal.
 
 use serde_json::{Value, json};
-use warpsim_model::{Bytes, Histogram, Output, Summary, Time};
+use warpsim_model::{Bytes, Histogram, Invalid, Output, Statistics, Summary, Time};
 
+use super::expectations::{ExpectKeys, Expectation};
 use super::series::Sample;
-use super::totals::{Messages, Totals};
+use super::totals::{Messages, Tally, Totals};
 use super::utilisation::publish_as_shares;
 use super::warnings::{self, Ending};
 use super::window::Window;
 use super::{arrival, tables};
 use crate::Network;
 use crate::ids::EntryId;
-use crate::inventory::Inventory;
+use crate::inventory::{Inventory, describe_cost};
+use crate::keys::Keys;
 use crate::rounding::roughly;
 use crate::traffic::Conclusion;
 
@@ -24,8 +26,29 @@ pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Su
     tables::record_names(network, output);
     let stopped_at = output.stopped_at();
     let findings = Findings::new(&mut output.statistics, stopped_at, network);
-    let json = [("network".to_owned(), findings.json(network))].into_iter().collect();
-    Summary { json, text: findings.lines(network).join("\n") }
+    let (mut json, mut lines) = (findings.json(network), findings.lines(network));
+    lines.extend(describe_cost(network).map(|cost| format!("cost             {cost}")));
+    let verdicts = Vec::from_iter(network.expectations.iter().map(|expectation| expectation.judge(&json)));
+    for verdict in &verdicts {
+        let word = if verdict["met"] == true { "met" } else { "NOT MET" };
+        lines.push(format!("{word:17}{}", verdict["text"].as_str().unwrap_or_default()));
+    }
+    if !verdicts.is_empty() {
+        json["expectations"] = verdicts.into();
+    }
+    Summary { json: [("network".to_owned(), json)].into_iter().collect(), text: lines.join("\n") }
+}
+
+/// Checks `[[expect]]` against the result of a run in which nothing happens, which has all the figures.
+pub fn expectations(given: &[ExpectKeys], network: &Network) -> Result<Vec<Expectation>, Invalid> {
+    if given.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut blank = Findings::new(&mut Tally::default().total(), None, network).json(network);
+    // Any other figure that may be null is a number.
+    blank["deadlock_free"] = true.into();
+    let build = |(number, given)| Expectation::new(given, Keys(&format!("expect.{number}")), &blank);
+    given.iter().enumerate().map(build).collect()
 }
 
 /// The whole run's totals, and what follows from them.
@@ -161,6 +184,7 @@ impl<'a> Findings<'a> {
             },
             "pauses": packets.pauses,
             "bytes_delivered": packets.payload + totals.scale_up_bytes,
+            "deadlock_free": network.is_deadlock_free(totals.channels_needed),
             "deadlocked": !cycle.is_empty(),
             "deadlock_cycle": cycle,
             "credits_owed_bytes": totals.credits_owed,

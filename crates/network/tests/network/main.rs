@@ -32,6 +32,7 @@ mod refusals;
 mod routing;
 mod scale_up;
 mod servers;
+mod sign_off;
 mod sizes;
 mod study;
 mod table_files;

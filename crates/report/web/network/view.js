@@ -2,12 +2,7 @@
 
 const hasTraffic = (run) => run.result.network.messages.sent > 0;
 
-function networkNotice({ outcome, deadlocked, deadlock_cycle, packets, messages, traffic }, summary) {
-  if (deadlocked) {
-    const story = "Each of these buffers waits for room in the next, and the last for the first.";
-    const title = `The network deadlocked, with ${plural(packets.stuck, "packet")} stuck in it.`;
-    return notice("bad", title, element("p", story), element("pre", deadlock_cycle.join("\n")));
-  }
+function networkNotice({ outcome, messages, traffic }, summary) {
   if (outcome === "unfinished") {
     const what = traffic.some((entry) => entry.trace?.finished === false) ? "trace" : "job";
     return notice(
@@ -17,7 +12,7 @@ function networkNotice({ outcome, deadlocked, deadlock_cycle, packets, messages,
       element("pre", summary),
     );
   }
-  if (outcome === "partial") return null;
+  if (outcome === "partial" || outcome === "deadlocked") return null;
   if (!messages.sent) return notice("wary", "This scenario has no traffic, so there is nothing to measure.");
   const title = `The run was lossy: ${plural(messages.failed, "message")} never arrived whole.`;
   return messages.failed > 0 && notice("bad", title, element("p", "The latencies leave them out."));
@@ -28,6 +23,7 @@ function overviewSection(run) {
   const { routing } = run.network;
   const { network } = result;
   const { messages, packets } = network;
+  const { price, watts } = network.inventory ?? {};
   const rpcs = network.traffic.filter((entry) => entry.response_time_ps);
   const tail = (of, latency) => [
     `${of}, p99`,
@@ -37,6 +33,8 @@ function overviewSection(run) {
   return section(
     "Overview",
     networkNotice(network, summary),
+    deadlockNotice(run),
+    expectationsNotice(run),
     warningNotices(run),
     tiles(
       [
@@ -55,6 +53,7 @@ function overviewSection(run) {
         ? tail("response time", rpcs[0].response_time_ps)
         : tail("message latency", network.message_latency_ps),
       ["last delivery", time(network.completion_time_ps), `${plural(packets.dropped, "packet")} dropped`],
+      ...(price === undefined ? [] : [["price", roughly(price), `and ${count(watts)} W`]]),
     ),
   );
 }
@@ -81,10 +80,14 @@ const networkView = {
 
   conditions: loadKeys,
 
+  verdicts: verdictsSection,
+
+  merits: networkMerits,
+
   comparison(runs) {
     const busy = runs.filter(hasTraffic);
     const ranked = busy.filter(succeeded);
     const charts = ranked.length > 0 && [loadCards(busy), overlayCards(ranked)];
-    return [inventoriesCard(runs), charts, resultsCard(runs)];
+    return [costCard(runs), inventoriesCard(runs), charts, resultsCard(runs)];
   },
 };

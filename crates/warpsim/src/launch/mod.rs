@@ -137,6 +137,7 @@ pub(crate) fn run(
     drop(starting);
     let floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.synced().max(recorder.hosts_floor));
     config.launch.floor = floor;
+    config.overwrite = claim.overwrites && !fleet.is_local();
     let until = config.settings.options.until;
     admit_start(out, until, floor)?;
     if let Some(until) = until.filter(|_| recorder.is_some() && floor == Time::ZERO) {
@@ -195,6 +196,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         age: Duration::ZERO,
         cpu: Usage::own_cpu(),
         only_stop: false,
+        overwrite: false,
         launch: Launch { floor: Time::ZERO, run, copy_of: id.copy_of.filter(|_| !is_local) },
     })
 }

@@ -50,6 +50,8 @@ pub(super) struct HostConfig {
     pub launch: Launch,
     /// Whether the command is only to stop the host, if that is running.
     pub only_stop: bool,
+    /// Whether the host is to remove an earlier run of another job from its folder.
+    pub overwrite: bool,
 }
 
 /// A line from a host.

@@ -66,6 +66,8 @@ pub(super) struct Files {
     pub compiled: CompiledFiles,
     /// Each with its code.
     pub warnings: Vec<(&'static str, Invalid)>,
+    /// Those of a job that has been validated.
+    pub earlier_warnings: Vec<(String, String)>,
     pub ignored: Vec<IgnoredKey>,
     /// Those that have no effect, but must be given.
     pub required_in_vain: Vec<IgnoredKey>,
@@ -117,6 +119,10 @@ impl Inputs for Files {
 
     fn ignore_required(&mut self, key: &str, reason: &str) {
         self.required_in_vain.push(IgnoredKey { key: key.to_owned(), reason: reason.to_owned() });
+    }
+
+    fn earlier_warning(&self, code: &str) -> Option<&str> {
+        self.earlier_warnings.iter().find(|(known, _)| known == code).map(|(_, text)| text.as_str())
     }
 
     fn was_validated(&self) -> bool {

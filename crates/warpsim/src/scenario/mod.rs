@@ -324,6 +324,7 @@ fn build_job(job: &Job, models: &[ModelKind], inputs: &mut Files) -> Result<Buil
     let kind = models.iter().find(|kind| (kind.name, kind.version) == (&job.model, job.version));
     let kind = kind.ok_or("this program does not have it").while_(&doing)?;
     (inputs.read, inputs.compiled) = (job.files.clone(), job.compiled.clone());
+    inputs.earlier_warnings = job.warnings.clone();
     (kind.build)(job.scenario.parse().while_(&doing)?, inputs).while_(&doing)
 }
 

@@ -21,7 +21,7 @@ use super::point::Point;
 use super::scheduler::Resources;
 use crate::claim::Claim;
 use crate::directory::{self, JOB, LOG};
-use crate::failure::{Failure, While};
+use crate::failure::{Failure, UNMET_STATUS, While};
 use crate::scenario::Source;
 use crate::slurm::Allocation;
 
@@ -189,8 +189,12 @@ impl ChildRun {
     pub fn failure(&mut self) -> Option<String> {
         let requests = [Signal::INT, Signal::TERM, Signal::USR1].map(|signal| Some(signal.as_raw()));
         let is_preempted = self.progress().is_preempted;
-        let is_expected =
-            |status: &ExitStatus| status.success() || is_preempted || requests.contains(&status.signal());
+        let is_expected = |status: &ExitStatus| {
+            status.success()
+                || status.code() == Some(UNMET_STATUS.into())
+                || is_preempted
+                || requests.contains(&status.signal())
+        };
         let status = self.child.wait().ok().filter(|status| !is_expected(status))?;
         Some(status.code().and_then(|_| last_error(&self.log())).unwrap_or_else(|| status.to_string()))
     }

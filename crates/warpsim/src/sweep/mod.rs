@@ -272,7 +272,10 @@ impl Sweep<'_> {
             _ if left > 0 => {
                 Err(Failure::Other(miette!("stopped with {} to go; run again to resume", of(left))))
             }
-            (0, 0) => Ok(()),
+            (0, 0) => match table.count_unmet() {
+                0 => Ok(()),
+                unmet => Err(Failure::Unmet(format!("In {}, an expectation is not met.", of(unmet)))),
+            },
             (0, bugs) => {
                 Err(Failure::Bugs(format!("In {}, the design reached an impossible state.", of(bugs))))
             }

@@ -8,7 +8,7 @@ use super::formats;
 use super::plan::{Plan, SEED};
 use super::status::DONE;
 use super::summary::INTERVAL;
-use super::table::Table;
+use super::table::{Table, UNMET};
 use crate::publish::MODEL_VERSION;
 use crate::scenario::DOUBTFUL;
 
@@ -59,6 +59,7 @@ fn by_run(table: &Table, plan: &Plan, has_warnings: bool) -> Vec<Vec<String>> {
     columns.extend(PERFORMANCE.iter().filter_map(|column| numbers(table, column, |status| status == DONE)));
     columns.extend(COUNTS.iter().filter_map(|column| numbers(table, column, |_| true)));
     columns.extend(has_warnings.then(|| texts(table, "warnings")));
+    columns.extend(unmet(table));
     columns
 }
 
@@ -72,6 +73,7 @@ fn by_point(summary: &Table, plan: &Plan, has_warnings: bool) -> Vec<Vec<String>
         .chain(counts)
         .chain(means)
         .chain(has_warnings.then(|| texts(summary, "warnings")))
+        .chain(unmet(summary))
         .collect()
 }
 
@@ -79,6 +81,10 @@ fn by_point(summary: &Table, plan: &Plan, has_warnings: bool) -> Vec<Vec<String>
 fn models(table: &Table) -> Option<Vec<String>> {
     let name = |version: &Value| if version.is_null() { "of 0.1.0".into() } else { version.to_string() };
     table.has_several_models().then(|| headed("model", table.column(MODEL_VERSION).map(name)))
+}
+
+fn unmet(table: &Table) -> Option<Vec<String>> {
+    (table.count_unmet() > 0).then(|| texts(table, UNMET))
 }
 
 fn texts(table: &Table, name: &str) -> Vec<String> {

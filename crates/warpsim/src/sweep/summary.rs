@@ -6,6 +6,7 @@ use serde_json::{Map, Value, json};
 
 use super::plan::SEED;
 use super::status::DONE;
+use super::table::UNMET;
 
 pub(super) type Row = Map<String, Value>;
 
@@ -26,10 +27,12 @@ pub(super) fn summarise(rows: &[Row], varied: &[String]) -> Vec<Row> {
         let done = Vec::from_iter(runs.iter().filter(|run| run["status"] == DONE));
         let mut pooled = Row::from_iter(keys.iter().map(|&key| (key.clone(), runs[0][key].clone())));
         pooled.extend([("seeds".into(), json!(runs.len())), (DONE.into(), json!(done.len()))]);
-        let codes = BTreeSet::from_iter(
-            runs.iter().flat_map(|run| run["warnings"].as_str()).flat_map(str::split_whitespace),
-        );
-        pooled.insert("warnings".into(), json!(Vec::from_iter(codes).join(" ")));
+        for name in
+            ["warnings", UNMET].into_iter().filter(|&name| runs.iter().any(|run| run.contains_key(name)))
+        {
+            let words = runs.iter().filter_map(|run| run.get(name)?.as_str()).flat_map(str::split_whitespace);
+            pooled.insert(name.into(), json!(Vec::from_iter(BTreeSet::from_iter(words)).join(" ")));
+        }
         for name in done.iter().take(1).flat_map(|run| run.keys()).filter(|name| !varied.contains(name)) {
             let samples = Vec::from_iter(done.iter().filter_map(|run| run.get(name)?.as_f64()));
             if let Some((mean, interval)) = estimate(&samples) {

@@ -13,6 +13,9 @@ use crate::directory;
 use crate::outcome::Warning;
 use crate::publish::MODEL_VERSION;
 
+/// The column of the figures that miss their expectations. Only runs that expect something have it.
+pub(super) const UNMET: &str = "unmet";
+
 pub(super) struct Table {
     /// A row lacks the columns that its run has no value for.
     pub rows: Vec<Row>,
@@ -57,6 +60,11 @@ impl Table {
         self.rows.iter().map(move |row| row.get(name).unwrap_or(&Value::Null))
     }
 
+    /// How many rows miss an expectation.
+    pub fn count_unmet(&self) -> usize {
+        self.column(UNMET).filter_map(Value::as_str).filter(|figures| !figures.is_empty()).count()
+    }
+
     pub fn count(&self, status: &str) -> usize {
         self.column("status").filter(|word| *word == status).count()
     }
@@ -82,7 +90,11 @@ fn row(plan: &Plan, point: &Point, status: &Status, metrics: Value) -> Row {
     row.insert("outcome".into(), json!(published.map(|(_, assessment)| &assessment.outcome)));
     row.insert("warnings".into(), json!(warnings(|warning| &warning.code).join(" ")));
     row.insert("warning_texts".into(), json!(warnings(|warning| &warning.text).join(" | ")));
-    if let Some((result, _)) = published {
+    if let Some((result, assessment)) = published {
+        if !assessment.expectations.is_empty() {
+            let unmet = Vec::from_iter(assessment.unmet().map(|unmet| unmet.figure.as_str()));
+            row.insert(UNMET.into(), json!(unmet.join(" ")));
+        }
         flatten("", result.clone(), &mut row);
     }
     row
@@ -94,7 +106,9 @@ fn flatten(name: &str, value: Value, row: &mut Row) {
     match value {
         Value::Object(fields) => fields.into_iter().for_each(|(key, value)| flatten(&part(&key), value, row)),
         // These may be of any length, and would take a column for each item.
-        Value::Array(_) if name == "network.deadlock_cycle" || name.ends_with(".warnings") => {}
+        Value::Array(_)
+            if ["network.deadlock_cycle", "network.expectations"].contains(&name)
+                || name.ends_with(".warnings") => {}
         Value::Array(list) => {
             list.into_iter().enumerate().for_each(|(at, value)| flatten(&part(&at.to_string()), value, row))
         }

@@ -24,6 +24,7 @@ const GUIDES: &[&str] = &[
     "docs/measuring.md",
     "docs/report.md",
     "docs/saturation.md",
+    "docs/sign-off.md",
     "docs/sweeps.md",
     "docs/what-if.md",
 ];
@@ -83,8 +84,8 @@ fn type_in(folder: &Path, line: &str) -> String {
         .env_remove("SLURM_JOB_ID");
     let output = shell.output().unwrap();
     let printed = String::from_utf8(output.stdout).unwrap();
-    // A guide may show an impossible state, but no other failure.
-    assert!(matches!(output.status.code(), Some(0 | 3)), "{line}:\n{printed}");
+    // A guide may show an impossible state or an unmet expectation, but no other failure.
+    assert!(matches!(output.status.code(), Some(0 | 3 | 4)), "{line}:\n{printed}");
     printed
 }
 

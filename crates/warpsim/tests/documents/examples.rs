@@ -122,6 +122,13 @@ fn the_protocol_bug_is_caught_by_a_neighbour() {
 }
 
 #[test]
+fn the_cheaper_tree_is_not_signed_off() {
+    let [full, thin] = run_commands_in("examples/sign-off.toml");
+    assert_eq!((full.status, thin.status), (Some(0), Some(4)));
+    assert!(figure(&thin, "inventory/price") < figure(&full, "inventory/price"));
+}
+
+#[test]
 fn over_a_sweep_of_loads_the_examples_warn_only_of_the_overloads() {
     for (example, more, carried, overloads) in [
         // At 0.4 it is so near its limit that the warning depends on the seed.

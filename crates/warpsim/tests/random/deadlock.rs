@@ -25,6 +25,7 @@ pub fn check(trial: &Trial) -> String {
     let is_warned =
         network["warnings"].as_array().unwrap().iter().any(|warning| warning["code"] == "may_deadlock");
     assert_eq!(is_warned, !is_free, "the result and `check` disagree");
+    assert_eq!(network["deadlock_free"], is_free);
     let label = match (is_free, network["deadlocked"] == true) {
         (true, true) => {
             panic!("it is called free of deadlock, and deadlocks in {}", network["deadlock_cycle"])

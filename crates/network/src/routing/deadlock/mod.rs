@@ -26,6 +26,8 @@ use crate::Network;
 use crate::ids::Channel;
 use crate::report::Buffer;
 
+const MAY_DEADLOCK: &str = "may_deadlock";
+const IN_A_CYCLE: &str = "buffers can wait for each other in a cycle, which `warpsim check` lists";
 const DROPS: &str = "its switches drop what they have no room for";
 const NO_CYCLE: &str = "its channel dependencies have no cycle";
 const HAS_CLASSES: &str = "it has a channel for each class that its routing takes in turn";
@@ -34,22 +36,28 @@ const OWN_RULE: &str =
     "the paths that its rule may choose among have a cycle, and only the rule knows which it takes";
 
 impl Network {
-    /// Warns of a design that is not known to be free of deadlock.
-    pub(crate) fn warn_of_deadlock(&mut self, inputs: &mut dyn Inputs) {
-        if self.is_plainly_free() {
-            return;
+    /// Warns of a design that is not known to be free of deadlock. The search may take seconds, so a copy of a design that was
+    /// validated elsewhere goes by that warning.
+    pub(crate) fn judge_deadlock(&mut self, inputs: &mut dyn Inputs) {
+        let mut finding = inputs.earlier_warning(MAY_DEADLOCK).map(String::from);
+        if !inputs.was_validated() && !self.is_plainly_free() {
+            let verdict = self.deadlock_verdict();
+            finding = match &verdict {
+                Verdict::Free(_) => None,
+                Verdict::Cycle(cycle) => Some(format!("{} {IN_A_CYCLE}", cycle.len())),
+                Verdict::Unknown(reason) => Some((*reason).to_owned()),
+            };
+            finding.iter().for_each(|finding| inputs.warn_as(MAY_DEADLOCK, self.blame_deadlock(finding)));
+            self.deadlock.verdict = Some(verdict);
         }
-        let verdict = self.deadlock_verdict();
-        let finding = match &verdict {
-            Verdict::Free(_) => None,
-            Verdict::Cycle(cycle) => Some(format!(
-                "{} buffers can wait for each other in a cycle, which `warpsim check` lists",
-                cycle.len()
-            )),
-            Verdict::Unknown(reason) => Some((*reason).to_owned()),
-        };
-        finding.into_iter().for_each(|finding| inputs.warn_as("may_deadlock", self.blame_deadlock(&finding)));
-        self.deadlock.verdict = Some(verdict);
+        self.deadlock.is_free = finding.map_or(Some(true), |text| text.contains(IN_A_CYCLE).then_some(false));
+    }
+
+    /// The verdict for the result of a run whose detours have needed so many virtual channels.
+    pub(crate) fn is_deadlock_free(&self, channels_needed: u16) -> Option<bool> {
+        self.deadlock
+            .is_free
+            .filter(|&is_free| !is_free || self.routing.channels.warning(channels_needed).is_none())
     }
 
     /// What `warpsim check` says.

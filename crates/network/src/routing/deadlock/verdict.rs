@@ -6,11 +6,13 @@ pub struct Deadlock {
     pub(super) is_rule_built_in: bool,
     /// If it had to be found already.
     pub(super) verdict: Option<Verdict>,
+    /// It is `None` if there is no telling.
+    pub(super) is_free: Option<bool>,
 }
 
 impl Deadlock {
     pub fn new(is_topology_built_in: bool, is_rule_built_in: bool) -> Self {
-        Self { is_topology_built_in, is_rule_built_in, verdict: None }
+        Self { is_topology_built_in, is_rule_built_in, verdict: None, is_free: None }
     }
 }
 

@@ -13,6 +13,7 @@ mod graph_formats;
 mod jobs;
 mod mixtures;
 mod rails;
+mod sign_off;
 mod topology;
 mod traces;
 mod traffic;
@@ -136,6 +137,7 @@ pub fn generate(seed: u64) -> Scenario {
     if seed >= CROWDED_SEEDS.start && (seed < MIXED_SEEDS.start || dice("is crowded").chance(0.1)) {
         crowds::add(&mut dice("crowds"), &mut keys, &mut scenario);
     }
+    sign_off::add(&mut dice("sign-off"), &mut keys, &scenario);
     scenario.renumber_routers(&mut keys["faults"]);
     scenario.renumber_routers(&mut keys["links"]["slow"]);
     remove_nulls(&mut keys);

@@ -1,0 +1,78 @@
+//! `[cost]`: what the parts of a network cost to buy and to power.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use warpsim_model::Invalid;
+
+use crate::keys::Keys;
+
+/// It keeps every total finite.
+const MOST: f64 = 1e15;
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Costs {
+    /// Each router, without its ports.
+    router: Cost,
+    /// Each port that a router is built with, as `max_radix` counts them.
+    port: Cost,
+    /// Each link, with both its directions.
+    link: LinkCosts,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+struct LinkCosts {
+    /// One between an endpoint and its router.
+    endpoint: Cost,
+    /// One between two routers that is not global.
+    local: Cost,
+    /// One between a dragonfly's groups, or to the top tier of a fat tree or a Clos.
+    global: Cost,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+struct Cost {
+    /// In any one currency. Default: `0`.
+    price: f64,
+    /// The power that it draws, busy or idle. Default: `0`.
+    watts: f64,
+}
+
+#[derive(Serialize)]
+pub struct TotalCost {
+    pub price: f64,
+    pub watts: f64,
+}
+
+impl Costs {
+    fn parts(&self) -> [(&'static str, Cost); 5] {
+        [
+            ("cost.router", self.router),
+            ("cost.port", self.port),
+            ("cost.link.endpoint", self.link.endpoint),
+            ("cost.link.local", self.link.local),
+            ("cost.link.global", self.link.global),
+        ]
+    }
+
+    pub fn checked(self) -> Result<Self, Invalid> {
+        for (path, Cost { price, watts }) in self.parts() {
+            Keys(path).within("price", price, 0.0..=MOST)?;
+            Keys(path).within("watts", watts, 0.0..=MOST)?;
+        }
+        Ok(self)
+    }
+
+    /// Of so many routers, ports, and links of each tier.
+    pub fn total(&self, routers: u64, ports: u64, [endpoint, local, global]: [u64; 3]) -> TotalCost {
+        let parts = self.parts().into_iter().zip([routers, ports, endpoint, local, global]);
+        let sum = |of: fn(Cost) -> f64| {
+            let sum: f64 = parts.clone().map(|((_, cost), count)| of(cost) * count as f64).sum();
+            // Three parts at 0.1 must meet `at_most = 0.3`.
+            format!("{sum:.13e}").parse().unwrap_or(sum)
+        };
+        TotalCost { price: sum(|cost| cost.price), watts: sum(|cost| cost.watts) }
+    }
+}

@@ -1,0 +1,172 @@
+//! `[[expect]]`: bounds on a result's figures, by which a design is signed off.
+
+use std::cmp::Ordering;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
+
+use crate::keys::Keys;
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExpectKeys {
+    /// A path under `network` in `result.json`, such as `"message_latency_ps.p99"` or `"traffic.0.iteration_time_ps"`.
+    figure: String,
+    /// A number in the figure's own unit, or a quantity such as `"5us"`. Default: no bound.
+    at_most: Option<Bound>,
+    /// Likewise. Default: no bound.
+    at_least: Option<Bound>,
+    /// Likewise, or a word such as `"completed"`, or true or false. Default: any value.
+    equals: Option<Bound>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize, JsonSchema)]
+#[serde(untagged, expecting = "expected a number, text in quotes, or true or false")]
+enum Bound {
+    Number(serde_json::Number),
+    Text(String),
+    Flag(bool),
+}
+
+/// A key, and how a figure must compare with its value.
+type Relation = (&'static str, fn(Ordering) -> bool);
+const RELATIONS: [Relation; 3] =
+    [("at_least", Ordering::is_ge), ("at_most", Ordering::is_le), ("equals", Ordering::is_eq)];
+
+pub struct Expectation {
+    figure: String,
+    /// Their quantities are in the figure's unit.
+    bounds: Vec<(Relation, Value)>,
+}
+
+impl Expectation {
+    /// A `blank` result shows which figures there will be, so that a slip is found before the run.
+    pub fn new(given: &ExpectKeys, keys: Keys, blank: &Value) -> Result<Self, Invalid> {
+        let figure = &given.figure;
+        let sample = find(blank, figure).map_err(|(problem, fix)| keys.invalid("figure", problem, fix))?;
+        let mut bounds = Vec::new();
+        for (relation @ (key, _), bound) in
+            RELATIONS.into_iter().zip([&given.at_least, &given.at_most, &given.equals])
+        {
+            let value = match (bound, Unit::of(figure)) {
+                (None, _) => continue,
+                (Some(Bound::Text(text)), Some(unit)) => {
+                    json!(unit.parse(text).map_err(|why| keys.invalid(
+                        key,
+                        why,
+                        "give a unit of the figure's kind"
+                    ))?)
+                }
+                (Some(bound), _) => json!(bound),
+            };
+            let (fits, form) = match sample {
+                Value::Bool(_) => (value.is_boolean() && key == "equals", "`equals`, with true or false"),
+                Value::String(_) => (value.is_string() && key == "equals", "`equals`, with text in quotes"),
+                _ => (value.is_number(), "a number, without quotes"),
+            };
+            if !fits {
+                let problem = format!("`{figure}` can't be compared with {value} in this way");
+                return Err(keys.invalid(key, problem, format!("use {form}")));
+            }
+            bounds.push((relation, value));
+        }
+        if bounds.is_empty() {
+            let problem = format!("nothing is expected of `{figure}`");
+            return Err(keys.invalid("figure", problem, "add `at_most`, `at_least` or `equals`"));
+        }
+        Ok(Self { figure: figure.clone(), bounds })
+    }
+
+    /// Its entry in a result's `expectations`. A figure that was not measured meets no bound.
+    pub fn judge(&self, result: &Value) -> Value {
+        let found = find(result, &self.figure).unwrap_or(&Value::Null);
+        let is_met = self.bounds.iter().all(|((_, holds), bound)| compare(found, bound).is_some_and(holds));
+        let show = |value: &Value| match (value, Unit::of(&self.figure).zip(value.as_f64())) {
+            (Value::Null, _) => "not known".to_owned(),
+            (Value::String(word), _) => word.clone(),
+            (_, Some((unit, number))) if number >= 0.0 => unit.show(number.round() as u64),
+            _ => value.to_string().trim_end_matches(".0").to_owned(),
+        };
+        let terms = self.bounds.iter().map(|&((key, _), ref bound)| match key {
+            "equals" => show(bound),
+            _ => format!("{} {}", key.replace('_', " "), show(bound)),
+        });
+        let text = format!(
+            "{} is {}, and must be {}",
+            self.figure,
+            show(found),
+            Vec::from_iter(terms).join(" and ")
+        );
+        let mut entry = json!({ "figure": self.figure, "value": found, "met": is_met, "text": text });
+        self.bounds.iter().for_each(|((key, _), bound)| entry[key] = bound.clone());
+        entry
+    }
+}
+
+fn compare(found: &Value, bound: &Value) -> Option<Ordering> {
+    match (found.as_u64().zip(bound.as_u64()), found.as_f64().zip(bound.as_f64())) {
+        (Some((found, bound)), _) => Some(found.cmp(&bound)),
+        (_, Some((found, bound))) => found.partial_cmp(&bound),
+        _ => (found == bound).then_some(Ordering::Equal),
+    }
+}
+
+/// The plain value at a path, or else a problem and its fix.
+fn find<'a>(result: &'a Value, figure: &str) -> Result<&'a Value, (String, String)> {
+    let options = |value: &Value| match value {
+        Value::Object(table) => {
+            format!("go on with one of {}", Vec::from_iter(table.keys().map(String::as_str)).join(", "))
+        }
+        Value::Array(list) => format!("that list has {} entries, which count from 0", list.len()),
+        _ => "end the path before it".to_owned(),
+    };
+    let mut value = result;
+    // A sweep's columns have the prefix.
+    for step in figure.strip_prefix("network.").unwrap_or(figure).split('.') {
+        let next = value.get(step).or_else(|| value.get(step.parse::<usize>().ok()?));
+        value = next.ok_or_else(|| (format!("the result has no `{step}` there"), options(value)))?;
+    }
+    match value {
+        Value::Object(_) | Value::Array(_) => {
+            Err((format!("`{figure}` is not a single figure"), options(value)))
+        }
+        _ => Ok(value),
+    }
+}
+
+/// What a figure counts, as its name tells.
+#[derive(Clone, Copy)]
+enum Unit {
+    Picoseconds,
+    BitsASecond,
+    Bytes,
+}
+
+impl Unit {
+    fn of(figure: &str) -> Option<Self> {
+        figure.split(['.', '_']).find_map(|word| match word {
+            "ps" => Some(Self::Picoseconds),
+            "bps" => Some(Self::BitsASecond),
+            "bytes" => Some(Self::Bytes),
+            _ => None,
+        })
+    }
+
+    fn parse(self, text: &str) -> Result<u64, String> {
+        match self {
+            Self::Picoseconds => text.parse().map(|Time(count)| count),
+            Self::BitsASecond => text.parse().map(|Bandwidth(count)| count),
+            Self::Bytes => text.parse().map(|Bytes(count)| count),
+        }
+    }
+
+    fn show(self, count: u64) -> String {
+        match self {
+            Self::Picoseconds => Time(count).to_string(),
+            Self::BitsASecond => Bandwidth(count).to_string(),
+            Self::Bytes => Bytes(count).to_string(),
+        }
+    }
+}

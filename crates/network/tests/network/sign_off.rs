@@ -1,0 +1,63 @@
+//! Expectations and costs.
+
+use serde_json::json;
+
+use crate::study::{DRAGONFLY, Study, switch};
+
+/// One packet, which takes 150 ns.
+fn expecting(entry: &str) -> Study {
+    switch(2).flow(0, 1, "messages = 1, size = '1200B', load = 1").with(&format!("expect = [{{ {entry} }}]"))
+}
+
+#[test]
+fn an_expectation_is_met_up_to_its_bound_and_no_further() {
+    for (entry, is_met) in [
+        ("figure = 'packet_latency_ps.max', at_most = '150ns'", true),
+        ("figure = 'packet_latency_ps.max', at_most = 149999", false),
+        ("figure = 'packet_latency_ps.mean', at_least = 150000, at_most = 1.5e5", true),
+        ("figure = 'packet_latency_ps.mean', at_least = 150000.5, at_most = '1s'", false),
+        ("figure = 'network.bytes_delivered', equals = '1.2kB'", true),
+        ("figure = 'traffic.0.messages.sent', equals = 2", false),
+        ("figure = 'outcome', equals = 'completed'", true),
+        ("figure = 'deadlock_free', equals = false", false),
+        ("figure = 'inventory.bisection_bandwidth_bps', at_least = '0Gbps'", false),
+    ] {
+        assert_eq!(expecting(entry).run().json["expectations"][0]["met"], is_met, "{entry}");
+    }
+    let text = "packet_latency_ps.max is 150ns, and must be at most 100ns";
+    assert_eq!(
+        expecting("figure = 'packet_latency_ps.max', at_most = '0.1us'").run().json["expectations"],
+        json!([{ "figure": "packet_latency_ps.max", "value": 150_000, "met": false, "text": text, "at_most": 100_000 }])
+    );
+}
+
+#[test]
+fn an_expectation_that_could_never_be_judged_is_refused_before_the_run() {
+    for (entry, key) in [
+        ("figure = 'packet_latency_ps.p98', at_most = 1", "figure"),
+        ("figure = 'packet_latency_ps', at_most = 1", "figure"),
+        ("figure = 'traffic.1.messages.sent', at_most = 1", "figure"),
+        ("figure = 'traffic.0.iteration_time_ps', at_most = 1", "figure"),
+        ("figure = 'inventory.price', at_most = 1", "figure"),
+        ("figure = 'mean_hops'", "figure"),
+        ("figure = 'mean_hops', at_most = '3us'", "at_most"),
+        ("figure = 'completion_time_ps', at_least = '3KiB'", "at_least"),
+        ("figure = 'outcome', at_most = 'lossy'", "at_most"),
+        ("figure = 'deadlocked', equals = 'false'", "equals"),
+    ] {
+        assert_eq!(expecting(entry).build().err().expect(entry).key, format!("expect.0.{key}"), "{entry}");
+    }
+}
+
+#[test]
+fn the_cost_is_the_sum_over_routers_ports_and_links() {
+    let costs = "cost.router = { price = 1000, watts = 0.1 }\ncost.port.price = 10\n\
+                 cost.link = { endpoint.price = 1, local.price = 2, global = { price = 50, watts = 7 } }";
+    let study = Study::new(DRAGONFLY).with(costs);
+    // Nine groups of four routers, each with two endpoints, three local ports and two global ones.
+    let price = f64::from(36 * 1000 + 36 * 7 * 10 + 72 + 54 * 2 + 36 * 50);
+    let totals = |study: &Study| ["inventory/price", "inventory/watts"].map(|path| study.run().real(path));
+    assert_eq!(totals(&study), [price, 255.6]);
+    assert_eq!(totals(&study.with("topology.planes = 2")), [2.0 * price, 511.2]);
+    assert_eq!(study.with("cost.port.watts = -1").build().err().unwrap().key, "cost.port.watts");
+}

@@ -1,0 +1,59 @@
+//! A result that misses an expectation is published, and is exit status 4.
+
+use crate::desk::Desk;
+
+/// Of which the design's own 60 messages from each of 8 endpoints fall short.
+fn expecting_500_messages() -> Desk {
+    let desk = Desk::new();
+    let expect = "expect = [{ figure = 'messages.delivered', at_least = 500 }]";
+    desk.write("design.toml", &(desk.read("design.toml") + expect));
+    desk
+}
+
+#[test]
+fn an_unmet_expectation_is_status_4_however_the_run_is_made_or_found() {
+    let desk = expecting_500_messages();
+    for (out, flags) in
+        [("a", "--sequential"), ("b", ""), ("c", "--workers 2"), ("d", "--hosts 2 --workers 2"), ("d", "")]
+    {
+        desk.call(&format!("run design.toml --out {out} {flags}"))
+            .ends_with(4, "messages.delivered is 480, and must be at least 500");
+        assert_eq!(desk.read(&format!("{out}/result.json")), desk.read("a/result.json"));
+    }
+    for command in ["verify c", "explain c", "report c", "run design.toml --out e --until 10us --workers 1"] {
+        desk.call(command).ends_with(0, "");
+    }
+}
+
+#[test]
+fn a_sweep_names_what_is_unmet_and_a_search_for_saturation_ignores_it() {
+    let desk = expecting_500_messages();
+    let sweep = "sweep design.toml --vary traffic.0.messages=60,70 --workers 2 --out sweep --json";
+    let lines = desk.call(sweep).ends_with(4, "In 1 of the 2 runs").stdout;
+    let table: serde_json::Value = serde_json::from_str(lines.lines().last().unwrap()).unwrap();
+    let cells = [0, 1].map(|row| ["status", "unmet"].map(|name| table["rows"][row][name].as_str().unwrap()));
+    assert_eq!(cells, [["done", "messages.delivered"], ["done", ""]]);
+    desk.call("saturate design.toml --messages 16 --workers 2 --out search").ends_with(0, "");
+}
+
+#[test]
+fn a_what_if_of_other_expectations_and_costs_starts_from_a_checkpoint() {
+    let desk = expecting_500_messages();
+    desk.run("--out first --sequential --keep-checkpoints --checkpoint-at 20us --until 20us");
+    let second = desk
+        .run("--out second --from first --sequential --set expect.0.at_least=480 --set cost.router.price=5");
+    assert_eq!(second.times("branched"), [20]);
+    assert_eq!(desk.json("second/result.json")["network"]["inventory"]["price"], 20.0);
+}
+
+#[test]
+fn hosts_publish_the_verdict_on_deadlock_that_their_launcher_found() {
+    let desk = Desk::new();
+    for (channels, is_free) in [(1, false), (2, true)] {
+        let ring = format!(
+            "--set topology.kind=torus --set topology.dimensions=[6] --set router.virtual_channels={channels}"
+        );
+        desk.run(&format!("{ring} --hosts 2 --workers 2 --out {channels}"));
+        assert_eq!(desk.json(&format!("{channels}/result.json"))["network"]["deadlock_free"], is_free);
+    }
+}
