@@ -39,6 +39,15 @@ Its limit is in steps, since the verdict is part of the result and must not depe
 `may_deadlock`, with that reason. At first the main job was one, if it was given the seven channels that it has by default: twice the distance from one router is a loose bound. In the first period the distances
 are now measured from the ends of the dead links themselves. Walking 64 destinations at once, as bits, should reach the rest.
 
+## Waypoints on any graph, and progressive routing
+
+A graph's waypoints are its routers that have endpoints. With all routers, a fat tree that is read from a file would need classes for paths that end at a spine, and those have valleys.
+UGAL needs the distance from the waypoint to the destination, which is in no table of the router that decides. It is found by following a path, which takes no memory of its own.
+
+Under `progressive`, a packet may take two local links in its first group. Raising its class only then would make a dragonfly's `class` depend on the input, on the path of every hop. Instead the whole leg to a waypoint
+begins on class 1, which gives the same count of channels: 4 by way of a group. Under that rule the dragonfly offers no sole hop outside the last group, so routers need no new test.
+In the graph, a packet that can still turn aside may wait for any output. That is slightly more than the rule does, so it could only add a cycle.
+
 ## The oracle
 
 The random scenarios jam each seed's topology and routing, with buffers of one packet, few channels or PFC, and failed links. `check` must agree with the run's warning, and what it calls free must not deadlock.

@@ -56,8 +56,12 @@ impl FromScenario for Network {
             let buffer = Bytes(router.buffers.smallest().into());
             (routing.build)(&rule_keys, &routing::Blueprint { largest_packet, buffer })
         };
-        let paths = rule(&router)?.traits().paths;
+        let routing::Traits { paths, reconsiders, .. } = rule(&router)?.traits();
         let (kind, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
+        if reconsiders && kind.name != "dragonfly" {
+            let problem = format!("\"{}\" is only for a dragonfly", routing.name);
+            return Err(Invalid::new("routing.kind", problem, "use \"ugal\""));
+        }
         let (planes, host) = (keys.parse::<PlaneKeys>()?.count()?, given.host.checked()?);
         if let Some(Bandwidth(all)) = host.bandwidth {
             links.endpoint_limit = Bandwidth(all / u64::from(planes)).max(*BANDWIDTHS.start());
@@ -65,7 +69,8 @@ impl FromScenario for Network {
         let injection_bandwidth = links.bandwidth(Tier::Endpoint)?.min(links.endpoint_limit) * planes.into();
         transport.fit_window(&given.transport, injection_bandwidth);
         let (names, servers) = (Names::default(), given.servers);
-        let mut blueprint = topology::Blueprint { paths, links: &mut links, inputs, names, servers };
+        let mut blueprint =
+            topology::Blueprint { paths, reconsiders, links: &mut links, inputs, names, servers };
         let topology = Planes::of((kind.build)(&keys, &mut blueprint)?, planes)?;
         let topology::Blueprint { names, servers, .. } = blueprint;
         let topology = topology::slow::apply(topology, &names, &mut links)?;

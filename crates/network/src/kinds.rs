@@ -8,7 +8,7 @@ use warpsim_model::{Invalid, Malformed};
 use crate::congestion::{self, AnyControl, Control, dcqcn, fixed, nscc, rccc};
 use crate::key_set::{Both, KeySet};
 use crate::registry::{Given, Registry};
-use crate::routing::rules::{adaptive, minimal, spray, two_choices, ugal, valiant};
+use crate::routing::rules::{adaptive, minimal, progressive, spray, two_choices, ugal, valiant};
 use crate::routing::{self, AnyRule, Rule};
 use crate::scenario::Scenario;
 use crate::state::{self, StateType};
@@ -66,6 +66,7 @@ impl Kinds {
         .routing("two-choices", two_choices::ABOUT, two_choices::TwoChoices::new)
         .routing("valiant", valiant::ABOUT, valiant::Valiant::new)
         .routing("ugal", ugal::ABOUT, ugal::Ugal::new)
+        .routing("progressive", progressive::ABOUT, progressive::Progressive::new)
         .traffic("uniform", uniform::ABOUT, Stream::<uniform::Uniform>::new)
         .traffic("permutation", permutation::ABOUT, Stream::<permutation::Permutation>::new)
         .traffic("shift", shift::ABOUT, Stream::<shift::Shift>::new)

@@ -19,4 +19,5 @@ pub(crate) use self::deadlock::Deadlock;
 pub(crate) use self::detour::Detours;
 pub(crate) use self::route::{Origin, Routing};
 pub(crate) use self::rule::AnyRule;
+pub(crate) use self::rule::Traits;
 pub use self::rule::{Blueprint, Choice, Departure, Rule};

@@ -21,7 +21,8 @@ pub struct Routing {
     pub(super) traits: Traits,
     pub channels: Channels,
     pub detours: Detours,
-    /// The class of virtual channel on which the leg after a waypoint begins.
+    /// The classes of virtual channel on which the legs before and after a waypoint begin.
+    pub(super) outbound_class: u8,
     pub(super) inbound_class: u8,
     /// The load of its first link from which a packet may go by a waypoint.
     pub waypoints_from: u64,
@@ -63,11 +64,14 @@ impl Routing {
                 "use a rule that keeps to shortest paths, such as \"minimal\", \"spray\" or \"adaptive\"";
             return Err(Invalid::new("routing.kind", problem, fix));
         }
-        let inbound_class = match (uses_waypoints, traits.goes_by_entrances) {
-            (false, _) => 0,
-            (true, false) => shape.classes,
-            (true, true) => topology.class_at_entrance(),
-        };
+        // A packet that turns aside may already have taken a local link on class 0.
+        let outbound_class = u8::from(traits.reconsiders);
+        let inbound_class = u32::from(outbound_class)
+            + match (uses_waypoints, traits.goes_by_entrances) {
+                (false, _) => 0,
+                (true, false) => shape.classes,
+                (true, true) => topology.class_at_entrance(),
+            };
         let needed = inbound_class + shape.classes;
         let classes = u8::try_from(needed).map_err(|_| {
             let problem = format!("on a {} it needs {needed} virtual channels", shape.name);
@@ -77,6 +81,7 @@ impl Routing {
             name,
             channels: Channels::new(given, name, classes, priorities)?,
             detours: Detours::default(),
+            outbound_class,
             inbound_class: inbound_class as u8,
             waypoints_from: traits.waypoints_from.unwrap_or(u64::MAX),
             salt: mix(given.seed),
@@ -126,7 +131,7 @@ impl Routing {
         cost: impl FnMut(PortId) -> u64,
     ) -> Option<(PortId, u8)> {
         let (base, to) = self.leg(header.leg, header.waypoint(), goal);
-        let previous = Previous { input, class: header.class - base };
+        let previous = Previous { input, class: header.class.saturating_sub(base) };
         if header.leg == Leg::Detour || to == at || !from_router && self.is_always_indirect() {
             return None;
         }
@@ -149,10 +154,11 @@ impl Routing {
     /// The first class of a leg, and the router at which it ends.
     #[inline(always)]
     fn leg(&self, leg: Leg, waypoint: RouterId, goal: RouterId) -> (u8, RouterId) {
-        (
-            if leg == Leg::Inbound { self.inbound_class } else { 0 },
-            if leg == Leg::Outbound { waypoint } else { goal },
-        )
+        match leg {
+            Leg::Outbound => (self.outbound_class, waypoint),
+            Leg::Inbound => (self.inbound_class, goal),
+            Leg::Direct | Leg::Detour => (0, goal),
+        }
     }
 
     /// As [`Self::route`], for a switch that has no virtual channels, and a salt of its own.
@@ -165,7 +171,7 @@ impl Routing {
         mut packet: Packet,
         from_router: bool,
     ) -> Option<Way> {
-        packet.class = if packet.leg == Leg::Inbound { self.inbound_class } else { 0 };
+        packet.class = self.leg(packet.leg, to, to).0;
         let origin = if from_router { Origin::Router } else { Origin::Endpoint };
         self.follow(topology, switch, state, (at, to), (&packet, origin), || salt)
     }
@@ -188,7 +194,7 @@ impl Routing {
         let (mut leg, mut waypoint) = (packet.leg, packet.waypoint());
         let base = |leg| self.leg(leg, goal, goal).0;
         let end = |leg, waypoint| self.leg(leg, waypoint, goal).1;
-        let previous = Previous { input: packet.input, class: packet.class - base(leg) };
+        let previous = Previous { input: packet.input, class: packet.class.saturating_sub(base(leg)) };
         if (leg == Leg::Inbound || (leg == Leg::Outbound && waypoint != at))
             && let Some((output, class)) = topology.sole_hop(at, end(leg, waypoint), previous)
             && switch.is_live(output)
@@ -202,7 +208,15 @@ impl Routing {
             return self.detour(packet, Trip { at, to: goal, salt }, cx);
         }
         let mut departure = Departure::default();
-        if origin == Origin::Endpoint && self.traits.waypoints_from.is_some() {
+        let may_turn = match origin {
+            Origin::Endpoint => self.traits.waypoints_from.is_some(),
+            // A shortest path has only two groups, so one that has yet to reach its last is still in its first.
+            Origin::Router => {
+                self.traits.reconsiders && leg == Leg::Direct && topology.entrance(at, goal) != at
+            }
+            Origin::EndpointAgain => false,
+        };
+        if may_turn {
             departure = self.rule.depart(state, goal, salt, cx);
             (leg, waypoint) = departure.waypoint.map_or((leg, waypoint), |chosen| (Leg::Outbound, chosen));
         }

@@ -51,6 +51,12 @@ pub trait Rule: Send + Sync {
         false
     }
 
+    /// For such a rule, on a dragonfly: whether a packet that has set out directly is asked to [`depart`](Self::depart) again
+    /// at the next router of its first group. That takes one more virtual channel.
+    fn reconsiders(&self) -> bool {
+        false
+    }
+
     /// For such a rule, at a packet's first router: how the packet sets out.
     fn depart(&self, _state: &mut Self::State, _trip: Trip, _cx: &mut RouteContext) -> Departure {
         Departure::default()
@@ -92,6 +98,7 @@ pub struct Traits {
     pub choice: Option<Choice>,
     pub waypoints_from: Option<u64>,
     pub goes_by_entrances: bool,
+    pub reconsiders: bool,
 }
 
 /// A [`Rule`] with any type of state. A trip comes as its end and its salt, which are passed in registers.
@@ -108,9 +115,10 @@ impl<R: Rule> AnyRule for R {
             paths: self.paths(),
             keeps_flows_together: self.keeps_flows_together(),
             is_oblivious: self.is_oblivious(),
-            choice: self.choice(),
+            choice: self.choice().filter(|_| !self.reconsiders()),
             waypoints_from: self.waypoints_from(),
             goes_by_entrances: self.goes_by_entrances(),
+            reconsiders: self.reconsiders() && self.waypoints_from().is_some(),
         }
     }
 

@@ -23,6 +23,8 @@ pub enum Paths {
 pub struct Blueprint<'a> {
     /// What the scenario's routing rule asks for.
     pub paths: Paths,
+    /// Whether that rule [reconsiders](crate::routing::Rule::reconsiders).
+    pub(crate) reconsiders: bool,
     /// For reading files, and for warnings.
     pub inputs: &'a mut dyn Inputs,
     pub(crate) links: &'a mut Links,

@@ -208,6 +208,14 @@ impl Topology for Clos {
         if leaves.routers.contains(&router.0) { leaves.children.get() } else { 0 }
     }
 
+    fn waypoints(&self) -> u32 {
+        self.levels[0].routers.end
+    }
+
+    fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {
+        Some(self.distance_bound(from, to))
+    }
+
     /// Between leaves: up to the lowest tier that has both below it, and down again.
     fn distance_bound(&self, from: RouterId, to: RouterId) -> u32 {
         let parts = |level: &&Level| level.span.split(from.0).0 != level.span.split(to.0).0;

@@ -42,6 +42,8 @@ pub struct Dragonfly {
     global: LinkKind,
     /// Whether one link joins two groups, and groups have local links. [`Topology::sole_hop`] is quickest then.
     is_plain: bool,
+    /// Whether the routing rule must be asked at each router of a packet's first group, so that there is no sole hop there.
+    asks_again: bool,
     /// By how far another group is ahead, plus `groups`.
     bundles: Vec<Bundle>,
 }
@@ -98,7 +100,8 @@ impl Dragonfly {
         let none = Bundle { onward: [u16::MAX, 0], landing: 0 };
         Ok(Self {
             bundles: (0..2 * groups).map(|ahead| bundle(ahead).unwrap_or(none)).collect(),
-            is_plain: global_links.parallel() <= 1 && size > 1,
+            is_plain: global_links.parallel() <= 1 && size > 1 && !blueprint.reconsiders,
+            asks_again: blueprint.reconsiders,
             shape,
             groups,
             group_size: SmallDivisor::new(size),
@@ -141,7 +144,8 @@ impl Dragonfly {
         let (places, is_local, bundle) = self.locate(at, to)?;
         let Exits { own_port, left, helper, .. } = self.exits(places, bundle);
         let is_global = !is_local & (left > 0);
-        let is_sole = is_local | ((is_global != helper.is_some()) & (left <= self.group_size.get()));
+        let is_sole =
+            is_local | (!self.asks_again & (is_global != helper.is_some()) & (left <= self.group_size.get()));
         let output = select(is_local, places[1], select(is_global, own_port, helper.unwrap_or(0)));
         is_sole.then_some((PortId(output as u16), self.class_on(is_global, class)))
     }

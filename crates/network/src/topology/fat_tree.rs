@@ -181,6 +181,14 @@ impl Topology for FatTree {
         Some(self.way_down(trip.at, trip.to).unwrap_or(PortId(share_of(self.half.get(), hash) as u16)))
     }
 
+    fn waypoints(&self) -> u32 {
+        self.leaves
+    }
+
+    fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {
+        Some(self.distance_bound(from, to))
+    }
+
     fn distance_bound(&self, from: RouterId, to: RouterId) -> u32 {
         match [from, to].map(|router| self.switch(router)) {
             [Switch::Leaf { pod, .. }, Switch::Leaf { pod: other, .. }] if from != to => {

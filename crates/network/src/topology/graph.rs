@@ -9,7 +9,7 @@ use std::thread;
 use foldhash::HashMap;
 use schemars::JsonSchema;
 use serde::Deserialize;
-use warpsim_model::{Invalid, Time};
+use warpsim_model::{Invalid, Random, Time};
 
 use super::blueprint::{Blueprint, KEYS};
 use super::import::{Format, Rating, Wiring};
@@ -49,6 +49,8 @@ pub struct Graph {
     endpoint_links: HashMap<EndpointId, LinkKind>,
     /// Every router and its cluster, in the order of their LPs.
     arrangement: Vec<(RouterId, u32)>,
+    /// For each connected part, its routers that have endpoints. Classes are counted for the paths among those alone.
+    waypoints: Vec<Vec<RouterId>>,
 }
 
 #[derive(Default)]
@@ -56,6 +58,8 @@ struct Vertex {
     wires: Vec<Wire>,
     endpoints: u32,
     rank: u32,
+    /// The connected part that it is in.
+    component: u32,
     /// Whether each of the wires leads to a router of a higher rank.
     ascends: Vec<bool>,
     /// In a large graph it is worked out when the router first routes, so that no host needs all the tables.
@@ -115,6 +119,7 @@ impl Graph {
         }
         graph.shape.classes = graph.choose_ranks(&whole);
         graph.cluster(&whole, blueprint);
+        graph.list_waypoints(&whole);
         let is_to_be_run = blueprint.inputs.was_validated();
         // A table has a row for every router, even for one that no link reaches.
         let routers = u64::from(graph.shape.routers);
@@ -123,6 +128,14 @@ impl Graph {
             graph.fill_tables();
         }
         Ok(graph)
+    }
+
+    fn list_waypoints(&mut self, whole: &[Found]) {
+        whole.iter().for_each(|found| self.routers[found.router.index()].component = found.component);
+        let with_endpoints = |part: &[Found]| {
+            part.iter().map(|found| found.router).filter(|&router| self.endpoints_at(router) > 0).collect()
+        };
+        self.waypoints = whole.chunk_by(|a, b| a.component == b.component).map(with_endpoints).collect();
     }
 
     /// Works out every router's table, on all cores, so that the workers inherit them all. Otherwise a worker that
@@ -190,7 +203,7 @@ impl Graph {
             endpoint_link: endpoint_links[&endpoints[0]],
             between_clusters: None,
         };
-        Ok(Self { shape, routers, endpoints, endpoint_links, arrangement: Vec::new() })
+        Ok(Self { shape, routers, endpoints, endpoint_links, arrangement: Vec::new(), waypoints: Vec::new() })
     }
 
     /// Cuts at the longest latency that leaves no more than half of the routers in one cluster.
@@ -287,6 +300,25 @@ impl Topology for Graph {
 
     fn rank(&self, router: RouterId) -> u32 {
         self.routers[router.index()].rank
+    }
+
+    fn waypoints(&self) -> u32 {
+        0
+    }
+
+    fn draw_waypoint(&self, at: RouterId, random: &mut Random) -> RouterId {
+        let reachable = &self.waypoints[self.routers[at.index()].component as usize];
+        reachable[random.below(reachable.len() as u64) as usize]
+    }
+
+    /// It follows a path, so that no table of distances is needed.
+    fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {
+        let (mut at, mut links) = (from, 0);
+        while at != to {
+            let port = self.table(at).ports(to).iter().next()?;
+            (at, links) = (self.routers[at.index()].wires[port.index()].router, links + 1);
+        }
+        Some(links)
     }
 
     fn table_bytes(&self) -> u64 {

@@ -163,6 +163,10 @@ impl Topology for Grid {
         (twice != length || !self.is_ring(&way.axis)).then_some((PortId(output), class))
     }
 
+    fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {
+        Some(self.distance_bound(from, to))
+    }
+
     fn distance_bound(&self, at: RouterId, to: RouterId) -> u32 {
         let links = |Offset { axis, here, there, .. }| {
             let straight = here.abs_diff(there);

@@ -4,7 +4,7 @@
 
 use schemars::JsonSchema;
 use serde::Deserialize;
-use warpsim_model::{Invalid, Warning};
+use warpsim_model::{Invalid, Random, Warning};
 
 use super::blueprint::KEYS;
 use super::shape::{Shape, Size};
@@ -134,6 +134,10 @@ impl Topology for Planes {
 
     fn waypoints(&self) -> u32 {
         self.one.waypoints()
+    }
+
+    fn draw_waypoint(&self, at: RouterId, random: &mut Random) -> RouterId {
+        RouterId(self.first_of_plane(at).0 + self.one.draw_waypoint(self.twin(at), random).0)
     }
 
     fn entrance(&self, from: RouterId, waypoint: RouterId) -> RouterId {

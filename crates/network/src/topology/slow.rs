@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use warpsim_model::{Invalid, Warning};
+use warpsim_model::{Invalid, Random, Warning};
 
 use super::shape::Shape;
 use super::wiring::{Previous, Topology, Trip, Wire, wires};
@@ -121,6 +121,10 @@ impl Topology for Slowed {
 
     fn waypoints(&self) -> u32 {
         self.whole.waypoints()
+    }
+
+    fn draw_waypoint(&self, at: RouterId, random: &mut Random) -> RouterId {
+        self.whole.draw_waypoint(at, random)
     }
 
     fn entrance(&self, from: RouterId, waypoint: RouterId) -> RouterId {

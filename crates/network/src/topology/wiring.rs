@@ -1,6 +1,6 @@
 //! The trait that a topology implements.
 
-use warpsim_model::Warning;
+use warpsim_model::{Random, Warning};
 
 use super::compass::Compass;
 use super::shape::Shape;
@@ -89,9 +89,14 @@ pub trait Topology: Send + Sync {
         RouterId(0)
     }
 
-    /// So many routers, from the first of each plane, can be waypoints. All that have endpoints must be among them.
+    /// So many routers, from the first of each plane, can be waypoints, and so can any that has endpoints.
     fn waypoints(&self) -> u32 {
         self.shape().routers
+    }
+
+    /// A random waypoint for a packet at a router.
+    fn draw_waypoint(&self, _at: RouterId, random: &mut Random) -> RouterId {
+        RouterId(random.below(self.waypoints().into()) as u32)
     }
 
     /// The router by which a packet from `from` can enter the group of a `waypoint`, or `from` if it is in that group.

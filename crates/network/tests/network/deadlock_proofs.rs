@@ -194,3 +194,20 @@ fn a_design_too_large_for_its_graph_is_judged_by_its_classes_or_by_the_first_cyc
     assert_eq!(is_free(&with_channels(&study, 2)), false);
     assert_eq!(is_free(&with_channels(&failing, 5)), Value::Null);
 }
+
+#[test]
+fn progressive_routing_needs_one_channel_more_than_ugal() {
+    let study = dragonfly(9, 4, 2).with("routing.kind = 'progressive'");
+    assert_needs(&study, 5);
+    assert_needs(&study.with("routing.via = 'group'"), 4);
+    assert_eq!(is_free(&study.with(PFC)), false);
+}
+
+#[test]
+fn a_waypoint_doubles_the_channels_of_a_tree_a_torus_and_a_graph() {
+    let ring = graph((0..8).map(|router| (router, (router + 1) % 8)));
+    for (study, channels) in [(Study::new(FAT_TREE), 2), (lattice("torus", "[6, 5]", "ugal"), 4), (ring, 4)] {
+        assert_needs(&study.with("routing.kind = 'valiant'"), channels);
+        assert_eq!(is_free(&study.with("routing.kind = 'ugal'").with(PFC)), false);
+    }
+}

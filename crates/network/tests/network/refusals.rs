@@ -61,8 +61,8 @@ fn so_is_a_shape_that_cannot_be() {
 
 #[test]
 fn a_routing_that_does_not_suit_is_refused_with_those_that_do() {
-    let invalid = mesh("[4]").with("routing.kind = 'ugal'").build().err().unwrap();
-    assert!(invalid.key == "routing.kind" && invalid.fix.contains("adaptive"), "{invalid}");
+    let invalid = mesh("[4]").with("routing.kind = 'progressive'").build().err().unwrap();
+    assert!(invalid.key == "routing.kind" && invalid.fix.contains("ugal"), "{invalid}");
 }
 
 #[test]

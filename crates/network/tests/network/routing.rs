@@ -37,7 +37,7 @@ fn only_the_rules_that_go_by_waypoints_leave_the_shortest_paths() {
         assert!(outcome.delivered_everything(), "{study}");
         if text.contains("valiant") {
             assert!(mean > 1.3 * shortest, "{study}");
-        } else if !text.contains("ugal") {
+        } else if !text.contains("ugal") && !text.contains("progressive") {
             // A dragonfly's minimal path has one global link, even where two would save a hop.
             assert_near(mean, shortest, if text.contains("dragonfly") { 0.03 } else { 1e-12 });
         }
@@ -124,4 +124,43 @@ fn an_express_hop_takes_the_way_that_the_routing_rule_would() {
         let study = study.with("router.buffer = '5000B'").uniform(6, 0.7);
         assert!(study.check().delivered_everything(), "{study}");
     }
+}
+
+#[test]
+fn waypoints_on_a_graph_carry_what_they_do_on_the_same_network_as_a_hyperx() {
+    let wiring = String::from_iter((0..6).flat_map(|a| (0..a).map(move |b| format!("{a},{b}\n"))));
+    let graph = Study::new("topology = { kind = 'graph', file = 'wiring' }").file(&wiring);
+    let accepted = |study: &Study, rule| {
+        let study = study.with(UNRELIABLE).with(STEADY).with("topology.endpoints_per_router = 4");
+        let study = study.traffic("kind = 'shift', by = 4, size = '1200B', load = 1, duration = '200us'");
+        study.with(&format!("routing.kind = '{rule}'")).run().real("accepted_load")
+    };
+    // Under Valiant's rule each link has a third of what four endpoints send.
+    assert_near(accepted(&graph, "valiant"), 0.75, 0.05);
+    assert_near(
+        accepted(&graph, "ugal"),
+        accepted(&mesh("[6]").with("topology.kind = 'hyperx'"), "ugal"),
+        0.03,
+    );
+}
+
+#[test]
+fn a_waypoint_on_a_graph_has_endpoints_and_can_be_reached() {
+    let study = Study::new("topology = { kind = 'graph', file = 'wiring' }\nrouting.kind = 'valiant'")
+        .file("0,9\n1,9\n2,9\n8,9\n3,4\n0,e0\n1,e1\n2,e2\n3,e3\n4,e4");
+    let outcome = study.flow(0, 1, "messages = 3000, size = '100B', load = 0.1").check();
+    assert!(outcome.delivered_everything());
+    // One draw in three falls on router 2, and adds two routers to the three of the shortest path.
+    assert_near(outcome.real("mean_hops"), 3.0 + 2.0 / 3.0, 0.02);
+}
+
+#[test]
+fn progressive_routing_sees_a_full_global_link_sooner_than_ugal() {
+    let study = Study::new(DRAGONFLY).with(UNRELIABLE).with(STEADY).with("router.buffer = '128KiB'");
+    let study = study.traffic("kind = 'shift', by = 8, size = '1200B', load = 0.25, duration = '300us'");
+    let [ugal, progressive] =
+        ["ugal", "progressive"].map(|rule| study.with(&format!("routing.kind = '{rule}'")).run());
+    assert_near(progressive.real("accepted_load"), 0.25, 0.03);
+    let [late, early] = [ugal, progressive].map(|outcome| outcome.real("packet_latency_ps/mean"));
+    assert!(3.0 * early < late, "{early} against {late}");
 }

@@ -82,6 +82,11 @@ pub fn every_design() -> Vec<Study> {
             designs.push(Study::new(topology).with(&format!("routing.kind = '{routing}'")).file(&wiring));
         }
     }
+    // Each of the others under one rule with waypoints, since all pairs would take long.
+    let others = without.iter().zip(by_waypoints.iter().cycle());
+    for (topology, routing) in others.chain(with_waypoints.iter().zip(&["progressive"; 2])) {
+        designs.push(Study::new(topology).with(&format!("routing.kind = '{routing}'")).file(&wiring));
+    }
     designs
 }
 

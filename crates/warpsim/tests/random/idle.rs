@@ -25,7 +25,7 @@ fn lone_message(dice: &mut Dice, trial: &Trial) {
     }
     let size = if dice.chance(0.5) { dice.number(1..=256) } else { dice.number(1..=100_000) };
     // The first packet waits for no window, and takes the same time on all of the shortest paths.
-    if size > 256 || ["valiant", "ugal"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
+    if size > 256 || ["valiant", "ugal", "progressive"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
         keep_to_one_path(&mut keys);
         make_roomy(&mut keys);
     }
@@ -50,7 +50,7 @@ fn lone_message(dice: &mut Dice, trial: &Trial) {
 /// same range of times.
 fn renumbered_flow(dice: &mut Dice, trial: &Trial) {
     let (mut keys, tree) = (design(trial), Tree::new(dice));
-    if ["valiant", "ugal"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
+    if ["valiant", "ugal", "progressive"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
         keep_to_one_path(&mut keys);
     }
     let mut numbers = Vec::from_iter(0..tree.endpoints.len() as u64);

@@ -10,7 +10,7 @@ use crate::trial::Trial;
 pub fn check(trial: &Trial) {
     let (dice, mut keys) = (&mut Dice::new(trial.seed, "unused link"), design(trial));
     // Those send packets by way of any router.
-    if ["valiant", "ugal"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
+    if ["valiant", "ugal", "progressive"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
         keys["routing"] = json!({ "kind": "minimal" });
     }
     // Timers are left to their defaults too.

@@ -7,6 +7,7 @@ use super::outages::{Origin, Stranded};
 use super::search::{Search, Walker};
 use crate::ids::RouterId;
 use crate::port_set::PortSet;
+use crate::routing::Routing;
 use crate::topology::Trip;
 
 impl Search<'_> {
@@ -25,7 +26,9 @@ impl Search<'_> {
                 packets.push(Holder { at, previous: None });
                 while let Some(holder) = packets.pop() {
                     match holder.at == to {
-                        true => walker.turns.extend(is_waypoint.then_some(holder)),
+                        true => walker.turns.extend(
+                            is_waypoint.then_some(holder.on_leg(self.network.routing.outbound_class)),
+                        ),
                         false => self.hop(walker, holder, Trip { at: holder.at, to, salt }, &mut packets),
                     }
                 }
@@ -40,8 +43,14 @@ impl Search<'_> {
         let outputs = topology.next_hops(trip);
         walker.steps += 1;
         // No other packet waits for one that has just come from an endpoint.
-        let legs = &[self.network.routing.inbound_class, 0];
-        let legs = &legs[..1 + usize::from(holder.previous.is_some() && legs[0] > 0)];
+        let Routing { outbound_class, inbound_class, .. } = self.network.routing;
+        let legs = &[inbound_class, 0, outbound_class];
+        let others = usize::from(inbound_class > 0) + usize::from(outbound_class > 0);
+        let legs = &legs[..1 + holder.previous.map_or(0, |_| others)];
+        if outbound_class > 0 && holder.previous.is_some() && topology.entrance(at, to) != at {
+            walker.steps += self.ports.count_at(at) as u64 / 4;
+            self.turn_aside(holder, trip);
+        }
         if let Some(period) = self.outages.first_without(at, &outputs) {
             let stranded = |&base: &u8| Stranded { origin: Origin::new(holder.on_leg(base), period), to };
             walker.stranded.extend(legs.iter().map(stranded));
@@ -59,6 +68,15 @@ impl Search<'_> {
             if walker.ports.insert(self.ports.number(at, output), class) {
                 packets.extend(self.ports.far_end(at, output).map(|far| Holder::arrived(far, class)));
             }
+        }
+    }
+
+    /// Under a rule that reconsiders, a direct packet may leave by any link.
+    #[cold]
+    fn turn_aside(&self, holder: Holder, trip: Trip) {
+        for (output, _) in self.ports.neighbours(trip.at) {
+            let class = self.network.routing.outbound_class + self.network.topology.class(trip, None, output);
+            self.dependencies.add(holder, output, class);
         }
     }
 

@@ -2,6 +2,7 @@
 
 pub mod adaptive;
 pub mod minimal;
+pub mod progressive;
 pub mod spray;
 pub mod two_choices;
 pub mod ugal;

@@ -11,7 +11,7 @@ use crate::routing::context::RouteContext;
 use crate::routing::rule::{Blueprint, Choice, Departure, Rule};
 use crate::topology::Trip;
 
-pub const ABOUT: &str = "Direct, or by way of a random router when that looks quicker. Only on a dragonfly, a dragonfly+ or a HyperX.";
+pub const ABOUT: &str = "Direct, or by way of a random router when that looks quicker.";
 
 /// The default threshold, in full packets. Half a buffer is used if that is less.
 const DEFAULT_BIAS: u64 = 8;

@@ -9,7 +9,7 @@ use crate::routing::context::RouteContext;
 use crate::routing::rule::{Blueprint, Choice, Departure, Rule};
 use crate::topology::Trip;
 
-pub const ABOUT: &str = "By way of a random router. Only on a dragonfly, a dragonfly+ or a HyperX.";
+pub const ABOUT: &str = "By way of a random router.";
 
 #[derive(Clone, Copy, Deserialize, JsonSchema)]
 pub struct ValiantKeys {
@@ -65,9 +65,7 @@ impl Rule for Valiant {
 /// Draws an intermediate router. There is none if the draw falls on one of the trip's ends.
 #[inline]
 pub fn random_waypoint(via: Via, trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
-    let routers = cx.topology().waypoints();
-    let first = cx.topology().first_of_plane(trip.at);
-    let waypoint = RouterId(first.0 + cx.random().below(routers.into()) as u32);
+    let waypoint = cx.topology().draw_waypoint(trip.at, cx.random());
     let waypoint = if via == Via::Group { cx.topology().entrance(trip.at, waypoint) } else { waypoint };
     (waypoint != trip.at && waypoint != trip.to).then_some(waypoint)
 }

@@ -52,6 +52,15 @@ fn routing(dice: &mut Dice, topology: &Topology) -> Value {
     json!({ "kind": kind, "bias": bias })
 }
 
+/// Gives waypoints to some of the topologies that seldom have them, and makes some of a dragonfly's UGAL progressive.
+pub fn vary_routing(dice: &mut Dice, topology: &Topology, routing: &mut Value) {
+    if !topology.has_indirect_routes && dice.chance(0.12) {
+        routing["kind"] = json!(dice.pick(INDIRECT_ROUTINGS));
+    } else if topology.keys["kind"] == "dragonfly" && routing["kind"] == "ugal" && dice.chance(0.5) {
+        routing["kind"] = json!("progressive");
+    }
+}
+
 /// Timeouts are short and retries few, since hellos go on for as long as any timer does.
 fn transport(dice: &mut Dice, mtu: u64) -> Value {
     if dice.chance(0.3) {

@@ -110,6 +110,7 @@ pub fn generate(seed: u64) -> Scenario {
     };
     (scenario.routers, scenario.endpoints) = (topology.routers, topology.endpoints);
     let mut keys = fabric::generate(&mut dice("fabric"), &topology, &mut scenario);
+    fabric::vary_routing(&mut dice("waypoints"), &topology, &mut keys["routing"]);
     keys["model"] = json!(dice("model").maybe(0.1, |_| "network"));
     keys["router"]["kind"] = json!(dice("router").maybe(0.1, |_| "credit"));
     keys["seed"] = json!(seed);

@@ -15,7 +15,7 @@ pub struct Topology {
     pub endpoints: u64,
     /// Two routers that a link joins, unless there is only one router.
     pub neighbours: Option<[u64; 2]>,
-    /// Whether `valiant` and `ugal` routing work on it.
+    /// Whether `valiant` and `ugal` routing are usual on it.
     pub has_indirect_routes: bool,
 }
 
