@@ -48,6 +48,8 @@ Under `progressive`, a packet may take two local links in its first group. Raisi
 begins on class 1, which gives the same count of channels: 4 by way of a group. Under that rule the dragonfly offers no sole hop outside the last group, so routers need no new test.
 In the graph, a packet that can still turn aside may wait for any output. That is slightly more than the rule does, so it could only add a cycle.
 
+With each of nine groups sending to the next at a load of 0.25, mean packet latency is 1.78 µs under `progressive` and 2.51 under `ugal`. We had guessed a gap of three times.
+
 ## The oracle
 
 The random scenarios jam each seed's topology and routing, with buffers of one packet, few channels or PFC, and failed links. `check` must agree with the run's warning, and what it calls free must not deadlock.

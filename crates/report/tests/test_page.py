@@ -475,7 +475,7 @@ def test_a_large_sweep_has_every_runs_figures_and_only_some_in_full(warpsim, rep
 
 
 def test_a_page_leads_with_the_verdicts_on_deadlock_and_expectations(run, report):
-    thin = run("thin", "topology.oversubscription=3", scenario=ROOT / "examples/sign-off.toml", status=4)
+    thin = run("thin", "topology.parents.1=4", scenario=ROOT / "examples/sign-off.toml", status=4)
     notices = report(thin).locator(".notice")
     assert notices.locator("strong").all_inner_texts()[:2] == ["Free of deadlock", "Expectations met: 3 of 4"]
     assert notices.nth(1).locator("tr").first.inner_text().startswith("not met")
@@ -488,13 +488,13 @@ def test_a_design_that_can_deadlock_is_said_to_though_its_run_completed(run, rep
 
 
 def test_a_sweep_draws_its_figure_of_merit_against_what_was_varied_and_against_cost(warpsim, report, tmp_path):
-    flags = ["--vary=topology.oversubscription=1,3", "--set=expect=[{figure='accepted_load',at_least=0.5}]"]
+    flags = ["--vary=topology.parents.1=4,8", "--set=expect=[{figure='accepted_load',at_least=0.5}]"]
     warpsim("sweep", ROOT / "examples/sign-off.toml", *flags, "--workers=2", "--out=sweep", status=4)
     page, rows = report(tmp_path / "sweep"), pandas.read_parquet(tmp_path / "sweep/results.parquet")
     verdicts = page.locator("section").first.locator("strong").all_inner_texts()
     assert verdicts == ["Free of deadlock: 2 of 2 runs", "All expectations met: 1 of 2 runs"]
     [line] = page.locator(".chart").first.evaluate("chart => chart.data")
-    assert (line["x"], line["y"]) == ([1, 3], list(rows["network.accepted_load"]))
+    assert (line["x"], line["y"]) == ([4, 8], list(rows["network.accepted_load"]))
     dots = [(*dot["x"], *dot["y"]) for dot in traces(page, "What it costs")]
     assert dots == list(zip(rows["network.inventory.price"], rows["network.accepted_load"]))
     press_every_button(page)

@@ -162,5 +162,5 @@ fn progressive_routing_sees_a_full_global_link_sooner_than_ugal() {
         ["ugal", "progressive"].map(|rule| study.with(&format!("routing.kind = '{rule}'")).run());
     assert_near(progressive.real("accepted_load"), 0.25, 0.03);
     let [late, early] = [ugal, progressive].map(|outcome| outcome.real("packet_latency_ps/mean"));
-    assert!(3.0 * early < late, "{early} against {late}");
+    assert!(early < 0.8 * late, "{early} against {late}");
 }

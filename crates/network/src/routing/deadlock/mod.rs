@@ -55,9 +55,11 @@ impl Network {
 
     /// The verdict for the result of a run whose detours have needed so many virtual channels.
     pub(crate) fn is_deadlock_free(&self, channels_needed: u16) -> Option<bool> {
+        // A search allows for classes that share a channel.
+        let rests_on_classes = self.is_plainly_free() && !self.drops_packets();
         self.deadlock
             .is_free
-            .filter(|&is_free| !is_free || self.routing.channels.warning(channels_needed).is_none())
+            .filter(|_| !rests_on_classes || self.routing.channels.warning(channels_needed).is_none())
     }
 
     /// What `warpsim check` says.
