@@ -117,8 +117,8 @@ impl Collector {
         earlier.activity.processed = earlier.activity.processed.max(self.kept_events);
         worker_result.stats.append(earlier);
         let mut relieved = BTreeSet::from_iter(plan.evicted.iter().copied());
-        let mut spares = BTreeSet::from_iter(plan.spares());
-        for (host, is_left_out) in node.bystanders(&plan) {
+        let mut spares = BTreeSet::new();
+        for (host, is_left_out) in node.idle_hosts(&plan) {
             if is_left_out || relieved.contains(&host) { &mut relieved } else { &mut spares }.insert(host);
         }
         Some(RunStatistics {

@@ -141,10 +141,7 @@ pub(crate) async fn confirm(
     plan: &Plan,
     commit: &Commit,
 ) -> Result<(), Failure> {
-    let machine = plan.member(plan.leader).map(|leader| leader.location.machine);
-    let others = plan.members.iter().filter(|member| member.host != plan.leader);
-    let witness = others.min_by_key(|member| Some(member.location.machine) == machine);
-    if context.me != plan.leader && witness.is_none_or(|witness| witness.host != context.me) {
+    if context.me != plan.leader && plan.witness() != Some(context.me) {
         return Ok(());
     }
     let began = Instant::now();

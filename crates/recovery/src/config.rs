@@ -37,6 +37,10 @@ impl Spread {
         }
         Self(hosts.min(COPIES), machines.len().min(COPIES), racks.len().min(2))
     }
+
+    pub(crate) fn has_several_racks(self) -> bool {
+        self.2 > 1
+    }
 }
 
 impl HostsFile {

@@ -8,12 +8,12 @@
 //! long as they would wait for it. This is the real clock, which goes on while a host is paused. No two clocks are
 //! compared. A leader also needs the lease of the site's etcd and of the store, if the run has them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, HostId, Member, Plan, timeouts};
+use crate::{Config, HostId, Plan, timeouts};
 
 /// What each message says of leases.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub(crate) struct Lease {
     has_seen_commit: bool,
     /// When the followers of the epochs that it has led may have printed their last lines.
     last_lines: BTreeMap<HostId, Duration>,
+    /// The followers that have come into the epoch which it leads since that began.
+    latecomers: BTreeSet<HostId>,
 }
 
 impl Lease {
@@ -71,11 +73,22 @@ impl Lease {
     pub fn note_epoch_over(&mut self, plan: &Plan, config: &Config) {
         if plan.leader == config.me {
             self.granted.insert((config.me, config.incarnation), self.clock);
-            for Member { host, .. } in &plan.members {
-                let heard = self.heard.get(host).map_or(Duration::ZERO, |(heard, ..)| *heard);
-                self.last_lines.insert(*host, heard + self.until_last_line());
+            for host in
+                plan.members.iter().map(|member| member.host).chain(std::mem::take(&mut self.latecomers))
+            {
+                self.last_lines.insert(host, self.clock + self.left_to(host));
             }
         }
+    }
+
+    pub fn note_latecomer(&mut self, host: HostId) {
+        self.latecomers.insert(host);
+    }
+
+    /// For how much longer a follower of this host may print, if it is given no further lease.
+    pub fn left_to(&self, follower: HostId) -> Duration {
+        let heard = self.heard.get(&follower).map_or(Duration::ZERO, |(heard, ..)| *heard);
+        (heard + self.until_last_line()).saturating_sub(self.clock)
     }
 
     /// The times for a message. They grant a lease if it is to this host's leader.
@@ -114,9 +127,9 @@ impl Lease {
     }
 
     /// Whether most hosts grant it, or else all of these, if they are too few for that.
-    pub fn is_granted_by_most(&self, members: &[Member], config: &Config) -> bool {
-        let granting = members.iter().filter(|it| self.is_granted_by_follower(it.host, config)).count();
-        granting == members.len() || config.is_majority(granting)
+    pub fn is_granted_by_most(&self, hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> bool {
+        let granting = hosts.clone().filter(|&host| self.is_granted_by_follower(host, config)).count();
+        granting == hosts.count() || config.is_majority(granting)
     }
 
     /// For how much longer a follower of this host that has no part in the plan may print.

@@ -23,6 +23,7 @@ mod outbox;
 mod participant;
 mod parts;
 mod plan;
+mod replicas;
 mod shutdown;
 mod sickness;
 pub mod timeouts;

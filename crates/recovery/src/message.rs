@@ -49,6 +49,7 @@ pub(crate) enum Body {
 pub(crate) struct Heartbeat {
     pub orders: Orders,
     pub hears_receiver: bool,
+    pub participation: Participation,
     /// How much of the receiver's [`Report`] has come.
     pub report: Receipt,
     /// The plan and the roster are large, so they go only to members that lack them.
@@ -56,6 +57,14 @@ pub(crate) struct Heartbeat {
     pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
     /// What the epoch's last recorded checkpoint has made obsolete.
     pub retention: Option<Retention>,
+}
+
+/// The receiver's [part](crate::leader::attendance) in the epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Participation {
+    None,
+    Invited,
+    Counted,
 }
 
 /// The part of a heartbeat that is sent at once when it changes.
@@ -144,6 +153,15 @@ pub(crate) enum Activity {
     /// With the next part of its [`Report`], and how much of the plan has come.
     Listed(EpochId, Part, Receipt),
     Working(EpochId, Work),
+}
+
+impl Activity {
+    pub fn work_in(&self, epoch: EpochId) -> Option<&Work> {
+        match self {
+            Self::Working(id, work) if *id == epoch => Some(work),
+            _ => None,
+        }
+    }
 }
 
 /// A host's answer in a view change.

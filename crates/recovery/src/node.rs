@@ -103,10 +103,13 @@ impl Node {
         if let Role::Leading(leading) = &self.role { Some(leading.0.followers.len()) } else { None }
     }
 
-    /// The hosts that follow this one and have no part in the plan, each with whether it is left out as slow or sick.
-    /// Those that are not have come after the epoch began, and would stand in for any that fails.
-    pub fn bystanders(&self, plan: &Plan) -> Vec<(HostId, bool)> {
-        self.standings().into_iter().filter(|&(host, _)| plan.member(host).is_none()).collect()
+    /// The hosts that follow this one and have no work in the plan, each with whether it is left out as slow or sick.
+    /// Those that are not would stand in for any that fails.
+    pub fn idle_hosts(&self, plan: &Plan) -> Vec<(HostId, bool)> {
+        self.standings()
+            .into_iter()
+            .filter(|&(host, _)| plan.member(host).is_none_or(|it| it.workers == 0))
+            .collect()
     }
 
     /// The processor time that hosts have told this one of, except for those that work in the plan.
@@ -335,8 +338,7 @@ impl Node {
             let told = (status.activity.clone(), status.knowledge.synced);
             leader.note_status(*now, config.me, config.incarnation, status, config);
             let step = leader.advance(&mut Context { now: *now, me: participant, config, out });
-            let members = participant.plan.as_ref().map_or(&[][..], |plan| &plan.members);
-            participant.has_lease = out.lease.is_granted_by_most(members, config);
+            participant.has_lease = leader.has_lease(&out.lease, config);
             let mut orders = leader.orders(*now, config);
             orders.may_print &= participant.has_lease;
             let is_news = std::mem::replace(sent, orders) != *sent;

@@ -8,7 +8,7 @@ use warpsim_model::Time;
 
 use crate::authority::Voter;
 use crate::leader::slowdown::Reading;
-use crate::message::{Activity, Heartbeat, Measurements, Report, Stage, Status, Work};
+use crate::message::{Activity, Heartbeat, Measurements, Participation, Report, Stage, Status, Work};
 use crate::outbox::Outbox;
 use crate::parts::{Assembly, Encoded, Receipt};
 use crate::sickness::eviction::Evictions;
@@ -187,6 +187,7 @@ impl Participant {
                 // A message to this host's last incarnation may have been long on its way.
                 let is_for_me = |plan: &Plan| {
                     plan.member(config.me).is_some_and(|me| me.incarnation == config.incarnation)
+                        || heartbeat.participation == Participation::Invited && !plan.needs(config.me)
                 };
                 let is_usable = |plan: &&Arc<Plan>| {
                     plan.epoch == orders.epoch && is_for_me(plan) && plan.is_well_formed(config)
@@ -203,7 +204,13 @@ impl Participant {
                 self.strain = (self.strain + 1).min(TOLERATED_VIEW_CHANGES + MOST_STRETCH);
                 self.list_disk(now, orders.epoch, out);
             }
-            _ => self.stand_down(config, out),
+            _ => {
+                self.stand_down(config, out);
+                if heartbeat.participation == Participation::Invited {
+                    self.activity = Activity::Listing(orders.epoch);
+                    self.list_disk(now, orders.epoch, out);
+                }
+            }
         }
     }
 
@@ -239,7 +246,8 @@ impl Participant {
             self.recent_view_changes = 0;
             out.act(Action::Prune(retention));
         }
-        if let Some(latest) = orders.latest {
+        let counts = heartbeat.participation == Participation::Counted;
+        if let Some(latest) = orders.latest.filter(|_| counts) {
             self.voter.knowledge.caught_up.insert(latest.run);
             self.floor = self.floor.max(latest.time);
         }
@@ -251,7 +259,9 @@ impl Participant {
             work.has_roster = true;
             out.announce(Announcement::Started { leader: plan.leader, roster, last_commit: plan.floor });
         }
-        if work.has_roster && orders.may_print {
+        if !counts {
+            self.pass_over_lines(plan.stop(config.until));
+        } else if work.has_roster && orders.may_print {
             let is_due = self.resumption == Resumption::Untold
                 || self.announced < orders.to_announce.as_ref().map(CommitDelta::time)
                 || matches!(self.resumption, Resumption::Recomputing(lost) if self.retention.is_some_and(|it| it.from >= lost));
@@ -269,6 +279,15 @@ impl Participant {
                 self.announce_progress(orders.to_announce.as_ref(), config, out);
             }
         }
+    }
+
+    /// No commit waits for the lines of a host that does not count, so it prints none for what it has recorded so far. The one
+    /// that the run is to `stop` at can't be late.
+    fn pass_over_lines(&mut self, stop: Option<Time>) {
+        let last = stop.map_or(self.floor, |stop| self.floor.min(Time(stop.0.saturating_sub(1))));
+        (self.resumption, self.announced) =
+            (Resumption::Told, self.announced.max(Some(last).filter(|_| Some(last) != stop)));
+        self.report_lines();
     }
 
     /// Tells the user where the epoch resumes, and only then of its commits.
@@ -312,7 +331,11 @@ impl Participant {
     /// Prints a line that a later commit, on any host, would make untrue.
     fn print(&mut self, line: Announcement, config: &Config, out: &mut Outbox) {
         if !self.needs_lease(config) {
-            return out.announce(line);
+            // A launcher shows only the leader's lines, and a spare's epoch may have gone on without it.
+            let may_be_late = config.host_count() > 1 && matches!(line, Announcement::Resumed(_));
+            return if !may_be_late {
+                out.announce(line)
+            };
         }
         if self.can_print() {
             self.printing = Some(line.clone());

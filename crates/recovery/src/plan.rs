@@ -12,8 +12,7 @@ use warpsim_engine::Totals;
 use warpsim_engine::partition::Partition;
 use warpsim_model::{Segment, Time};
 
-use crate::config::COPIES;
-use crate::{Config, HostId, Location, Spread};
+use crate::{Config, HostId, Location};
 
 /// Hosts whose [stolen time](Config::stolen) differs by less than this many percent are equally good.
 const STOLEN_GRAIN: u32 = 4;
@@ -64,6 +63,8 @@ pub struct Member {
     pub stolen: u32,
     /// The other hosts that get a copy of its files. There are none with a shared store.
     pub replicas: Vec<HostId>,
+    /// Whether the epoch ends without it: it works, is a replica, or is the [witness](Plan::witness) of a shared store.
+    pub is_needed: bool,
 }
 
 /// A whole checkpoint, and where to get it.
@@ -115,7 +116,7 @@ impl Plan {
         self.position(host).map(|position| &self.members[position])
     }
 
-    fn position(&self, host: HostId) -> Option<usize> {
+    pub(crate) fn position(&self, host: HostId) -> Option<usize> {
         self.members.binary_search_by_key(&host, |member| member.host).ok()
     }
 
@@ -214,53 +215,9 @@ impl Plan {
         History { recoveries, moves, leader, members: self.members.len() }
     }
 
-    /// Gives each working member its replicas, so that all members keep about as many copies.
-    pub(crate) fn assign_replicas(&mut self) {
-        let mut copies_kept = BTreeMap::new();
-        for index in (1..COPIES).flat_map(|_| 0..self.members.len()).collect::<Vec<_>>() {
-            let Member { host, workers, replicas, .. } = &self.members[index];
-            if let Some(next) = self.next_holder(&[&[*host][..], replicas].concat(), &copies_kept)
-                && *workers > 0
-            {
-                *copies_kept.entry(next).or_default() += 1;
-                self.members[index].replicas.push(next);
-            }
-        }
-        // Three copies may not be enough, if the hosts file puts one machine in several racks.
-        for index in 0..self.members.len() {
-            if let Member { host, workers: 1.., replicas, .. } = &self.members[index] {
-                let further = self.further_holders(&[&[*host][..], replicas].concat());
-                self.members[index].replicas.extend(further);
-            }
-        }
-    }
-
-    /// The members that must get a copy of a file which only these hosts hold, so that its copies are as far apart as
-    /// the members are. That is the test by which an epoch may commit.
-    pub fn further_holders(&self, holders: &[HostId]) -> Vec<HostId> {
-        let mut all = Vec::from_iter(holders.iter().copied().filter(|&host| self.member(host).is_some()));
-        let (given, wanted) = (all.len(), Spread::of(self.members.iter().map(|member| member.location)));
-        while Spread::of(all.iter().filter_map(|&host| Some(self.member(host)?.location))) != wanted
-            && let Some(next) = self.next_holder(&all, &BTreeMap::new())
-        {
-            all.push(next);
-        }
-        all.split_off(given)
-    }
-
-    /// Prefers a second rack, then another machine, then a member with few copies. Of those it takes the one
-    /// a third of the way round from the last holder, since neighbours in a hosts file often fail together.
-    fn next_holder(&self, holders: &[HostId], copies_kept: &BTreeMap<HostId, usize>) -> Option<HostId> {
-        let (count, taken) = (self.members.len(), holders.iter().filter_map(|&host| self.member(host)));
-        let first = holders.first().and_then(|&host| self.position(host)).unwrap_or(0);
-        let ideal = first + (holders.len() * count + 1) / COPIES;
-        let in_turn = (ideal..ideal + count).map(|position| &self.members[position % count]);
-        let best = in_turn.filter(|member| !holders.contains(&member.host)).min_by_key(|member| {
-            let same_rack = taken.clone().all(|holder| holder.location.rack == member.location.rack);
-            let same_machine = taken.clone().any(|holder| holder.location.machine == member.location.machine);
-            (same_rack, same_machine, copies_kept.get(&member.host))
-        });
-        best.map(|member| member.host)
+    /// Whether the epoch ends without this host.
+    pub fn needs(&self, host: HostId) -> bool {
+        self.member(host).is_some_and(|member| member.is_needed)
     }
 
     pub(crate) fn is_well_formed(&self, config: &Config) -> bool {
@@ -275,6 +232,6 @@ impl Plan {
             && self.working().any(|member| member.host == self.leader)
             && self
                 .member(config.me)
-                .is_some_and(|me| me.workers as usize <= (config.workers as usize + 1) * config.host_count())
+                .is_none_or(|me| me.workers as usize <= (config.workers as usize + 1) * config.host_count())
     }
 }

@@ -119,7 +119,7 @@ impl Session {
     ) -> Result<Latest, Holdup> {
         let mut found = self.store.found.clone();
         let (authority, witnesses) = self.parts(cx.config);
-        let heard = witnesses.heard(&epoch.plan, outsiders, followers, cx);
+        let heard = witnesses.heard(&epoch.attendance, outsiders, followers, cx);
         let latest = authority.latest(epoch, &heard, cx)?;
         // Once all members have begun, none of them can have worked elsewhere since it listed its disk.
         epoch.roster.as_ref().ok_or(Holdup::Pending)?;
@@ -136,13 +136,13 @@ impl Session {
         followers: &Followers,
         cx: &Context,
     ) -> Result<(), Holdup> {
-        let heard = self.witnesses.heard(&epoch.plan, true, followers, cx);
+        let heard = self.witnesses.heard(&epoch.attendance, true, followers, cx);
         let (synced, mut found) = (heard.that_have_synced(run), self.store.found.clone());
         // Only hosts can be told. Any other authority has been read, and that is all that can be done about it.
         let others = heard.memory.runs().iter().filter(|it| !matches!(it.authority, AuthorityKind::Hosts(_)));
         found.extend(others.map(|it| it.id));
         let are_enough = synced.hosts.len() == heard.hosts.len()
-            || epoch.plan.members.iter().all(|member| synced.hosts.contains_key(&member.host))
+            || epoch.attendance.hosts().all(|host| synced.hosts.contains_key(&host))
                 && synced
                     .unless_taken_over(take_over::check(&heard.memory, &synced, &found, cx.config), cx)
                     .is_ok();

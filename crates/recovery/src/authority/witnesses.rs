@@ -12,9 +12,10 @@ use warpsim_model::Time;
 
 use super::{Holdup, Knowledge, Memory};
 use crate::context::Context;
+use crate::leader::attendance::Attendance;
 use crate::leader::followers::Followers;
 use crate::message::Status;
-use crate::{Config, HostId, Plan, timeouts};
+use crate::{Config, HostId, timeouts};
 
 #[derive(Default)]
 pub(super) struct Witnesses(BTreeMap<HostId, Word>);
@@ -42,9 +43,15 @@ impl Witnesses {
         self.0.insert(host, Word { at: now, floor: status.floor, knowledge: status.knowledge.clone() });
     }
 
-    /// The plan's members, and with `outsiders`, all other hosts whose word is good. What any of those remembers counts
+    /// The hosts that count in the epoch, and with `outsiders`, all other hosts whose word is good. What any of those remembers counts
     /// in either case.
-    pub fn heard(&self, plan: &Plan, outsiders: bool, followers: &Followers, cx: &Context) -> Heard<'_> {
+    pub fn heard(
+        &self,
+        attendance: &Attendance,
+        outsiders: bool,
+        followers: &Followers,
+        cx: &Context,
+    ) -> Heard<'_> {
         let mut arrivals = Vec::from_iter(followers.values().map(|follower| follower.arrived));
         arrivals.sort_unstable();
         let steady_since = arrivals.get(cx.config.host_count() / 2);
@@ -55,7 +62,7 @@ impl Witnesses {
         if let Some((run, commit)) = cx.me.voter.knowledge.synced.zip(cx.me.last_commit) {
             memory.note_commit(run, commit.time);
         }
-        let is_outsider = |host: &HostId| plan.member(*host).is_none();
+        let is_outsider = |host: &HostId| !attendance.counts(*host);
         let counted = good.filter(|(host, _)| outsiders || !is_outsider(host));
         let floors = counted.clone().filter(|(host, _)| is_outsider(host)).map(|(_, word)| word.floor);
         Heard {

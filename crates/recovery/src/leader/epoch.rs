@@ -11,6 +11,7 @@ use warpsim_model::Time;
 
 use crate::authority::Latest;
 use crate::context::Context;
+use crate::leader::attendance::Attendance;
 use crate::leader::followers::Followers;
 use crate::leader::slowdown::SlowdownMeter;
 use crate::message::{Activity, Measurements, Work};
@@ -30,6 +31,7 @@ pub(crate) struct Epoch {
     /// for lost, and the leader has its own at once.
     may_begin: bool,
     pub began: Duration,
+    pub attendance: Attendance,
     pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
     /// Whether its checkpoints get all their copies, and their records reach enough hosts.
     pub is_durable: bool,
@@ -111,7 +113,8 @@ pub(crate) struct Migration {
 
 impl Epoch {
     pub fn new(now: Duration, plan: Plan, config: &Config) -> Self {
-        let is_durable = config.can_commit(plan.members.iter().map(|member| member.host));
+        let attendance = Attendance::of(&plan);
+        let (is_durable, may_print) = Self::powers(attendance.hosts(), config);
         let (roster, requested, recording, recorded, retention, committed, cost, migration) =
             Default::default();
         let placement = Placement {
@@ -125,7 +128,8 @@ impl Epoch {
             lacked_line: now,
             floor: plan.floor,
             is_durable,
-            may_print: is_durable || config.is_majority(plan.members.len()),
+            may_print,
+            attendance,
             standing: Standing::Unconfirmed,
             printed: Printed::Nothing,
             awaits_leases: true,
@@ -152,40 +156,33 @@ impl Epoch {
         }
     }
 
+    /// What `is_durable` and `may_print` are, with these hosts.
+    pub fn powers(hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> (bool, bool) {
+        let is_durable = config.can_commit(hosts.clone());
+        (is_durable, is_durable || config.is_majority(hosts.count()))
+    }
+
+    pub fn has_enough_workers(&self) -> bool {
+        self.plan.sharing.most_working.is_some_and(|most| self.plan.working().count() >= most)
+    }
+
+    pub fn is_recomputing(&self) -> bool {
+        self.plan.lost() > self.recorded_time()
+    }
+
     /// Lets the members begin, once none lacks more of the plan than its last part.
     pub fn note_receipts(&mut self, followers: &Followers) {
-        let is_ready = |member: &Member| {
-            matches!(followers.get(&member.host).map(|follower| &follower.status.activity),
+        let is_ready = |host| {
+            matches!(followers.get(&host).map(|follower| &follower.status.activity),
                 Some(Activity::Listed(.., receipt)) if self.encoded_plan.is_nearly_received(*receipt))
         };
-        self.may_begin = self.may_begin || self.plan.members.iter().all(is_ready);
+        self.may_begin = self.may_begin || self.attendance.hosts().all(is_ready);
     }
 
     /// The part of the plan that a member is to be sent now.
     pub fn part_after(&self, receipt: Receipt) -> Option<Part> {
         (self.may_begin || !self.encoded_plan.is_nearly_received(receipt))
             .then(|| self.encoded_plan.part_after(receipt))
-    }
-
-    /// Every member's work, once all have begun; or else the first member that has failed.
-    pub fn works<'f>(&self, followers: &'f Followers) -> Result<Option<Vec<&'f Work>>, (HostId, Failure)> {
-        let mut works = Vec::new();
-        for &Member { host, incarnation, .. } in &self.plan.members {
-            match followers.get(&host).map(|follower| &follower.status.activity) {
-                // Late messages to its former life may have led it into this epoch.
-                Some(_) if followers[&host].incarnation != incarnation => {
-                    return Err((host, Failure::Transient("it restarted, or lost touch".into())));
-                }
-                Some(Activity::Listed(epoch, ..)) if *epoch == self.plan.epoch => {}
-                Some(Activity::Working(epoch, work)) if *epoch == self.plan.epoch => match &work.failure {
-                    None => works.push(work),
-                    Some(failure) => return Err((host, failure.clone())),
-                },
-                Some(_) => return Err((host, Failure::Transient("it restarted, or lost touch".into()))),
-                None => return Err((host, Failure::Transient("it does not answer".into()))),
-            }
-        }
-        Ok((works.len() == self.plan.members.len()).then_some(works))
     }
 
     /// The members that have reported a failure.
@@ -208,24 +205,24 @@ impl Epoch {
     }
 
     /// Takes the next checkpoint one step further. Returns whether all members have just recorded it.
-    pub fn advance(&mut self, now: Duration, works: &[&Work], followers: &Followers) -> Result<bool, String> {
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        works: &[(HostId, &Work)],
+        followers: &Followers,
+    ) -> Result<bool, String> {
         let committed = self.committed.as_ref().map(CommitDelta::time);
-        self.printed = match works.iter().all(|work| work.has_resumed) {
+        self.printed = match works.iter().all(|(_, work)| work.has_resumed) {
             false => Printed::Nothing,
-            true if works.iter().all(|work| work.announced >= committed) => Printed::All,
+            true if works.iter().all(|(_, work)| work.announced >= committed) => Printed::All,
             true => Printed::Resumed,
         };
         // Another leader's lease is over once half of the hosts no longer grant it.
-        let free = works.iter().filter(|work| !work.is_bound).count();
+        let free = works.iter().filter(|(_, work)| !work.is_bound).count();
         let is_sole_leader = free == works.len() || free * 2 >= self.host_count;
         self.awaits_leases = now < self.leases_end || !is_sole_leader;
         if self.roster.is_none() {
-            let pids = self
-                .plan
-                .members
-                .iter()
-                .zip(works)
-                .map(|(member, work)| Some((member.host, work.pids.clone()?)));
+            let pids = works.iter().map(|(host, work)| Some((*host, work.pids.clone()?)));
             self.roster = pids.collect::<Option<_>>().map(Arc::new);
             return Ok(false);
         }
@@ -234,7 +231,7 @@ impl Epoch {
         else {
             return self.begin_recording(works, followers).map(|()| false);
         };
-        if works.iter().any(|work| work.recorded != Some(commit.checkpoint)) {
+        if works.iter().any(|(_, work)| work.recorded != Some(commit.checkpoint)) {
             return Ok(false);
         }
         let origin = self.plan.origin.as_ref().map(|origin| origin.commit.checkpoint);
@@ -251,8 +248,9 @@ impl Epoch {
     }
 
     /// Orders the next checkpoint to be recorded, if every working member has stored its part.
-    fn begin_recording(&mut self, works: &[&Work], followers: &Followers) -> Result<(), String> {
-        let working = self.plan.members.iter().zip(works).filter(|(member, _)| member.workers > 0);
+    fn begin_recording(&mut self, works: &[(HostId, &Work)], followers: &Followers) -> Result<(), String> {
+        let working =
+            works.iter().filter(|(host, _)| self.plan.member(*host).is_some_and(|it| it.workers > 0));
         let stored = Vec::from_iter(working.map(|(_, work)| &work.stored));
         let Some(&time) = stored[0].keys().find(|&&time| Some(time) > self.recorded_time()) else {
             return Ok(());
@@ -336,7 +334,10 @@ impl Epoch {
             || self.migration.as_ref().is_some_and(|migration| self.requested < Some(migration.decided));
         // Where storing takes longer than the interval, checkpoints would queue up, and a stop would wait for them all.
         let is_pending = |at: Duration| self.recorded_at <= at && cx.now - at < timeouts::CHECKPOINT_REQUEST;
-        let is_busy = self.requested.is_some_and(is_pending) || cx.me.storing.is_some();
+        // Nor is one that waits only for a lease to be passed over.
+        let is_about_to_commit =
+            cx.now < self.leases_end && self.committed.is_some() && self.committed != self.recorded;
+        let is_busy = self.requested.is_some_and(is_pending) || cx.me.storing.is_some() || is_about_to_commit;
         if !self.may_stop_here(cx) && is_due && !is_busy && self.recording == self.recorded {
             self.requested = Some(cx.now);
             self.slowdown.begin();

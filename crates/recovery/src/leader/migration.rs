@@ -29,7 +29,7 @@ impl Epoch {
                 // stop all progress.
                 (Duration::MAX, None)
             } else if self.plan.conservative_until.is_none()
-                && self.plan.lost() <= self.recorded_time()
+                && !self.is_recomputing()
                 && let Some(loads) =
                     measured.iter().map(|(_, its)| its.load.as_deref()).collect::<Option<Vec<_>>>()
                 && let Some(better) = self.consider_sharing(&loads, cx)
@@ -72,19 +72,18 @@ impl Epoch {
 
     /// Whether the hosts that are without work have together waited for longer than a new epoch costs.
     fn should_admit(&self, followers: &Followers, evictions: &Evictions, cx: &mut Context) -> bool {
-        let has_enough =
-            self.plan.sharing.most_working.is_some_and(|most| self.plan.working().count() >= most);
+        let has_enough = self.has_enough_workers();
         // A host that has not been asked may have the checkpoint that is being computed again.
-        let is_recomputing = self.plan.lost() > self.recorded_time();
+        let is_recomputing = self.is_recomputing();
         // A host that is still busy with an earlier listing would only be left out again.
         let ready = followers.iter().filter(|(_, follower)| !follower.status.is_listing);
         let mut waiting =
-            ready.filter(|&(&host, it)| match (evictions.penalty(host), self.plan.member(host)) {
-                (None, member) if has_enough => member.is_none() && (!self.is_durable || is_recomputing),
-                (None, member) => member.is_none_or(|member| member.workers == 0),
-                (Some(penalty), member) => {
+            ready.filter(|&(&host, it)| match (evictions.penalty(host), self.attendance.counts(host)) {
+                (None, counts) if has_enough => !counts && (!self.is_durable || is_recomputing),
+                (None, _) => self.plan.member(host).is_none_or(|member| member.workers == 0),
+                (Some(penalty), counts) => {
                     let is_wanted = !self.is_durable || is_recomputing && it.arrived > self.began;
-                    penalty == Penalty::Evicted && member.is_none() && is_wanted
+                    penalty == Penalty::Evicted && !counts && is_wanted
                 }
             });
         let waited: Duration = waiting.clone().map(|(_, host)| cx.now - host.arrived.max(self.began)).sum();

@@ -1,5 +1,6 @@
 //! The leader: it keeps track of its followers, and meets every failure with a view change.
 
+pub(crate) mod attendance;
 pub(crate) mod epoch;
 pub(crate) mod followers;
 mod migration;
@@ -20,7 +21,8 @@ use crate::leader::epoch::{Epoch, Migration};
 use crate::leader::followers::{Follower, Followers};
 use crate::leader::view_change::ViewChange;
 use crate::leader::waiting::WaitNotice;
-use crate::message::{Activity, Claim, Heartbeat, Orders, Stage, Status, Term};
+use crate::lease::Lease;
+use crate::message::{Activity, Claim, Heartbeat, Orders, Participation, Stage, Status, Term};
 use crate::parts::Assembly;
 use crate::sickness::eviction::{Evictions, Offender, max_outliers};
 use crate::sickness::failure_policy::{FailureCounts, FailurePolicy};
@@ -86,6 +88,11 @@ impl Leader {
         self.evictions.contains(config.me) && matches!(self.phase, Phase::ViewChange(_))
     }
 
+    /// Whether the hosts of its epoch let it print lines.
+    pub fn has_lease(&self, lease: &Lease, config: &Config) -> bool {
+        matches!(&self.phase, Phase::Epoch(epoch) if lease.is_granted_by_most(epoch.attendance.hosts(), config))
+    }
+
     pub fn claim(&self, config: &Config) -> Claim {
         let granted =
             self.authority.etcd.state.as_ref().filter(|state| state.members.first() == Some(&config.me));
@@ -124,12 +131,20 @@ impl Leader {
     pub fn heartbeat(&self, orders: Orders, to: HostId) -> Heartbeat {
         let report = self.followers.get(&to).map(|follower| follower.report.receipt()).unwrap_or_default();
         let hears_receiver = self.answers.contains(to);
-        let mut heartbeat =
-            Heartbeat { orders, hears_receiver, report, plan: None, roster: None, retention: None };
+        let mut heartbeat = Heartbeat {
+            orders,
+            hears_receiver,
+            participation: Participation::None,
+            report,
+            plan: None,
+            roster: None,
+            retention: None,
+        };
         if let (Phase::Epoch(epoch), Some(follower)) = (&self.phase, self.followers.get(&to)) {
-            heartbeat.retention = epoch.retention;
+            (heartbeat.retention, heartbeat.participation) =
+                (epoch.retention, epoch.attendance.participation(to));
             match &follower.status.activity {
-                Activity::Listed(.., receipt) if epoch.plan.member(to).is_some() => {
+                Activity::Listed(.., receipt) if heartbeat.participation != Participation::None => {
                     heartbeat.plan = epoch.part_after(*receipt)
                 }
                 Activity::Working(_, work) if !work.has_roster => heartbeat.roster = epoch.roster.clone(),
@@ -227,7 +242,10 @@ impl Leader {
         let hung = Vec::from_iter(hung);
         for (host, incarnation) in hung {
             self.evictions.quarantine((host, incarnation), cx.out.age);
-            if matches!(&self.phase, Phase::Epoch(epoch) if epoch.plan.member(host).is_some()) {
+            if let Phase::Epoch(epoch) = &mut self.phase
+                && epoch.attendance.counts(host)
+                && !epoch.drop_spares(&[host], cx)
+            {
                 cx.out.notice(format!("recovering, because of {host}: its disk does not answer"));
                 self.change_view(false, cx);
             }
@@ -326,9 +344,7 @@ impl Leader {
             })
             .clone();
         plan.set_spares_aside(cx.config.may_resize);
-        if !cx.config.shared_store {
-            plan.assign_replicas();
-        }
+        plan.assign_replicas(cx.config.shared_store);
         plan.conservative_until = self.policy.conservative_until(plan.start());
         let (members, all) = (plan.members.len(), cx.config.host_count());
         if cx.me.plan.is_none() && plan.spares().next().is_some() {
@@ -340,7 +356,7 @@ impl Leader {
                 ),
             };
             cx.out.notice(format!(
-                "{} of the {members} hosts get work, since {why}; the rest keep copies and stand in for any that fail{advice}",
+                "{} of the {members} hosts get work, since {why}; the rest stand in for any that fail{advice}",
                 plan.working().count()
             ));
         }
@@ -375,7 +391,8 @@ impl Leader {
         if epoch.failure.is_some() {
             return self.recover(cx);
         }
-        match epoch.works(&self.followers) {
+        epoch.invite_spares(&self.followers, &self.evictions, cx);
+        match epoch.check_attendance(&self.followers, cx).map(|()| epoch.works(&self.followers)) {
             Err((host, failure)) => {
                 // Once failures recur, several hosts may be sick, and one epoch is to show them all.
                 let may_be_many = !self.evictions.is_empty()
@@ -428,7 +445,7 @@ impl Leader {
     /// Ends an epoch that has failed, once the other members have had time to report.
     fn recover(&mut self, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
-        let has_lost_one = epoch.plan.members.iter().any(|member| !self.followers.contains_key(&member.host));
+        let has_lost_one = epoch.attendance.hosts().any(|host| !self.followers.contains_key(&host));
         let Some((host, failure, _)) =
             epoch.failure.clone().filter(|&(.., due)| cx.now >= due || has_lost_one)
         else {

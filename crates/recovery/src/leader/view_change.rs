@@ -258,6 +258,7 @@ impl ViewChange {
             workers: if is_fit(&host) { report.workers.max(1) } else { 0 },
             stolen: report.stolen,
             replicas: Vec::new(),
+            is_needed: true,
         });
         let last = history(reports);
         let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));

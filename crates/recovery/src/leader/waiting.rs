@@ -10,7 +10,7 @@ use crate::leader::epoch::Epoch;
 use crate::leader::followers::Followers;
 use crate::leader::view_change::ViewChange;
 use crate::message::{Activity, Work};
-use crate::{HostId, Member, timeouts};
+use crate::{HostId, timeouts};
 
 /// How many hosts are named.
 const NAMED: usize = 5;
@@ -68,9 +68,10 @@ impl Epoch {
                 Some(Activity::Working(_, work)) => !has_done(work, workers),
                 _ => true,
             };
-            let hosts = self.plan.members.iter().filter(|member| is_late(member.host, member.workers));
+            let workers = |host| self.plan.member(host).map_or(0, |member| member.workers);
+            let hosts = self.attendance.hosts().filter(|&host| is_late(host, workers(host)));
             let step = Step { epoch: self.plan.epoch, after: self.recorded_time(), task };
-            Wait { step, hosts: hosts.map(|member| member.host).collect() }
+            Wait { step, hosts: hosts.collect() }
         };
         let is_printing = self.standing.latest().is_some() && !self.have_all_printed();
         if self.roster.is_none() {
@@ -78,9 +79,8 @@ impl Epoch {
         } else if let Some(commit) = self.recording.as_ref().filter(|_| self.recording != self.recorded) {
             Some(lacking("record a checkpoint", &|work, _| work.recorded == Some(commit.checkpoint)))
         } else if !cx.me.has_lease {
-            let has_answered = |member: &&Member| cx.out.lease.is_granted_by_follower(member.host, cx.config);
             let hosts =
-                self.plan.members.iter().filter(|member| !has_answered(member)).map(|member| member.host);
+                self.attendance.hosts().filter(|&host| !cx.out.lease.is_granted_by_follower(host, cx.config));
             let step = Step { epoch: self.plan.epoch, after: None, task: "answer soon enough for a lease" };
             Some(Wait { step, hosts: hosts.collect() })
         } else if is_printing && self.lacks_etcd_lease {

@@ -145,24 +145,6 @@ fn start_by_hand(world: &mut World) {
     world.setup.starter = Starter::Hand;
 }
 
-/// Each loss ends an epoch. Among so many hosts, the next comes before a silent one would even be suspected twice over.
-#[test]
-fn commits_go_on_among_hundreds_of_hosts_while_one_spare_after_another_is_lost() {
-    for (has_store, has_site_etcd) in [(false, false), (true, false), (false, true)] {
-        let setup = Setup { starter: Starter::Hand, most_working: 4, end: Time::MAX, ..Setup::of(256) };
-        let mut world = World::new(1, Setup { has_store, has_site_etcd, ..setup });
-        world.boot_all();
-        assert!(world.commits_within(10 * SECOND));
-        for spare in (248..256).map(HostId) {
-            world.crash(spare);
-            let next_loss = world.now + SECOND * 5 / 2;
-            assert!(world.run_until(SECOND * 5 / 2, |world| world.last_plan().member(spare).is_none()));
-            assert!(world.commits_within(next_loss - world.now), "{spare}, {has_store}, {has_site_etcd}");
-            world.run_for(next_loss.saturating_sub(world.now));
-        }
-    }
-}
-
 #[test]
 fn a_commit_that_waits_for_the_leases_of_absent_hosts_says_so() {
     let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(5) });

@@ -26,6 +26,7 @@ mod recoveries;
 mod regressions;
 mod sick_hosts;
 mod sick_racks;
+mod spares;
 mod storms;
 mod surroundings;
 mod unrest;

@@ -39,8 +39,11 @@ fn a_spare_that_was_silent_for_a_moment_is_still_counted_as_one() {
     world.pause(HostId(6), SECOND);
     world.run_for(5 * SECOND);
     let plan = world.last_plan();
-    assert_eq!(Vec::from_iter(plan.spares()), [HostId(4), HostId(5)]);
-    assert_eq!(world.process(plan.leader).unwrap().node.bystanders(&plan), [(HostId(6), false)]);
+
+    assert_eq!(
+        world.process(plan.leader).unwrap().node.idle_hosts(&plan),
+        [4, 5, 6].map(|host| (HostId(host), false))
+    );
 }
 
 #[test]
@@ -66,7 +69,10 @@ fn so_it_is_when_the_run_stops_at_until() {
     world.pause(HostId(6), SECOND);
     assert!(world.run_until(120 * SECOND, |world| world.promises.has_stopped));
     let plan = world.last_plan();
-    assert_eq!(world.process(plan.leader).unwrap().node.bystanders(&plan), [(HostId(6), false)]);
+    assert_eq!(
+        world.process(plan.leader).unwrap().node.idle_hosts(&plan),
+        [4, 5, 6].map(|host| (HostId(host), false))
+    );
 }
 
 #[test]

@@ -78,7 +78,7 @@ impl World {
         }
         self.measure(host, &plan);
         self.store_file(host, &plan);
-        let mut members = plan.members.iter().map(|member| member.host);
+        let mut members = plan.members.iter().filter(|member| member.is_needed).map(|member| member.host);
         let away = members.find(|&peer| {
             !self.gets_answers(host, peer) || self.machines[peer.index()].task_in(plan.epoch).is_none()
         });

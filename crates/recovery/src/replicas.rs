@@ -1,0 +1,105 @@
+//! Where an epoch's copies go. Hosts that work keep them as far as they can, so that the spares may come and go.
+
+use std::collections::BTreeMap;
+
+use crate::config::COPIES;
+use crate::{HostId, Member, Plan, Spread};
+
+/// The members that may be given a copy.
+struct Candidates {
+    /// The places in the plan of those that work, and of the others.
+    rings: [Vec<usize>; 2],
+    /// How far apart all members are. That is the test by which an epoch may commit.
+    wanted: Spread,
+    copies_kept: BTreeMap<HostId, usize>,
+}
+
+impl Candidates {
+    fn among(plan: &Plan, may_hold: fn(&Member) -> bool) -> Self {
+        let places = (0..plan.members.len()).filter(|&place| may_hold(&plan.members[place]));
+        Self {
+            rings: places.partition(|&place| plan.members[place].workers > 0).into(),
+            wanted: Spread::of(plan.members.iter().map(|member| member.location)),
+            copies_kept: BTreeMap::new(),
+        }
+    }
+
+    fn are_enough(&self, plan: &Plan, holders: &[usize]) -> bool {
+        Spread::of(holders.iter().map(|&place| plan.members[place].location)) == self.wanted
+    }
+
+    /// Prefers a second rack, then another machine, then a member that is needed anyway and has room, then one with few
+    /// copies. Of those it takes the one a third of the way round from the last holder, since neighbours in a hosts file
+    /// often fail together. The search ends at one that has no flaw, and the `fewest` copies that can be expected.
+    fn next_holder(&self, plan: &Plan, holders: &[usize], fewest: usize) -> Option<usize> {
+        let taken = || holders.iter().map(|&place| plan.members[place].location);
+        let in_turn = self.rings.iter().flat_map(|ring| {
+            let first = ring.partition_point(|place| Some(place) < holders.first());
+            let ideal = first + (holders.len() * ring.len() + 1) / COPIES;
+            (ideal..ideal + ring.len()).map(|turn| ring[turn % ring.len()])
+        });
+        let mut best = None;
+        for place in in_turn.filter(|place| !holders.contains(place)) {
+            let Member { host, location, is_needed, .. } = &plan.members[place];
+            let same_rack = self.wanted.has_several_racks() && taken().all(|at| at.rack == location.rack);
+            let same_machine = taken().any(|at| at.machine == location.machine);
+            let copies = self.copies_kept.get(host).copied().unwrap_or(0);
+            let flaws = (same_rack, same_machine, copies / (COPIES - 1), !is_needed, copies);
+            if flaws <= (false, false, 0, false, fewest) {
+                return Some(place);
+            }
+            best = best.filter(|&(least, _)| least <= flaws).or(Some((flaws, place)));
+        }
+        best.map(|(_, place)| place)
+    }
+}
+
+impl Plan {
+    /// Gives each working member its replicas, unless there is a shared store, and marks the members that are needed.
+    pub(crate) fn assign_replicas(&mut self, shared_store: bool) {
+        let witness = self.witness().filter(|_| shared_store);
+        self.members.iter_mut().for_each(|it| it.is_needed = it.workers > 0 || Some(it.host) == witness);
+        if shared_store {
+            return;
+        }
+        let mut candidates = Candidates::among(self, |_| true);
+        let mut files = Vec::from_iter(candidates.rings[0].iter().map(|&writer| vec![writer]));
+        // Three copies may not be enough, if the hosts file puts one machine in several racks.
+        for round in 0..COPIES {
+            for holders in &mut files {
+                if !candidates.are_enough(self, holders)
+                    && let Some(next) = candidates.next_holder(self, holders, round)
+                {
+                    let replica = self.members[next].host;
+                    *candidates.copies_kept.entry(replica).or_default() += 1;
+                    self.members[next].is_needed = true;
+                    self.members[holders[0]].replicas.push(replica);
+                    holders.push(next);
+                }
+            }
+        }
+    }
+
+    /// The members that must get a copy of a file which only these hosts hold. A copy on a member that is not needed does
+    /// not count, since its loss would go unnoticed.
+    pub fn further_holders(&self, holders: &[HostId]) -> Vec<HostId> {
+        let needed = holders.iter().filter(|&&host| self.needs(host));
+        let mut all = Vec::from_iter(needed.filter_map(|&host| self.position(host)));
+        let (given, candidates) = (all.len(), Candidates::among(self, |member| member.is_needed));
+        while !candidates.are_enough(self, &all)
+            && let Some(next) = candidates.next_holder(self, &all, 0)
+        {
+            all.push(next);
+        }
+        all[given..].iter().map(|&place| self.members[place].host).collect()
+    }
+
+    /// The member that checks, beside the leader, that a shared store has each checkpoint. It is on another machine, if any is.
+    pub fn witness(&self) -> Option<HostId> {
+        let machine = self.member(self.leader)?.location.machine;
+        let others = self.members.iter().filter(|member| member.host != self.leader);
+        others
+            .min_by_key(|member| (member.location.machine == machine, member.workers == 0))
+            .map(|it| it.host)
+    }
+}
