@@ -34,10 +34,10 @@ struct LinkCosts {
 #[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 struct Cost {
-    /// In any one currency. Default: `0`.
-    price: f64,
-    /// The power that it draws, busy or idle. Default: `0`.
-    watts: f64,
+    /// In any one currency. Default: nothing.
+    price: Option<f64>,
+    /// The power that it draws, busy or idle. Default: none.
+    watts: Option<f64>,
 }
 
 #[derive(Serialize)]
@@ -59,8 +59,8 @@ impl Costs {
 
     pub fn checked(self) -> Result<Self, Invalid> {
         for (path, Cost { price, watts }) in self.parts() {
-            Keys(path).within("price", price, 0.0..=MOST)?;
-            Keys(path).within("watts", watts, 0.0..=MOST)?;
+            Keys(path).within("price", price.unwrap_or(0.0), 0.0..=MOST)?;
+            Keys(path).within("watts", watts.unwrap_or(0.0), 0.0..=MOST)?;
         }
         Ok(self)
     }
@@ -68,8 +68,9 @@ impl Costs {
     /// Of so many routers, ports, and links of each tier.
     pub fn total(&self, routers: u64, ports: u64, [endpoint, local, global]: [u64; 3]) -> TotalCost {
         let parts = self.parts().into_iter().zip([routers, ports, endpoint, local, global]);
-        let sum = |of: fn(Cost) -> f64| {
-            let sum: f64 = parts.clone().map(|((_, cost), count)| of(cost) * count as f64).sum();
+        let sum = |of: fn(Cost) -> Option<f64>| {
+            let sum: f64 =
+                parts.clone().map(|((_, cost), count)| of(cost).unwrap_or(0.0) * count as f64).sum();
             // Three parts at 0.1 must meet `at_most = 0.3`.
             format!("{sum:.13e}").parse().unwrap_or(sum)
         };

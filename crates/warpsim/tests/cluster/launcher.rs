@@ -180,3 +180,22 @@ fn a_new_run_is_refused_if_its_hosts_find_one_machine_under_two_names() {
     assert_eq!(site.await_exit(0), Some(2), "{}", site.stderr());
     assert!(site.stderr().contains("both stand for"), "{}", site.stderr());
 }
+
+#[test]
+fn overwriting_also_clears_the_disks_of_launched_hosts() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    for flags in ["--set seed=77", "--overwrite"] {
+        site.flags = flags.into();
+        launch_on_own_disks(&mut site);
+        site.unleash();
+        assert_eq!(site.await_exit(0), Some(0), "{}", site.stderr());
+    }
+    let job = |folder: std::path::PathBuf| fs::read(folder.join("job.json")).unwrap();
+    let disks = fs::read_dir(site.path("")).unwrap().map(Result::unwrap);
+    let mut disks =
+        disks.filter(|disk| disk.file_name().to_string_lossy().starts_with("disk-of-")).peekable();
+    assert!(disks.peek().is_some() && disks.all(|disk| job(disk.path()) == job(site.disk(0))));
+}
