@@ -8,7 +8,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::kernel::{Counters, Effects, STAGES, TRAP, UNFILED, credit_event, packet_event, stage_of};
 use crate::{
-    Credit, Envelope, Header, Key, LpId, Model, Moment, Output, PORTS, Portable, Random, Time, Wires,
+    Credit, Envelope, Event, Header, Key, LpId, Model, Moment, Output, PORTS, Portable, Random, Time, Wires,
 };
 
 /// A handler's view of the simulation: the time, its own identity, and the means to act.
@@ -141,7 +141,19 @@ impl<M: Model> Context<'_, M> {
     /// Makes `event` happen at this LP, `delay` from now.
     #[inline(always)]
     pub fn schedule(&mut self, delay: Time, event: M::Event) {
-        let is_routine = self.effects.quantum.is_routine_at(Time(self.now().0.wrapping_add(delay.0)));
+        let (time, quantum) = (Time(self.now().0.wrapping_add(delay.0)), &mut self.effects.quantum);
+        if let Some(number) = event.as_alarm()
+            && time < quantum.alarms_before
+            && time > self.key.time()
+            && quantum.alarm.is_none()
+            && Key::is_routine(self.counters.issued)
+        {
+            let key = Key::routine(time, self.me, self.counters.issued);
+            quantum.alarm = Some(Envelope { key, to: self.me, event: number });
+            self.counters.issued += 1;
+            return;
+        }
+        let is_routine = quantum.is_routine_at(time);
         self.post((self.me, stage_of(self.model, self.me)), delay, || event, is_routine);
     }
 

@@ -72,6 +72,18 @@ pub trait Event: Portable + Copy + Debug + Hash + Serialize + DeserializeOwned +
         None
     }
 
+    /// For speed only: the number that is all there is to this event, if it is a real one that LPs often
+    /// [schedule](crate::Context::schedule) for themselves. The engine can then run it with no envelope.
+    #[inline]
+    fn as_alarm(&self) -> Option<u32> {
+        None
+    }
+
+    /// The inverse of [`Self::as_alarm`].
+    fn from_alarm(_number: u32) -> Option<Self> {
+        None
+    }
+
     /// For speed only: the event as a few numbers, for sending to another worker. Events that have
     /// none go through serde.
     #[inline]

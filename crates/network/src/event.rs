@@ -186,6 +186,16 @@ impl<P: AnyPacket> warpsim_model::Event for Event<P> {
         Some(Self::Arrival(P::from_header(port, header)?))
     }
 
+    #[inline(always)]
+    fn as_alarm(&self) -> Option<u32> {
+        if let Self::Wake(port) = self { Some(port.0.into()) } else { None }
+    }
+
+    #[inline(always)]
+    fn from_alarm(port: u32) -> Option<Self> {
+        Some(Self::Wake(PortId(port as u16)))
+    }
+
     #[inline]
     fn pack(&self) -> Option<Packed> {
         match *self {

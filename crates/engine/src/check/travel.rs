@@ -8,7 +8,7 @@ use warpsim_model::{Event, Impossible, Packed, ensure, impossible};
 use crate::panics::hook;
 
 /// The event as it arrives after every kind of trip: checkpoints hold it as serde has it, batches hold it packed, and
-/// a calendar holds it as a credit.
+/// a quantum holds it as an alarm or a credit.
 pub(super) fn travel<E: Event>(event: E) -> Result<E, Impossible> {
     let serialised = postcard::to_stdvec(&event).and_then(|bytes| postcard::from_bytes(&bytes));
     let event = comes_back(event, "serialised", serialised.ok())?;
@@ -17,6 +17,10 @@ pub(super) fn travel<E: Event>(event: E) -> Result<E, Impossible> {
         comes_back(event, "packed", hook("`unpack`", || E::unpack(&packed)))
     };
     let event = hook("`pack`", || event.pack()).map_or(Ok(event), unpack)?;
+    if let Some(number) = event.as_alarm() {
+        ensure!(!event.is_maintenance(), "{event:?} is a maintenance event, and so it can't be an alarm");
+        comes_back(event, "made an alarm", E::from_alarm(number))?;
+    }
     let Some(credit) = event.as_credit() else { return Ok(event) };
     if event.is_maintenance() {
         return Err(impossible!("{event:?} is a maintenance event, and so it can't be a credit"));

@@ -56,6 +56,7 @@ pub enum Message {
     Acknowledgement { request: u32, stamp: u64 },
     Deadline(u32),
     Timer,
+    Alarm(u8),
     Greeting { stamp: u64 },
     Fuse { is_maintenance: bool },
     Credit(Credit),
@@ -70,6 +71,7 @@ impl Event for Message {
             Self::Fuse { is_maintenance } => is_maintenance,
             Self::Token { .. }
             | Self::Request(_)
+            | Self::Alarm(_)
             | Self::Acknowledgement { .. }
             | Self::Credit(_)
             | Self::Packet { .. } => false,
@@ -91,6 +93,14 @@ impl Event for Message {
     fn as_packet(&self) -> Option<(u16, Header)> {
         let Self::Packet { port, hops, stamp } = *self else { return None };
         Some((port, header(hops, stamp)))
+    }
+
+    fn as_alarm(&self) -> Option<u32> {
+        if let Self::Alarm(rings) = *self { Some(rings.into()) } else { None }
+    }
+
+    fn from_alarm(rings: u32) -> Option<Self> {
+        Some(Self::Alarm(rings as u8))
     }
 
     /// Odd and even numbers of fields are packed, and the rest is left to serde, so that batches mix them.
@@ -202,10 +212,15 @@ impl Tangle {
                 if dice.chance(0.1) {
                     self.send_token(node, hops / 4, &mut dice, cx);
                 }
+                if dice.chance(0.2) {
+                    self.set_alarm(2, &mut dice, cx);
+                }
                 if dice.chance(self.design.packets) {
                     self.send_packet(node, hops.min(6), &mut cx.wires());
                 }
             }
+            Message::Alarm(0) => {}
+            Message::Alarm(rings) => self.set_alarm(rings - 1, &mut dice, cx),
             Message::Request(request) => {
                 let last = node.served.insert(cx.sender(), request).unwrap_or(0);
                 ensure!(request == last + 1, "request {request} follows {last}");
@@ -309,6 +324,11 @@ impl Tangle {
             let round_trip = self.design.longest_delay(cx.me(), node.server) * 2;
             cx.schedule(round_trip + Time(1), Message::Deadline(request));
         }
+    }
+
+    fn set_alarm(&self, rings: u8, dice: &mut Random, cx: &mut Context<Self>) {
+        let delay = Time(self.design.delay(cx.me(), cx.me(), dice).0 >> dice.below(8));
+        cx.schedule(delay, Message::Alarm(rings));
     }
 
     fn send_token(&self, node: &Node, hops: u8, dice: &mut Random, cx: &mut Context<Self>) {

@@ -8,7 +8,7 @@ use std::hint::select_unpredictable;
 
 use super::lists::UNFILED;
 use super::{Buckets, EarlyCredits, LpSpan, REACH, RING, STAGES, Spacing, list_of};
-use crate::{Link, LpId, Time};
+use crate::{Envelope, Link, LpId, Time};
 
 /// There are delays that are too short for each of the three degrees of [closeness](super::Neighbours::closeness), and
 /// for a link of this class, which leads from a [switch](crate::Model::is_switch) to another kind of LP in its segment.
@@ -35,6 +35,9 @@ pub struct Quantum<E: Copy> {
     pub buckets: Buckets<E>,
     /// The quantum's own credits.
     pub early: EarlyCredits,
+    /// One [alarm](crate::Event::as_alarm) that is due within the quantum, and so before `alarms_before`.
+    pub alarm: Option<Envelope<u32>>,
+    pub(crate) alarms_before: Time,
     /// Set when a handler has made a send that is not routine, or has recalled a credit.
     pub needs_attention: bool,
 }
@@ -69,6 +72,8 @@ impl<E: Copy> Default for Quantum<E> {
             block: LpSpan::default(),
             buckets: Buckets::default(),
             early: EarlyCredits::default(),
+            alarm: None,
+            alarms_before: Time::ZERO,
             needs_attention: false,
         }
     }
@@ -88,7 +93,7 @@ impl<E: Copy> Quantum<E> {
         self.needs_attention = false;
         if let Ok(end) = i64::try_from(end.0) {
             self.too_soon = std::array::from_fn(|kind| Threshold::below(least_delays[kind / STAGES]));
-            self.end = Threshold(end);
+            (self.end, self.alarms_before) = (Threshold(end), Time(end as u64));
             self.narrow_before = if spacing.length() <= LONGEST_NARROW { base + REACH } else { Time::ZERO };
             (self.filed_before, self.narrow_filed_before) =
                 (filed_before, filed_before.min(self.narrow_before));
@@ -100,6 +105,14 @@ impl<E: Copy> Quantum<E> {
     #[inline]
     pub fn close(&mut self) {
         (self.too_soon, self.end) = ([Threshold::NEVER; _], Threshold::NEVER);
+        self.refuse_alarms();
+    }
+
+    /// From now on an alarm is a send like any other. Returns the one that is set, if any.
+    #[inline]
+    pub fn refuse_alarms(&mut self) -> Option<Envelope<u32>> {
+        self.alarms_before = Time::ZERO;
+        self.alarm.take()
     }
 
     /// Whether a send over this link is routine.

@@ -4,13 +4,11 @@ use warpsim_model::kernel::{self, Narrow};
 use warpsim_model::{Header, Hops, Impossible, Model, Wires};
 
 use super::run::Run;
-use crate::block::calendar::sorting::Ticket;
 use crate::current_event::CurrentEvent;
 
-/// The arguments of `Run::run_streak`, for a model that has hops. The verdict is left for it.
+/// The next ticket, and those after it whose ranks are below `end`. A model that has hops leaves a verdict.
 pub(super) struct Streak<'a, 'run, M: Model> {
     pub run: &'a mut Run<'run, M>,
-    pub tickets: &'a [Ticket],
     pub end: u32,
     pub verdict: &'a mut Option<Result<(), Impossible>>,
 }
@@ -18,20 +16,23 @@ pub(super) struct Streak<'a, 'run, M: Model> {
 impl<M: Model> Hops<M> for Streak<'_, '_, M> {
     #[inline(never)]
     fn each(self, hop: impl Fn(&mut M::Lp, u16, &Header, &mut Wires<M>) -> bool) {
-        let Self { run, tickets, end, verdict } = self;
+        let Self { run, end, verdict } = self;
+        let (tickets, first) = (run.tickets, run.in_hand);
         let note_event = CurrentEvent::installed().marker();
         // A hop is too short to name, so one that never ends is blamed on the event before it, or on this one.
-        note_event(run.order.key_at(tickets[0].place, run.arrivals, run.events), run.receiver(&tickets[0]));
+        note_event(
+            run.order.key_at(tickets[first].place, run.arrivals, run.events),
+            run.receiver(tickets[first].place),
+        );
         let length = match end {
             u32::MAX => tickets.len(),
-            _ => 1 + tickets[1..].partition_point(|ticket| ticket.rank < end),
+            _ => first + 1 + tickets[first + 1..].partition_point(|ticket| ticket.rank < end),
         };
         // The count is kept only in memory, since the hop needs every register.
-        run.in_hand = 0;
         while let Some(ticket) = tickets[..length].get(run.in_hand) {
             if run.is_cold {
                 std::hint::cold_path();
-                run.fetch_ahead_out_of_line(tickets);
+                run.fetch_for_hops();
             }
             let has_hopped = match run.arrivals.get(ticket.place as usize) {
                 Some(arrival) => {

@@ -7,19 +7,20 @@
 //! 1. The [credits] are counted, unsorted. One that is awaited joins the other events.
 //! 2. Those are put in [order].
 //! 3. One tight loop [runs](merge) them. Their sends go [straight into](warpsim_model::kernel::Quantum) the calendar. The
-//!    few that are due within the quantum are *late*, and are merged in from a heap.
+//!    few that are due within the quantum are *late*, and are merged in from a heap. One alarm at a time needs none.
 //! 4. What was sent to other blocks is put in the mail.
 //!
 //! Nothing here is ever undone, so a failure is a real bug.
 
 mod credits;
+mod fetching;
 mod hops;
 mod merge;
 mod order;
 mod run;
 
 use order::Order;
-use run::Run;
+use run::{Run, Running};
 use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES};
 use warpsim_model::{LpId, Model, Time};
 
@@ -130,7 +131,7 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
         let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
-        let QuantumRoom { due, sorter, late, unusual, .. } = quantum_room;
+        let QuantumRoom { due, sorter, late, unusual, by_kind, .. } = quantum_room;
         let (block, calendar) = (&mut *self.block.lps, &mut self.block.calendar);
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
@@ -162,17 +163,19 @@ impl<M: Model> Turn<'_, M> {
             limit,
             is_cold,
             tickets,
+            by_kind,
             in_hand: 0,
-            place_in_hand: None,
+            running: Running::Hop,
+            alarms: 0,
             totals: &mut ledger.totals,
             recalled: 0,
             bug: None,
         };
         run.run();
-        let Run { recalled, bug, .. } = run;
+        let Run { alarms, recalled, bug, .. } = run;
         CurrentEvent::installed().clear();
         effects.quantum.close();
-        let ran = due.events.drain(..).len() + due.arrivals.drain(..).len() - recalled;
+        let ran = due.events.drain(..).len() + due.arrivals.drain(..).len() + alarms - recalled;
         if bug.is_some() {
             self.worker.activity.suspensions += 1;
             self.block.bug = bug;

@@ -5,16 +5,25 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use warpsim_model::kernel::{self, Arrival, Call, Envelope, Key, Narrow};
-use warpsim_model::{Impossible, LpId, Model};
+use warpsim_model::{Event, Impossible, LpId, Model};
 
 use super::order::Order;
 use crate::block::Lp;
 use crate::block::calendar::sorting::Ticket;
 use crate::block::quantum_room::Late;
-use crate::fetch::{AHEAD, anticipate, fetch_lp};
 use crate::lookahead::Lookaheads;
 use crate::panics::attempt;
 use crate::{Diagnostic, Totals};
+
+/// Which event is running.
+#[derive(Clone, Copy)]
+pub(super) enum Running {
+    /// That of the ticket in hand, in a streak of hops.
+    Hop,
+    /// The one at this place.
+    At(u32),
+    Alarm(Envelope<u32>),
+}
 
 /// The state of the loop, which outlives a handler's panic.
 pub(super) struct Run<'a, M: Model> {
@@ -30,12 +39,14 @@ pub(super) struct Run<'a, M: Model> {
     pub limit: Key,
     /// Whether the LPs may have left the cache.
     pub is_cold: bool,
-    /// The tickets from the first of the streak in hand on.
+    /// If they may have: the places of the packets in their order, and then those of the envelopes.
+    pub by_kind: &'a mut Vec<u32>,
     pub tickets: &'a [Ticket],
     /// Which of those is that of the hop that is running. Outside a streak of hops, it is the next.
     pub in_hand: usize,
-    /// The place of the event that is running, outside a streak of hops.
-    pub place_in_hand: Option<u32>,
+    pub running: Running,
+    /// How many alarms have run that had no place.
+    pub alarms: usize,
     pub totals: &'a mut Totals,
     /// How many of the events are credits that had been counted already.
     pub recalled: usize,
@@ -44,67 +55,88 @@ pub(super) struct Run<'a, M: Model> {
 }
 
 impl<M: Model> Run<'_, M> {
+    /// For an event in a streak of hops, which an alarm ends.
     #[inline(never)]
     pub fn handle_out_of_line(
         &mut self,
         place: u32,
         note_event: &impl Fn(Key, LpId),
     ) -> Result<(), Impossible> {
-        self.handle(place, note_event)
+        let had_alarm = self.call.effects.quantum.alarm.is_some();
+        match self.arrivals.get(place as usize) {
+            Some(arrival) => self.handle_packet(arrival, note_event)?,
+            None => self.handle_envelope(place, note_event)?,
+        }
+        let quantum = &mut self.call.effects.quantum;
+        quantum.needs_attention |= quantum.alarm.is_some() != had_alarm;
+        Ok(())
+    }
+
+    /// Each kind of event has its own call of the handler, in which the compiler knows the kind.
+    #[inline(always)]
+    pub fn handle_packet(
+        &mut self,
+        arrival: &Arrival,
+        note_event: &impl Fn(Key, LpId),
+    ) -> Result<(), Impossible> {
+        // Moving the event out of its option would read it in other pieces than it was written in, which stalls.
+        let event = M::Event::from_packet(arrival.address().port(), &arrival.header);
+        let event = event.as_ref().expect("`send_packet` needs `Event::from_packet`");
+        let event = (arrival.key(self.order.base), arrival.address().to(), event);
+        deliver(&mut self.call, (self.lps, self.block.start), event, note_event)
     }
 
     #[inline(always)]
-    pub fn handle(&mut self, place: u32, note_event: &impl Fn(Key, LpId)) -> Result<(), Impossible> {
-        let widened;
-        let (key, to, event) = match self.arrivals.get(place as usize) {
-            Some(arrival) => {
-                widened = arrival.event();
-                (arrival.key(self.order.base), arrival.address().to(), &widened)
-            }
-            None => {
-                let envelope = &self.events[place as usize - self.arrivals.len()];
-                self.totals.count(envelope);
-                (envelope.key, envelope.to, &envelope.event)
-            }
+    pub fn handle_envelope(&mut self, place: u32, note_event: &impl Fn(Key, LpId)) -> Result<(), Impossible> {
+        let envelope @ &Envelope { key, to, ref event } = &self.events[place as usize - self.arrivals.len()];
+        if let Some(number) = event.as_alarm() {
+            return self.handle_alarm(Envelope { key, to, event: number }, note_event);
+        }
+        self.totals.count(envelope);
+        deliver(&mut self.call, (self.lps, self.block.start), (key, to, event), note_event)
+    }
+
+    #[inline(always)]
+    pub fn handle_alarm(
+        &mut self,
+        alarm: Envelope<u32>,
+        note_event: &impl Fn(Key, LpId),
+    ) -> Result<(), Impossible> {
+        self.totals.count(&widen_alarm::<M::Event>(alarm));
+        let event = (alarm.key, alarm.to, &widen_alarm(alarm).event);
+        deliver(&mut self.call, (self.lps, self.block.start), event, note_event)
+    }
+
+    #[inline(always)]
+    pub fn receiver(&self, place: u32) -> LpId {
+        match self.arrivals.get(place as usize) {
+            Some(arrival) => arrival.address().to(),
+            None => self.events[place as usize - self.arrivals.len()].to,
+        }
+    }
+
+    #[inline(always)]
+    fn running_event(&self) -> Envelope<M::Event> {
+        let place = match self.running {
+            Running::Hop => self.tickets[self.in_hand].place,
+            Running::At(place) => place,
+            Running::Alarm(alarm) => return widen_alarm(alarm),
         };
-        let process = &mut self.lps[to.0.wrapping_sub(self.block.start) as usize].process;
-        note_event(key, to);
-        kernel::deliver(
-            &mut process.state,
-            event,
-            &mut kernel::context(&mut self.call, to, key, &mut process.counters),
-        )
-    }
-
-    /// For the event [in hand](Self::in_hand) among these `tickets`.
-    #[inline(never)]
-    pub fn fetch_ahead_out_of_line(&self, tickets: &[Ticket]) {
-        fetch_ahead(
-            self.call.model,
-            &tickets[self.in_hand..],
-            (self.arrivals, self.events),
-            self.lps,
-            self.block.start,
-        );
-    }
-
-    #[inline(always)]
-    pub fn receiver(&self, &Ticket { place, .. }: &Ticket) -> LpId {
-        receiver(place, self.arrivals, self.events).expect("a ticket stands for an event")
-    }
-
-    #[inline]
-    fn envelope(&self, place: u32) -> Envelope<M::Event> {
         match self.arrivals.get(place as usize) {
             Some(arrival) => arrival.widen(self.order.base),
             None => self.events[place as usize - self.arrivals.len()],
         }
     }
 
-    /// Deals with the sends of an event that were not routine, and with the credits that it recalled.
+    /// Deals with the sends of the running event that were not routine, and with the credits that it recalled.
+    #[inline(always)]
+    pub fn attend(&mut self) -> Result<(), Impossible> {
+        if self.call.effects.quantum.needs_attention { self.attend_to_some() } else { Ok(()) }
+    }
+
     #[inline(never)]
-    pub fn attend(&mut self, place: u32) -> Result<(), Impossible> {
-        let (lp, effects) = (self.receiver(&Ticket { rank: 0, place }), &mut *self.call.effects);
+    fn attend_to_some(&mut self) -> Result<(), Impossible> {
+        let (lp, effects) = (self.running_event().to, &mut *self.call.effects);
         effects.quantum.needs_attention = false;
         // Nearly always the LP has just set a short timer.
         if let [sent] = effects.sends[..]
@@ -116,12 +148,12 @@ impl<M: Model> Run<'_, M> {
             self.add_late(sent);
             return Ok(());
         }
-        self.attend_to_all(place)
+        self.attend_to_all()
     }
 
     #[inline(never)]
-    fn attend_to_all(&mut self, place: u32) -> Result<(), Impossible> {
-        self.lookaheads.check(self.call.model, &self.envelope(place), &self.call.effects.sends)?;
+    fn attend_to_all(&mut self) -> Result<(), Impossible> {
+        self.lookaheads.check(self.call.model, &self.running_event(), &self.call.effects.sends)?;
         while let Some(sent) = self.call.effects.sends.pop() {
             let is_running = |stage| self.order.places.stage(sent.to) == stage;
             if self.block.contains(&sent.to.0)
@@ -155,8 +187,11 @@ impl<M: Model> Run<'_, M> {
     /// Describes the failure of the event in hand. Only earlier events still matter, since one of them may fail too.
     #[cold]
     pub fn fail(&mut self, reason: &Impossible) {
-        let place = self.place_in_hand.unwrap_or_else(|| self.tickets[self.in_hand].place);
-        let trigger = &self.envelope(place);
+        let trigger = &self.running_event();
+        if let Some(alarm) = self.call.effects.quantum.refuse_alarms().filter(|alarm| alarm.key < trigger.key)
+        {
+            self.add_late(widen_alarm(alarm));
+        }
         let Call { model, effects, .. } = &mut self.call;
         let state = &mut self.lps[(trigger.to.0 - self.block.start) as usize].process.state;
         for address in effects.quantum.early.refunds.clone().iter().map(Narrow::address) {
@@ -181,29 +216,19 @@ impl<M: Model> Run<'_, M> {
 }
 
 #[inline(always)]
-fn receiver<E>(place: u32, arrivals: &[Arrival], events: &[Envelope<E>]) -> Option<LpId> {
-    match arrivals.get(place as usize) {
-        Some(arrival) => Some(arrival.address().to()),
-        None => events.get(place as usize - arrivals.len()).map(|envelope| envelope.to),
-    }
+fn widen_alarm<E: Event>(alarm: Envelope<u32>) -> Envelope<E> {
+    alarm.map(|number| E::from_alarm(number).expect("`Event::as_alarm` needs `Event::from_alarm`"))
 }
 
-/// Fetches for the events that are a few places after the first of these `tickets`.
+/// Makes an event happen at one of the LPs from `first_lp` on.
 #[inline(always)]
-pub(super) fn fetch_ahead<M: Model>(
-    model: &M,
-    tickets: &[Ticket],
-    (arrivals, events): (&[Arrival], &[Envelope<M::Event>]),
-    lps: &[Lp<M>],
-    first_lp: u32,
-) {
-    if let Some(lp) = tickets.get(2 * AHEAD).and_then(|far| receiver(far.place, arrivals, events)) {
-        fetch_lp(lp, lps, first_lp);
-    }
-    let Some(&Ticket { place, .. }) = tickets.get(AHEAD) else { return };
-    if let Some(arrival) = arrivals.get(place as usize) {
-        anticipate(model, (arrival.address().to(), &arrival.event()), lps, first_lp);
-    } else if let Some(Envelope { to, event, .. }) = events.get(place as usize - arrivals.len()) {
-        anticipate(model, (*to, event), lps, first_lp);
-    }
+fn deliver<M: Model>(
+    call: &mut Call<M>,
+    (lps, first_lp): (&mut [Lp<M>], u32),
+    (key, to, event): (Key, LpId, &M::Event),
+    note_event: &impl Fn(Key, LpId),
+) -> Result<(), Impossible> {
+    let process = &mut lps[to.0.wrapping_sub(first_lp) as usize].process;
+    note_event(key, to);
+    kernel::deliver(&mut process.state, event, &mut kernel::context(call, to, key, &mut process.counters))
 }

@@ -1,0 +1,74 @@
+//! Fetching ahead for the events of a quantum whose LPs may have left the cache.
+//!
+//! Whether the next event is a packet or an envelope can't be foreseen. So a packet fetches for later packets, and an
+//! envelope for later envelopes, and the processor has only one such branch to guess for each event.
+
+use warpsim_model::kernel::{Arrival, Narrow};
+use warpsim_model::{Event, Model};
+
+use super::run::Run;
+use crate::fetch::{AHEAD, anticipate, fetch_lp};
+
+impl<M: Model> Run<'_, M> {
+    /// Lists the events [by kind](Self::by_kind), and fetches the first few LPs of each kind.
+    #[inline(never)]
+    pub fn begin_fetching(&mut self) {
+        let (packets, all) = (self.arrivals.len(), self.tickets.len());
+        self.by_kind.resize(all, 0);
+        let (by_kind, mut packets_seen) = (&mut self.by_kind[..], 0);
+        for (seen, ticket) in self.tickets.iter().enumerate() {
+            let is_packet = (ticket.place as usize) < packets;
+            let nth = std::hint::select_unpredictable(is_packet, packets_seen, packets + seen - packets_seen);
+            by_kind[nth] = ticket.place;
+            packets_seen += usize::from(is_packet);
+        }
+        for kind in [0..packets, packets..all] {
+            for &place in self.by_kind.get(kind).unwrap_or_default().iter().take(2 * AHEAD) {
+                fetch_lp(self.receiver(place), self.lps, self.block.start);
+            }
+        }
+    }
+
+    /// Fetches for the packets that are a few after the `nth` of that list.
+    #[inline(always)]
+    pub fn fetch_for_packets(&self, nth: usize) {
+        let ahead = |places| self.arrivals.get(*self.by_kind.get(nth + places)? as usize);
+        ahead(2 * AHEAD).inspect(|far| fetch_lp(far.address().to(), self.lps, self.block.start));
+        if let Some(near) = ahead(AHEAD) {
+            self.anticipate_packet(near);
+        }
+    }
+
+    /// The same for envelopes.
+    #[inline(always)]
+    pub fn fetch_for_envelopes(&self, nth: usize) {
+        let ahead = |places| self.events.get(*self.by_kind.get(nth + places)? as usize - self.arrivals.len());
+        ahead(2 * AHEAD).inspect(|far| fetch_lp(far.to, self.lps, self.block.start));
+        if let Some(near) = ahead(AHEAD) {
+            anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
+        }
+    }
+
+    /// Fetches for the events that are a few after the hop [in hand](Self::in_hand), of whatever kind.
+    #[inline(never)]
+    pub fn fetch_for_hops(&self) {
+        if let Some(far) = self.tickets.get(self.in_hand + 2 * AHEAD) {
+            fetch_lp(self.receiver(far.place), self.lps, self.block.start);
+        }
+        let Some(near) = self.tickets.get(self.in_hand + AHEAD) else { return };
+        match self.arrivals.get(near.place as usize) {
+            Some(arrival) => self.anticipate_packet(arrival),
+            None => {
+                let near = &self.events[near.place as usize - self.arrivals.len()];
+                anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn anticipate_packet(&self, arrival: &Arrival) {
+        if let Some(event) = &M::Event::from_packet(arrival.address().port(), &arrival.header) {
+            anticipate(self.call.model, (arrival.address().to(), event), self.lps, self.block.start);
+        }
+    }
+}
