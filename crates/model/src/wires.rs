@@ -87,11 +87,14 @@ impl<M: Model> Wires<'_, M> {
         T: Narrow + Item<M::Event>,
     {
         let (time, quantum) = (Time(self.now().0.wrapping_add(delay.0)), &mut self.effects.quantum);
-        if quantum.is_routine(delay, link) && time < quantum.narrow_filed_before
-            && let sent = T::list(&mut quantum.sent)
-            && sent.len() != sent.capacity()
-        {
-            amend(sent.push_mut(item(time)));
+        if quantum.is_routine(delay, link) && time < quantum.narrow_filed_before {
+            let list = quantum.list_for((link.lp(), link.stage()), time);
+            quantum.buckets.push_amended(
+                list,
+                #[inline(always)]
+                || item(time),
+                amend,
+            );
         } else {
             std::hint::cold_path();
             let mut item = item(time);
@@ -138,18 +141,17 @@ pub fn try_hop<M: Model>(
 
 /// Takes an item that can't be filed at once. Its `time` may have wrapped round.
 #[inline(never)]
-fn send_unfiled<M: Model, T: Narrow + Item<M::Event>>(
+fn send_unfiled<M: Model>(
     effects: &mut Effects<M>,
     link: Link,
     delay: Time,
     time: Time,
-    item: &T,
+    item: &(impl Narrow + Item<M::Event>),
 ) {
     let quantum = &mut effects.quantum;
     if time < delay || time == Time::MAX {
         Time::overflow();
     } else if quantum.is_routine(delay, link) && time < quantum.narrow_before {
-        T::list(&mut quantum.sent).reserve(1);
         return quantum.buckets.push(UNFILED, || *item);
     }
     assert!(delay > Time::ZERO, "a packet or a credit was sent over `Wires` with no delay");

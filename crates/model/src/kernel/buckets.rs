@@ -85,9 +85,6 @@ impl<E> Default for Contents<E> {
 
 /// An envelope or a narrow event, each of which has its own lists.
 pub trait Item<E: Copy>: Copy {
-    /// Those of its kind.
-    fn list(contents: &mut Contents<E>) -> &mut Vec<Self>;
-
     /// See [`Buckets::push_amended`].
     fn push(
         buckets: &mut Buckets<E>,
@@ -100,11 +97,6 @@ pub trait Item<E: Copy>: Copy {
 macro_rules! item {
     ($item:ty, $lists:ident) => {
         impl<E: Copy> Item<E> for $item {
-            #[inline(always)]
-            fn list(contents: &mut Contents<E>) -> &mut Vec<Self> {
-                &mut contents.$lists
-            }
-
             #[inline(always)]
             fn push(
                 buckets: &mut Buckets<E>,

@@ -50,7 +50,7 @@ impl Places {
     #[inline(always)]
     pub fn stages(&self) -> impl Fn(LpId) -> usize + Copy {
         let (first, places) = (self.first, &self.places[..]);
-        move |lp| usize::from(places[std::hint::select_unpredictable((lp.0.wrapping_sub(first) as usize) < places.len(), lp.0.wrapping_sub(first) as usize, 0)] % 2)
+        move |lp| places.get(lp.0.wrapping_sub(first) as usize).map_or(0, |place| usize::from(place % 2))
     }
 
     /// Gives an LP's position, in the [top bits](Self::bits) of a word. The other bits mean nothing.

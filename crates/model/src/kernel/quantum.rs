@@ -7,7 +7,7 @@
 use std::hint::select_unpredictable;
 
 use super::lists::UNFILED;
-use super::{Buckets, Contents, Item, Narrow, Places, EarlyCredits, LpSpan, REACH, RING, STAGES, Spacing, list_of};
+use super::{Buckets, EarlyCredits, LpSpan, REACH, RING, STAGES, Spacing, list_of};
 use crate::{Envelope, Link, LpId, Time};
 
 /// There are delays that are too short for each of the three degrees of [closeness](super::Neighbours::closeness), and
@@ -33,8 +33,6 @@ pub struct Quantum<E: Copy> {
     bucket_scale: u64,
     /// Those of the block's calendar.
     pub buckets: Buckets<E>,
-    /// The narrow sends that are yet to be [filed](Self::file_sent).
-    pub(crate) sent: Contents<E>,
     /// The quantum's own credits.
     pub early: EarlyCredits,
     /// One [alarm](crate::Event::as_alarm) that is due within the quantum, and so before `alarms_before`.
@@ -74,7 +72,7 @@ impl<E: Copy> Default for Quantum<E> {
             block: LpSpan::default(),
             buckets: Buckets::default(),
             early: EarlyCredits::default(),
-            alarm: None, sent: Contents::default(),
+            alarm: None,
             alarms_before: Time::ZERO,
             needs_attention: false,
         }
@@ -100,24 +98,6 @@ impl<E: Copy> Quantum<E> {
             (self.filed_before, self.narrow_filed_before) =
                 (filed_before, filed_before.min(self.narrow_before));
             self.bucket_scale = spacing.scale();
-        }
-    }
-
-    /// Files the narrow sends.
-    #[inline]
-    pub fn file_sent(&mut self, places: &Places) {
-        self.file::<super::Arrival>(places);
-        self.file::<super::Refund>(places);
-    }
-
-    #[inline(never)]
-    fn file<T: Narrow + Item<E>>(&mut self, places: &Places) {
-        let (block, scale, base, stage_of) = (self.block, self.bucket_scale, self.narrow_before.saturating_sub(REACH), places.stages());
-        for item in T::list(&mut self.sent).drain(..).as_slice() {
-            let (to, time) = (item.address().to(), item.address().time(base));
-            let bucket = time.0.wrapping_mul(scale) >> (u64::BITS - RING.ilog2());
-            let list = select_unpredictable(block.holds(to), list_of(bucket, stage_of(to)), UNFILED);
-            self.buckets.push(list, || *item);
         }
     }
 

@@ -174,7 +174,6 @@ impl<M: Model> Turn<'_, M> {
         run.run();
         let Run { alarms, recalled, bug, .. } = run;
         CurrentEvent::installed().clear();
-        effects.quantum.file_sent(order.places);
         effects.quantum.close();
         let ran = due.events.drain(..).len() + due.arrivals.drain(..).len() + alarms - recalled;
         if bug.is_some() {
