@@ -127,7 +127,33 @@ impl AnyPacket for Packet {
 
     #[inline(always)]
     fn from_header(port: u16, words: &warpsim_model::Header) -> Option<Self> {
-        Some(Self { header: *Header::of(words)?, input: PortId(port) })
+        // Copied whole, it would pass through the stack twice in pieces that overlap, which stalls the processor.
+        let &Header {
+            source,
+            destination,
+            transmission,
+            sequence,
+            payload,
+            waypoint: [low, middle, high],
+            leg,
+            hops,
+            class,
+            channel,
+        } = Header::of(words)?;
+        let waypoint = [low, middle, high];
+        let header = Header {
+            source,
+            destination,
+            transmission,
+            sequence,
+            payload,
+            waypoint,
+            leg,
+            hops,
+            class,
+            channel,
+        };
+        Some(Self { header, input: PortId(port) })
     }
 
     fn ends(&self) -> [EndpointId; 2] {

@@ -84,7 +84,7 @@ impl<M: Model> Run<'_, M> {
             {
                 self.late.pop();
                 self.running = Running::At(place);
-                self.handle_envelope(place, note_event)?;
+                self.handle(place, note_event)?;
             } else {
                 return Ok(());
             }

@@ -63,13 +63,18 @@ impl<M: Model> Run<'_, M> {
         note_event: &impl Fn(Key, LpId),
     ) -> Result<(), Impossible> {
         let had_alarm = self.call.effects.quantum.alarm.is_some();
-        match self.arrivals.get(place as usize) {
-            Some(arrival) => self.handle_packet(arrival, note_event)?,
-            None => self.handle_envelope(place, note_event)?,
-        }
+        self.handle(place, note_event)?;
         let quantum = &mut self.call.effects.quantum;
         quantum.needs_attention |= quantum.alarm.is_some() != had_alarm;
         Ok(())
+    }
+
+    #[inline(always)]
+    pub fn handle(&mut self, place: u32, note_event: &impl Fn(Key, LpId)) -> Result<(), Impossible> {
+        match self.arrivals.get(place as usize) {
+            Some(arrival) => self.handle_packet(arrival, note_event),
+            None => self.handle_envelope(place, note_event),
+        }
     }
 
     /// Each kind of event has its own call of the handler, in which the compiler knows the kind.
