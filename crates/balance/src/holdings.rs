@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::partition::Partition;
-use warpsim_engine::{HostId, Owners};
+use warpsim_engine::{HostId, Owners, count_lps};
+use warpsim_model::Segment;
 
 /// A host's share is cut into about this many pieces, where the seams allow.
 const PIECES_FOR_A_HOST: usize = 16;
@@ -34,6 +35,20 @@ impl Holdings {
         Self { working: working.to_vec(), owners, lent: BTreeMap::new() }
     }
 
+    /// Whether they give each segment of the layout to one host that works. They may have come in a message.
+    pub fn are_sound(&self, layout: &[Segment]) -> bool {
+        let mut seams = layout.iter().scan(0, |end, segment| {
+            *end += segment.lps;
+            Some(*end)
+        });
+        self.owners.hosts() == self.working.len()
+            && self.owners.all_lps() == count_lps(layout)
+            && self
+                .owners
+                .iter()
+                .all(|(lps, rank)| rank < self.working.len() && seams.any(|seam| seam == lps.end))
+    }
+
     /// The most alike for other `working` hosts, which have these `capacities`. `partition` is that of these holdings.
     pub fn adapt(&self, partition: &Partition, working: &[(HostId, usize)], capacities: &[usize]) -> Self {
         let ranks = BTreeMap::from_iter(working.iter().map(|&(host, _)| host).zip(0..));
@@ -50,8 +65,9 @@ impl Holdings {
         }
         let mut burdens = Burdens::new(&pieces, capacities);
         burdens.deal_orphans(&mut pieces);
-        newcomers.iter().for_each(|&host| burdens.fill((host, ranks[&host]), &mut pieces));
-        let lent = pieces.iter().filter(|piece| !ranks.contains_key(&piece.home));
+        let is_lent = |piece: &Piece| !ranks.contains_key(&piece.home);
+        newcomers.iter().for_each(|&host| burdens.fill((host, ranks[&host]), &mut pieces, is_lent));
+        let lent = pieces.iter().filter(|piece| is_lent(piece));
         Self {
             working: working.to_vec(),
             owners: Owners::new(working.len(), pieces.iter().filter_map(|it| Some((it.lps[1], it.rank?)))),
@@ -104,19 +120,27 @@ impl<'a> Burdens<'a> {
     }
 
     /// Gives a newcomer pieces of the busiest hosts, from all over the model, while it would still be quicker than they.
-    fn fill(&mut self, (host, rank): (HostId, usize), pieces: &mut [Piece]) {
+    /// Those that are only lent go first, and stay so.
+    fn fill(
+        &mut self,
+        (host, rank): (HostId, usize),
+        pieces: &mut [Piece],
+        is_lent: impl Fn(&Piece) -> bool,
+    ) {
         for turn in 0_u32.. {
             let times = (0..self.loads.len()).map(|rank| (self.with(rank, 0.0), rank));
             let (longest, giver) = times.max_by(|a, b| a.0.total_cmp(&b.0)).expect("some host works");
-            let start = (u64::from(turn.reverse_bits()) * pieces.len() as u64) >> u32::BITS;
-            let (before, after) = pieces.split_at_mut(start as usize);
-            let helps = |piece: &&mut Piece| {
+            let start = ((u64::from(turn.reverse_bits()) * pieces.len() as u64) >> u32::BITS) as usize;
+            let helps = |piece: &Piece| {
                 piece.rank == Some(giver)
                     && self.with(rank, piece.load) < longest * (1.0 - f64::from(f32::EPSILON))
             };
-            let Some(piece) = after.iter_mut().chain(before).find(helps) else { return };
-            piece.home = host;
-            self.give(piece, rank);
+            let places = (start..pieces.len()).chain(0..start).filter(|&place| helps(&pieces[place]));
+            let Some(place) = places.min_by_key(|&place| !is_lent(&pieces[place])) else { return };
+            if !is_lent(&pieces[place]) {
+                pieces[place].home = host;
+            }
+            self.give(&mut pieces[place], rank);
         }
     }
 }

@@ -58,7 +58,7 @@ impl Sharing {
     }
 
     fn holdings_for(&self, layout: &[Segment], working: &[(HostId, usize)]) -> Option<Holdings> {
-        let last = self.holdings.as_ref()?;
+        let last = self.holdings.as_ref().filter(|last| last.are_sound(layout))?;
         if last.working == working {
             return Some(last.clone());
         }
