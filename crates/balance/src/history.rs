@@ -116,7 +116,7 @@ impl History {
     pub fn profile(&self, grain: usize) -> Profile {
         let mut all = Phase { events: 0.0, shares: vec![0.0; self.units.len()] };
         self.phases.iter().for_each(|phase| all.absorb(phase));
-        let lengths = self.units.ends.iter().scan(0, |start, &end| Some(end - std::mem::replace(start, end)));
+        let lengths = (0..self.units.len()).map(|unit| self.units.lps(unit));
         let loads = all.shares.iter().map(|&share| (f64::from(share) * WHOLE) as u32);
         Profile::of_stretches(&Vec::from_iter(lengths.zip(loads)), grain)
     }

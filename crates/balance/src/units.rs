@@ -45,6 +45,11 @@ impl Units {
         self.ends.len()
     }
 
+    /// How many LPs a unit has.
+    pub fn lps(&self, unit: usize) -> u32 {
+        self.ends[unit] - unit.checked_sub(1).map_or(0, |before| self.ends[before])
+    }
+
     /// The unit that has an LP.
     pub fn of(&self, LpId(lp): LpId) -> usize {
         self.ends.partition_point(|&end| end <= lp).min(self.len() - 1)

@@ -43,33 +43,39 @@ struct Aim {
 
 /// Gives the `units` to hosts with these `capacities`.
 pub(crate) fn divide(history: &History, units: &Units, capacities: &[usize]) -> Owners {
-    let (events, capacity) = (history.events(), capacities.iter().sum::<usize>() as f64);
-    let measured = history.phases.iter().map(|phase| phase.events / events);
-    let aim = Aim {
-        phases: measured.chain([PRIOR / REGIONS as f64; REGIONS]).collect(),
-        hosts: capacities.iter().map(|&own| own as f64 / capacity).collect(),
-    };
-    let assignment = Graph::new(history, units).assign(&aim);
+    let ((graph, phases), capacity) = (Graph::new(history, units), capacities.iter().sum::<usize>() as f64);
+    let aim = Aim { phases, hosts: capacities.iter().map(|&own| own as f64 / capacity).collect() };
+    let assignment = graph.assign(&aim);
     Owners::new(capacities.len(), units.ends.iter().copied().zip(assignment.hosts))
 }
 
 impl Graph {
-    fn new(history: &History, units: &Units) -> Self {
+    /// The graph, and how much each of its phases counts.
+    fn new(history: &History, units: &Units) -> (Self, Vec<f64>) {
         let last_lps = history.units.ends.iter().map(|end| LpId(end.saturating_sub(1)));
         let node_of = Vec::from_iter(last_lps.map(|lp| units.of(lp)));
         let mut graph = Self { shares: vec![Vec::new(); units.len()], edges: vec![Vec::new(); units.len()] };
-        for (number, phase) in (0..).zip(&history.phases) {
-            for (&node, &share) in node_of.iter().zip(&phase.shares).filter(|(_, share)| **share > 0.0) {
-                graph.shares[node].push((number, share));
-            }
+        let (events, mut phases) = (history.events(), Vec::new());
+        for phase in &history.phases {
+            let shares =
+                node_of.iter().copied().zip(phase.shares.iter().copied()).filter(|&(_, share)| share > 0.0);
+            graph.add_phase(shares.clone(), phase.events / events, &mut phases);
+            // The events of a lone LP, such as a spine, may cost half as much as those of a leaf with its endpoints. If
+            // every host has the same mixture, that does not matter.
+            graph.add_phase(
+                shares.filter(|&(node, _)| units.lps(node) == 1),
+                phase.events / events,
+                &mut phases,
+            );
         }
         let (region_weight, mut before) = (units.weights.iter().sum::<f64>() / REGIONS as f64, 0.0);
         for (shares, weight) in graph.shares.iter_mut().zip(&units.weights) {
             let region = (((before + weight / 2.0) / region_weight) as usize).min(REGIONS - 1);
-            shares.push(((history.phases.len() + region) as u32, (weight / region_weight) as f32));
+            shares.push(((phases.len() + region) as u32, (weight / region_weight) as f32));
             before += weight;
         }
-        let each = CROSSING / history.events();
+        phases.extend([PRIOR / REGIONS as f64; REGIONS]);
+        let each = CROSSING / events;
         let flows = history
             .flows
             .iter()
@@ -81,7 +87,19 @@ impl Graph {
         }
         let [shares, edges] =
             [graph.shares, graph.edges].map(|lists| lists.into_iter().map(added_up).collect());
-        Self { shares, edges }
+        (Self { shares, edges }, phases)
+    }
+
+    /// Adds to the `phases` one that has these nodes' `shares` of a phase with this `weight`.
+    fn add_phase(
+        &mut self,
+        shares: impl Iterator<Item = (usize, f32)> + Clone,
+        weight: f64,
+        phases: &mut Vec<f64>,
+    ) {
+        let total: f32 = shares.clone().map(|(_, share)| share).sum();
+        shares.for_each(|(node, share)| self.shares[node].push((phases.len() as u32, share / total)));
+        phases.push(weight * f64::from(total));
     }
 
     fn len(&self) -> usize {

@@ -11,15 +11,19 @@ use super::bits::{Reader, Writer};
 
 /// The selectors of this many rows fit in one number.
 const GROUP: usize = 16;
-/// The widths are chosen by about this many of the numbers.
+/// The widths are chosen by about this many of the numbers, or in a short column by a `FEW`.
 const SAMPLE: usize = 96;
+const FEW: usize = 20;
 
 /// Writes one column of `rows`. `any` has every bit that is set in any of its numbers, and is not zero.
 #[inline]
 pub(super) fn write<const N: usize>(bits: &mut Writer, rows: &[[u32; N]], column: usize, any: u32) {
     assert!(column < N);
     let shift = any.trailing_zeros();
-    let sample = rows.iter().step_by(rows.len().div_ceil(SAMPLE) | 1).map(|row| row[column] >> shift);
+    let sample = rows
+        .iter()
+        .step_by(rows.len().div_ceil(SAMPLE).max(rows.len().min(SAMPLE) / FEW) | 1)
+        .map(|row| row[column] >> shift);
     let (selector_bits, widths) = choose_widths(sample, length(any >> shift), rows.len());
     bits.put_all([(shift, 5), (selector_bits, 2)].into_iter());
     bits.put_all(widths[..1 << selector_bits].iter().map(|&width| (width, 6)));
@@ -60,7 +64,7 @@ pub(super) fn read<const N: usize>(reader: &mut Reader, rows: &mut [[u32; N]], c
 
 #[inline]
 fn length(number: u32) -> u32 {
-    u32::BITS - number.leading_zeros()
+    (2 * u64::from(number) + 1).ilog2()
 }
 
 /// The bits in a selector, and the widths, ascending and filled up with the `widest`. Each width in turn is the
@@ -76,20 +80,26 @@ fn choose_widths(sample: impl Iterator<Item = u32>, widest: u32, rows: usize) ->
     (1..shorter.len()).for_each(|length| shorter[length] += shorter[length - 1]);
     let (mut widths, mut saved) = ([widest; 4], 0);
     for chosen in 1..4 {
-        let (mut from, mut most) = (0, (0, widest));
+        // What a width saves goes above the width itself, so that finding the best takes no branch.
+        let (mut from, mut most) = (0, widest);
         for &next in &widths[..chosen] {
             for width in from..next {
                 let fitting = shorter[width as usize + 1] - shorter[from as usize];
-                most = most.max((fitting * (next - width), width));
+                most = most.max((fitting * (next - width)) << 8 | width);
             }
             from = next + 1;
         }
-        (saved, widths[chosen]) = (saved + most.0, most.1);
-        widths.sort_unstable();
+        (saved, widths[chosen]) = (saved + (most >> 8), most % 256);
+        for place in (0..chosen).rev() {
+            let [a, b] = [widths[place], widths[place + 1]];
+            (widths[place], widths[place + 1]) = (a.min(b), a.max(b));
+        }
         let selector_bits = length(chosen as u32);
         let gain = saved.saturating_sub(selector_bits * shorter[33]);
         if gain > best.0 {
             best = (gain, (selector_bits, widths));
+        } else if chosen == 1 {
+            break;
         }
     }
     best.1
