@@ -11,11 +11,15 @@ use warpsim_model::{Segment, Time};
 
 use crate::units::Units;
 
+/// The leader partitions between two heartbeats. So there are at most this many phases, with this many busy units in all.
 const MOST_PHASES: usize = 48;
+const MOST_BUSY_UNITS: usize = 1 << 15;
+/// A unit is busy in a phase if it has this much of the mean load.
+const BUSY: f32 = 0.1;
 /// A measurement belongs to a phase if this much of their loads lies in the same places.
 const ALIKE: f32 = 0.7;
 /// With more pairs of units than this, the lighter half is forgotten.
-const MOST_FLOWS: usize = 1 << 16;
+const MOST_FLOWS: usize = 1 << 15;
 /// The total of a profile that is made from shares.
 const WHOLE: f64 = 1e9;
 
@@ -40,6 +44,12 @@ pub(crate) struct Phase {
 }
 
 impl Phase {
+    /// Each unit that is busy in it, with its share.
+    pub fn busy_units(&self) -> impl Iterator<Item = (usize, f32)> + Clone {
+        let least = BUSY / self.shares.len() as f32;
+        self.shares.iter().copied().enumerate().filter(move |&(_, share)| share >= least)
+    }
+
     fn overlap(&self, other: &Self) -> f32 {
         self.shares.iter().zip(&other.shares).map(|(&a, &b)| a.min(b)).sum()
     }
@@ -71,11 +81,12 @@ impl History {
         let shares = profile.loads_up_to(&self.units.ends).into_iter().map(|load| (load / total) as f32);
         let known = self.phases.len();
         self.add_phase(Phase { events: total * importance, shares: shares.collect() }, ALIKE);
-        let is_new = self.phases.len() > known;
-        if self.phases.len() > MOST_PHASES {
+        let busy_units = |phases: &[Phase]| phases.iter().flat_map(Phase::busy_units).count();
+        while self.phases.len() > MOST_PHASES || busy_units(&self.phases) > MOST_BUSY_UNITS {
             // The newest has had no time to grow.
-            self.phases[..MOST_PHASES].sort_by(|a, b| a.events.total_cmp(&b.events));
-            let slightest = self.phases.swap_remove(0);
+            let older = self.phases.len() - 1;
+            self.phases[..older].sort_by(|a, b| a.events.total_cmp(&b.events));
+            let slightest = self.phases.remove(0);
             self.add_phase(slightest, f32::MIN);
         }
         for (pair, events) in loads.iter().flat_map(|load| load.traffic.flows()) {
@@ -87,7 +98,7 @@ impl History {
             let median = *all.select_nth_unstable_by(self.flows.len() / 2, f64::total_cmp).1;
             self.flows.retain(|_, events| *events > median);
         }
-        is_new
+        self.phases.len() > known
     }
 
     /// Adds the waiting in the hosts' `loads`, and says how many seconds an exchange has taken on average.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use warpsim_model::{LpId, Segment, Time};
 
 /// The leader partitions between two heartbeats, so light neighbours are joined where there would be more than this.
-const MOST_UNITS: usize = 8192;
+const MOST_UNITS: usize = 4096;
 
 /// The lookaheads at which a layout could be cut, the longest first. Each takes in the seams that are not much shorter.
 pub(crate) fn lookaheads(layout: &[Segment]) -> Vec<Time> {

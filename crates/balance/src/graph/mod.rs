@@ -57,8 +57,7 @@ impl Graph {
         let mut graph = Self { shares: vec![Vec::new(); units.len()], edges: vec![Vec::new(); units.len()] };
         let (events, mut phases) = (history.events(), Vec::new());
         for phase in &history.phases {
-            let shares =
-                node_of.iter().copied().zip(phase.shares.iter().copied()).filter(|&(_, share)| share > 0.0);
+            let shares = phase.busy_units().map(|(unit, share)| (node_of[unit], share));
             graph.add_phase(shares.clone(), phase.events / events, &mut phases);
             // The events of a lone LP, such as a spine, may cost half as much as those of a leaf with its endpoints. If
             // every host has the same mixture, that does not matter.
