@@ -43,11 +43,11 @@ impl<'a> Assignment<'a> {
         let count = self.aim.hosts.len();
         for pass in 0..PASSES {
             let before = self.hosts.clone();
-            for node in 0..graph.len() {
+            for (node, &own) in before.iter().enumerate() {
                 self.add(graph, node, -1.0);
                 // With many hosts, each node tries only some besides its own, and others in each pass.
                 let others = (0..count.min(TRIED)).map(|other| (other + (node + pass) * TRIED) % count);
-                self.place(graph, node, [before[node]].into_iter().chain(others));
+                self.place(graph, node, [own].into_iter().chain(others));
             }
             if self.hosts == before {
                 break;
