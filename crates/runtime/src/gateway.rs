@@ -72,12 +72,18 @@ impl Transport for WorkerTransport<'_> {
 
 /// The host's end.
 pub(crate) struct Gateway {
-    /// By channel: the frames that did not fit in its ring, each with the bytes of it that did.
+    /// By channel.
     backlogs: BTreeMap<usize, Mutex<Backlog>>,
     is_stopped: AtomicBool,
 }
 
-type Backlog = VecDeque<(Vec<u8>, usize)>;
+#[derive(Default)]
+struct Backlog {
+    /// The frames that did not fit in a ring, each with the bytes of it that did.
+    frames: VecDeque<(Vec<u8>, usize)>,
+    /// Those that have gone. Fresh memory for each frame would cost more than decrypting it.
+    used: Vec<Vec<u8>>,
+}
 
 impl Gateway {
     pub fn new(region: &Region) -> Self {
@@ -86,8 +92,11 @@ impl Gateway {
     }
 
     /// Hands the workers the next frame from `channel`.
-    pub fn deliver(&self, region: &Region, channel: usize, frame: Vec<u8>) {
-        self.backlog(channel).push_back((frame, 0));
+    pub fn deliver(&self, region: &Region, channel: usize, frame: &mut Vec<u8>) {
+        let mut backlog = self.backlog(channel);
+        let frame = std::mem::replace(frame, backlog.used.pop().unwrap_or_default());
+        backlog.frames.push_back((frame, 0));
+        drop(backlog);
         if !self.flush(region, channel) {
             region.gateway().wake();
         }
@@ -95,15 +104,15 @@ impl Gateway {
 
     /// Moves what it can of a channel's backlog into its ring. Returns true if that was all.
     fn flush(&self, region: &Region, channel: usize) -> bool {
-        let mut backlog = self.backlog(channel);
-        if !backlog.is_empty() {
+        let Backlog { frames, used } = &mut *self.backlog(channel);
+        if !frames.is_empty() {
             let mut ring = region.incoming(channel);
             let mut push =
                 |(frame, sent): &mut (Vec<u8>, _)| push_chunks(&mut ring, (0, channel), frame, sent);
-            while backlog.pop_front_if(&mut push).is_some() {}
+            used.extend(std::iter::from_fn(|| frames.pop_front_if(&mut push)).map(|(frame, _)| frame));
             region.wake_receiver();
         }
-        backlog.is_empty()
+        frames.is_empty()
     }
 
     fn backlog(&self, channel: usize) -> MutexGuard<'_, Backlog> {
@@ -125,8 +134,9 @@ impl Gateway {
             }
             let is_backed_up =
                 self.backlogs.keys().filter(|&&channel| !self.flush(region, channel)).count() > 0;
-            let is_new_backlog =
-                || !is_backed_up && self.backlogs.keys().any(|&channel| !self.backlog(channel).is_empty());
+            let is_new_backlog = || {
+                !is_backed_up && self.backlogs.keys().any(|&channel| !self.backlog(channel).frames.is_empty())
+            };
             let at_most = if is_backed_up { RETRY } else { Duration::from_secs(1) };
             region
                 .gateway()
@@ -167,7 +177,7 @@ mod tests {
             frames.iter().for_each(|frame| worker.send(7, frame));
             sent.iter()
                 .take(frames.len())
-                .for_each(|(channel, frame)| gateway.deliver(&region, channel, frame));
+                .for_each(|(channel, mut frame)| gateway.deliver(&region, channel, &mut frame));
             for frame in &mut received {
                 while !worker.receive(7, frame) {
                     std::thread::yield_now();

@@ -10,6 +10,9 @@ use crate::wire::Parcelled;
 
 /// A mailbox keeps room for so many events however few it had.
 const SPARE_ROOM: usize = 256;
+/// A host in a cluster has several rounds for each that brings much mail. So the narrow lanes keep their room until it has
+/// been too much so many times in a row.
+const PATIENCE: u8 = 16;
 
 /// What one worker sends to one task in one round, in order.
 pub(crate) struct Mailbox<E> {
@@ -20,6 +23,8 @@ pub(crate) struct Mailbox<E> {
     pub narrow: NarrowMail,
     /// For a link: the parcels that it is to relay. They too go last.
     pub parcels: Vec<u8>,
+    /// How many times in a row the lanes have had too much room.
+    too_roomy: u8,
 }
 
 /// Packets and credits, whose [base](super::plan::RoundPlan::base) is that of the round in which they were sent.
@@ -62,6 +67,7 @@ impl<E> Default for Mailbox<E> {
             anti_messages: Vec::new(),
             narrow: NarrowMail::default(),
             parcels: Vec::new(),
+            too_roomy: 0,
         }
     }
 }
@@ -126,8 +132,11 @@ impl<E: Copy> Mailbox<E> {
 
     #[inline]
     pub fn clear(&mut self) {
-        fn clear<T>(list: &mut Vec<T>) {
-            if list.capacity() > SPARE_ROOM + 8 * list.len() {
+        fn is_too_roomy<T>(list: &Vec<T>) -> bool {
+            list.capacity() > SPARE_ROOM + 8 * list.len()
+        }
+        fn clear<T>(list: &mut Vec<T>, may_shrink: bool) {
+            if may_shrink && is_too_roomy(list) {
                 list.shrink_to(2 * list.len());
             }
             list.clear();
@@ -136,11 +145,14 @@ impl<E: Copy> Mailbox<E> {
             self.events.capacity().max(self.narrow.arrivals.capacity()).max(self.narrow.refunds.capacity());
         // A write would take the cache line from the workers that only look whether there is mail.
         if !self.is_empty() || room > SPARE_ROOM {
-            clear(&mut self.events);
-            clear(&mut self.narrow.arrivals);
-            clear(&mut self.narrow.refunds);
-            clear(&mut self.anti_messages);
-            clear(&mut self.parcels);
+            let NarrowMail { arrivals, refunds } = &mut self.narrow;
+            let is_too_roomy = is_too_roomy(arrivals) || is_too_roomy(refunds) || is_too_roomy(&self.parcels);
+            self.too_roomy = if is_too_roomy { self.too_roomy % PATIENCE + 1 } else { 0 };
+            clear(arrivals, self.too_roomy == PATIENCE);
+            clear(refunds, self.too_roomy == PATIENCE);
+            clear(&mut self.parcels, self.too_roomy == PATIENCE);
+            clear(&mut self.events, true);
+            clear(&mut self.anti_messages, true);
         }
     }
 }

@@ -82,8 +82,8 @@ pub(crate) struct Packer {
     compresses: bool,
     coder: LaneCoder,
     compressed: Vec<u8>,
-    /// The events of the last parcel that was opened.
-    opened: Vec<u32>,
+    /// The events of the last parcel that was opened, in words that are aligned for any.
+    opened: Vec<u64>,
 }
 
 impl Packer {
@@ -117,22 +117,20 @@ impl Packer {
     }
 
     /// The events of a parcel of their lane. If that was garbled, so may they be.
-    pub fn open<'a, T: Parcelled>(
-        &'a mut self,
-        Parcel { label, contents, .. }: &Parcel<'a>,
-    ) -> Result<impl Iterator<Item = T> + use<'a, T>, Malformed> {
-        let (mut bytes, length) = (*contents, label.events * size_of::<T>());
-        // No two events are the same, so each takes a bit at least. A short frame can't hold a vast number.
-        if label.is_compressed && label.events <= 8 * contents.len() {
-            self.opened.resize(self.opened.len().max(label.events * T::WORDS), 0);
-            let words = &mut self.opened[..label.events * T::WORDS];
-            self.coder.read(contents, words, T::WORDS)?;
-            bytes = words.as_bytes();
+    pub fn open<T: Parcelled>(&mut self, Parcel { label, contents, .. }: &Parcel) -> Result<&[T], Malformed> {
+        let length = label.events * size_of::<T>();
+        self.opened.resize(self.opened.len().max(length.div_ceil(size_of::<u64>())), 0);
+        let bytes = &mut self.opened.as_mut_bytes()[..length];
+        match label.is_compressed {
+            false if contents.len() == length => bytes.copy_from_slice(contents),
+            // No two events are the same, so each takes a bit at least. A short frame can't hold a vast number.
+            true if label.events <= 8 * contents.len() => {
+                let words = <[u32]>::mut_from_bytes(bytes).expect("a narrow event is whole words");
+                self.coder.read(contents, words, T::WORDS)?;
+            }
+            _ => return Err(Malformed::Framing),
         }
-        let event = |bytes| T::read_from_bytes(bytes).expect("it has the length of one");
-        (bytes.len() == length)
-            .then(|| bytes.chunks_exact(size_of::<T>()).map(event))
-            .ok_or(Malformed::Framing)
+        Ok(<[T]>::ref_from_bytes(bytes).expect("they are aligned, and of the right length"))
     }
 }
 

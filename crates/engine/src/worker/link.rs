@@ -223,7 +223,7 @@ impl<M: Model> Inbound<'_, M> {
     #[inline(never)]
     fn post_lane<T: Mailed>(
         &mut self,
-        events: impl Iterator<Item = T>,
+        events: &[T],
         base: Time,
         is_valid: impl Fn(&T) -> bool,
     ) -> Result<(), Malformed> {
@@ -233,7 +233,7 @@ impl<M: Model> Inbound<'_, M> {
             let (to, time) = (event.address().to(), event.address().time(base));
             let task = routes.exists(to).then(|| task_of(to)).filter(|&task| !routes.is_link(task));
             let task = task.ok_or_else(|| Malformed::Route(event.key(base)))?;
-            if !is_valid(&event) {
+            if !is_valid(event) {
                 return Err(Malformed::Event(event.key(base)));
             }
             if time <= floor.time().max(plan.horizon.time()) || time == Time::MAX {
@@ -244,7 +244,7 @@ impl<M: Model> Inbound<'_, M> {
                 }
                 floor = floor.min(key);
             }
-            mail[task].push_narrow(&event, time, plan.base);
+            mail[task].push_narrow(event, time, plan.base);
         }
         self.output.report.floor = floor;
         Ok(())
