@@ -51,12 +51,14 @@ Some things that the entries take for granted:
 ## Speed on many machines
 
 - [Events on the wire](wire.md): how events are compressed, and where a round's time goes.
+- [Parcels](parcels.md): packets and credits between hosts, with no dictionary and no work for relays.
 - [Direct links, or relaying over a grid](relaying.md): direct links win up to about 64 hosts.
 - [How many machines](large-clusters.md): the runs on 400 and 800 cores.
 - [Half the bytes, and spares](more-machines.md): why fewer bytes did not make clusters faster, and why some hosts are left idle.
 - [Making machines pay](machines-that-pay.md): groups are dealt out to hosts, and measured rounds decide how many hosts work.
 - [What a round among VMs waits for](stolen-time.md): the VMs that lose time to their neighbours, so those are the spares.
 - [Moving work](balance.md): when a slow host or an uneven load is worth a new epoch.
+- [Partitioning by phases and traffic](partition-by-traffic.md): evening out each phase of a job, and changing little when hosts come and go.
 
 ## Surviving failures
 

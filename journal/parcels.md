@@ -1,0 +1,68 @@
+# Parcels: narrow events between hosts
+
+**The problem.** A link widened each packet and credit to an envelope, had the model pack it, looked its link up in a dictionary and coded it. A relay undid all that and did it again.
+The main job took 1.9 times as long with `--hosts 4` as on one host, and on 100 VMs messaging took as much processor time as events did.
+
+All figures are from a crowded machine, where one build varies by a fifth from run to run. Processor times are by `perf`, on the first 15 to 40 µs of the main job. Every run gave the digest of the build before. No VMs were used.
+
+## The design
+
+A *parcel* is one lane (packets or credits) for one host. It refers to nothing outside itself, which gives three things:
+
+- A relay copies it unread.
+- Any worker can write one at any time. So a worker that has 256 KiB for a link sends it at the end of a block's turn, from its cache, while other blocks still run. It waits if an anti-message could be overtaken.
+- Nothing is known of a header but that it is words. A fabric whose frames join the lane needs no code here.
+
+On a fast network the contents are the lane's own bytes. On a slow one the events are sorted by link, and each word is a column that loses its constant bits and is sent plain or as differences.
+The receiver checks every event's LP, time and header, as before.
+
+## The limits
+
+| for a packet and its credit | bytes | coding, ns | carrying, ns |
+| --- | --- | --- | --- |
+| as they are, over loopback with TLS | 52 | 0 | about 100, in seven copies and the cipher |
+| … between VMs, at 70 MB/s | 52 | 0 | 740, of the whole host's wall time |
+| compressed, over loopback | 15 | 85 | about 30 |
+| … between VMs | 15 | 85 | 210 |
+
+So on one machine the two forms are about level, and between VMs bytes are all that matters. Any new coder had to match the dictionary's bytes.
+
+## What was tried for slow networks
+
+| | bytes for each packet of the main job (two packets and two credits on the wire, and its manifest) | |
+| --- | --- | --- |
+| the dictionary of 0.1.0 | 32 | measured: 188 MB to 15 µs on four hosts |
+| dropping the zero bytes of the difference from the event before | 52 | estimated |
+| the same, against the last event of its link | 44 | estimated; it needs state for each pair of hosts |
+| sorting by link, then columns: chosen | 31 | measured: 182 MB |
+
+A link carries about five packets in a round, so sorting one round's events finds nearly all that a dictionary remembers.
+
+The coder alone, on lanes that were recorded from the main job. The best of 15 passes:
+
+| hosts | events in a parcel | bytes: packet, credit | ns to write | ns to read |
+| --- | --- | --- | --- | --- |
+| 4 | 1,740 | 10.3, 4.6 | 39, 19 | 18, 6 |
+| 25 | 920 | 10.1, 4.5 | 39, 19 | 18, 6 |
+| 100 | 55 | 11.3, 4.8 | 69, 29 | 24, 9 |
+| 100, choosing widths from fewer rows and with no branch: kept | 55 | 11.4, 4.8 | 57, 25 | 24, 9 |
+| 25, writing two numbers at once: not kept | 920 | 10.1, 4.5 | 38, 17 | 17, 6 |
+
+## Where the rest went
+
+**The wrong guess** was that the codec was most of the difference. In a cluster a block has about three turns for each lookahead, of which two only read mail. Each of those warmed all its LPs up for nothing,
+and made the block look idle. So the real turn ran cold, its calendar's room had been freed, and the block searched a whole bucket for its earliest event (4% of all time by itself).
+Such turns now leave the block's estimates alone. The first version of that let a block's floor fall back to the horizon, and the seeded simulation saw GVT go back.
+
+Early frames of 64 KiB cost the gateway and the sockets' threads 4.3 s where frames of 256 KiB cost 3.1 s, checkpoints included. With 25 hosts no worker has that much for one link, and none should send early:
+a second frame to each peer would cost 3.6 ms of a round, to overlap 1.7.
+
+## The outcome
+
+OUTCOME
+
+## Not built
+
+- Mail from other hosts is sorted into mailboxes and then filed in calendars, a round before it is needed. Keeping it until the real turn would save a pass through the cache.
+- Envelopes, such as manifests, are still decoded by relays.
+- A frame is still copied through two rings, since the host's process owns the sockets.
