@@ -143,6 +143,7 @@ impl<M: Model> Turn<'_, M> {
 #[inline(always)]
 fn note_mail<M: Model>(output: &mut RoundOutput<M>, key: Key, is_exported: bool) {
     output.has_mail = true;
+    output.first_mailed = output.first_mailed.min(key);
     output.report.floor = output.report.floor.min(key);
     if is_exported {
         output.report.exported = output.report.exported.min(key);

@@ -16,6 +16,7 @@
 //! | pending events | `calendar`, which `delivery` fills |
 //! | running them | `safe` with its `quantum`, and `speculation` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
+//! | running far ahead with no history, and going back as a whole | `long_window` |
 //! | committing and saving | `fossil` and `shard` |
 //! | splitting and merging blocks | `recut` |
 
@@ -24,6 +25,7 @@ mod cancellation;
 mod delivery;
 mod fossil;
 mod history;
+mod long_window;
 mod lp;
 mod page;
 mod quantum;
@@ -44,6 +46,7 @@ use std::time::Duration;
 
 use calendar::{Calendar, Room};
 use history::History;
+use long_window::Tentative;
 use lp::Lp;
 use quantum_room::{CensusClock, QuantumRoom, Warmth};
 pub(crate) use saving_time::SavingTime;
@@ -116,6 +119,7 @@ pub(crate) struct Block<M: Model> {
     /// An event that sends more than the block has room for, and so waits until it is safe.
     oversized: Key,
     spent: Spent,
+    tentative: Option<Box<Tentative<M>>>,
 }
 
 /// The event that an LP found impossible, and why.
@@ -192,6 +196,7 @@ impl<M: Model> Block<M> {
             revival: Key::ZERO,
             oversized: Key::ZERO,
             spent: Spent::default(),
+            tentative: None,
         }
     }
 
@@ -201,6 +206,7 @@ impl<M: Model> Block<M> {
         self.floor >= plan.horizon.max(plan.limit)
             && self.history.open_steps() == 0
             && self.inherited.is_none()
+            && !(self.is_tentative() && plan.verdict.is_some())
             && !self.is_short_of_memory()
     }
 
@@ -229,6 +235,7 @@ impl<M: Model> Block<M> {
         self.load += work as u64;
         output.report.floor = output.report.floor.min(self.floor);
         output.report.trigger = output.report.trigger.min(self.first_trigger());
+        output.report.window.is_restless |= !self.is_settled();
     }
 
     /// Whether anything is left of its speculation.
@@ -344,14 +351,18 @@ impl<M: Model> Turn<'_, M> {
     /// Whether the turn goes on after its safe events, to collect fossils and to speculate.
     #[inline]
     pub fn is_optimistic(&self) -> bool {
-        self.block.bug.is_none() && (self.plan.limit > self.plan.horizon || self.block.has_history())
+        self.block.bug.is_none()
+            && self.plan.long_window.is_none()
+            && (self.plan.limit > self.plan.horizon || self.block.has_history())
     }
 
     /// Lends the block the worker's room for events.
     pub fn begin(&mut self) {
         if !std::mem::replace(&mut self.block.is_fitted, true) {
-            let places = hook("`is_switch`", || Places::new(self.model, self.block.ids.clone()));
-            self.block.calendar.fit(places, self.worker.bucket_length(), &self.setup.tuning);
+            self.fit_calendar();
+        }
+        if let Some(verdict) = self.plan.verdict {
+            self.take_verdict(verdict);
         }
         self.block.calendar.swap_room(&mut self.worker.calendar_room);
         if self.block.inherited.is_some() {
@@ -365,6 +376,11 @@ impl<M: Model> Turn<'_, M> {
         }
     }
 
+    fn fit_calendar(&mut self) {
+        let places = hook("`is_switch`", || Places::new(self.model, self.block.ids.clone()));
+        self.block.calendar.fit(places, self.worker.bucket_length(), &self.setup.tuning);
+    }
+
     /// Takes that room back, and notes what the block has left to do after a turn that took so much `work`.
     pub fn end(&mut self, work: usize) {
         self.post_outgoing();
@@ -375,5 +391,8 @@ impl<M: Model> Turn<'_, M> {
             true => self.block.calendar.floor(self.plan.horizon.max(self.block.floor)),
             false => self.block.calendar.earliest(),
         };
+        if let Some(tentative) = &self.block.tentative {
+            self.block.floor = self.block.floor.min(tentative.set_aside());
+        }
     }
 }

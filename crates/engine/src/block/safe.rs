@@ -3,7 +3,7 @@
 //! Nearly all run in [quanta](super::quantum). They run one at a time, here, where an LP may have to go back, where the
 //! run may be about to end, and where the lookahead is too short for a quantum to pay.
 
-use warpsim_model::kernel::{Call, Envelope};
+use warpsim_model::kernel::{Call, Envelope, Key};
 use warpsim_model::{Event, Impossible, Model};
 
 use super::calendar::quanta::Taken;
@@ -26,13 +26,8 @@ impl<M: Model> Turn<'_, M> {
             if self.block.has_history() && self.block.calendar.is_crowded(self.block.quota.memory) {
                 self.give_way_to_crowd();
             }
-            let in_run = horizon.min(self.worker.last_real.next());
             let has_more = self.block.bug.is_none()
-                && match self.run_quantum(in_run) {
-                    Taken::Quantum(limit) => limit < horizon,
-                    Taken::Nothing if in_run == horizon => false,
-                    Taken::Nothing | Taken::Open => self.run_next_safe_event()?,
-                };
+                && self.run_next_before(horizon)?.is_some_and(|reached| reached < horizon);
             if !has_more {
                 return Ok(true);
             }
@@ -40,19 +35,30 @@ impl<M: Model> Turn<'_, M> {
         Ok(false)
     }
 
-    /// Returns false if there is none, or if it is a maintenance event that is later than every real one: no
+    /// Runs the next quantum or event before `horizon`, if there is one. All that it ran is before the key that it returns.
+    #[inline(always)]
+    pub(super) fn run_next_before(&mut self, horizon: Key) -> Result<Option<Key>, Malformed> {
+        let in_run = horizon.min(self.worker.last_real.next());
+        match self.run_quantum(in_run) {
+            Taken::Quantum(limit) => Ok(Some(limit)),
+            Taken::Nothing if in_run == horizon => Ok(None),
+            Taken::Nothing | Taken::Open => self.run_next_safe_event(horizon),
+        }
+    }
+
+    /// Returns nothing if there is none, or if it is a maintenance event that is later than every real one: no
     /// straggler can undo that, but the end of the run still can.
-    fn run_next_safe_event(&mut self) -> Result<bool, Malformed> {
+    fn run_next_safe_event(&mut self, horizon: Key) -> Result<Option<Key>, Malformed> {
         let (calendar, last_real) = (&mut self.block.calendar, &mut self.worker.last_real);
-        let Some(envelope) = calendar.pop_before(self.plan.horizon) else { return Ok(false) };
+        let Some(envelope) = calendar.pop_before(horizon) else { return Ok(None) };
         if envelope.key > *last_real && envelope.event.is_maintenance() {
             calendar.push(&envelope);
-            return Ok(false);
+            return Ok(None);
         }
         *last_real = envelope.key.max(*last_real);
         self.worker.work += 1;
         if self.block.lps[self.block.index(envelope.to)].has_history() && !self.settle(envelope)? {
-            return Ok(true);
+            return Ok(Some(envelope.key.next()));
         }
         match self.execute(&envelope, Certainty::Safe) {
             Ok(()) => {
@@ -63,7 +69,7 @@ impl<M: Model> Turn<'_, M> {
             }
             Err(reason) => self.suspend(envelope, None, reason),
         }
-        Ok(true)
+        Ok(Some(envelope.key.next()))
     }
 
     pub(super) fn note_safe(&mut self, events: usize) {

@@ -7,6 +7,7 @@
 use warpsim_model::kernel::{Envelope, Key};
 use warpsim_model::{Impossible, LpId, Model};
 
+use super::history::History;
 use super::page::{Before, Status};
 use super::{Block, Suspension, Turn};
 use crate::Diagnostic;
@@ -31,6 +32,12 @@ impl<M: Model> Turn<'_, M> {
             has_new_panic().then(|| Diagnostic::of_event(self.model, &envelope, state, &reason).into());
         self.block.suspended.insert((envelope.key, envelope.to), Suspension { envelope, reason, diagnostic });
         self.worker.activity.suspensions += 1;
+    }
+
+    /// For a block whose LPs have all gone back to before the long window in which any of them failed.
+    pub(super) fn forget_failures(&mut self) {
+        self.block.suspended.clear();
+        (self.block.bug, self.block.history) = (None, History::new());
     }
 
     /// Makes the run halt in its first round, before any event. Of all blocks' failures, that of the

@@ -24,5 +24,5 @@ mod termination;
 pub(crate) use exchange::Exchange;
 pub use grid::Grid;
 pub(crate) use report::horizon;
-pub use report::{Pace, Report};
+pub use report::{Pace, Report, WindowReport};
 pub(crate) use termination::{Decision, Termination};

@@ -29,6 +29,8 @@ pub struct Report {
     pub frame_bytes: u64,
     /// How much wall time this epoch has taken, and how much of it went on waiting.
     pub pace: Pace,
+    /// What bears on long windows.
+    pub window: WindowReport,
 }
 
 impl Report {
@@ -44,6 +46,7 @@ impl Report {
         rolled_back: 0,
         frame_bytes: 0,
         pace: Pace { workers: 0, elapsed: 0, waited: 0, busiest: 0 },
+        window: WindowReport::EMPTY,
     };
 
     /// Combines two reports.
@@ -61,6 +64,7 @@ impl Report {
             rolled_back: self.rolled_back.wrapping_add(other.rolled_back),
             frame_bytes: self.frame_bytes.wrapping_add(other.frame_bytes),
             pace: self.pace.merge(other.pace),
+            window: self.window.merge(other.window),
         }
     }
 
@@ -91,6 +95,49 @@ impl Pace {
             elapsed: self.elapsed.max(other.elapsed),
             waited: self.waited.saturating_add(other.waited),
             busiest: self.busiest.max(other.busiest),
+        }
+    }
+}
+
+/// What some workers have done in this round of GVT. It decides whether a long window is kept, and whether one opens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowReport {
+    /// All events that they have run in a long window are before this.
+    pub front: Key,
+    /// Whether any of them has speculation left, may send more before the next GVT, or has blocks to cut afresh.
+    pub is_restless: bool,
+    /// The least time by which an event that crossed was ahead of its sender.
+    pub notice: Time,
+    /// About how many plain rounds the window stands for.
+    pub rounds: u64,
+    /// The events of the busiest worker.
+    pub work: u64,
+    /// The most that a worker has spent on saving blocks, in events.
+    pub saving: u64,
+}
+
+impl WindowReport {
+    /// The report that changes nothing when it is merged with another.
+    pub const EMPTY: Self =
+        Self { front: Key::ZERO, is_restless: false, notice: Time::MAX, rounds: 0, work: 0, saving: 0 };
+
+    #[inline]
+    pub(crate) fn merge(self, other: Self) -> Self {
+        Self {
+            front: self.front.max(other.front),
+            is_restless: self.is_restless || other.is_restless,
+            notice: self.notice.min(other.notice),
+            rounds: self.rounds.max(other.rounds),
+            work: self.work.max(other.work),
+            saving: self.saving.max(other.saving),
+        }
+    }
+
+    /// Takes note of an event that was sent before one key and is `due` at another, unless that is [`Key::MAX`].
+    #[inline]
+    pub(crate) fn note_crossing(&mut self, sent_before: Key, due: Key) {
+        if due < Key::MAX {
+            self.notice = self.notice.min(due.time().saturating_sub(sent_before.time()));
         }
     }
 }

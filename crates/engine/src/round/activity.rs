@@ -31,6 +31,8 @@ counts! {
     rolled_back,
     /// Rollbacks for a straggler or an anti-message. Only those follow a state that the run never has.
     corrected,
+    /// Blocks that were loaded again, because a long window was undone.
+    reloads,
     /// Sent events that were cancelled, within a worker or between two.
     anti_messages,
     /// Sends of undone events that were repeated, and so needed no anti-message.

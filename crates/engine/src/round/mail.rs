@@ -93,6 +93,11 @@ impl<E: Copy> Mailbox<E> {
         self.events.len() | arrivals.len() | refunds.len() | self.anti_messages.len() == 0
     }
 
+    /// How many events it has.
+    pub fn len(&self) -> usize {
+        self.events.len() + self.narrow.arrivals.len() + self.narrow.refunds.len()
+    }
+
     /// Brings it into the cache from wherever its sender left it.
     #[inline]
     pub fn touch(&self) {

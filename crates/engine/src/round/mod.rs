@@ -3,12 +3,13 @@
 //!
 //! | for | read |
 //! | --- | --- |
-//! | what a round is given and gives back | `plan` and `mail`, which `routes` directs |
+//! | what a round is given and gives back | `plan` with its `long_window`, and `mail`, which `routes` directs |
 //! | who runs which task | `scheduler` |
 //! | what is the same in every round | `setup` and `options` |
 //! | what the turns have done | `activity` |
 
 pub mod activity;
+pub mod long_window;
 pub mod mail;
 pub mod options;
 pub mod plan;

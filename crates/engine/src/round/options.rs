@@ -87,6 +87,9 @@ pub struct Tuning {
     pub review_time: u64,
     /// The least wall time for which the window measures a width, unless the outcome is clear sooner.
     pub shortest_period: Duration,
+    /// A long window may open after so many rounds of GVT in which nothing crossed at short notice. With zero, one opens
+    /// whenever it can, whether or not that pays.
+    pub quiet_rounds: u64,
     /// A round of GVT covers less than the lookahead if its busiest worker would otherwise commit more than this.
     pub round_work: u64,
     /// The most virtual time that an epoch's first round covers, while its work is not yet known.
@@ -111,6 +114,7 @@ impl Default for Tuning {
             move_time: 100,
             review_time: 10_000,
             shortest_period: Duration::from_millis(1),
+            quiet_rounds: 2,
             round_work: 1 << 21,
             first_stride: Time::from_ns(1000),
             census: 1024,

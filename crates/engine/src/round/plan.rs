@@ -4,6 +4,7 @@ use crossbeam_utils::CachePadded;
 use warpsim_model::kernel::Key;
 use warpsim_model::{Model, Time};
 
+use super::long_window::{OpenWindow, Verdict};
 use super::mail::Mailbox;
 use super::routes::Routes;
 use super::scheduler::{Outputs, Reset};
@@ -19,6 +20,12 @@ pub(crate) struct RoundPlan {
     pub mail_base: Time,
     /// No block can be sent anything below this key any more, once it has read its mail.
     pub horizon: Key,
+    /// The long window that the round belongs to.
+    pub long_window: Option<OpenWindow>,
+    /// That on the window which closed with the round before.
+    pub verdict: Option<Verdict>,
+    /// Whether frames of the next round of GVT must wait until this one has ended, since either may be a long window.
+    pub holds_frames: bool,
     /// Events below this key may run on speculation.
     pub limit: Key,
     /// Whether those are all certain to happen, and have a history only so that a cut can undo them.
@@ -41,6 +48,12 @@ pub(crate) struct RoundPlan {
 }
 
 impl RoundPlan {
+    /// The horizon that holds even if a long window is undone.
+    #[inline]
+    pub fn safe_horizon(&self) -> Key {
+        self.long_window.as_ref().map_or(self.horizon, |window| window.safe_horizon)
+    }
+
     /// What a task was sent in the round that gave these outputs.
     #[inline]
     pub fn mail_for<'a, M: Model>(
@@ -58,6 +71,9 @@ pub(crate) struct RoundOutput<M: Model> {
     /// Its counts are of this round alone.
     pub report: Report,
     pub has_mail: bool,
+    /// The earliest event that blocks have put in the mail, and the earliest that has come from another host.
+    pub first_mailed: Key,
+    pub first_imported: Key,
     /// By task. Every worker reads where this is, so that is kept apart from what changes in each round.
     pub mail: CachePadded<Vec<Mailbox<M::Event>>>,
     /// The reports that have come from other hosts, each with its sender.
@@ -66,13 +82,20 @@ pub(crate) struct RoundOutput<M: Model> {
 
 impl<M: Model> Default for RoundOutput<M> {
     fn default() -> Self {
-        Self { report: Report::EMPTY, has_mail: false, mail: CachePadded::default(), received: Vec::new() }
+        Self {
+            report: Report::EMPTY,
+            has_mail: false,
+            first_mailed: Key::MAX,
+            first_imported: Key::MAX,
+            mail: CachePadded::default(),
+            received: Vec::new(),
+        }
     }
 }
 
 impl<M: Model> Reset for RoundOutput<M> {
     fn reset(&mut self) {
-        self.report = Report::EMPTY;
+        (self.report, self.first_mailed, self.first_imported) = (Report::EMPTY, Key::MAX, Key::MAX);
         if std::mem::take(&mut self.has_mail) {
             self.mail.iter_mut().for_each(Mailbox::clear);
         }

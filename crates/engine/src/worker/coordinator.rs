@@ -8,11 +8,13 @@ use warpsim_model::kernel::{Key, Spacing};
 use warpsim_model::{Model, Segment, Time, prefetch_one};
 
 use super::balancer::{Balancer, EVENT_TIME};
+use super::long_window::LongWindows;
 use super::stride::Stride;
 use super::window::Window;
 use crate::Malformed;
 use crate::gvt::{Decision, Exchange, Grid, Pace, Report, Termination, horizon};
 use crate::partition::HostPlan;
+use crate::round::long_window::Verdict;
 use crate::round::options::{Optimism, Options};
 use crate::round::plan::{RoundOutput, RoundPlan};
 use crate::round::routes::Routes;
@@ -55,6 +57,9 @@ pub(super) struct Coordinator {
     /// The buckets that calendars prefer, if the model has a least delay.
     buckets: Option<Spacing>,
     window: Window,
+    long_windows: LongWindows,
+    /// The earliest event that came from another host in the last round.
+    imported: Key,
     /// The host's counts so far.
     counts: Report,
     pace: Pace,
@@ -95,6 +100,9 @@ impl Coordinator {
                 base: start,
                 mail_base: start,
                 horizon: Key::ZERO,
+                long_window: None,
+                verdict: None,
+                holds_frames: false,
                 limit: Key::ZERO,
                 is_certain: false,
                 barrier: termination.barrier(),
@@ -123,6 +131,8 @@ impl Coordinator {
             buckets: None,
             stride: Stride::new(layout, &options.tuning),
             window: Window::new(options.optimism, &options.tuning, host.has_peers()),
+            long_windows: LongWindows::new(options, host.has_peers()),
+            imported: Key::MAX,
             counts: Report::EMPTY,
             pace: Pace { workers: host.workers() as u32, ..Pace::default() },
             began: None,
@@ -142,7 +152,12 @@ impl Coordinator {
         self.counts = Report { committed, processed, rolled_back, frame_bytes, ..Report::EMPTY };
         let host =
             Report { wants_cut: self.wants_cut, committed, processed, rolled_back, frame_bytes, ..round };
-        let host = Report { pace: self.measure_pace(&round, clock), ..host };
+        let mut host = Report { pace: self.measure_pace(&round, clock), ..host };
+        host.window = self.long_windows.note_round(&round, self.imported, &mut self.plan);
+        host.window.is_restless |= self.is_restless(host.gvt());
+        if let Some(window) = &self.plan.long_window {
+            (self.goal, host.last_real) = (window.end(), window.last_real);
+        }
         self.plan.reports.clear();
         let run = match &mut self.exchange {
             Some(exchange) => {
@@ -151,21 +166,66 @@ impl Coordinator {
                     self.plan.is_certain && host.gvt() >= self.safe && self.work >= self.enough_work;
                 let is_done = host.gvt() >= self.goal || host.gvt() <= self.reached || is_busy;
                 self.reached = host.gvt();
+                if is_done && !exchange.is_waiting() {
+                    self.plan.holds_frames = self.plan.long_window.is_some() || !host.window.is_restless;
+                    // The report says how far the host has run.
+                    self.plan.long_window.iter().for_each(|window| window.end_by(Time::ZERO));
+                }
                 let run = exchange.advance(&host, is_done, &mut self.plan.reports);
                 run.map(|run| self.termination.check(run)).transpose()?
             }
             None => Some(host),
         };
         let before = (self.plan.horizon, self.plan.limit, self.plan.last_real);
-        self.plan.last_real = self.plan.last_real.max(host.last_real);
+        if self.plan.long_window.is_none() {
+            self.plan.last_real = self.plan.last_real.max(host.last_real);
+        }
+        let last_gvt = self.termination.gvt();
+        self.plan.verdict =
+            run.and_then(|run| self.long_windows.close(&run, last_gvt, self.stride.span(), &mut self.plan));
+        let (host, run) = (self.without_undone(host), run.map(|run| self.without_undone(run)));
         self.plan.decision = Some(run.map_or(Decision::Continue, |run| self.decide(&run, least_delay)));
         self.plan.base = host.gvt().min(self.safe).time();
         self.set_bounds(host.gvt());
+        if let Some(run) = run.filter(|run| run.gvt() > last_gvt && self.may_open_long_window(run)) {
+            self.long_windows.open(run.gvt(), self.stride.span(), &mut self.plan);
+        }
+        if let Some(window) = &self.plan.long_window {
+            let between_blocks = self.exchange.as_ref().map(|_| horizon(host.gvt(), self.balancer.lookahead));
+            self.plan.horizon = window.end().min(between_blocks.unwrap_or(Key::MAX));
+        }
 
         let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
         let blocks = self.balancer.parts.len() as u64;
         self.recent_work = self.recent_work - self.recent_work / RECENT + round.processed + blocks;
         Ok(ClosedRound { run, demand: self.demand(&round, has_changed || run.is_some()) })
+    }
+
+    /// Whether a host that has got to `host_gvt` wants a plain round of GVT next, or may send more in this one.
+    fn is_restless(&self, host_gvt: Key) -> bool {
+        let is_waiting_for_window = self.long_windows.is_due()
+            && !self.window.is_open()
+            && host_gvt >= self.safe.max(self.plan.horizon);
+        self.balancer.postponed.is_some()
+            || self.exchange.is_some() && self.plan.long_window.is_none() && !is_waiting_for_window
+    }
+
+    fn may_open_long_window(&self, run: &Report) -> bool {
+        self.long_windows.is_due()
+            && !run.window.is_restless
+            && !self.window.is_open()
+            && self.plan.decision == Some(Decision::Continue)
+            && self.stride.span() == self.lookahead()
+    }
+
+    /// Takes a report back to the last GVT, if the long window that it is of has been undone.
+    #[inline]
+    fn without_undone(&self, mut report: Report) -> Report {
+        if self.plan.verdict == Some(Verdict::Undo) {
+            (report.floor, report.trigger) = (self.termination.gvt(), Key::MAX);
+            report.last_real = self.plan.last_real;
+        }
+        report
     }
 
     /// Has rounds end where buckets of this length do, unless it is zero.
@@ -180,13 +240,17 @@ impl Coordinator {
         outputs.prefetch();
         let (mut report, mut busiest) = (Report::EMPTY, 0);
         self.plan.senders.clear();
-        self.plan.mail_base = self.plan.base;
+        (self.plan.mail_base, self.imported) = (self.plan.base, Key::MAX);
         for (worker, output) in outputs.iter() {
             report = report.merge(output.report);
             busiest = busiest.max(output.report.committed);
+            report.window.work = report.window.work.max(output.report.processed);
             self.plan.senders.extend(output.has_mail.then_some(worker));
             if let Some(exchange) = &mut self.exchange {
                 output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
+                self.imported = self.imported.min(output.first_imported);
+            } else {
+                report.window.note_crossing(self.plan.horizon, output.first_mailed);
             }
         }
         self.pace.busiest = self.pace.busiest.saturating_add(busiest);
@@ -209,6 +273,7 @@ impl Coordinator {
 
     fn decide(&mut self, run: &Report, least_delay: Time) -> Decision {
         self.plan.gvt_rounds += 1;
+        self.plan.holds_frames = false;
         self.reached = run.gvt();
         let bytes =
             self.counts.frame_bytes - std::mem::replace(&mut self.sent_bytes, self.counts.frame_bytes);
@@ -217,10 +282,11 @@ impl Coordinator {
         (self.pace.busiest, self.work) = (0, 0);
         self.plan.is_certain = self.is_conservative && least_delay == Time::ZERO;
         self.stride.adapt(run, self.lookahead(), least_delay);
-        let decision = self.termination.decide(run, self.stride.span());
+        let span = self.stride.span().max(self.long_windows.proven_span(run.gvt()));
+        let decision = self.termination.decide(run, span);
         self.plan.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
-            self.window.adapt(run, decision == Decision::Continue);
+            self.window.adapt(run, decision == Decision::Continue && !self.long_windows.are_thriving());
         }
         self.wants_cut &= !matches!(decision, Decision::Cut(_));
         decision
@@ -239,7 +305,11 @@ impl Coordinator {
         let (span, plan) = (self.span_in_step(gvt.time()), &mut self.plan);
         plan.barrier = self.termination.barrier();
         self.safe = horizon(gvt, span).min(plan.barrier).min(self.window.ceiling(gvt));
+        self.safe = self.safe.max(self.long_windows.proven);
         plan.horizon = plan.horizon.max(self.safe.min(horizon(host_gvt, self.balancer.lookahead)));
+        if self.exchange.is_none() {
+            plan.horizon = plan.horizon.max(self.long_windows.proven);
+        }
         let limit = match plan.is_certain {
             // The stride is short, and a sparse run that kept to it would need an exchange for each event.
             true => horizon(gvt, self.host_lookahead).min(plan.barrier),

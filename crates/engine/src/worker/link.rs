@@ -2,6 +2,8 @@
 //!
 //! A *frame* is any number of [batches](crate::wire), then perhaps a GVT report, then that report's length in one byte.
 
+use std::collections::VecDeque;
+
 use rustc_hash::FxHashSet;
 use warpsim_model::kernel::{Envelope, Key, Narrow, Refund};
 use warpsim_model::{Event, Model, Time};
@@ -54,6 +56,9 @@ pub(super) struct Link {
     /// The next frame so far, and what has come of the peer's next.
     outgoing: Vec<u8>,
     incoming: Vec<u8>,
+    /// How many reports it has read, and the frames that it [holds](RoundPlan::holds_frames) after the last of them.
+    reports: u64,
+    held: VecDeque<Vec<u8>>,
     sent: Box<Dictionary>,
     received: Box<Dictionary>,
 }
@@ -68,6 +73,8 @@ impl Link {
             is_source: grid.step_between(peer, me).is_some(),
             outgoing: Vec::new(),
             incoming: Vec::new(),
+            reports: 0,
+            held: VecDeque::new(),
             sent: Box::new(Dictionary::new(grid.hosts())),
             received: Box::new(Dictionary::new(grid.hosts())),
         }
@@ -141,8 +148,8 @@ impl Link {
         codec: &mut Codec,
         transport: &mut impl Transport,
     ) -> Result<(), Malformed> {
-        while transport.receive(self.channel, &mut self.incoming) {
-            let (&length, rest) = self.incoming.split_last().ok_or(Malformed::Framing)?;
+        while let Some(mut frame) = self.next_frame(inbound.plan, transport) {
+            let (&length, rest) = frame.split_last().ok_or(Malformed::Framing)?;
             let (batches, report) =
                 rest.split_at(rest.len().checked_sub(length.into()).ok_or(Malformed::Framing)?);
             codec.read(
@@ -154,10 +161,23 @@ impl Link {
             if !report.is_empty() {
                 let report = postcard::from_bytes(report).ok().filter(|_| self.is_source);
                 inbound.output.received.push((self.channel, report.ok_or(Malformed::Framing)?));
+                self.reports += 1;
             }
-            self.incoming.clear();
+            if self.incoming.is_empty() {
+                frame.clear();
+                self.incoming = frame;
+            }
         }
         Ok(())
+    }
+
+    /// The next frame that may be read. Later ones are taken in all the same, so that the peer is never held up.
+    fn next_frame(&mut self, plan: &RoundPlan, transport: &mut impl Transport) -> Option<Vec<u8>> {
+        let must_wait = plan.holds_frames && self.reports > plan.gvt_rounds;
+        while (must_wait || self.held.is_empty()) && transport.receive(self.channel, &mut self.incoming) {
+            self.held.push_back(std::mem::take(&mut self.incoming));
+        }
+        self.held.pop_front_if(|_| !must_wait)
     }
 }
 
@@ -180,7 +200,7 @@ impl<M: Model> Inbound<'_, M> {
         let mailbox = &mut output.mail[task];
         // What is only relayed is covered by its sender's report, which follows it on the same route.
         let own_key = if routes.is_link(task) { Key::MAX } else { key };
-        if own_key < self.plan.horizon || key.time() == Time::MAX {
+        if own_key < self.plan.safe_horizon() || key.time() == Time::MAX {
             return Err(Malformed::Time(key));
         }
         match entry {

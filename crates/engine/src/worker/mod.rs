@@ -11,11 +11,13 @@
 //! | who runs which, and what a round is given and gives back | the module `round` |
 //! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
+//! | rounds that cover many lookaheads | `long_window` |
 //! | other hosts | `link` |
 
 mod balancer;
 mod coordinator;
 mod link;
+mod long_window;
 mod pool;
 mod review;
 mod stride;
@@ -223,8 +225,11 @@ impl<'p, M: Model> Worker<'p, M> {
             Task::Link(task, link) => {
                 output.report.frame_bytes +=
                     link.export(mail_for(*task), plan, &mut self.codec, transport) as u64;
+                let floor = std::mem::replace(&mut output.report.floor, output.first_imported);
                 let inbound = Inbound { link_task: *task, plan, output };
                 link.import(inbound, &mut self.codec, transport)?;
+                output.first_imported = output.report.floor;
+                output.report.floor = floor.min(output.first_imported);
                 worker.work += pool.setup.tuning.least_step;
                 return Ok((Work::Messaging, None));
             }
@@ -245,11 +250,19 @@ impl<'p, M: Model> Worker<'p, M> {
             turn.begin();
         }
         if work == Work::Messaging && plan.decision.is_some() {
+            if plan.long_window.as_ref().is_some_and(|window| !window.is_first_round) && mail.peek().is_some()
+            {
+                turn.save_for_window();
+            }
             turn.read_mail(mail)?;
         }
         loop {
             let next = match (work, plan.decision) {
                 (Work::Messaging, None) => Some(Work::Starting),
+                (Work::Messaging, _) if plan.long_window.is_some() => Some(Work::Speculation),
+                (Work::Speculation, _) if let Some(window) = &plan.long_window => {
+                    (!turn.run_in_window(window)?).then_some(work)
+                }
                 (Work::Messaging, Some(Decision::Continue)) => Some(Work::SafeEvents),
                 (Work::Messaging, Some(Decision::Prepare(time))) => {
                     turn.prepare_cut(Key::at(time));
@@ -342,7 +355,9 @@ impl<'p, M: Model> Worker<'p, M> {
         }
         let round = self.participant.closing().expect("it finished the last task");
         let report = round.control.gather(&round.outputs);
-        if round.control.balancer.note_round(round.outputs.iter().map(|(_, output)| output.report.processed))
+        let Coordinator { balancer, plan, .. } = &mut *round.control;
+        if balancer.note_round(round.outputs.iter().map(|(_, output)| output.report.processed))
+            || balancer.postponed.is_some() && plan.long_window.is_none()
         {
             Review { model: self.model, pool: self.pool, worker: &mut self.workspace, round }
                 .run(report.gvt())?;

@@ -24,11 +24,16 @@ impl<M: Model> Review<'_, M> {
     /// Measures the blocks, cuts them afresh if that is worth it, and deals them out. `gvt` is the host's own.
     pub fn run(mut self, gvt: Key) -> Result<(), Malformed> {
         let Closing { control, tasks, .. } = &mut self.round;
-        let planned = control.balancer.review(gvt.time(), |task| {
-            let block = tasks.get(task).block();
-            block.is_settling = false;
-            (std::mem::take(&mut block.work), block.event_time)
+        let is_in_window = control.plan.long_window.is_some();
+        let postponed = control.balancer.postponed.take().filter(|_| !is_in_window);
+        let mut planned = postponed.or_else(|| {
+            control.balancer.review(gvt.time(), |task| {
+                let block = tasks.get(task).block();
+                block.is_settling = false;
+                (std::mem::take(&mut block.work), block.event_time)
+            })
         });
+        control.balancer.postponed = planned.take_if(|_| is_in_window);
         // New cuts may shorten the lookahead, so no block may be left behind the horizon that the old one gave.
         if let Some(planned) = planned
             && self.has_room_for(&planned)

@@ -54,6 +54,15 @@ pub enum Situation {
     FailureWithCreditsCountedEarly,
     /// A switch took a packet in its narrow form, with no call of the handler.
     Hop,
+    /// A long window was undone: on a lone host, between hosts, and after a failure in it.
+    BlocksReloaded,
+    HostsReloaded,
+    FailureInLongWindow,
+    /// One was refused or cut short for want of memory.
+    LongWindowAtMemoryLimit,
+    /// Events of one were kept: on a lone host, and between hosts.
+    LongWindowOfBlocks,
+    LongWindowOfHosts,
     Resume,
 }
 
@@ -75,6 +84,17 @@ impl Coverage {
         self.note(Situation::MemoryLimit, activity.memory_stalls > 0 && activity.speculated > 0);
         self.note(Situation::StolenTask, activity.stolen > 0);
         self.note(Situation::Recut, activity.recuts > 0);
+    }
+
+    /// For an epoch in which nothing but long windows can have run ahead.
+    pub fn note_long_windows(&mut self, activity: &Activity, has_peers: bool) {
+        let (is_kept, is_undone) = (activity.speculated > activity.rolled_back, activity.reloads > 0);
+        self.note(Situation::BlocksReloaded, is_undone && !has_peers);
+        self.note(Situation::HostsReloaded, is_undone && has_peers);
+        self.note(Situation::FailureInLongWindow, is_undone && activity.suspensions > 0);
+        self.note(Situation::LongWindowAtMemoryLimit, activity.memory_stalls > 0 && activity.speculated > 0);
+        self.note(Situation::LongWindowOfBlocks, is_kept && !has_peers);
+        self.note(Situation::LongWindowOfHosts, is_kept && has_peers);
     }
 
     pub fn note_witness(&mut self, witness: &Witness) {

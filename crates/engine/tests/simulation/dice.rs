@@ -9,6 +9,7 @@ pub const BALLAST_STREAM: u64 = DESIGN_STREAM - 2;
 pub const TRIAL_STREAM: u64 = DESIGN_STREAM + 1;
 pub const LOAD_STREAM: u64 = DESIGN_STREAM + 2;
 pub const STRIDE_STREAM: u64 = 2 * DESIGN_STREAM;
+pub const WINDOW_STREAM: u64 = 3 * DESIGN_STREAM;
 
 pub trait Dice {
     /// Uniform in `0..len`.

@@ -84,6 +84,18 @@ impl Setup {
         self.options.tuning.first_stride = Time(random.below(lookahead.0 + 2));
     }
 
+    /// Has long windows open as often as they can, or nearly. Returns true if nothing else may run ahead.
+    pub fn favour_long_windows(&mut self, random: &mut Random) -> bool {
+        self.options.optimism = Optimism::Auto;
+        self.options.memory = random.pick(&[self.options.memory, Bytes(64 << 10), Bytes(64 << 20)]);
+        self.options.tuning.quiet_rounds = random.pick(&[0, 0, 0, 1]);
+        let are_alone = random.chance(0.75);
+        if are_alone {
+            self.options.tuning.shortest_period = Duration::MAX;
+        }
+        are_alone
+    }
+
     /// Makes up a measured load for this many LPs: none at all, an even one, or a few hot spots.
     pub fn measure_load(&mut self, lps: u32, random: &mut Random) {
         let (busy, most) = (random.pick(&[0.0, 0.1, 1.0]), random.pick(&[2, 1000, 1 << 32]));

@@ -1,4 +1,5 @@
 //! One seed: a model is run to its end, in as many epochs as it takes, and held to the reference.
+//! Then it is run once more, with long windows wherever they can open.
 
 use warpsim_engine::sequential::{self, Pause, Sequential};
 use warpsim_engine::worker::{Checkpoint, Optimism};
@@ -8,7 +9,7 @@ use warpsim_model::{LpId, Model, Random, TableId, Time};
 
 use crate::cluster::{Cluster, Deployment, Milestone};
 use crate::coverage::{Coverage, Situation};
-use crate::dice::{Dice, LOAD_STREAM, STRIDE_STREAM, TRIAL_STREAM};
+use crate::dice::{Dice, LOAD_STREAM, STRIDE_STREAM, TRIAL_STREAM, WINDOW_STREAM};
 use crate::setup::Setup;
 use crate::tangle::{EVENTS, Row, STATES, Tangle, Witness};
 
@@ -17,6 +18,7 @@ const RESTARTS: usize = 4;
 
 struct Trial {
     seed: u64,
+    favours_long_windows: bool,
     random: Random,
     expected: Result<Ledger<()>, Box<Diagnostic>>,
     /// The time of the last real event, or of the real bug.
@@ -31,8 +33,18 @@ pub fn run(seed: u64) -> Coverage {
     let expected = sequential::simulate(&Tangle::new(seed));
     let end = expected.as_ref().map_or_else(|bug| Time(bug.time_ps), |ledger| ledger.totals.end);
     let random = Random::new(seed, TRIAL_STREAM);
-    let mut trial =
-        Trial { seed, random, expected, end, checkpoints: Vec::new(), coverage: Coverage::default() };
+    let mut trial = Trial {
+        seed,
+        favours_long_windows: false,
+        random,
+        expected,
+        end,
+        checkpoints: Vec::new(),
+        coverage: Coverage::default(),
+    };
+    (0..).find(|&epoch| trial.run_epoch(epoch < RESTARTS));
+    trial.checkpoints.clear();
+    trial.favours_long_windows = true;
     (0..).find(|&epoch| trial.run_epoch(epoch < RESTARTS));
     trial.coverage
 }
@@ -61,6 +73,8 @@ impl Trial {
         if stride_dice.chance(0.25) {
             setup.shorten_strides(lookahead, stride_dice);
         }
+        let window_dice = &mut Random::new(self.seed, WINDOW_STREAM + self.checkpoints.len() as u64);
+        let has_only_long_windows = self.favours_long_windows && setup.favour_long_windows(window_dice);
         let load_dice = &mut Random::new(self.seed, LOAD_STREAM + self.checkpoints.len() as u64);
         if from.is_some() && load_dice.chance(0.5) {
             setup.measure_load(count_lps(&model.layout()), load_dice);
@@ -110,6 +124,9 @@ impl Trial {
             "it went back unasked"
         );
         self.coverage.note_activity(&activity);
+        if has_only_long_windows && is_over && self.expected.is_ok() {
+            self.coverage.note_long_windows(&activity, setup.shape.hosts() > 1);
+        }
         cluster.note_situations(&mut self.coverage);
         self.coverage.note_witness(&model.witness());
         is_over

@@ -121,7 +121,7 @@ impl<S: Statistics> Statistics for Series<S> {
         self.chunks.extend(other.chunks);
         self.packed_bytes += other.packed_bytes;
         self.packed_until = self.packed_until.max(other.packed_until);
-        self.pack(other.open.into_entries());
+        other.open.into_entries().for_each(|(start, part)| self.at(start).merge(part));
     }
 
     fn total(mut self) -> Intervals<S> {

@@ -422,7 +422,7 @@ impl<E: Event> Calendar<E> {
         let mut all = Vec::with_capacity(self.len());
         all.extend(self.current.iter().chain(self.outliers.values()));
         let buckets = &self.buckets;
-        for (bucket, stage) in self.held().flat_map(|bucket| (0..STAGES).map(move |stage| (bucket, stage))) {
+        for (bucket, stage) in self.filed().flat_map(|bucket| (0..STAGES).map(move |stage| (bucket, stage))) {
             let (list, base) = (list_of(bucket, stage), self.start_of(bucket).time());
             all.extend(buckets.events.pages(list).flatten());
             all.extend(buckets.arrivals.pages(list).flatten().map(|arrival| arrival.widen(base)));
@@ -432,7 +432,14 @@ impl<E: Event> Calendar<E> {
     }
 
     pub fn len(&self) -> usize {
-        self.current.len() + self.count_filed(0..RING) + self.outliers.len()
+        let filed = self.filed().map(|bucket| self.count_filed(bucket % RING..bucket % RING + 1));
+        self.current.len() + filed.sum::<usize>() + self.outliers.len()
+    }
+
+    /// The buckets that have anything.
+    fn filed(&self) -> impl Iterator<Item = u64> {
+        std::iter::successors(self.first_filed(), |bucket| self.buckets.first_from(bucket.checked_add(1)?))
+            .take_while(|bucket| self.held().contains(bucket))
     }
 
     fn count_filed(&self, buckets: Range<u64>) -> usize {

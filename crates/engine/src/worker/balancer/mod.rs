@@ -32,6 +32,8 @@ pub(super) struct Balancer {
     pub parts: Vec<Part>,
     /// The least delay between two of them.
     pub lookahead: Time,
+    /// A plan that waits for a round outside any long window.
+    pub postponed: Option<Vec<Part>>,
     planner: Planner,
     workers: usize,
     tuning: Tuning,
@@ -62,6 +64,7 @@ impl Balancer {
         Self {
             parts,
             lookahead,
+            postponed: None,
             planner,
             workers,
             tuning,

@@ -76,6 +76,11 @@ impl Window {
         self.optimism == Optimism::Auto
     }
 
+    /// Whether it lets blocks speculate, if it is adaptive.
+    pub fn is_open(&self) -> bool {
+        self.trials.is_open
+    }
+
     pub fn is_unbounded(&self) -> bool {
         self.optimism == Optimism::Unbounded
     }

@@ -1,0 +1,206 @@
+//! A block's part in a [long window](crate::worker::long_window).
+//!
+//! The block is saved when the window first touches it. It then runs its events as if they were safe, with no history,
+//! but into a ledger of its own. In the round after the verdict, it either hands that ledger over or is loaded again.
+
+use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::{Cell, Model};
+
+use super::calendar::Calendar;
+use super::history::BYTES_PER_EVENT;
+use super::lp::Lp;
+use super::{Block, Turn};
+use crate::execution::Process;
+use crate::round::long_window::{OpenWindow, Verdict};
+use crate::round::mail::Mailbox;
+use crate::{Ledger, Malformed};
+
+/// What a block has done in the open window, and the way back.
+pub(super) struct Tentative<M: Model> {
+    saved: Saved<M::Event>,
+    ledger: Ledger<M::Statistics>,
+    last_real: Key,
+    /// How many events it has run, and after how many it next weighs what it holds.
+    processed: u64,
+    next_weighing: u64,
+    /// Whether it runs no more events in this window.
+    has_stopped: bool,
+}
+
+enum Saved<E: Copy> {
+    /// The snapshots of its LPs, where each of them begins, and its pending events.
+    Copy { states: Vec<u8>, starts: Vec<usize>, pending: Vec<Envelope<E>> },
+    /// A copy would not fit in its quota. So it runs nothing, and an empty calendar takes the window's mail.
+    SetAside { calendar: Box<Calendar<E>>, earliest: Key },
+}
+
+impl<M: Model> Tentative<M> {
+    /// The earliest pending event that is not in the block's calendar.
+    #[inline]
+    pub fn set_aside(&self) -> Key {
+        if let Saved::SetAside { earliest, .. } = self.saved { earliest } else { Key::MAX }
+    }
+}
+
+impl<M: Model> Block<M> {
+    /// Whether a long window has touched it, and it has yet to hear the verdict.
+    #[inline]
+    pub fn is_tentative(&self) -> bool {
+        self.tentative.is_some()
+    }
+
+    /// Returns the bytes that it copied, and the copy unless that takes over half of its quota.
+    fn copy(&self) -> (usize, Option<Saved<M::Event>>) {
+        let pending_bytes = self.calendar.len() * size_of::<Envelope<M::Event>>();
+        let Some(room) = (self.quota.memory as usize / 2).checked_sub(pending_bytes) else {
+            return (0, None);
+        };
+        let mut states = Vec::with_capacity(room.min(2 * size_of_val(&self.lps[..])));
+        let mut starts = Vec::with_capacity(self.lps.len());
+        for lp in &self.lps {
+            starts.push(states.len());
+            lp.process.take_snapshot(&mut states);
+            if states.len() > room {
+                return (states.len(), None);
+            }
+        }
+        (states.len() + pending_bytes, Some(Saved::Copy { states, starts, pending: self.calendar.events() }))
+    }
+}
+
+impl<M: Model> Turn<'_, M> {
+    /// Saves the block, unless the open window has touched it already.
+    #[inline(never)]
+    pub fn save_for_window(&mut self) {
+        if self.block.is_tentative() {
+            return;
+        }
+        assert!(self.block.is_settled(), "a long window opened over speculation");
+        if self.block.has_history() {
+            self.drop_history();
+        }
+        let (bytes, copy) = self.block.copy();
+        self.output.report.window.saving += (bytes / BYTES_PER_EVENT) as u64;
+        let has_stopped = copy.is_none();
+        let saved = copy.unwrap_or_else(|| self.set_calendar_aside());
+        self.block.tentative = Some(Box::new(Tentative {
+            saved,
+            ledger: Ledger::default(),
+            last_real: Key::ZERO,
+            processed: 0,
+            next_weighing: self.setup.tuning.speculation as u64,
+            has_stopped,
+        }));
+    }
+
+    #[cold]
+    fn set_calendar_aside(&mut self) -> Saved<M::Event> {
+        self.worker.activity.memory_stalls += 1;
+        let calendar = Box::new(self.empty_calendar());
+        Saved::SetAside { earliest: calendar.earliest(), calendar }
+    }
+
+    /// Gives the block an empty calendar in the middle of its turn, and returns the old one.
+    fn empty_calendar(&mut self) -> Calendar<M::Event> {
+        let empty = self.block.calendar.empty_like(self.plan.base);
+        let old = std::mem::replace(&mut self.block.calendar, empty);
+        self.fit_calendar();
+        old
+    }
+
+    /// Runs a stretch of the block's events in the `window`. Returns true if there are no more.
+    #[inline(never)]
+    pub fn run_in_window(&mut self, window: &OpenWindow) -> Result<bool, Malformed> {
+        if !self.block.is_tentative() && self.block.calendar.earliest() >= self.plan.horizon.min(window.end())
+        {
+            return Ok(true);
+        }
+        self.save_for_window();
+        let mut own = self.block.tentative.take().expect("it has just been saved");
+        own.last_real = own.last_real.max(window.last_real);
+        self.swap_books(&mut own);
+        let is_done = self.run_stretch(window, &mut own);
+        self.swap_books(&mut own);
+        self.output.report.last_real = self.output.report.last_real.max(own.last_real);
+        self.block.tentative = Some(own);
+        is_done
+    }
+
+    /// Has what is run next count for the window alone, or for the worker again.
+    fn swap_books(&mut self, own: &mut Tentative<M>) {
+        std::mem::swap(&mut own.ledger, &mut self.worker.ledger);
+        std::mem::swap(&mut own.last_real, &mut self.worker.last_real);
+    }
+
+    fn run_stretch(&mut self, window: &OpenWindow, own: &mut Tentative<M>) -> Result<bool, Malformed> {
+        let (enough, mut steps, mut is_done) =
+            (self.worker.work + self.setup.tuning.safe_stretch, 0, own.has_stopped);
+        while !is_done && self.worker.work < enough {
+            let (horizon, before) = (self.plan.horizon.min(window.end()), self.worker.activity.processed);
+            let Some(reached) = self.run_next_before(horizon)? else {
+                is_done = true;
+                break;
+            };
+            let events = self.worker.activity.processed - before;
+            self.worker.activity.speculated += events;
+            (own.processed, steps) = (own.processed + events, steps + 1);
+            let report = &mut self.output.report.window;
+            report.front = report.front.max(if events > 0 { reached } else { Key::ZERO });
+            if window.is_between_blocks && self.output.first_mailed < Key::MAX {
+                self.note_crossing(window, reached);
+            }
+            if self.block.first_trigger() < Key::MAX {
+                window.end_by(self.block.first_trigger().time());
+                own.has_stopped = true;
+            } else if own.processed >= own.next_weighing {
+                own.next_weighing = own.processed + self.setup.tuning.speculation as u64;
+                own.has_stopped = own.processed >= self.setup.tuning.round_work || self.is_over_quota(own);
+            }
+            is_done = own.has_stopped || reached >= horizon;
+        }
+        self.output.report.window.rounds = self.output.report.window.rounds.max(steps);
+        Ok(is_done)
+    }
+
+    /// Tells the other blocks to stop where the mail is due that this one sent before it had `reached` that key.
+    fn note_crossing(&mut self, window: &OpenWindow, reached: Key) {
+        let due = std::mem::replace(&mut self.output.first_mailed, Key::MAX);
+        window.end_by(due.time());
+        self.output.report.window.note_crossing(reached, due);
+    }
+
+    fn is_over_quota(&mut self, own: &Tentative<M>) -> bool {
+        let Saved::Copy { states, pending, .. } = &own.saved else { return true };
+        let mailed: usize = self.output.mail.iter().map(Mailbox::len).sum();
+        let events = (pending.len() + self.block.calendar.len() + mailed) * size_of::<Envelope<M::Event>>();
+        let rows = self.worker.ledger.output.rows().cell_count() * size_of::<Cell>();
+        let is_over = (states.len() + events + rows) as u64 > self.block.quota.memory;
+        self.worker.activity.memory_stalls += u64::from(is_over);
+        is_over
+    }
+
+    /// Commits or undoes all that the block did in the window that has just closed.
+    #[inline(never)]
+    pub(super) fn take_verdict(&mut self, verdict: Verdict) {
+        let Some(own) = self.block.tentative.take() else { return };
+        match (own.saved, verdict) {
+            (Saved::Copy { .. }, Verdict::Keep) => self.worker.ledger.merge(own.ledger),
+            (Saved::Copy { states, starts, pending }, Verdict::Undo) => {
+                self.worker.activity.rolled_back += own.processed;
+                self.worker.activity.reloads += 1;
+                for (lp, start) in self.block.lps.iter_mut().zip(starts) {
+                    *lp = Lp::new(Process::restore(&states[start..]));
+                }
+                self.forget_failures();
+                self.empty_calendar();
+                self.block.calendar.file(&pending);
+            }
+            (Saved::SetAside { calendar, .. }, _) => {
+                let mail = std::mem::replace(&mut self.block.calendar, *calendar);
+                if verdict == Verdict::Keep {
+                    self.block.calendar.file(&mail.events());
+                }
+            }
+        }
+    }
+}
