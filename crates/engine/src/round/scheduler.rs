@@ -6,7 +6,7 @@
 //! task *closes* the round: it alone may change the control data, and it opens the next round.
 //!
 //! There are two exceptions. A *full* round waits for every worker, and in the first nothing is stolen. A *solo*
-//! round is never announced, and the worker that opens it does all of it.
+//! round is not announced, and the worker that opens it does all of it, unless it finds that there is much to do.
 //!
 //! Nothing here takes a lock or makes a system call, so it works between processes that share memory.
 //! These rules make the unsynchronised accesses sound:
@@ -379,6 +379,15 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
         }
     }
 
+    /// Announces the solo round that it is working in, if it is. Returns whether it was.
+    pub fn share(&mut self) -> bool {
+        let was_solo = matches!(self.state, State::Working { .. }) && std::mem::take(&mut self.is_solo);
+        if was_solo {
+            self.scheduler.open.store(self.round.0, Release);
+        }
+        was_solo
+    }
+
     /// Whether a round has opened that it has not looked at.
     #[inline]
     pub fn is_new_round(&self) -> bool {
@@ -458,7 +467,7 @@ mod tests {
     use super::*;
 
     const TASKS: u64 = 2;
-    const ROUNDS: u64 = 5;
+    const ROUNDS: u64 = 6;
 
     /// How many tasks a worker ran in a round.
     #[derive(Default)]
@@ -481,6 +490,9 @@ mod tests {
                 assert_eq!(std::mem::replace(runs, *control + 1), *control);
                 assert_eq!(previous.iter().map(|(_, count)| count.0).sum::<u64>(), TASKS * (*control).min(1));
                 output.0 += 1;
+                if *control == 3 {
+                    participant.share();
+                }
             }
             if participant.access().is_some_and(|access| *access.control == ROUNDS - 1) {
                 return;
@@ -488,13 +500,13 @@ mod tests {
             if participant.finish() {
                 let Closing { control: round, mut tasks, outputs } = participant.closing().unwrap();
                 // A queue grows, one is emptied, and both stay as they are for a round.
-                if let Some(workers) = [Some([1, 1]), None, Some([1, 0]), None][*round as usize] {
+                if let Some(workers) = [Some([1, 1]), None, Some([1, 0]), None, None][*round as usize] {
                     tasks.set_queues(workers.into_iter().zip(0..));
                 }
                 assert_eq!(outputs.iter().map(|(_, count)| count.0).sum::<u64>(), TASKS);
                 *round += 1;
-                let demand =
-                    [Demand::Many, Demand::Solo, Demand::Many, Demand::Everyone][*round as usize - 1];
+                let demand = [Demand::Many, Demand::Solo, Demand::Solo, Demand::Many, Demand::Everyone]
+                    [*round as usize - 1];
                 participant.open(demand);
                 continue;
             }

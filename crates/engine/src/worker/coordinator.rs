@@ -9,6 +9,7 @@ use warpsim_model::{Model, Segment, Time, prefetch_one};
 
 use super::balancer::{Balancer, EVENT_TIME};
 use super::long_window::LongWindows;
+use super::sharing::Sharing;
 use super::stride::Stride;
 use super::window::Window;
 use crate::Malformed;
@@ -20,7 +21,7 @@ use crate::round::plan::{RoundOutput, RoundPlan};
 use crate::round::routes::Routes;
 use crate::round::scheduler::{Demand, Outputs};
 
-/// About how many rounds make up the moving average of their work.
+/// About how many rounds make up the moving average of their frames' size.
 const RECENT: u64 = 8;
 /// With this many bytes in a round's frames, it pays to wake all workers to read them.
 const WORTH_SHARING: u64 = 32 << 10;
@@ -65,9 +66,9 @@ pub(super) struct Coordinator {
     pace: Pace,
     /// When its first round closed.
     began: Option<Instant>,
-    /// A moving average of a round's events and blocks, times [`RECENT`].
-    recent_work: u64,
-    solo_round: u64,
+    sharing: Sharing,
+    /// How much work the worker that opens the next round is to do alone, if any.
+    pub solo_work: Option<usize>,
 }
 
 /// What the worker that closed a round has to know.
@@ -136,8 +137,8 @@ impl Coordinator {
             counts: Report::EMPTY,
             pace: Pace { workers: host.workers() as u32, ..Pace::default() },
             began: None,
-            recent_work: 0,
-            solo_round: options.tuning.solo_round,
+            sharing: Sharing::new(host.workers(), &options.tuning),
+            solo_work: None,
         }
     }
 
@@ -196,8 +197,10 @@ impl Coordinator {
         }
 
         let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
-        let blocks = self.balancer.parts.len() as u64;
-        self.recent_work = self.recent_work - self.recent_work / RECENT + round.processed + blocks;
+        if self.exchange.is_none() {
+            let is_long = self.plan.long_window.is_some() || self.plan.verdict == Some(Verdict::Undo);
+            self.solo_work = self.sharing.plan_round(is_long);
+        }
         Ok(ClosedRound { run, demand: self.demand(&round, has_changed || run.is_some()) })
     }
 
@@ -261,13 +264,16 @@ impl Coordinator {
     fn measure_pace(&mut self, round: &Report, clock: Option<fn() -> Instant>) -> Pace {
         let (pace, blocks) = (&mut self.pace, self.balancer.parts.len() as u64);
         pace.waited += round.pace.waited;
-        pace.elapsed = match clock.filter(|_| self.window.is_adaptive()).map(|clock| clock()) {
+        let before = pace.elapsed;
+        pace.elapsed = match clock.map(|clock| clock()) {
             Some(now) => (now - *self.began.get_or_insert(now)).as_nanos() as u64,
             None => {
                 let work = (round.processed + round.rolled_back + blocks) * EVENT_TIME;
                 pace.elapsed + (work + round.pace.waited) / self.workers as u64
             }
         };
+        let is_typical = self.plan.decision == Some(Decision::Continue) && clock.is_some();
+        self.sharing.note_round(round.processed + blocks, is_typical.then(|| pace.elapsed - before));
         *pace
     }
 
@@ -286,7 +292,8 @@ impl Coordinator {
         let decision = self.termination.decide(run, span);
         self.plan.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
-            self.window.adapt(run, decision == Decision::Continue && !self.long_windows.are_thriving());
+            let is_needless = self.long_windows.are_thriving() && !self.window.is_open();
+            self.window.adapt(run, decision == Decision::Continue && !is_needless);
         }
         self.wants_cut &= !matches!(decision, Decision::Cut(_));
         decision
@@ -338,8 +345,7 @@ impl Coordinator {
         }
         let is_waiting = self.exchange.as_ref().is_some_and(Exchange::is_waiting);
         if !is_waiting || has_news || !self.plan.reports.is_empty() {
-            let is_solo = self.exchange.is_none() && self.recent_work / RECENT <= self.solo_round;
-            return Some(if is_solo { Demand::Solo } else { Demand::Many });
+            return Some(if self.solo_work.is_some() { Demand::Solo } else { Demand::Many });
         }
         let was_active = round.processed + round.rolled_back > 0 || !self.plan.senders.is_empty();
         was_active.then(|| self.demand_while_waiting())

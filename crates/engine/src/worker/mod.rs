@@ -11,6 +11,7 @@
 //! | who runs which, and what a round is given and gives back | the module `round` |
 //! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
+//! | whether one worker does a round alone | `sharing` |
 //! | rounds that cover many lookaheads | `long_window` |
 //! | other hosts | `link` |
 
@@ -20,6 +21,7 @@ mod link;
 mod long_window;
 mod pool;
 mod review;
+mod sharing;
 mod stride;
 mod window;
 
@@ -71,6 +73,8 @@ pub struct Worker<'p, M: Model> {
     turn_timed_from: Option<Instant>,
     /// How much it will have done when a step next ends in the middle of a round.
     pause_at: usize,
+    /// How much it will have done when its solo round is to be shared after all.
+    share_at: usize,
     /// Its counts when it last reported, and how long it has waited since.
     reported: Report,
     waited: Duration,
@@ -119,7 +123,7 @@ pub enum Step<S> {
     Closed(Option<Report>),
     /// Nothing: the host has no work until it [has the frames](Worker::has_awaited_frames) that it waits for.
     AwaitsFrames,
-    /// It opened a round. Sleeping workers should be woken for it.
+    /// It opened a round, or shared its solo one. Sleeping workers should be woken for it.
     Opened(Demand),
     /// It has finished its part of a checkpoint, or of the end of the run.
     Outcome(Outcome<S>),
@@ -165,6 +169,7 @@ impl<'p, M: Model> Worker<'p, M> {
             turn_began: 0,
             turn_timed_from: None,
             pause_at: 0,
+            share_at: usize::MAX,
             reported: Report::EMPTY,
             waited: Duration::ZERO,
             wants_cut: false,
@@ -186,6 +191,9 @@ impl<'p, M: Model> Worker<'p, M> {
                 }
                 Phase::Claiming => {
                     return self.outcome().map_or_else(|| self.report(), |part| Ok(Step::Outcome(part)));
+                }
+                Phase::Running(_) if self.workspace.work >= self.share_at && self.participant.share() => {
+                    return Ok(Step::Opened(Demand::Many));
                 }
                 Phase::Running(work) => {
                     let (done, next) = self.run_task(work, transport)?;
@@ -391,6 +399,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let coordinator = self.participant.closing().expect("it closed the last round").control;
         coordinator.wants_cut |= std::mem::take(&mut self.wants_cut);
         let demand = demand.unwrap_or_else(|| coordinator.demand_while_waiting());
+        self.share_at = self.workspace.work.saturating_add(coordinator.solo_work.unwrap_or(usize::MAX));
         self.participant.open(demand);
         self.phase = Phase::Claiming;
         Step::Opened(demand)

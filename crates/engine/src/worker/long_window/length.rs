@@ -7,6 +7,7 @@ use crate::round::long_window::Verdict;
 const SHORTEST: f64 = 4.0;
 const FIRST: f64 = 32.0;
 const LONGEST: f64 = 4096.0;
+const MOST_GROWTH: f64 = 8.0;
 
 /// In lookaheads.
 pub(super) struct Length(f64);
@@ -28,7 +29,7 @@ impl Length {
         let length = match (verdict, notice) {
             (Verdict::Undo, Some(notice)) if notice < self.0 => notice,
             (Verdict::Undo, _) => self.0 / 2.0,
-            (Verdict::Keep, _) => (self.0 * (1.0 + overhead.min(1.0))).min(notice.unwrap_or(LONGEST)),
+            (Verdict::Keep, _) => (self.0 * (1.0 + overhead).min(MOST_GROWTH)).min(notice.unwrap_or(LONGEST)),
         };
         self.0 = length.clamp(SHORTEST, LONGEST);
     }

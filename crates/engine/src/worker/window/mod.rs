@@ -27,6 +27,9 @@ const LONG_ROUND: f64 = 16_384.0;
 /// many rounds' worth of speculation. A small run is thus never held back.
 const STORM: u64 = 16;
 
+/// GVT has skipped a gap if it moves over so many times as far as in the last round, and as it lately has.
+const GAP: f64 = 4.0;
+
 /// How much speculation is worth risking to save a round.
 #[derive(Clone, Copy)]
 struct Boldness {
@@ -51,6 +54,9 @@ pub(super) struct Window {
     speculation: u64,
     /// In picoseconds.
     width: f64,
+    /// Where GVT is, and how far it moved in the last round.
+    gvt: f64,
+    last_move: f64,
     /// The run's totals, and the sum of its rounds, in which older ones count for less.
     totals: Period,
     recent: Period,
@@ -66,6 +72,8 @@ impl Window {
             boldness,
             speculation: tuning.speculation as u64,
             width: 0.0,
+            gvt: 0.0,
+            last_move: 0.0,
             totals: Period::default(),
             recent: Period::default(),
         }
@@ -113,7 +121,9 @@ impl Window {
     /// Takes the report of a round of GVT. One that is not `is_routine`, such as a checkpoint's, says nothing of the width.
     #[inline]
     pub fn adapt(&mut self, run: &Report, is_routine: bool) {
-        let now = Period::up_to(run, self.totals.rounds + 1.0);
+        let mut now = Period::up_to(run, self.totals.rounds + 1.0);
+        let moved = now.advance - std::mem::replace(&mut self.gvt, now.advance);
+        now.advance = self.totals.advance + self.without_gap(moved);
         let round = now.since(std::mem::replace(&mut self.totals, now));
         // The first round's totals include those of earlier epochs.
         if is_routine && now.rounds > 1.0 {
@@ -126,6 +136,12 @@ impl Window {
         } else if self.trials.is_open {
             self.width = self.width.max(self.boldness.strides / 3.0 * self.recent.stride()).max(1.0);
         }
+    }
+
+    /// GVT skips a gap in the traffic at no cost, whatever the window. So a move counts only as far as is usual.
+    fn without_gap(&mut self, moved: f64) -> f64 {
+        let usual = std::mem::replace(&mut self.last_move, moved).max(self.recent.stride());
+        moved.min(GAP * usual)
     }
 
     fn is_too_narrow(&self) -> bool {
