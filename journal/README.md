@@ -64,6 +64,7 @@ Some things that the entries take for granted:
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back, and why we keep etcd.
 - [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit.
+- [Tables at `--until`, and verifying by windows](partial-tables.md).
 - [Sweeps on hosts](sweeps-on-hosts.md): an agent on each machine, whose loss costs only the runs under way.
 - [Slurm, signals and sweeps](slurm.md): a signal only hurries the next checkpoint.
 - [Runs that share machines](shared-machines.md): ports, secrets, and hosts of other runs.
@@ -80,6 +81,7 @@ Some things that the entries take for granted:
 - [Lasting connections](connections.md): how a frame finds its connection, a round trip for each path, and the defaults of real fabrics.
 - [Jobs, servers and planes](jobs.md): one executor for all jobs, and how well real machines can be predicted.
 - [A ring through each NIC](multi-ring.md): the default collectives among servers.
+- [Choosing a collective's algorithm](choosing-algorithms.md): by an estimate of its time.
 - [Sharing a scale-up port](scale-up-switch.md): exact fair shares, one event a message in a ring, forwarding, and slower manifests.
 - [Replaying traces](traces.md): one graph for all formats, and an account of any schedule that can't finish.
 - [Reading Chakra traces](chakra.md): every field of the schema, and one order for a group's collectives.
