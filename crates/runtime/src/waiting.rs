@@ -26,6 +26,8 @@ const SPIN_IN_A_CLUSTER: Duration = Duration::from_micros(100);
 const SPIN_ON_A_SLOW_NETWORK: Duration = STEAL_AFTER;
 /// While a few workers are crowded, the rest soon sleep, to leave them cores to move to.
 const SPIN_WHILE_CROWDED: Duration = Duration::from_micros(200);
+/// So they do while one runs rounds alone, which their spinning would slow by a third where cores share hardware.
+const SPIN_WHILE_SOLO: Duration = Duration::from_micros(500);
 /// After this long, a spinning worker offers its core to other threads between looks.
 const YIELD_AFTER: Duration = Duration::from_micros(30);
 /// A block is slower in another core's cache, so it is stolen only from a worker that is this late.
@@ -144,8 +146,19 @@ impl<'r> Waiter<'r> {
             few if 2 * few <= self.region.workers() as u64 => self.spin.min(SPIN_WHILE_CROWDED),
             _ => Duration::ZERO,
         };
-        if !spin(now, longest, &is_ready) {
+        let is_solo = || self.region.is_solo().load(Relaxed) != 0;
+        if !spin(now, longest.min(SPIN_WHILE_SOLO), &is_ready) {
+            spin(now, longest, || is_ready() || is_solo());
+        }
+        if !is_ready() {
             self.sleep(Sleep::Light, Duration::from_secs(1), is_ready);
+        }
+    }
+
+    /// For the worker that has opened a round.
+    pub fn note_opened(&self, is_solo: bool) {
+        if self.region.is_solo().load(Relaxed) != u64::from(is_solo) {
+            self.region.is_solo().store(is_solo.into(), Relaxed);
         }
     }
 

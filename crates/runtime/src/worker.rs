@@ -191,6 +191,7 @@ impl<M: Model> Seat<'_, M> {
                 }
                 Step::Opened(demand) => {
                     may_steal = false;
+                    self.waiter.note_opened(demand == Demand::Solo);
                     match demand {
                         Demand::Solo => {}
                         Demand::Many => self.region.wake_workers(Sleep::Light, self.config.cores.most_awake),

@@ -28,7 +28,7 @@ use crate::execution::Process;
 pub(super) const ROOM_IN_A_QUEUE: usize = 3;
 
 /// Saving or loading this many bytes of state takes about as long as running one quick event.
-pub(super) const BYTES_PER_EVENT: usize = 256;
+const BYTES_PER_EVENT: usize = 256;
 /// A snapshot is shared by one more step for each so many of its bytes.
 const BYTES_PER_SHARE: usize = 64;
 /// So many pages are begun between two sweeps for free ones.

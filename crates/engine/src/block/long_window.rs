@@ -7,13 +7,16 @@ use warpsim_model::kernel::{Envelope, Key};
 use warpsim_model::{Cell, Model};
 
 use super::calendar::Calendar;
-use super::history::BYTES_PER_EVENT;
 use super::lp::Lp;
 use super::{Block, Turn};
 use crate::execution::Process;
 use crate::round::long_window::{OpenWindow, Verdict};
 use crate::round::mail::Mailbox;
 use crate::{Ledger, Malformed};
+
+/// What saving costs, in the time of an event. Most of the LPs are idle, and so out of the cache.
+const BYTES_PER_EVENT: usize = 192;
+const EVENTS_PER_LP: usize = 2;
 
 /// What a block has done in the open window, and the way back.
 pub(super) struct Tentative<M: Model> {
@@ -80,7 +83,8 @@ impl<M: Model> Turn<'_, M> {
             self.drop_history();
         }
         let (bytes, copy) = self.block.copy();
-        self.output.report.window.saving += (bytes / BYTES_PER_EVENT) as u64;
+        self.output.report.window.saving +=
+            (bytes / BYTES_PER_EVENT + EVENTS_PER_LP * self.block.lps.len()) as u64;
         let has_stopped = copy.is_none();
         let saved = copy.unwrap_or_else(|| self.set_calendar_aside());
         self.block.tentative = Some(Box::new(Tentative {

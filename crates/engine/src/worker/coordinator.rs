@@ -293,7 +293,7 @@ impl Coordinator {
         self.plan.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
             let is_needless = self.long_windows.are_thriving() && !self.window.is_open();
-            self.window.adapt(run, decision == Decision::Continue && !is_needless);
+            self.window.adapt(run, self.stride.span(), decision == Decision::Continue && !is_needless);
         }
         self.wants_cut &= !matches!(decision, Decision::Cut(_));
         decision

@@ -108,6 +108,11 @@ impl Region {
         &self.line(Line::Crowding as usize)[0]
     }
 
+    /// Whether the open round is a solo one.
+    pub fn is_solo(&self) -> &AtomicU64 {
+        &self.line(Line::Crowding as usize)[2]
+    }
+
     pub fn resting_workers(&self) -> &AtomicU64 {
         &self.line(Line::Crowding as usize)[1]
     }

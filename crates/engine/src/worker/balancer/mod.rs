@@ -8,7 +8,7 @@ mod planner;
 mod queues;
 
 pub(super) use planner::Part;
-use planner::Planner;
+use planner::{Planner, Rounds};
 use warpsim_model::{Segment, Time};
 
 use crate::partition::HostPlan;
@@ -20,6 +20,8 @@ pub(super) const EVENT_TIME: u64 = 100;
 const LEAST_WAIT: u64 = 16;
 /// Rounds are even if the busiest worker exceeds its share by less than `1 / EVEN`.
 const EVEN: u64 = 7;
+/// Rounds skip if they cover more than so many lookaheads each.
+const SKIPPING: f64 = 2.0;
 /// Reviews that change nothing are made up to this many times less often.
 const MOST_BACKOFF: u64 = 16;
 /// Creating a block takes as long as moving this much weight into it.
@@ -99,7 +101,10 @@ impl Balancer {
         let advance = now.saturating_sub(std::mem::replace(&mut self.since, now));
         let needed = advance.0.checked_div(self.lookahead.0).unwrap_or(u64::MAX);
         let rounds = std::mem::take(&mut self.rounds).min(needed).max(1) as f64;
-        let is_even = self.most - self.share < self.share / EVEN;
+        let kind = Rounds {
+            are_even: self.most - self.share < self.share / EVEN,
+            skip: needed as f64 > SKIPPING * rounds && self.lookahead > Time::ZERO,
+        };
         (self.waited, self.most, self.share) = (0, 0, 0);
         let works = Vec::from_iter(self.parts.iter().map(|part| part.task.map_or((0, 0.0), &mut work_of)));
         // Measured times only scale a block's events relative to those of other blocks. A block that was never timed
@@ -112,7 +117,7 @@ impl Balancer {
             part.cost = part.cost.midpoint((events * EVENT_TIME) as f64 * relative_cost / rounds);
             part.peak = part.cost.max(part.peak * PEAK_DECAY);
         }
-        let Some((plan, gain)) = self.planner.improve(&self.parts, self.lookahead, is_even) else {
+        let Some((plan, gain)) = self.planner.improve(&self.parts, self.lookahead, kind) else {
             (self.regret, self.backoff) = (self.regret / 2.0, MOST_BACKOFF.min(2 * self.backoff));
             return None;
         };

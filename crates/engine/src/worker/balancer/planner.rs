@@ -45,6 +45,16 @@ pub(in crate::worker) struct Part {
     pub peak: f64,
 }
 
+/// What the rounds have lately been like.
+#[derive(Clone, Copy)]
+pub(super) struct Rounds {
+    /// Then there is no waiting that smaller blocks could save.
+    pub are_even: bool,
+    /// Whether they skip gaps or are long windows. The lookahead then has little to do with how many there are, and few
+    /// blocks have a turn in each, so larger blocks would save nothing before the next burst had to split them again.
+    pub skip: bool,
+}
+
 /// A place where blocks may be cut.
 struct Seam {
     /// The LP after it, and the weight of all those before it.
@@ -109,27 +119,27 @@ impl Planner {
     }
 
     /// A better plan than `parts`, whose rounds cover `present`, and the time that it would save in one of those.
-    /// If the rounds have been even, there is no waiting that smaller blocks could save.
-    pub fn improve(&self, parts: &[Part], present: Time, is_even: bool) -> Option<(Vec<Part>, f64)> {
+    pub fn improve(&self, parts: &[Part], present: Time, rounds: Rounds) -> Option<(Vec<Part>, f64)> {
         let share = parts.iter().map(|part| part.cost).sum::<f64>() / self.workers as f64;
-        let to_beat = self.estimate(parts, present) * (1.0 - LEAST_GAIN);
+        let to_beat = self.estimate(parts, present, rounds) * (1.0 - LEAST_GAIN);
         let place = self.lookaheads.partition_point(|&lookahead| lookahead < present);
         let nearby = self.lookaheads[place.saturating_sub(1)..].iter().take(if place == 0 { 2 } else { 3 });
-        let plans = nearby.map(|&lookahead| {
+        let keeps_cold = rounds.skip && parts.len() as f64 <= BLOCKS_A_WORKER * self.workers as f64;
+        let plans = nearby.filter(|&&lookahead| !rounds.skip || lookahead <= present).map(|&lookahead| {
             let round = self.round_time * rounds_in(present, lookahead);
             let least = share.min(LEAST_PART * round).max(TURN * round);
             let grain = least.max(share / BLOCKS_A_WORKER);
             let mut plan = Vec::with_capacity(parts.len());
-            for part in self.merge(parts, grain, lookahead) {
+            for part in self.merge(parts, if keeps_cold { 0.0 } else { grain }, lookahead) {
                 let for_cache = (self.weight(&part) as f64 / self.block_weight).min(part.cost / least);
                 let count = for_cache.max(part.cost / grain).round().min(MOST_PARTS) as u64;
-                let count = if is_even && part.task.is_some() { 1 } else { count };
+                let count = if rounds.are_even && part.task.is_some() { 1 } else { count };
                 self.split(part, count, lookahead, &mut plan);
             }
             plan
         });
         let changed = plans.filter(|plan| plan.iter().any(|part| part.task.is_none()));
-        let gains = changed.map(|plan| (to_beat - self.estimate(&plan, present), plan));
+        let gains = changed.map(|plan| (to_beat - self.estimate(&plan, present, rounds), plan));
         gains
             .filter(|&(gain, _)| gain > 0.0)
             .max_by(|a, b| a.0.total_cmp(&b.0))
@@ -178,7 +188,7 @@ impl Planner {
     }
 
     /// How long a plan would take to cover the `present` lookahead.
-    fn estimate(&self, plan: &[Part], present: Time) -> f64 {
+    fn estimate(&self, plan: &[Part], present: Time, rounds: Rounds) -> f64 {
         let misfit = |part: &Part| 1.0 + MISFIT * (self.weight(part) as f64 / self.block_weight).log2().abs();
         let mut blocks = Vec::from_iter(plan.iter().map(|part| (part.cost * misfit(part), part.worker)));
         let share = blocks.iter().map(|&(cost, _)| cost).sum::<f64>() / self.workers as f64;
@@ -186,7 +196,7 @@ impl Planner {
         // Costs vary from round to round, so workers finish half a block apart however well they are dealt.
         let tail = order.first().map_or(0.0, |&costliest| blocks[costliest].0 / 2.0);
         let overhead = self.round_time * (1.0 + TURN * plan.len() as f64 / self.workers as f64);
-        let lookahead = self.lookahead_of(plan);
+        let lookahead = if rounds.skip { present } else { self.lookahead_of(plan) };
         let handicap = if self.lookaheads.last() == Some(&lookahead) { 1.0 } else { self.short_rounds };
         makespan.max(share + tail) * handicap + overhead * rounds_in(present, lookahead)
     }

@@ -9,12 +9,14 @@ use crate::round::options::Tuning;
 use crate::worker::balancer::EVENT_TIME;
 
 /// Plain rounds pay off a debt with one part in so many of their time. Windows that never pay cost no more than that.
-const BACKOFF: f64 = 32.0;
+const BACKOFF: f64 = 64.0;
 /// The account holds the cost of so many rounds at most, so that windows soon end when they no longer pay.
 const MOST_SAVED: f64 = 32.0;
 /// What a round costs if one worker does all of it, and if it is between hosts, beside one that a host's workers share.
 const SOLO: f64 = 1.0 / 16.0;
 const BETWEEN_HOSTS: f64 = 32.0;
+/// Loading a block takes so many times as long as saving it.
+const LOADING: f64 = 2.0;
 
 pub(super) struct Payoff {
     balance: f64,
@@ -50,7 +52,8 @@ impl Payoff {
     pub fn note_window(&mut self, run: &Report, events: u64, rounds: u64, verdict: Verdict) -> f64 {
         let (round, work) = (self.cost_of_round(run, events / rounds.max(1)), run.window.work as f64);
         let overhead = round + run.window.saving as f64;
-        let replay = if verdict == Verdict::Undo { overhead + work } else { 0.0 };
+        let replay =
+            if verdict == Verdict::Undo { round + LOADING * run.window.saving as f64 + work } else { 0.0 };
         self.balance =
             (self.balance + rounds as f64 * round - overhead - replay).min(MOST_SAVED * self.round);
         overhead / work.max(1.0)

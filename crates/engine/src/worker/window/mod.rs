@@ -27,8 +27,11 @@ const LONG_ROUND: f64 = 16_384.0;
 /// many rounds' worth of speculation. A small run is thus never held back.
 const STORM: u64 = 16;
 
-/// GVT has skipped a gap if it moves over so many times as far as in the last round, and as it lately has.
-const GAP: f64 = 4.0;
+/// A move of GVT counts only up to so many times what the round could run. The rest is a gap in the traffic, which is
+/// skipped at no cost whatever the window.
+const GAP: f64 = 2.0;
+/// A round that undoes more than it commits, and so many events for each worker, has run into a burst.
+const BURST: f64 = 1024.0;
 
 /// How much speculation is worth risking to save a round.
 #[derive(Clone, Copy)]
@@ -54,9 +57,7 @@ pub(super) struct Window {
     speculation: u64,
     /// In picoseconds.
     width: f64,
-    /// Where GVT is, and how far it moved in the last round.
     gvt: f64,
-    last_move: f64,
     /// The run's totals, and the sum of its rounds, in which older ones count for less.
     totals: Period,
     recent: Period,
@@ -73,7 +74,6 @@ impl Window {
             speculation: tuning.speculation as u64,
             width: 0.0,
             gvt: 0.0,
-            last_move: 0.0,
             totals: Period::default(),
             recent: Period::default(),
         }
@@ -118,12 +118,14 @@ impl Window {
         self.is_unbounded() && run.rolled_back > run.processed / STORM + harmless
     }
 
-    /// Takes the report of a round of GVT. One that is not `is_routine`, such as a checkpoint's, says nothing of the width.
+    /// Takes the report of a round of GVT, whose safe events covered `span`. One that is not `is_routine`, such as a
+    /// checkpoint's, says nothing of the width.
     #[inline]
-    pub fn adapt(&mut self, run: &Report, is_routine: bool) {
+    pub fn adapt(&mut self, run: &Report, span: Time, is_routine: bool) {
         let mut now = Period::up_to(run, self.totals.rounds + 1.0);
         let moved = now.advance - std::mem::replace(&mut self.gvt, now.advance);
-        now.advance = self.totals.advance + self.without_gap(moved);
+        now.advance = self.totals.advance
+            + moved.min(GAP * (span.0 as f64 + if self.is_open() { self.width } else { 0.0 }));
         let round = now.since(std::mem::replace(&mut self.totals, now));
         // The first round's totals include those of earlier epochs.
         if is_routine && now.rounds > 1.0 {
@@ -131,17 +133,13 @@ impl Window {
         }
         let was_open = self.trials.is_open;
         self.trials.note_round(now, self.width, is_routine);
-        if was_open {
+        if was_open && round.rolled_back > round.committed.max(BURST) {
+            self.width = (self.width / STEP).min(round.advance).max(1.0);
+        } else if was_open {
             self.width = if self.is_too_narrow() { self.width * STEP } else { (self.width / STEP).max(1.0) };
         } else if self.trials.is_open {
             self.width = self.width.max(self.boldness.strides / 3.0 * self.recent.stride()).max(1.0);
         }
-    }
-
-    /// GVT skips a gap in the traffic at no cost, whatever the window. So a move counts only as far as is usual.
-    fn without_gap(&mut self, moved: f64) -> f64 {
-        let usual = std::mem::replace(&mut self.last_move, moved).max(self.recent.stride());
-        moved.min(GAP * usual)
     }
 
     fn is_too_narrow(&self) -> bool {

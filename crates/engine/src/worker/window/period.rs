@@ -62,6 +62,12 @@ impl Period {
         self.advance.max(1.0) / self.time.max(1.0)
     }
 
+    /// How many times as fast the run went as in the `other` period, at least. If the traffic has changed between them,
+    /// GVT's speed flatters the thinner period, and the rate of events the denser.
+    pub fn least_gain_over(&self, other: &Self) -> f64 {
+        self.speed() / other.speed() * (self.density() / other.density()).min(1.0)
+    }
+
     /// A worker's committed events in a picosecond of virtual time.
     pub fn density(&self) -> f64 {
         self.committed.max(1.0) / self.advance.max(1.0)

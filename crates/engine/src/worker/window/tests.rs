@@ -45,7 +45,7 @@ fn no_rounds() -> Report {
 fn run_rounds(workload: &Workload, rounds: usize, window: &mut Window, run: &mut Report) {
     for _ in 0..rounds {
         workload.run_round(window.limit(Key::ZERO, Key::ZERO).time().0, run);
-        window.adapt(run, true);
+        window.adapt(run, Time(LOOKAHEAD), true);
     }
 }
 
@@ -94,4 +94,15 @@ fn a_dense_phase_never_speculates_and_its_tail_does_within_a_few_rounds() {
     run_rounds(&TAIL, 100, &mut window, &mut run);
     let strides = (run.floor.time() - start).0 / TAIL.longest_stride;
     assert!(strides >= 55, "a hundred rounds covered only {strides} of the longest strides");
+}
+
+#[test]
+fn a_gap_in_the_traffic_neither_opens_the_window_nor_widens_it() {
+    let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default(), true), no_rounds());
+    for _ in 0..200 {
+        run_rounds(&DENSE, 50, &mut window, &mut run);
+        run.floor = Key::at(run.floor.time() + Time(100_000 * LOOKAHEAD));
+    }
+    let share = run.committed as f64 / run.pace.elapsed as f64 / DENSE.rate_at(0);
+    assert!(share > 0.9, "it ran at {share} of the rate with no window");
 }

@@ -1,7 +1,7 @@
 //! Whether the window is open or shut.
 //!
 //! Speculation buys fewer rounds, and pays with snapshots and rollbacks. Which is dearer depends on the model, the
-//! traffic and the machines, so both settings are timed, and the one under which GVT moves faster stays in force. Now and
+//! traffic and the machines, so both settings are timed, and the window stays open only if the run is faster so. Now and
 //! then the other is given a new trial, but so seldom that trials take little of the time.
 
 use std::time::Duration;
@@ -73,7 +73,9 @@ impl Trials {
     /// How long the setting in force is to be kept. That is no time at all if the other was faster.
     fn time_in_force(&self) -> f64 {
         let (own, rival) = (&self.own.recent, &self.rival.recent);
-        let loss = self.rival.trial_time.unwrap_or(0.0) * (1.0 - rival.speed() / own.speed());
+        let rival_speed =
+            if self.is_open { 1.0 / own.least_gain_over(rival) } else { rival.least_gain_over(own) };
+        let loss = self.rival.trial_time.unwrap_or(0.0) * (1.0 - rival_speed);
         // If traffic has thinned since the last trial, there are fewer events to undo, and each is less likely to be.
         let thinning = if self.is_open { 1.0 } else { (own.density() / rival.density()).min(1.0) };
         // A trial may have been unlucky, so one that came early in the run does not decide all of the rest.
