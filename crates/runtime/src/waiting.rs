@@ -26,7 +26,7 @@ const SPIN_IN_A_CLUSTER: Duration = Duration::from_micros(100);
 const SPIN_ON_A_SLOW_NETWORK: Duration = STEAL_AFTER;
 /// While a few workers are crowded, the rest soon sleep, to leave them cores to move to.
 const SPIN_WHILE_CROWDED: Duration = Duration::from_micros(200);
-/// So they do while one runs rounds alone, which their spinning would slow by a third where cores share hardware.
+/// So they do while one runs rounds alone, which their spinning would slow where cores share hardware.
 const SPIN_WHILE_SOLO: Duration = Duration::from_micros(500);
 /// After this long, a spinning worker offers its core to other threads between looks.
 const YIELD_AFTER: Duration = Duration::from_micros(30);
