@@ -150,6 +150,7 @@ impl<M: Model> Turn<'_, M> {
             (own.processed, steps) = (own.processed + events, steps + 1);
             let report = &mut self.output.report.window;
             report.front = report.front.max(if events > 0 { reached } else { Key::ZERO });
+            self.post_outgoing();
             if window.is_between_blocks && self.output.first_mailed < Key::MAX {
                 self.note_crossing(window, reached);
             }

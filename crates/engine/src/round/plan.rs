@@ -20,6 +20,8 @@ pub(crate) struct RoundPlan {
     pub mail_base: Time,
     /// No block can be sent anything below this key any more, once it has read its mail.
     pub horizon: Key,
+    /// Whether that is later than in the round before. If not, most turns only read their mail.
+    pub has_advanced: bool,
     /// The long window that the round belongs to.
     pub long_window: Option<OpenWindow>,
     /// That on the window which closed with the round before.
@@ -38,6 +40,9 @@ pub(crate) struct RoundPlan {
     pub is_storm: bool,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,
+    /// Whether parcels may leave before the round ends, as they may unless they could overtake an anti-message, or
+    /// a report that begins or ends a long window.
+    pub may_send_early: bool,
     /// The workers that sent mail in the round before.
     pub senders: Vec<usize>,
     /// The reports that the links are to send, each with its step in the round between hosts.
@@ -74,6 +79,8 @@ pub(crate) struct RoundOutput<M: Model> {
     /// The earliest event that blocks have put in the mail, and the earliest that has come from another host.
     pub first_mailed: Key,
     pub first_imported: Key,
+    /// Whether any of that is an anti-message for another host.
+    pub has_remote_anti_messages: bool,
     /// By task. Every worker reads where this is, so that is kept apart from what changes in each round.
     pub mail: CachePadded<Vec<Mailbox<M::Event>>>,
     /// The reports that have come from other hosts, each with its sender.
@@ -87,6 +94,7 @@ impl<M: Model> Default for RoundOutput<M> {
             has_mail: false,
             first_mailed: Key::MAX,
             first_imported: Key::MAX,
+            has_remote_anti_messages: false,
             mail: CachePadded::default(),
             received: Vec::new(),
         }
@@ -99,6 +107,7 @@ impl<M: Model> Reset for RoundOutput<M> {
         if std::mem::take(&mut self.has_mail) {
             self.mail.iter_mut().for_each(Mailbox::clear);
         }
+        self.has_remote_anti_messages = false;
         self.received.clear();
     }
 }

@@ -467,7 +467,7 @@ mod tests {
     use super::*;
 
     const TASKS: u64 = 2;
-    const ROUNDS: u64 = 6;
+    const ROUNDS: u64 = 5;
 
     /// How many tasks a worker ran in a round.
     #[derive(Default)]
@@ -481,7 +481,7 @@ mod tests {
 
     /// The control data is the round's number, and a task is how often it has run. The first and the last
     /// rounds are full ones.
-    fn work(scheduler: &Scheduler<u64, u64, Count>, me: usize) {
+    fn work(scheduler: &Scheduler<u64, u64, Count>, me: usize, shares: bool) {
         let mut participant = scheduler.join(me);
         loop {
             while participant.claim(true) {
@@ -490,7 +490,7 @@ mod tests {
                 assert_eq!(std::mem::replace(runs, *control + 1), *control);
                 assert_eq!(previous.iter().map(|(_, count)| count.0).sum::<u64>(), TASKS * (*control).min(1));
                 output.0 += 1;
-                if *control == 3 {
+                if shares {
                     participant.share();
                 }
             }
@@ -500,13 +500,13 @@ mod tests {
             if participant.finish() {
                 let Closing { control: round, mut tasks, outputs } = participant.closing().unwrap();
                 // A queue grows, one is emptied, and both stay as they are for a round.
-                if let Some(workers) = [Some([1, 1]), None, Some([1, 0]), None, None][*round as usize] {
+                if let Some(workers) = [Some([1, 1]), None, Some([1, 0]), None][*round as usize] {
                     tasks.set_queues(workers.into_iter().zip(0..));
                 }
                 assert_eq!(outputs.iter().map(|(_, count)| count.0).sum::<u64>(), TASKS);
                 *round += 1;
-                let demand = [Demand::Many, Demand::Solo, Demand::Solo, Demand::Many, Demand::Everyone]
-                    [*round as usize - 1];
+                let demand =
+                    [Demand::Many, Demand::Solo, Demand::Many, Demand::Everyone][*round as usize - 1];
                 participant.open(demand);
                 continue;
             }
@@ -518,16 +518,25 @@ mod tests {
 
     #[test]
     fn each_task_runs_once_a_round_and_no_access_races_in_any_interleaving() {
+        check_every_interleaving(false);
+    }
+
+    #[test]
+    fn no_access_races_when_a_solo_round_is_shared_after_all() {
+        check_every_interleaving(true);
+    }
+
+    fn check_every_interleaving(shares: bool) {
         let mut model = loom::model::Builder::new();
         model.preemption_bound = Some(3);
-        model.check(|| {
+        model.check(move || {
             let scheduler =
                 Arc::new(Scheduler::new(0, 2, (0..TASKS).map(|task| (task as usize, 0)).collect()));
             let other = loom::thread::spawn({
                 let scheduler = scheduler.clone();
-                move || work(&scheduler, 1)
+                move || work(&scheduler, 1, shares)
             });
-            work(&scheduler, 0);
+            work(&scheduler, 0, shares);
             other.join().unwrap();
         });
     }

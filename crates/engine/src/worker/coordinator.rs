@@ -27,6 +27,9 @@ const RECENT: u64 = 8;
 const WORTH_SHARING: u64 = 32 << 10;
 /// A round gives up one part in so many of its span to end with a bucket, and one round in so many gives up what it takes.
 const IN_STEP: u64 = 64;
+/// An anti-message has left the host so many GVTs later. It may miss one report, and the next may be sent only in the
+/// round that follows its own GVT.
+const GVTS_TO_LEAVE: u64 = 3;
 
 pub(super) struct Coordinator {
     pub plan: RoundPlan,
@@ -53,6 +56,8 @@ pub(super) struct Coordinator {
     /// The bytes that it had sent at the last GVT, and a moving average of those between two, times [`RECENT`].
     sent_bytes: u64,
     recent_bytes: u64,
+    /// The round of GVT by which all its anti-messages so far have been sent.
+    anti_messages_gone: u64,
     termination: Termination,
     stride: Stride,
     /// The buckets that calendars prefer, if the model has a least delay.
@@ -101,6 +106,7 @@ impl Coordinator {
                 base: start,
                 mail_base: start,
                 horizon: Key::ZERO,
+                has_advanced: true,
                 long_window: None,
                 verdict: None,
                 holds_frames: false,
@@ -110,6 +116,7 @@ impl Coordinator {
                 last_real: Key::ZERO,
                 gvt_rounds: 0,
                 is_storm: false,
+                may_send_early: false,
                 senders: Vec::new(),
                 reports: Vec::new(),
                 tasks,
@@ -128,6 +135,7 @@ impl Coordinator {
             is_conservative: host.has_peers() && options.optimism == Optimism::None,
             sent_bytes: 0,
             recent_bytes: 0,
+            anti_messages_gone: 0,
             termination,
             buckets: None,
             stride: Stride::new(layout, &options.tuning),
@@ -195,6 +203,11 @@ impl Coordinator {
             let between_blocks = self.exchange.as_ref().map(|_| horizon(host.gvt(), self.balancer.lookahead));
             self.plan.horizon = window.end().min(between_blocks.unwrap_or(Key::MAX));
         }
+        self.plan.has_advanced = self.plan.horizon > before.0 || self.plan.verdict.is_some();
+        self.plan.may_send_early = self.exchange.is_some()
+            && self.plan.gvt_rounds >= self.anti_messages_gone
+            && self.plan.long_window.is_none()
+            && self.plan.verdict.is_none();
 
         let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
         if self.exchange.is_none() {
@@ -251,6 +264,9 @@ impl Coordinator {
             self.plan.senders.extend(output.has_mail.then_some(worker));
             if let Some(exchange) = &mut self.exchange {
                 output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
+                if output.has_remote_anti_messages {
+                    self.anti_messages_gone = self.plan.gvt_rounds + GVTS_TO_LEAVE;
+                }
                 self.imported = self.imported.min(output.first_imported);
             } else {
                 report.window.note_crossing(self.plan.horizon, output.first_mailed);
