@@ -53,7 +53,7 @@ impl<M: Model> Block<M> {
     }
 
     /// Returns the bytes that it copied, and the copy unless that takes over half of its quota.
-    fn copy(&self) -> (usize, Option<Saved<M::Event>>) {
+    fn copy(&mut self) -> (usize, Option<Saved<M::Event>>) {
         let pending_bytes = self.calendar.len() * size_of::<Envelope<M::Event>>();
         let Some(room) = (self.quota.memory as usize / 2).checked_sub(pending_bytes) else {
             return (0, None);
@@ -61,8 +61,11 @@ impl<M: Model> Block<M> {
         let mut states = Vec::with_capacity(room.min(2 * size_of_val(&self.lps[..])));
         let mut starts = Vec::with_capacity(self.lps.len());
         for lp in &self.lps {
-            starts.push(states.len());
+            let start = states.len();
+            starts.push(start);
             lp.process.take_snapshot(&mut states);
+            self.saving_debt =
+                self.saving_debt.max(self.quota.debt_for_saving((states.len() - start) / BYTES_PER_EVENT));
             if states.len() > room {
                 return (states.len(), None);
             }

@@ -7,7 +7,7 @@ use super::history::ROOM_IN_A_QUEUE;
 use super::page::{Before, Mark, Status};
 use super::rollback::Cause;
 use super::safe::Certainty;
-use super::{Block, Spent, Turn, Workspace};
+use super::{Block, Quota, Spent, Turn, Workspace};
 use crate::Malformed;
 
 /// In a storm, a block does only one part in so many of its quota of work, and that in a whole round of GVT.
@@ -26,6 +26,14 @@ const COPIES_OF_A_SEND: usize = 3;
 /// saving takes a bounded share of the time however long a queue grows.
 const FREE_SAVING: usize = 256;
 const REPAYMENT: usize = 32;
+
+impl Quota {
+    /// The work that a block owes after saving one state that took so much `work`.
+    #[inline(always)]
+    pub(super) fn debt_for_saving(&self, work: usize) -> usize {
+        if self.limits_saving { REPAYMENT * work.saturating_sub(FREE_SAVING) } else { 0 }
+    }
+}
 
 impl<M: Model> Turn<'_, M> {
     /// Runs events on speculation, as far as the window and the block's quota allow.
@@ -97,9 +105,7 @@ impl<M: Model> Turn<'_, M> {
         let (index, block) = (self.block.index(envelope.to), &mut *self.block);
         let (before, work) = block.history.save(&block.lps[index], &mut self.worker.saving_time);
         self.worker.work += work;
-        if work > FREE_SAVING && block.quota.limits_saving {
-            block.saving_debt += REPAYMENT * (work - FREE_SAVING);
-        }
+        block.saving_debt += block.quota.debt_for_saving(work);
         self.worker.activity.speculated += u64::from(!self.plan.is_certain);
 
         if let Err(reason) = self.execute(&envelope, Certainty::Speculative) {
