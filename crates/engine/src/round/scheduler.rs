@@ -490,7 +490,7 @@ mod tests {
                 assert_eq!(std::mem::replace(runs, *control + 1), *control);
                 assert_eq!(previous.iter().map(|(_, count)| count.0).sum::<u64>(), TASKS * (*control).min(1));
                 output.0 += 1;
-                if shares {
+                if shares && *control == 2 {
                     participant.share();
                 }
             }
