@@ -10,7 +10,7 @@ use warpsim_model::{Bytes, Context, Event, Impossible, LpId, Model, Portable, Se
 const LOOKAHEAD: Time = Time::from_ns(100);
 const TICKS: u64 = 100_000;
 
-/// Two LPs tick once in each lookahead. Every so many ticks, each sends the other a letter that takes so many.
+/// Two LPs tick once in each lookahead. Every so many ticks, the second sends the first a letter that takes so many.
 struct PenFriends {
     every: u64,
     notice: u64,
@@ -51,8 +51,8 @@ impl Model for PenFriends {
         if matches!(post, Post::Tick) && *ticks < TICKS {
             *ticks += 1;
             cx.schedule(LOOKAHEAD, Post::Tick);
-            if ticks.is_multiple_of(self.every) {
-                cx.send(LpId(1 - cx.me().0), LOOKAHEAD * self.notice, Post::Letter);
+            if cx.me() == LpId(1) && ticks.is_multiple_of(self.every) {
+                cx.send(LpId(0), LOOKAHEAD * self.notice, Post::Letter);
             }
         }
         Ok(())
