@@ -8,6 +8,7 @@ use warpsim_model::{Cell, Model};
 
 use super::calendar::Calendar;
 use super::lp::Lp;
+use super::tentative::{Saved, Tentative};
 use super::{Block, Turn};
 use crate::execution::Process;
 use crate::round::long_window::{OpenWindow, Verdict};
@@ -17,33 +18,7 @@ use crate::{Ledger, Malformed};
 /// What saving costs, in the time of an event. Most of the LPs are idle, and so out of the cache.
 const BYTES_PER_EVENT: usize = 192;
 const EVENTS_PER_LP: usize = 2;
-
-/// What a block has done in the open window, and the way back.
-pub(super) struct Tentative<M: Model> {
-    saved: Saved<M::Event>,
-    ledger: Ledger<M::Statistics>,
-    last_real: Key,
-    /// How many events it has run, and after how many it next weighs what it holds.
-    processed: u64,
-    next_weighing: u64,
-    /// Whether it runs no more events in this window.
-    has_stopped: bool,
-}
-
-enum Saved<E: Copy> {
-    /// The snapshots of its LPs, where each of them begins, and its pending events.
-    Copy { states: Vec<u8>, starts: Vec<usize>, pending: Vec<Envelope<E>> },
-    /// A copy would not fit in its quota. So it runs nothing, and an empty calendar takes the window's mail.
-    SetAside { calendar: Box<Calendar<E>>, earliest: Key },
-}
-
-impl<M: Model> Tentative<M> {
-    /// The earliest pending event that is not in the block's calendar.
-    #[inline]
-    pub fn set_aside(&self) -> Key {
-        if let Saved::SetAside { earliest, .. } = self.saved { earliest } else { Key::MAX }
-    }
-}
+const EVENTS_PER_BLOCK: usize = 16;
 
 impl<M: Model> Block<M> {
     /// Whether a long window has touched it, and it has yet to hear the verdict.
@@ -87,7 +62,7 @@ impl<M: Model> Turn<'_, M> {
         }
         let (bytes, copy) = self.block.copy();
         self.output.report.window.saving +=
-            (bytes / BYTES_PER_EVENT + EVENTS_PER_LP * self.block.lps.len()) as u64;
+            (EVENTS_PER_BLOCK + bytes / BYTES_PER_EVENT + EVENTS_PER_LP * self.block.lps.len()) as u64;
         let has_stopped = copy.is_none();
         let saved = copy.unwrap_or_else(|| self.set_calendar_aside());
         self.block.tentative = Some(Box::new(Tentative {

@@ -16,7 +16,7 @@
 //! | pending events | `calendar`, which `delivery` fills |
 //! | running them | `safe` with its `quantum`, and `speculation` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
-//! | running far ahead with no history, and going back as a whole | `long_window` |
+//! | running far ahead with no history, and going back as a whole | `long_window`, by what is `tentative` |
 //! | committing and saving | `fossil` and `shard` |
 //! | splitting and merging blocks | `recut` |
 
@@ -37,6 +37,7 @@ mod saving_time;
 pub mod shard;
 mod speculation;
 mod suspension;
+mod tentative;
 mod unconfirmed;
 
 use std::collections::BTreeMap;
@@ -46,15 +47,16 @@ use std::time::Duration;
 
 use calendar::{Calendar, Room};
 use history::History;
-use long_window::Tentative;
 use lp::Lp;
 use quantum_room::{CensusClock, QuantumRoom, Warmth};
 pub(crate) use saving_time::SavingTime;
+use tentative::Tentative;
 use unconfirmed::LazyCancellation;
 use warpsim_model::kernel::{Call, EarlyCredits, Effects, Envelope, Key, Places, STAGES};
 use warpsim_model::{Impossible, LpId, Model, Output, Time};
 
 use crate::execution::Process;
+use crate::gvt::Report;
 use crate::panics::hook;
 use crate::round::activity::Activity;
 use crate::round::options::{Optimism, Options};
@@ -224,7 +226,7 @@ impl<M: Model> Block<M> {
 
     /// Adds the block's part to the round's report, after a turn that took so much `work`.
     #[inline]
-    pub fn report(&mut self, work: usize, plan: &RoundPlan, output: &mut RoundOutput<M>) {
+    pub fn report(&mut self, work: usize, plan: &RoundPlan, report: &mut Report) {
         if work > 0 || self.last_cost > 0 || !self.is_trimmed {
             self.calendar.trim(work.max(self.last_cost as usize));
             self.is_trimmed = work == 0 && self.last_cost == 0;
@@ -234,9 +236,9 @@ impl<M: Model> Block<M> {
         self.saving_debt = self.saving_debt.saturating_sub(work);
         self.work += work as u64;
         self.load += work as u64;
-        output.report.floor = output.report.floor.min(self.floor);
-        output.report.trigger = output.report.trigger.min(self.first_trigger());
-        output.report.window.is_restless |= !self.is_settled();
+        report.floor = report.floor.min(self.floor);
+        report.trigger = report.trigger.min(self.first_trigger());
+        report.window.is_restless |= !self.is_settled();
     }
 
     /// Whether anything is left of its speculation.

@@ -7,6 +7,7 @@
 //!
 //! There are two exceptions. A *full* round waits for every worker, and in the first nothing is stolen. A *solo*
 //! round is not announced, and the worker that opens it does all of it, unless it finds that there is much to do.
+//! That worker may also leave out the tasks that it knows to be idle.
 //!
 //! Nothing here takes a lock or makes a system call, so it works between processes that share memory.
 //! These rules make the unsynchronised accesses sound:
@@ -97,6 +98,8 @@ impl<Control, Task, Output> Scheduler<Control, Task, Output> {
             round: Round::NONE,
             exhausted: 0,
             is_solo: false,
+            is_sparse: false,
+            chosen: Vec::new(),
             never_steals: false,
             state: State::Idle,
         }
@@ -153,6 +156,9 @@ pub(crate) struct Participant<'s, Control, Task, Output> {
     exhausted: usize,
     /// Whether it has that round to itself.
     is_solo: bool,
+    /// If that is a [sparse](Self::open_sparse) round: the tasks that are left, each with its worker.
+    is_sparse: bool,
+    chosen: Vec<(usize, usize)>,
     /// It may be set only in the last round, which must be a full one.
     pub never_steals: bool,
     state: State,
@@ -277,6 +283,9 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
     /// Claims another task, from its own queue or, if it `may_steal`, from any. Returns false if there is none.
     pub fn claim(&mut self, may_steal: bool) -> bool {
         assert!(self.state != State::Closing, "a worker claimed a task between rounds");
+        if self.is_sparse {
+            return self.claim_chosen();
+        }
         if self.state == State::Idle && self.is_new_round() {
             (self.round, self.exhausted) = (self.scheduler.open_round(), 0);
             if self.round.is_full() {
@@ -300,6 +309,14 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
             self.state = State::Working { claimed: claimed + u64::from(task.is_some()), task };
         }
         task.is_some()
+    }
+
+    fn claim_chosen(&mut self) -> bool {
+        let workers = self.scheduler.workers.len();
+        let next = self.chosen.pop();
+        self.exhausted = next.map_or(workers, |(owner, _)| (owner + workers - self.me) % workers);
+        self.state = State::Working { claimed: 0, task: next.map(|(_, task)| task) };
+        next.is_some()
     }
 
     fn claim_from(&self, worker: usize) -> Option<usize> {
@@ -349,7 +366,8 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
         let Scheduler { finished, tasks, workers, .. } = self.scheduler;
         // SAFETY: the round can't close before this worker finishes.
         let all = unsafe { tasks.get() }.queued + if self.round.is_full() { workers.len() } else { 0 };
-        let is_last = finished.fetch_add(claimed, AcqRel) + claimed == all as u64;
+        let is_last = std::mem::take(&mut self.is_sparse)
+            || finished.fetch_add(claimed, AcqRel) + claimed == all as u64;
         self.state = if is_last { State::Closing } else { State::Idle };
         is_last
     }
@@ -379,9 +397,19 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
         }
     }
 
-    /// Announces the solo round that it is working in, if it is. Returns whether it was.
+    /// Opens a solo round in which only these tasks are run, each of which comes with the worker that queues it.
+    pub fn open_sparse(&mut self, tasks: &[(usize, usize)]) {
+        self.open(Demand::Solo);
+        self.is_sparse = true;
+        self.chosen.extend(tasks);
+        self.begin_work(0);
+    }
+
+    /// Announces the solo round that it is working in, unless that is a sparse one. Returns whether it did.
     pub fn share(&mut self) -> bool {
-        let was_solo = matches!(self.state, State::Working { .. }) && std::mem::take(&mut self.is_solo);
+        let was_solo = matches!(self.state, State::Working { .. })
+            && !self.is_sparse
+            && std::mem::take(&mut self.is_solo);
         if was_solo {
             self.scheduler.open.store(self.round.0, Release);
         }

@@ -252,8 +252,10 @@ impl Coordinator {
     /// Merges the workers' reports.
     pub fn gather<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Report {
         // The whole host waits for this, and most of what it reads is in other cores' caches.
-        prefetch_one(self);
-        outputs.prefetch();
+        if self.solo_work.is_none() {
+            prefetch_one(self);
+            outputs.prefetch();
+        }
         let (mut report, mut busiest) = (Report::EMPTY, 0);
         self.plan.senders.clear();
         (self.plan.mail_base, self.imported) = (self.plan.base, Key::MAX);

@@ -11,7 +11,7 @@
 //! | who runs which, and what a round is given and gives back | the module `round` |
 //! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
-//! | whether one worker does a round alone | `sharing` |
+//! | whether one worker does a round alone | `sharing`, and `sparse` for the blocks that it may leave out |
 //! | rounds that cover many lookaheads | `long_window` |
 //! | other hosts | `link`, and `export` for packets and credits |
 
@@ -23,6 +23,7 @@ mod long_window;
 mod pool;
 mod review;
 mod sharing;
+mod sparse;
 mod stride;
 mod window;
 
@@ -258,7 +259,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let mut mail = mail_for(block.task).peekable();
         let is_routine = plan.decision == Some(Decision::Continue);
         if work == Work::Messaging && is_routine && block.is_idle(plan) && mail.peek().is_none() {
-            block.report(0, plan, output);
+            block.report(0, plan, &mut output.report);
             return Ok((work, None));
         }
         let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output };
@@ -322,7 +323,7 @@ impl<'p, M: Model> Worker<'p, M> {
             if next.is_none() {
                 let work = turn.worker.work - self.turn_began;
                 turn.end(work);
-                turn.block.report(work, plan, turn.output);
+                turn.block.report(work, plan, &mut turn.output.report);
                 if let Some((began, clock)) = self.turn_timed_from.zip(turn.worker.saving_time.clock) {
                     turn.block.note_time(clock() - began);
                 }
@@ -428,7 +429,9 @@ impl<'p, M: Model> Worker<'p, M> {
         coordinator.wants_cut |= std::mem::take(&mut self.wants_cut);
         let demand = demand.unwrap_or_else(|| coordinator.demand_while_waiting());
         self.share_at = self.workspace.work.saturating_add(coordinator.solo_work.unwrap_or(usize::MAX));
-        self.participant.open(demand);
+        if demand != Demand::Solo || !self.pool.links.is_empty() || !sparse::open(&mut self.participant) {
+            self.participant.open(demand);
+        }
         self.phase = Phase::Claiming;
         Step::Opened(demand)
     }

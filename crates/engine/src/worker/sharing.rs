@@ -11,7 +11,7 @@ const BACKOFF: f64 = 64.0;
 /// A way is kept for at least this long, since its first rounds wake workers and move blocks between caches.
 const SHORTEST_TRIAL: f64 = 1e6;
 /// About how far back a record goes. That must be several time slices.
-const MEMORY: f64 = 16e6;
+const MEMORY: f64 = 32e6;
 /// The other way must promise to be so many times as quick.
 const MARGIN: f64 = 1.05;
 /// About how many rounds make up the moving average of their size.
@@ -85,16 +85,15 @@ impl Size {
         self.own =
             Record { time: kept * self.own.time + round.time, work: kept * self.own.work + round.work };
         self.age += round.time;
-        if self.age >= SHORTEST_TRIAL && self.is_rival_worth_trying(workers) {
-            *self = Self { is_solo: !self.is_solo, age: 0.0, own: Record::default(), rival: self.own };
-        }
-    }
-
-    fn is_rival_worth_trying(&self, workers: f64) -> bool {
         let event_time = self.own.time / self.own.work.max(1.0);
         let loss = self.rival.time * MARGIN - self.rival.work * event_time;
         let best_case = EVENT_TIME as f64 / if self.is_solo { workers } else { 1.0 };
-        loss < 0.0 || self.age >= BACKOFF * loss && best_case < event_time
+        if self.age >= SHORTEST_TRIAL && (loss < 0.0 || self.age >= BACKOFF * loss && best_case < event_time)
+        {
+            // The way that won keeps its record, so that one lost time slice does not end its turn.
+            let own = if loss < 0.0 { self.rival } else { Record::default() };
+            *self = Self { is_solo: !self.is_solo, age: 0.0, own, rival: self.own };
+        }
     }
 }
 
