@@ -1,6 +1,7 @@
 //! The trait that a congestion control implements.
 
-use warpsim_model::{Bandwidth, Time};
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Bandwidth, Portable, Time};
 
 use crate::state::{AnyState, State, Wide};
 
@@ -25,17 +26,28 @@ pub trait Control: Send + Sync {
         false
     }
 
+    /// The flow's window, if nothing else holds it back and sending leaves its state as it is. A control that always has
+    /// one needs none of the next three methods, and is the quickest to simulate: while there is a window, they are not
+    /// called. It is asked for at the start, and after each acknowledgement, negative acknowledgement and timeout.
+    fn window(&self, _state: &Self::State) -> Option<Window> {
+        None
+    }
+
     /// The time from which a packet of so many `bytes` may go, or `None` if it must wait for an answer. Unless
     /// receivers give [grants](Needs::grants), a flow with nothing in flight has no answer to wait for.
-    fn may_send(&self, state: &Self::State, bytes: u32, flow: &Flow) -> Option<Time>;
+    fn may_send(&self, state: &Self::State, bytes: u32, flow: &Flow) -> Option<Time> {
+        self.window(state)?.may_send(bytes, flow)
+    }
 
     /// A packet is leaving, and `flow` counts it already. Returns whether it asks for an acknowledgement at once.
-    fn on_send(&self, state: &mut Self::State, bytes: u32, flow: &Flow) -> bool;
+    fn on_send(&self, state: &mut Self::State, bytes: u32, flow: &Flow) -> bool {
+        self.window(state).is_some_and(|window| window.is_full(bytes, flow))
+    }
 
     /// After a packet has left: whether the flow has as much in flight as [`window`](super::Blueprint::window) lets it
     /// have. If its link then stands idle, the result may warn of that.
-    fn is_at_largest_window(&self, _state: &Self::State, _flow: &Flow) -> bool {
-        false
+    fn is_at_largest_window(&self, state: &Self::State, flow: &Flow) -> bool {
+        self.window(state).is_some_and(|window| window.is_at_largest(flow))
     }
 
     /// An acknowledgement has come, and `flow` counts it already.
@@ -54,6 +66,41 @@ pub trait Control: Send + Sync {
 
     /// With [grants](Needs::grants): the receiver has granted so many more `bytes`, which may be none.
     fn on_grant(&self, _state: &mut Self::State, _bytes: u32, _flow: &Flow) {}
+}
+
+/// How many bytes a flow may have in flight.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+pub struct Window {
+    size: u32,
+    /// With more than this in flight, even the largest window has no room for a full packet.
+    nearly_largest: u32,
+}
+
+impl Window {
+    /// No flow can have as much in flight.
+    pub const UNLIMITED: Self = Self { size: u32::MAX, nearly_largest: u32::MAX };
+
+    /// A window of this `size`, which may grow to the `largest`. It must have room for a full `packet`.
+    #[inline]
+    pub fn new(size: u32, largest: u32, packet: u32) -> Self {
+        Self { size, nearly_largest: largest.saturating_sub(packet) }
+    }
+
+    #[inline(always)]
+    pub(crate) fn may_send(self, bytes: u32, flow: &Flow) -> Option<Time> {
+        (flow.in_flight + u64::from(bytes) <= self.size.into()).then_some(flow.now)
+    }
+
+    /// Whether another packet of so many `bytes` would fill it.
+    #[inline(always)]
+    pub(crate) fn is_full(self, bytes: u32, flow: &Flow) -> bool {
+        flow.in_flight + u64::from(bytes) >= self.size.into()
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_at_largest(self, flow: &Flow) -> bool {
+        flow.in_flight > self.nearly_largest.into()
+    }
 }
 
 /// What a congestion control relies on.
@@ -113,17 +160,27 @@ pub struct Ack {
 
 pub type ControlState = AnyState<Wide>;
 
+/// A state, and its [window](Control::window), which is renewed with it.
+type WithWindow<'a> = (&'a mut ControlState, &'a mut Option<Window>);
+
+/// A packet that asks for grants needs the control in any case.
+#[inline(always)]
+fn window_of<C: Control>(control: &C, state: &C::State) -> Option<Window> {
+    control.window(state).filter(|_| control.needs().grants.is_none())
+}
+
 /// A [`Control`] with any type of state.
 pub trait AnyControl: Send + Sync {
     fn needs(&self) -> Needs;
     fn start(&self, now: Time) -> ControlState;
     fn is_as_new(&self, state: &ControlState) -> bool;
+    fn window(&self, state: &ControlState) -> Option<Window>;
     fn may_send(&self, state: &ControlState, bytes: u32, flow: &Flow) -> Option<Time>;
     /// Returns whether the flow [is then at its largest window](Control::is_at_largest_window), too.
     fn on_send(&self, state: &mut ControlState, bytes: u32, flow: &Flow) -> (bool, bool);
-    fn on_ack(&self, state: &mut ControlState, ack: Ack, flow: &Flow);
-    fn on_nack(&self, state: &mut ControlState, bytes: u32, round_trip: Option<Time>, flow: &Flow);
-    fn on_timeout(&self, state: &mut ControlState, bytes: u64, flow: &Flow);
+    fn on_ack(&self, state: WithWindow, ack: Ack, flow: &Flow);
+    fn on_nack(&self, state: WithWindow, bytes: u32, round_trip: Option<Time>, flow: &Flow);
+    fn on_timeout(&self, state: WithWindow, bytes: u64, flow: &Flow);
     fn demand(&self, state: &ControlState, flow: &Flow) -> i64;
     fn on_grant(&self, state: &mut ControlState, bytes: u32, flow: &Flow);
 }
@@ -150,16 +207,26 @@ impl<C: Control> AnyControl for C {
         (Control::on_send(self, state, bytes, flow), self.is_at_largest_window(state, flow))
     }
 
-    fn on_ack(&self, state: &mut ControlState, ack: Ack, flow: &Flow) {
-        Control::on_ack(self, state.get_mut(), ack, flow);
+    fn window(&self, state: &ControlState) -> Option<Window> {
+        window_of(self, state.get())
     }
 
-    fn on_nack(&self, state: &mut ControlState, bytes: u32, round_trip: Option<Time>, flow: &Flow) {
-        Control::on_nack(self, state.get_mut(), bytes, round_trip, flow);
+    fn on_ack(&self, (state, window): WithWindow, ack: Ack, flow: &Flow) {
+        let state = state.get_mut();
+        Control::on_ack(self, state, ack, flow);
+        *window = window_of(self, state);
     }
 
-    fn on_timeout(&self, state: &mut ControlState, bytes: u64, flow: &Flow) {
-        Control::on_timeout(self, state.get_mut(), bytes, flow);
+    fn on_nack(&self, (state, window): WithWindow, bytes: u32, round_trip: Option<Time>, flow: &Flow) {
+        let state = state.get_mut();
+        Control::on_nack(self, state, bytes, round_trip, flow);
+        *window = window_of(self, state);
+    }
+
+    fn on_timeout(&self, (state, window): WithWindow, bytes: u64, flow: &Flow) {
+        let state = state.get_mut();
+        Control::on_timeout(self, state, bytes, flow);
+        *window = window_of(self, state);
     }
 
     fn demand(&self, state: &ControlState, flow: &Flow) -> i64 {

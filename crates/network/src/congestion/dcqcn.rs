@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Invalid, Portable, Time};
 
 use super::blueprint::{Blueprint, KEYS, Protocol};
-use super::control::{Ack, Control, Flow, Needs};
+use super::control::{Ack, Control, Flow, Needs, Window};
 use crate::link::BANDWIDTHS;
 
 pub const ABOUT: &str = "For `roce`: a rate that marks cut, and that recovers by the clock.";
@@ -161,6 +161,10 @@ impl Control for Dcqcn {
 
     fn is_as_new(&self, rate: &Rate) -> bool {
         rate.reaction.is_none()
+    }
+
+    fn window(&self, rate: &Rate) -> Option<Window> {
+        rate.reaction.is_none().then_some(Window::UNLIMITED)
     }
 
     fn may_send(&self, rate: &Rate, _: u32, _: &Flow) -> Option<Time> {

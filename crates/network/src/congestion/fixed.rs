@@ -3,21 +3,21 @@
 use warpsim_model::{Invalid, Time};
 
 use super::blueprint::{Blueprint, Protocol};
-use super::control::{Control, Flow};
+use super::control::{Control, Window};
 use crate::key_set::NoKeys;
 
 pub const ABOUT: &str =
     "Nothing reacts to congestion. Under `uet` a flow's window is fixed, and under `roce` it has none.";
 
-pub struct FixedWindow {
-    window: u64,
-    packet: u64,
-}
+pub struct FixedWindow(Window);
 
 impl FixedWindow {
     pub fn new(_: NoKeys, blueprint: &Blueprint) -> Result<Self, Invalid> {
-        let window = if blueprint.protocol == Protocol::Uet { blueprint.window.0 } else { u64::MAX };
-        Ok(Self { window, packet: blueprint.packet.into() })
+        let size = blueprint.window.0 as u32;
+        Ok(Self(match blueprint.protocol {
+            Protocol::Uet => Window::new(size, size, blueprint.packet),
+            Protocol::Roce => Window::UNLIMITED,
+        }))
     }
 }
 
@@ -30,15 +30,7 @@ impl Control for FixedWindow {
         true
     }
 
-    fn may_send(&self, (): &(), bytes: u32, flow: &Flow) -> Option<Time> {
-        (flow.in_flight + u64::from(bytes) <= self.window).then_some(flow.now)
-    }
-
-    fn on_send(&self, (): &mut (), bytes: u32, flow: &Flow) -> bool {
-        flow.in_flight + u64::from(bytes) >= self.window
-    }
-
-    fn is_at_largest_window(&self, (): &(), flow: &Flow) -> bool {
-        flow.in_flight + self.packet > self.window
+    fn window(&self, (): &()) -> Option<Window> {
+        Some(self.0)
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Invalid, Portable, Time};
 
 use super::blueprint::{Blueprint, KEYS, Protocol};
-use super::control::{Ack, Control, Flow, Needs};
+use super::control::{self, Ack, Control, Flow, Needs};
 use crate::keys::LONGEST_DELAY;
 
 pub const ABOUT: &str = "For `uet`: a window that follows marks, trims and queueing delay.";
@@ -237,18 +237,12 @@ impl Control for Nscc {
         window.size >= window.largest
     }
 
-    fn may_send(&self, window: &Window, bytes: u32, flow: &Flow) -> Option<Time> {
-        (flow.in_flight + u64::from(bytes) <= window.size as u64).then_some(flow.now)
+    #[inline]
+    fn window(&self, window: &Window) -> Option<control::Window> {
+        Some(control::Window::new(window.size as u32, window.largest as u32, self.packet as u32))
     }
 
-    fn on_send(&self, window: &mut Window, bytes: u32, flow: &Flow) -> bool {
-        flow.in_flight + u64::from(bytes) >= window.size as u64
-    }
-
-    fn is_at_largest_window(&self, window: &Window, flow: &Flow) -> bool {
-        flow.in_flight as f64 + self.packet > window.largest
-    }
-
+    #[inline]
     fn on_ack(&self, window: &mut Window, ack: Ack, flow: &Flow) {
         let mut delay = window.average_delay;
         if let Some(round_trip) = ack.round_trip {

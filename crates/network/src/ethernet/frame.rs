@@ -332,7 +332,7 @@ impl fmt::Debug for Frame {
 }
 
 /// A connection's place in its NIC's table. A timer or a queue may hold one for longer than the connection is there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub struct Handle {
     pub slot: u32,
     /// How many the table had taken in before it.

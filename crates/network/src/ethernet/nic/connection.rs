@@ -1,17 +1,18 @@
 //! A connection at its sender, from when it is given a message until all that it has is acknowledged or given up.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Random, Time, ensure, mix, prefetch_one};
+use warpsim_model::{Impossible, Portable, Random, Time, ensure, mix};
 
 use super::design::{NicDesign, ProfileId};
 use super::entropy::Entropies;
+use super::feedback::Progress;
 use super::go_back_n::GoBackN;
 use super::idle::IdleConnections;
 use super::part::{Lane, Part};
 use super::scoreboard::Scoreboard;
 use super::send_queue::SendQueue;
 use crate::Network;
-use crate::congestion::{self, Ack, AnyControl, ControlState, Protocol};
+use crate::congestion::{self, Ack, AnyControl, ControlState, Protocol, Window};
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind, Loss, serial_difference};
 use crate::ids::EndpointId;
@@ -23,13 +24,11 @@ const MODEST_REQUESTS: u8 = 3;
 /// From then on it doubles the time between its requests, so often at most.
 const MOST_BACK_OFF: u8 = 10;
 
+/// What every packet needs comes first.
 #[derive(Debug, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct Connection {
     pub destination: EndpointId,
-    /// The sequence number of the packet with which it got busy. Grants name it by that.
-    pub first: u32,
-    /// Unless it ends with its one message.
-    pub lane: Option<Lane>,
     pub class: u8,
     pub waits_for: WaitsFor,
     /// Whether it has had an answer or a timeout since it last found out what it waits for.
@@ -37,33 +36,41 @@ pub struct Connection {
     pub has_timer: bool,
     /// A random number that is added to each of its entropies, so that connections hash differently.
     first_entropy: u16,
-    /// The requests that have gone unanswered in a row, and when it last sent or heard anything.
+    /// The requests that have gone unanswered in a row, and its requests for grants since its last data packet.
     probes: u16,
-    last_active: Time,
-    /// Its requests for grants since its last data packet.
     requests: u8,
-    /// When its last data packet left, if that was new and filled its largest window, or else [`Time::MAX`]; and the latest
-    /// round trip that it has seen.
+    /// Unless it ends with its one message.
+    pub lane: Option<Lane>,
+    /// When it last sent or heard anything.
+    last_active: Time,
+    /// When its last data packet left, if that was new and filled its largest window, or else [`Time::MAX`].
     filled_window_at: Time,
+    progress: Progress,
+    /// What its congestion control last gave. While there is one, sending does not call that.
+    window: Option<Window>,
+    recovery: Recovery,
+    pub queue: SendQueue,
+    congestion: Congestion,
+    /// The latest that it has seen.
     round_trip: Time,
+    pub timeout: Time,
+    profile: ProfileId,
     /// The total of its receiver's grants, as far as it has heard.
     granted: u32,
-    profile: ProfileId,
-    pub timeout: Time,
-    pub queue: SendQueue,
-    recovery: Recovery,
-    congestion: Congestion,
+    /// The sequence number of the packet with which it got busy. Grants name it by that.
+    pub first: u32,
 }
 
 /// What a connection has learnt of the network, and keeps while it is idle.
 #[derive(Debug, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct Congestion {
-    control: ControlState,
+    /// After a timeout, REPS tries no new entropies until then.
+    frozen_until: Time,
     /// For the first plane; and if it sprays, for each of the others.
     entropies: Entropies,
     other_planes: Box<[Entropies]>,
-    /// After a timeout, REPS tries no new entropies until then.
-    frozen_until: Time,
+    control: ControlState,
 }
 
 impl Congestion {
@@ -76,7 +83,7 @@ impl Congestion {
 
     #[inline(always)]
     fn entropies(&mut self, plane: usize) -> &mut Entropies {
-        self.other_planes.get_mut(plane.wrapping_sub(1)).unwrap_or(&mut self.entropies)
+        plane.checked_sub(1).and_then(|other| self.other_planes.get_mut(other)).unwrap_or(&mut self.entropies)
     }
 }
 
@@ -95,14 +102,6 @@ pub enum WaitsFor {
 enum Recovery {
     Selective(Scoreboard),
     GoBackN(GoBackN),
-}
-
-/// How far a connection has got, in packet numbers.
-struct SendPointers {
-    /// The first that is not acknowledged, the one to send next, and the first that has never been sent.
-    unacknowledged: u32,
-    next: u32,
-    unsent: u32,
 }
 
 /// What a connection needs to know of its NIC.
@@ -149,6 +148,7 @@ impl Connection {
         };
         let kept = part.lane.and_then(|lane| idle.take((destination, lane), nic.now));
         let control = &*design.profile(terms.profile).control;
+        let congestion = kept.unwrap_or_else(|| Congestion::new(control, nic, network.planes().into()));
         Self {
             destination,
             first: part.first,
@@ -166,12 +166,14 @@ impl Connection {
             granted: 0,
             profile: terms.profile,
             timeout: terms.timeout,
-            queue: SendQueue::new(network.transport.largest_packet()),
+            queue: SendQueue::default(),
+            progress: Progress::default(),
+            window: control.window(&congestion.control),
             recovery: match design.protocol {
                 Protocol::Uet => Recovery::Selective(Scoreboard::default()),
                 Protocol::Roce => Recovery::GoBackN(GoBackN::default()),
             },
-            congestion: kept.unwrap_or_else(|| Congestion::new(control, nic, network.planes().into())),
+            congestion,
         }
     }
 
@@ -203,60 +205,55 @@ impl Connection {
         if nic.design.is_sprayed() { random.below(planes as u64) as usize } else { self.pinned_plane(planes) }
     }
 
+    /// Whether its first part is acknowledged.
     #[inline(always)]
-    fn pointers(&self) -> SendPointers {
-        match &self.recovery {
-            Recovery::Selective(board) => {
-                SendPointers { unacknowledged: board.acknowledged, next: board.next(), unsent: board.sent() }
-            }
-            Recovery::GoBackN(state) => {
-                SendPointers { unacknowledged: state.acknowledged, next: state.next, unsent: state.sent }
-            }
-        }
-    }
-
-    /// The number of its first packet that is not acknowledged.
-    #[inline]
-    pub fn unacknowledged(&self) -> u32 {
-        self.pointers().unacknowledged
+    pub fn has_completed_part(&self) -> bool {
+        self.queue.has_part_before(self.progress.unacknowledged)
     }
 
     /// Whether it has a packet to send, for the first time or again.
+    #[inline(always)]
     pub fn has_backlog(&self) -> bool {
-        self.pointers().next < self.queue.packets
+        self.progress.next < self.queue.packets
+    }
+
+    /// Whether its next packet has been sent before.
+    #[inline(always)]
+    pub fn is_retransmitting(&self) -> bool {
+        self.progress.next < self.progress.unsent
     }
 
     /// How often its first unacknowledged packet has been trimmed, since it became the first.
-    #[inline]
     pub fn trims_of_oldest(&self) -> u32 {
         match &self.recovery {
-            Recovery::Selective(board) => board.trims_of_oldest,
+            Recovery::Selective(board) => board.trims_of_oldest(),
             Recovery::GoBackN(_) => 0,
         }
     }
 
     #[inline(always)]
     fn view(&self, NicContext { now, waiting_flows, .. }: NicContext) -> congestion::Flow {
-        let (in_flight, backlog) = match &self.recovery {
-            Recovery::Selective(board) => board.flight_and_backlog(&self.queue),
-            Recovery::GoBackN(state) => state.flight_and_backlog(&self.queue),
-        };
-        let has_new_data = self.pointers().unsent < self.queue.packets;
+        let (in_flight, backlog) = (self.progress.in_flight(), self.queue.bytes - self.progress.sent_bytes);
+        let has_new_data = self.progress.unsent < self.queue.packets;
         congestion::Flow { now, in_flight, backlog, has_new_data, waiting_flows }
     }
 
     /// The time from which its next packet may go, unless it has none or must wait for an answer.
     #[inline(always)]
-    pub fn may_send(&self, nic: NicContext) -> Option<Time> {
-        let SendPointers { unacknowledged, next, .. } = self.pointers();
-        if next == self.queue.packets || next - unacknowledged >= nic.design.span {
+    pub fn may_send(&mut self, nic: NicContext) -> Option<Time> {
+        let Progress { unacknowledged, next, .. } = self.progress;
+        if !self.has_backlog() || next - unacknowledged >= nic.design.span {
             return None;
         }
-        self.control(nic).may_send(&self.congestion.control, self.queue.packet(next).bytes, &self.view(nic))
+        let bytes = self.queue.packet(next).bytes;
+        match self.window {
+            Some(window) => window.may_send(bytes, &self.view(nic)),
+            None => self.control(nic).may_send(&self.congestion.control, bytes, &self.view(nic)),
+        }
     }
 
     /// Takes its next packet, which leaves into a `plane` at `start`.
-    #[inline]
+    #[inline(always)]
     pub fn send(
         &mut self,
         (plane, start): (usize, Time),
@@ -264,29 +261,41 @@ impl Connection {
         random: &mut Random,
         nic: NicContext,
     ) -> Frame {
-        let (SendPointers { next: number, unsent, unacknowledged }, control) =
-            (self.pointers(), self.control(nic));
-        let packet = self.queue.packet(number);
-        let mut frame = self.frame(Kind::Data, packet.sequence, plane, random, nic);
-        match &mut self.recovery {
-            Recovery::Selective(board) => board.send(packet.bytes, start),
-            Recovery::GoBackN(state) => {
-                frame.set(Flag::Watched, state.send(packet.bytes, start, nic.design.watch_after));
-            }
-        }
-        if packet.is_last && number == unsent {
-            self.queue.advance();
-        }
-        let view = self.view(nic);
-        let (asks, is_at_largest_window) = control.on_send(&mut self.congestion.control, packet.bytes, &view);
-        frame.set_data(self.class, packet.bytes - header, start);
-        frame.set(Flag::Retransmitted, number < unsent);
+        let Progress { next: number, unacknowledged, .. } = self.progress;
+        let (packet, is_new) = (self.queue.packet(number), !self.is_retransmitting());
         let is_at_limit = packet.is_last || number + 1 - unacknowledged >= nic.design.span;
-        frame.set(Flag::AsksForAck, asks || number < unsent || is_at_limit);
-        frame.set_running_total(self.target(&view, nic));
+        let is_watched = match &mut self.recovery {
+            Recovery::Selective(board) => {
+                board.send(&mut self.progress, start);
+                false
+            }
+            Recovery::GoBackN(state) => state.send(&mut self.progress, start, nic.design.watch_after),
+        };
+        self.progress.sent_bytes += u64::from(packet.bytes);
+        let (asks, is_at_largest_window, target) = match self.window {
+            Some(window) => {
+                let view = self.view(nic);
+                (window.is_full(packet.bytes, &view), window.is_at_largest(&view), 0)
+            }
+            None => self.tell_control_of_send(packet.bytes, nic),
+        };
         (self.last_active, self.requests) = (nic.now, 0);
-        self.filled_window_at = if number == unsent && is_at_largest_window { start } else { Time::MAX };
+        self.filled_window_at = if is_new && is_at_largest_window { start } else { Time::MAX };
+        let mut frame = self.frame(Kind::Data, packet.sequence, plane, random, nic);
+        frame.set_data(self.class, packet.bytes - header, start);
+        frame.set(Flag::Watched, is_watched);
+        frame.set(Flag::Retransmitted, !is_new);
+        frame.set(Flag::AsksForAck, asks | !is_new | is_at_limit);
+        frame.set_running_total(target);
         frame
+    }
+
+    /// Returns whether the packet asks for an acknowledgement, whether it fills the largest window, and its target.
+    #[inline(always)]
+    fn tell_control_of_send(&mut self, bytes: u32, nic: NicContext) -> (bool, bool, u32) {
+        let view = self.view(nic);
+        let (asks, is_at_largest) = self.control(nic).on_send(&mut self.congestion.control, bytes, &view);
+        (asks, is_at_largest, self.target(&view, nic))
     }
 
     #[inline(always)]
@@ -311,58 +320,67 @@ impl Connection {
         self.granted.wrapping_add(demand as u32)
     }
 
-    /// Takes what its receiver has sent back about a `packet`.
-    #[inline]
-    pub fn on_answer(&mut self, answer: &Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
-        let (NicContext { design, now, .. }, control) = (nic, self.control(nic));
-        (self.probes, self.last_active, self.has_news) = (0, now, true);
-        match answer.kind() {
-            // This acknowledgement is so old that its count of bytes may have wrapped round, and later ones cover it.
-            Kind::Ack if self.unacknowledged().saturating_sub(packet) > design.span => return Ok(()),
-            Kind::Ack => {
-                let feedback = match &mut self.recovery {
-                    Recovery::Selective(board) => board.on_ack(answer, packet, now)?,
-                    Recovery::GoBackN(state) => state.on_ack(answer, packet, &self.queue, now)?,
-                };
-                let ack = Ack {
-                    bytes: feedback.bytes,
-                    is_marked: answer.has(Flag::Marked),
-                    round_trip: feedback.round_trip,
-                };
-                let view = self.view(nic);
-                self.round_trip = feedback.round_trip.unwrap_or(self.round_trip);
-                control.on_ack(&mut self.congestion.control, ack, &view);
-            }
-            Kind::Nack => {
-                // Trimmed headers come back quickly, but a larger window would only make more of them.
-                self.filled_window_at = Time::MAX;
-                let feedback = match &mut self.recovery {
-                    Recovery::Selective(board) => board.on_nack(answer, packet, now),
-                    Recovery::GoBackN(state) => state.on_nack(answer.cumulative(packet), &self.queue),
-                };
-                let (Some(feedback), view) = (feedback, self.view(nic)) else { return Ok(()) };
-                control.on_nack(
-                    &mut self.congestion.control,
-                    feedback.bytes as u32,
-                    feedback.round_trip,
-                    &view,
-                );
-            }
-            _ => {
-                let (bytes, view) =
-                    (serial_difference(answer.running_total(), self.granted).max(0) as u32, self.view(nic));
-                self.granted = self.granted.wrapping_add(bytes);
-                control.on_grant(&mut self.congestion.control, bytes, &view);
-                return Ok(());
-            }
+    /// Takes the acknowledgement of a `packet`.
+    #[inline(always)]
+    pub fn on_ack(&mut self, ack: &Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
+        let now = self.note_answer(nic);
+        // It is so old that its count of bytes may have wrapped round, and later ones cover it.
+        if self.progress.unacknowledged.saturating_sub(packet) > nic.design.span {
+            return Ok(());
         }
+        let Self { progress, queue, .. } = self;
+        let feedback = match &mut self.recovery {
+            Recovery::Selective(board) => board.on_ack((ack, packet), progress, queue, now)?,
+            Recovery::GoBackN(state) => state.on_ack((ack, packet), progress, queue, now)?,
+        };
+        self.recycle_entropy(ack);
+        self.round_trip = feedback.round_trip.unwrap_or(self.round_trip);
+        let (is_marked, view) = (ack.has(Flag::Marked), self.view(nic));
+        let ack = Ack { bytes: feedback.bytes, is_marked, round_trip: feedback.round_trip };
+        self.control(nic).on_ack((&mut self.congestion.control, &mut self.window), ack, &view);
+        Ok(())
+    }
+
+    /// Takes the negative acknowledgement of a `packet`.
+    pub fn on_nack(&mut self, nack: &Frame, packet: u32, nic: NicContext) {
+        let now = self.note_answer(nic);
+        // Trimmed headers come back quickly, but a larger window would only make more of them.
+        self.filled_window_at = Time::MAX;
+        let Self { progress, queue, .. } = self;
+        let feedback = match &mut self.recovery {
+            Recovery::Selective(board) => board.on_nack((nack, packet), progress, queue, now),
+            Recovery::GoBackN(_) => GoBackN::on_nack(nack.cumulative(packet), progress, queue),
+        };
+        let (Some(feedback), view) = (feedback, self.view(nic)) else { return };
+        let (control, state) = (self.control(nic), (&mut self.congestion.control, &mut self.window));
+        control.on_nack(state, feedback.bytes as u32, feedback.round_trip, &view);
         // A trim at the last hop would have happened on any path.
-        let has_crossed = answer.kind() == Kind::Ack || answer.has(Flag::TrimmedAtLastHop);
-        if has_crossed && !(answer.has(Flag::Marked) || answer.has(Flag::Probe)) {
+        if nack.has(Flag::TrimmedAtLastHop) {
+            self.recycle_entropy(nack);
+        }
+    }
+
+    pub fn on_grant(&mut self, grant: &Frame, nic: NicContext) {
+        self.note_answer(nic);
+        let (bytes, view) =
+            (serial_difference(grant.running_total(), self.granted).max(0) as u32, self.view(nic));
+        self.granted = self.granted.wrapping_add(bytes);
+        self.control(nic).on_grant(&mut self.congestion.control, bytes, &view);
+    }
+
+    #[inline(always)]
+    fn note_answer(&mut self, nic: NicContext) -> Time {
+        (self.probes, self.last_active, self.has_news) = (0, nic.now, true);
+        nic.now
+    }
+
+    /// Of an `answer` to a packet that has crossed the fabric.
+    #[inline(always)]
+    fn recycle_entropy(&mut self, answer: &Frame) {
+        if !(answer.has(Flag::Marked) || answer.has(Flag::Probe)) {
             let entropy = answer.entropy.wrapping_sub(self.first_entropy);
             self.congestion.entropies(answer.input.index()).recycle(entropy);
         }
-        Ok(())
     }
 
     /// If its last packet filled its largest window: the round trip that has kept it waiting until `now`.
@@ -376,7 +394,7 @@ impl Connection {
     /// congestion it has another try, at a time that is left to `chance`.
     pub fn on_loss(&mut self, packet: u32, cause: Loss, chance: f64, now: Time) {
         if let Recovery::GoBackN(state) = &mut self.recovery
-            && packet == state.acknowledged
+            && packet == self.progress.unacknowledged
             && std::mem::take(&mut state.is_watching)
             && cause == Loss::Congestion
         {
@@ -406,8 +424,8 @@ impl Connection {
 
     fn waiting_since(&self) -> Option<Time> {
         match &self.recovery {
-            Recovery::Selective(board) => board.waiting_since(),
-            Recovery::GoBackN(state) => state.waiting_since(),
+            Recovery::Selective(board) => board.waiting_since(&self.progress, self.last_active),
+            Recovery::GoBackN(state) => state.waiting_since(&self.progress),
         }
     }
 
@@ -435,12 +453,18 @@ impl Connection {
         }
         self.has_news = true;
         let overdue = match &mut self.recovery {
-            Recovery::Selective(board) => board.expire(now - self.timeout),
-            Recovery::GoBackN(state) => state.expire(now - self.timeout),
+            Recovery::Selective(board) => {
+                board.expire(now - self.timeout, &mut self.progress, &mut self.queue)
+            }
+            Recovery::GoBackN(state) => state.expire(now - self.timeout, &mut self.progress),
         };
         let view = self.view(nic);
         if overdue.bytes > 0 {
-            self.control(nic).on_timeout(&mut self.congestion.control, overdue.bytes, &view);
+            self.control(nic).on_timeout(
+                (&mut self.congestion.control, &mut self.window),
+                overdue.bytes,
+                &view,
+            );
             self.congestion.frozen_until = now + design.freeze;
         } else {
             ensure!(
@@ -470,7 +494,7 @@ impl Connection {
         (self.probes, self.last_active) = (self.probes + u16::from(is_counted), nic.now);
         self.requests = self.requests.saturating_add(is_counted.into());
         let is_modest = is_counted && self.requests <= MODEST_REQUESTS;
-        let SendPointers { unacknowledged, next, unsent } = self.pointers();
+        let Progress { unacknowledged, next, unsent, .. } = self.progress;
         let about = self.queue.packet(next.min(unsent.saturating_sub(1)).max(unacknowledged));
         let mut request = self.frame(Kind::Request, about.sequence, plane, random, nic);
         request.set(Flag::AsksForAck, is_overdue);
@@ -480,14 +504,5 @@ impl Connection {
         }
         request.set_running_total(if is_modest { self.granted } else { self.target(&self.view(nic), nic) });
         request
-    }
-
-    #[inline(always)]
-    pub fn prefetch(&self) {
-        prefetch_one(self);
-        self.queue.prefetch();
-        if let Recovery::Selective(board) = &self.recovery {
-            board.prefetch();
-        }
     }
 }

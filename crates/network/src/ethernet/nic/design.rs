@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, btree_map};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Time};
 
+use super::ready::Shape;
 use crate::congestion::{self, AnyControl, Grants, Needs, Protocol};
 use crate::endpoint::transport::DEFAULT_RETRIES;
 use crate::ethernet::parts::Parts;
@@ -32,6 +33,7 @@ const STEP_BITS: u32 = 4;
 
 pub struct NicDesign {
     pub protocol: Protocol,
+    pub shape: Shape,
     profiles: Vec<Profile>,
     /// By kind of link: those of a NIC that has it.
     ladders: Vec<Ladder>,
@@ -175,6 +177,11 @@ impl NicDesign {
         let ack_every = given.ack_every.unwrap_or(DEFAULT_ACK_EVERY);
         Ok(Self {
             protocol,
+            shape: Shape {
+                planes: parts.planes,
+                classes: parts.classes.iter().max().map_or(1, |most| most + 1),
+                has_queues_by_plane: !is_sprayed && parts.planes > 1,
+            },
             profiles,
             ladders,
             connections,

@@ -3,25 +3,26 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, prefetch_one};
+use warpsim_model::Portable;
 
 use crate::capacity::ReleaseSpare;
 use crate::ethernet::frame::Handle;
 use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
 
-/// A [part](super::part) of a message, with whatever else one end notes of it.
-#[derive(Debug, Serialize, Deserialize, Portable)]
-pub struct Entry<T> {
-    /// The sequence number and the packet number of its first packet.
+/// The packets of a [part](super::part) of a message.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
+pub struct Span {
+    /// The sequence number and the packet number of the first.
     pub first: u32,
     pub start: u32,
     pub packets: u32,
     pub connection: Handle,
-    pub notes: T,
+    /// Whether the message was created in the measuring window.
+    pub is_measured: bool,
 }
 
-impl<T> Entry<T> {
+impl Span {
     #[inline(always)]
     fn has(&self, sequence: u32) -> bool {
         sequence.wrapping_sub(self.first) < self.packets
@@ -33,12 +34,24 @@ impl<T> Entry<T> {
     }
 }
 
+/// A part, with whatever else one end notes of it.
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct Entry<T> {
+    pub span: Span,
+    /// Whether its packets are still wanted.
+    pub is_open: bool,
+    pub notes: T,
+}
+
 /// A peer's entries, in the order of their sequence numbers.
 pub type Entries<T> = VecDeque<Entry<T>>;
 
-/// Most endpoints talk to one peer at a time, and that one's entries are found without hashing.
 #[derive(Debug, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct Directory<T> {
+    /// A copy of the last that was [looked up](Self::look_up), which is all that most frames need.
+    recent: (EndpointId, Span),
+    /// Most endpoints talk to one peer at a time, and that one's entries are found without hashing.
     nearest: (EndpointId, Entries<T>),
     /// None of these is empty.
     others: PortableMap<EndpointId, Entries<T>>,
@@ -46,13 +59,20 @@ pub struct Directory<T> {
 
 impl<T> Default for Directory<T> {
     fn default() -> Self {
-        Self { nearest: (EndpointId(0), VecDeque::new()), others: PortableMap::default() }
+        Self {
+            recent: (EndpointId(0), Span::default()),
+            nearest: (EndpointId(0), VecDeque::new()),
+            others: PortableMap::default(),
+        }
     }
 }
 
 impl<T> Directory<T> {
     /// Adds an entry that is later than all the peer's others.
-    pub fn push(&mut self, peer: EndpointId, entry: Entry<T>) {
+    pub fn push(&mut self, peer: EndpointId, span: Span, notes: T) {
+        if self.recent.1.packets == 0 {
+            self.recent = (peer, span);
+        }
         if self.nearest.1.is_empty() && self.others.get(peer).is_none() {
             self.nearest.0 = peer;
         }
@@ -61,24 +81,55 @@ impl<T> Directory<T> {
         if entries.capacity() == 0 {
             entries.reserve_exact(1);
         }
-        entries.push_back(entry);
+        entries.push_back(Entry { span, is_open: true, notes });
+    }
+
+    /// The open part that has a packet.
+    #[inline(always)]
+    pub fn look_up(&mut self, peer: EndpointId, sequence: u32) -> Option<&Span> {
+        let is_recent = self.recent.0 == peer && self.recent.1.has(sequence);
+        (is_recent || self.make_recent(peer, sequence)).then_some(&self.recent.1)
+    }
+
+    #[inline(never)]
+    fn make_recent(&mut self, peer: EndpointId, sequence: u32) -> bool {
+        let entry = self.find(peer, sequence).map(|(entries, place)| &entries[place]);
+        let Some(&Entry { span, is_open: true, .. }) = entry else { return false };
+        self.recent = (peer, span);
+        true
     }
 
     /// The peer's entries, and the place among them of the one that has a packet.
     #[inline(always)]
     pub fn find(&mut self, peer: EndpointId, sequence: u32) -> Option<(&mut Entries<T>, usize)> {
         let entries = if self.nearest.0 == peer { &mut self.nearest.1 } else { self.others.get_mut(peer)? };
-        if entries.front()?.has(sequence) {
+        if entries.front()?.span.has(sequence) {
             return Some((entries, 0));
         }
-        let place = entries.partition_point(|entry| entry.first <= sequence).checked_sub(1)?;
-        entries[place].has(sequence).then_some((entries, place))
+        let place = entries.partition_point(|entry| entry.span.first <= sequence).checked_sub(1)?;
+        entries[place].span.has(sequence).then_some((entries, place))
     }
 
-    /// Removes the entry that has a packet.
-    pub fn remove(&mut self, peer: EndpointId, sequence: u32) {
-        let Some((entries, place)) = self.find(peer, sequence) else { return };
-        entries.remove(place);
+    /// As [`Self::find`], for a part whose packets are no longer wanted.
+    pub fn close(&mut self, peer: EndpointId, sequence: u32) -> Option<(&mut Entries<T>, usize)> {
+        if self.recent.0 == peer && self.recent.1.has(sequence) {
+            self.recent.1 = Span::default();
+        }
+        let (entries, place) = self.find(peer, sequence)?;
+        entries[place].is_open = false;
+        Some((entries, place))
+    }
+
+    /// Removes so many entries, from the one that has a packet on.
+    pub fn remove(&mut self, peer: EndpointId, sequence: u32, count: usize) {
+        let Some((entries, place)) = self.close(peer, sequence) else { return };
+        for _ in 0..count {
+            if place == 0 {
+                entries.pop_front()
+            } else {
+                entries.remove(place)
+            };
+        }
         entries.release_spare();
         if entries.is_empty() && self.nearest.0 != peer {
             self.others.remove(peer);
@@ -90,8 +141,9 @@ impl<T> Directory<T> {
         std::iter::once((self.nearest.0, &self.nearest.1)).chain(others)
     }
 
+    /// The connection that the next frame will probably be for.
     #[inline(always)]
-    pub fn prefetch(&self) {
-        self.nearest.1.front().into_iter().for_each(prefetch_one);
+    pub fn likely_connection(&self) -> Handle {
+        self.recent.1.connection
     }
 }

@@ -6,7 +6,7 @@ use warpsim_model::{Impossible, Portable, Time, ensure, prefetch, touch};
 use super::design::NicDesign;
 use super::incoming::{Incoming, Reception};
 use super::pacer::Pacer;
-use super::receiver::{Arrival, Closed, Receiver};
+use super::receiver::{Closed, Receiver};
 use super::sender::Sender;
 use crate::Network;
 use crate::endpoint::HostState;
@@ -32,12 +32,57 @@ impl Endpoint {
         Self { sender, receiver: Receiver::default(), pacers: Vec::new(), host }
     }
 
-    #[inline(never)]
+    #[inline(always)]
     pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        match event {
+            Event::Arrival(frame) => {
+                ensure!(frame.destination() == self.sender.id, "it has come to the wrong endpoint");
+                match frame.kind() {
+                    Kind::Data => self.on_data(frame, network, cx),
+                    Kind::Ack => self.on_ack(frame, network, cx),
+                    _ => self.on_other_frame(frame, network, cx),
+                }
+            }
+            Event::Wake(_) => {
+                self.sender.on_wake(network, cx);
+                Ok(())
+            }
+            _ => self.on_other_event(event, network, cx),
+        }
+    }
+
+    #[inline(never)]
+    fn on_data(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        self.receive((frame, Kind::Data), network, cx)
+    }
+
+    #[inline(never)]
+    fn on_ack(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        self.on_answer((frame, Kind::Ack), network, cx)
+    }
+
+    #[inline(never)]
+    fn on_other_frame(
+        &mut self,
+        frame: &Frame,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        match frame.is_answer() {
+            true => self.on_answer((frame, frame.kind()), network, cx),
+            false => self.receive((frame, frame.kind()), network, cx),
+        }
+    }
+
+    #[inline(never)]
+    fn on_other_event(
+        &mut self,
+        event: &Event,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
         let sender = &mut self.sender;
         match *event {
-            Event::Arrival(ref frame) => self.on_frame(frame, network, cx)?,
-            Event::Wake(_) => sender.on_wake(network, cx),
             Event::Manifest(Announcement { source, manifest }) => {
                 self.receiver.expect([source, sender.id], manifest, network);
             }
@@ -64,58 +109,56 @@ impl Endpoint {
         Ok(())
     }
 
-    #[inline]
-    fn on_frame(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        ensure!(frame.destination() == self.sender.id, "it has come to the wrong endpoint");
-        if !frame.is_answer() {
-            return self.receive(frame, network, cx);
+    /// The frame's kind is given apart, so that the code for each common one is compiled by itself.
+    #[inline(always)]
+    fn on_answer(
+        &mut self,
+        answer: (&Frame, Kind),
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        match self.sender.on_answer(answer, network, cx)? {
+            Some(connection) => self.act_on_answer(connection, answer.0, network, cx),
+            None => Ok(()),
         }
+    }
+
+    #[inline(never)]
+    fn act_on_answer(
+        &mut self,
+        connection: Handle,
+        answer: &Frame,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
         // Patterns hear of all of a part's packets at once, when the last is acknowledged.
-        for packets in self.sender.on_answer(frame, network, cx)? {
+        for packets in self.sender.act_on_answer(connection, answer, network, cx) {
             self.host.on_acknowledged(packets, &mut self.sender, network, cx)?;
         }
         Ok(())
     }
 
-    #[inline]
-    fn receive(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        let (design, source, now) = (&network.ethernet().nic, frame.source(), cx.now());
-        match frame.kind() {
+    #[inline(always)]
+    fn receive(
+        &mut self,
+        (frame, kind): (&Frame, Kind),
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        let (design, now) = (&network.ethernet().nic, cx.now());
+        match kind {
             Kind::Trimmed => cx.observe(Observation::Trimmed(now)),
             Kind::Data if frame.has(Flag::Marked) => cx.observe(Observation::Marked(now)),
             _ => {}
         }
-        let Some(Arrival { handle, connection, reception, mut answer, manifest, completes }) =
-            self.receiver.receive(frame, now, network)
-        else {
-            if frame.kind() == Kind::Data {
+        let Some((span, connection)) = self.receiver.look_up(frame) else {
+            if kind == Kind::Data {
                 cx.observe(Observation::Duplicate);
             }
             return Ok(());
         };
-        if !connection.has_timer {
-            set_ack_timer(handle, connection, design, cx);
-        }
-        let (place, pacers) =
-            if design.is_sprayed() { (0, 1) } else { (frame.input.0, self.sender.ports.len()) };
-        if let Some(grants) = &design.profile(connection.profile).grants
-            && (completes || !connection.is_complete())
-        {
-            self.pacers.resize_with(pacers, Pacer::default);
-            let pacer = &mut self.pacers[usize::from(place)];
-            pacer.on_packet(connection.id, frame, grants);
-            if frame.asks_only_for_grants() {
-                answer = pacer.repeat_grants(connection.id, frame);
-            }
-            // A lasting connection may yet be given another message.
-            if completes && connection.lane.is_none() {
-                pacer.end(connection.id, grants);
-            }
-        }
-        if let Some(answer) = answer {
-            self.sender.send_control(&answer, frame.input, network, cx);
-        }
-        self.grant(place, network, cx);
+        let packet = span.packet_number(frame.sequence);
+        let (reception, answer) = connection.receive((frame, kind), packet, now, network);
         match reception {
             Reception::New => {
                 self.host.bytes_received += u64::from(frame.payload());
@@ -126,24 +169,70 @@ impl Endpoint {
                     hops: frame.hops,
                     link: self.sender.ports[frame.input.index()].link,
                     leg: frame.leg(),
-                    measured: network.recording.window.contains(manifest.created),
+                    measured: span.is_measured,
                 }));
             }
             Reception::Copy => cx.observe(Observation::Duplicate),
             Reception::OutOfOrder => cx.observe(Observation::Dropped(now)),
             Reception::Header => {}
         }
-        if completes {
-            self.host.on_message((source, manifest), &mut self.sender, network, cx)?;
+        if !connection.has_timer && answer != Some(Kind::Ack) {
+            set_ack_timer(span.connection, connection, design, cx);
+        }
+        let completes_part = reception == Reception::New
+            && connection.received.contains_all(span.start..span.start + span.packets);
+        if completes_part || design.needs.grants.is_some() {
+            let handle = span.connection;
+            return self.finish_reception((handle, frame, packet), answer, completes_part, network, cx);
+        }
+        if let Some(kind) = answer {
+            send_answer((frame, packet), kind, connection, &mut self.sender, network, cx);
         }
         Ok(())
+    }
+
+    /// Answers a `packet` that completes its part or that may ask for grants, and hands over its message if that is whole.
+    #[inline(never)]
+    fn finish_reception(
+        &mut self,
+        (handle, frame, packet): (Handle, &Frame, u32),
+        answer: Option<Kind>,
+        completes_part: bool,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        let design = &network.ethernet().nic;
+        let message = completes_part.then(|| self.receiver.complete(frame, cx.now())).flatten();
+        let connection = self.receiver.connections.get(handle).expect("it has just taken a packet");
+        let mut answer = answer.map(|kind| connection.answer(frame, packet, kind, design));
+        let (place, pacers) =
+            if design.is_sprayed() { (0, 1) } else { (frame.input.0, self.sender.ports.len()) };
+        if let Some(grants) = &design.profile(connection.profile).grants
+            && (message.is_some() || !connection.is_complete())
+        {
+            self.pacers.resize_with(pacers, Pacer::default);
+            let pacer = &mut self.pacers[usize::from(place)];
+            pacer.on_packet(connection.id, frame, grants);
+            if frame.asks_only_for_grants() {
+                answer = pacer.repeat_grants(connection.id, frame);
+            }
+            // A lasting connection may yet be given another message.
+            if message.is_some() && connection.lane.is_none() {
+                pacer.end(connection.id, grants);
+            }
+        }
+        if let Some(answer) = answer {
+            self.sender.send_control(&answer, frame.input, network, cx);
+        }
+        self.grant(place, network, cx);
+        message.map_or(Ok(()), |it| self.host.on_message((frame.source(), it), &mut self.sender, network, cx))
     }
 
     fn on_ack_due(&mut self, handle: Handle, network: &Network, cx: &mut Context) {
         let design = &network.ethernet().nic;
         let Some(connection) = self.receiver.connections.get(handle) else { return };
         if connection.next_ack_check(cx.now(), design) == Some(cx.now())
-            && let Some((ack, plane)) = connection.release_ack(self.sender.id)
+            && let Some((ack, plane)) = connection.release_ack(self.sender.id, design)
         {
             self.sender.send_control(&ack, plane, network, cx);
         }
@@ -199,7 +288,8 @@ impl Endpoint {
         prefetch(&self.sender.ports);
         match event {
             Event::Arrival(frame) if !frame.is_answer() => self.receiver.prefetch(),
-            _ => self.sender.prefetch(),
+            Event::Arrival(_) => self.sender.prefetch_answered(),
+            _ => self.sender.prefetch_next(),
         }
     }
 
@@ -207,13 +297,26 @@ impl Endpoint {
     #[inline]
     pub fn warm_up(&self) {
         touch(&self.sender.ports);
-        self.sender.prefetch();
+        self.sender.prefetch_answered();
         self.receiver.prefetch();
     }
 }
 
+#[inline(never)]
+fn send_answer(
+    (frame, packet): (&Frame, u32),
+    kind: Kind,
+    connection: &mut Incoming,
+    sender: &mut Sender,
+    network: &Network,
+    cx: &mut Context,
+) {
+    let answer = || connection.answer(frame, packet, kind, &network.ethernet().nic);
+    sender.make_and_send_control(answer, frame.input, network, cx);
+}
+
 /// For a connection that has no timer: sets one if it holds an acknowledgement.
-#[inline(always)]
+#[inline(never)]
 fn set_ack_timer(handle: Handle, connection: &mut Incoming, design: &NicDesign, cx: &mut Context) {
     let check = connection.next_ack_check(cx.now(), design);
     connection.has_timer = check.is_some();

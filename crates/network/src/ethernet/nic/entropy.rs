@@ -47,7 +47,7 @@ impl Entropies {
     }
 
     /// The next of `count` values. The flow may be `frozen_until` some time after a timeout.
-    #[inline]
+    #[inline(always)]
     pub fn next(&mut self, count: u32, [now, frozen_until]: [Time; 2], random: &mut Random) -> u16 {
         match self {
             Self::Ecmp => 0,
@@ -59,7 +59,7 @@ impl Entropies {
     }
 
     /// Notes that a packet with this entropy has crossed the fabric unmarked.
-    #[inline]
+    #[inline(always)]
     pub fn recycle(&mut self, entropy: u16) {
         if let Self::Reps(RepsCache { ring, end, unused, stored, .. }) = self {
             ring[usize::from(*end % CACHED)] = entropy;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure};
 
-use super::feedback::{Feedback, Overdue};
+use super::feedback::{Feedback, Overdue, Progress};
 use super::send_queue::SendQueue;
 use crate::ethernet::frame::Frame;
 use crate::keys::LONGEST_DELAY;
@@ -12,15 +12,6 @@ const MOST_DOUBLINGS: u8 = 10;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct GoBackN {
-    /// All packets before this one are acknowledged.
-    pub acknowledged: u32,
-    /// The packet to send next.
-    pub next: u32,
-    /// How many packets have been sent at least once.
-    pub sent: u32,
-    /// The bytes before the first two of those.
-    acknowledged_bytes: u64,
-    next_bytes: u64,
     /// Since when the first unacknowledged packet has been awaited, and how often it has timed out.
     since: Time,
     timeouts: u16,
@@ -31,59 +22,54 @@ pub struct GoBackN {
 }
 
 impl GoBackN {
-    /// The bytes in flight, and those still to send.
-    #[inline(always)]
-    pub fn flight_and_backlog(&self, queue: &SendQueue) -> (u64, u64) {
-        (self.next_bytes - self.acknowledged_bytes, queue.bytes - self.next_bytes)
-    }
-
     /// Notes that the next packet leaves. Returns whether it is to be watched, as it is after `watch_after` timeouts.
-    #[inline]
-    pub fn send(&mut self, bytes: u32, now: Time, watch_after: Option<u16>) -> bool {
-        let is_oldest = self.next == self.acknowledged;
+    #[inline(always)]
+    pub fn send(&mut self, progress: &mut Progress, now: Time, watch_after: Option<u16>) -> bool {
+        let is_oldest = progress.next == progress.unacknowledged;
         if is_oldest {
             (self.since, self.is_watching) = (now, Some(self.timeouts) == watch_after);
         }
-        (self.next, self.next_bytes) = (self.next + 1, self.next_bytes + u64::from(bytes));
-        self.sent = self.sent.max(self.next);
+        progress.next += 1;
+        progress.unsent = progress.unsent.max(progress.next);
         is_oldest && self.is_watching
     }
 
     /// Takes the acknowledgement of a `packet`.
-    #[inline]
+    #[inline(always)]
     pub fn on_ack(
         &mut self,
-        ack: &Frame,
-        packet: u32,
+        (ack, packet): (&Frame, u32),
+        progress: &mut Progress,
         queue: &SendQueue,
         now: Time,
     ) -> Result<Feedback, Impossible> {
-        let (cumulative, before) = (ack.cumulative(packet), self.acknowledged_bytes);
-        ensure!(cumulative <= self.sent, "a packet is acknowledged that has not been sent");
-        if cumulative > self.acknowledged {
-            (self.acknowledged, self.acknowledged_bytes) = (cumulative, queue.bytes_before(cumulative));
-            self.next = self.next.max(cumulative);
-            self.next_bytes = self.next_bytes.max(self.acknowledged_bytes);
+        let (cumulative, before) = (ack.cumulative(packet), progress.arrived_bytes);
+        ensure!(cumulative <= progress.unsent, "a packet is acknowledged that has not been sent");
+        if cumulative > progress.unacknowledged {
+            (progress.unacknowledged, progress.arrived_bytes) = (cumulative, queue.bytes_before(cumulative));
+            if cumulative > progress.next {
+                (progress.next, progress.sent_bytes) = (cumulative, progress.arrived_bytes);
+            }
             (self.since, self.timeouts, self.extra_tries, self.is_watching) = (now, 0, 0, false);
         }
-        Ok(Feedback { bytes: self.acknowledged_bytes - before, round_trip: Some(now - ack.sent()) })
+        Ok(Feedback { bytes: progress.arrived_bytes - before, round_trip: Some(now - ack.sent()) })
     }
 
     /// Goes back to the `packet` that the receiver expects, unless that is acknowledged or due to be sent anyway.
-    pub fn on_nack(&mut self, packet: u32, queue: &SendQueue) -> Option<Feedback> {
-        (self.acknowledged..self.next).contains(&packet).then(|| {
-            (self.next, self.next_bytes) = (packet, queue.bytes_before(packet));
+    pub fn on_nack(packet: u32, progress: &mut Progress, queue: &mut SendQueue) -> Option<Feedback> {
+        (progress.unacknowledged..progress.next).contains(&packet).then(|| {
+            (progress.next, progress.sent_bytes) = (packet, queue.bytes_before(packet));
             Feedback { bytes: queue.packet(packet).bytes.into(), round_trip: None }
         })
     }
 
     /// Goes back if nothing has been acknowledged since the `cutoff`.
-    pub fn expire(&mut self, cutoff: Time) -> Overdue {
-        if self.waiting_since().is_none_or(|since| since > cutoff) {
+    pub fn expire(&mut self, cutoff: Time, progress: &mut Progress) -> Overdue {
+        if self.waiting_since(progress).is_none_or(|since| since > cutoff) {
             return Overdue::default();
         }
-        let bytes = self.next_bytes - self.acknowledged_bytes;
-        (self.next, self.next_bytes) = (self.acknowledged, self.acknowledged_bytes);
+        let bytes = progress.in_flight();
+        (progress.next, progress.sent_bytes) = (progress.unacknowledged, progress.arrived_bytes);
         self.timeouts += 1;
         Overdue { bytes, timeouts: self.timeouts }
     }
@@ -96,7 +82,7 @@ impl GoBackN {
         (self.since, self.timeouts) = (now + wait, self.timeouts - 1);
     }
 
-    pub fn waiting_since(&self) -> Option<Time> {
-        (self.next > self.acknowledged).then_some(self.since)
+    pub fn waiting_since(&self, progress: &Progress) -> Option<Time> {
+        (progress.next > progress.unacknowledged).then_some(self.since)
     }
 }

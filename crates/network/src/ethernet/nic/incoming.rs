@@ -1,42 +1,46 @@
 //! A busy connection at its receiver, and the answers that its packets draw.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time, prefetch_one};
+use warpsim_model::{Portable, Time};
 
 use super::design::{NicDesign, ProfileId};
 use super::pacer::ConnectionId;
+use super::packet_set::PacketSet;
 use super::part::{Lane, Part};
-use super::receive_bitmap::ReceiveBitmap;
 use crate::Network;
 use crate::congestion::Protocol;
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind};
 use crate::ids::{EndpointId, PortId};
 
+/// What every packet needs comes first.
 #[derive(Debug, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct Incoming {
-    pub id: ConnectionId,
+    pub received: PacketSet,
+    /// The bytes of distinct packets: in all, which wraps round, and since the last acknowledgement.
+    bytes: u32,
+    unacknowledged: u32,
+    /// It means nothing while all that has come is acknowledged.
+    held: HeldAck,
+    /// Whether a timer is set for that.
+    pub has_timer: bool,
+    has_begun: bool,
+    /// Under selective acknowledgement: whether a packet has asked for one since there was last no gap. Under
+    /// go-back-N: whether the sender has been told of the gap.
+    has_noted_gap: bool,
     pub lane: Option<Lane>,
+    /// For how long an acknowledgement may be held.
+    longest_hold: Time,
+    pub id: ConnectionId,
     pub profile: ProfileId,
     /// The parts that its sender has not closed, and the packets of all that it has announced.
     pub open_parts: u32,
     packets: u32,
-    received: ReceiveBitmap,
-    /// The bytes of distinct packets: in all, which wraps round, and since the last acknowledgement.
-    bytes: u32,
-    unacknowledged: u32,
-    has_begun: bool,
-    /// Unless all that has come is acknowledged; for how long it may be; and whether a timer is set for it.
-    held: Option<HeldAck>,
-    longest_hold: Time,
-    pub has_timer: bool,
-    /// Under selective acknowledgement: whether a packet has asked for one since there was last no gap. Under
-    /// go-back-N: whether the sender has been told of the gap.
-    has_noted_gap: bool,
 }
 
 /// An acknowledgement that waits for more packets to cover.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
 struct HeldAck {
     /// Of the latest packet.
     sequence: u32,
@@ -69,11 +73,11 @@ impl Incoming {
             profile: terms.profile,
             open_parts: 0,
             packets: 0,
-            received: ReceiveBitmap::default(),
+            received: PacketSet::default(),
             bytes: 0,
             unacknowledged: 0,
             has_begun: false,
-            held: None,
+            held: HeldAck::default(),
             // The other half of what the timeout leaves is for queues.
             longest_hold: Time(terms.timeout.saturating_sub(terms.round_trip).0 / 2),
             has_timer: false,
@@ -92,107 +96,100 @@ impl Incoming {
         self.received.cumulative == self.packets
     }
 
-    /// Takes a `packet` from the sender, and gives the answer, if it draws one.
-    #[inline]
+    /// Takes a `packet` from the sender, and gives the kind of its [answer](Self::answer), if it draws one.
+    #[inline(always)]
     pub fn receive(
         &mut self,
-        frame: &Frame,
+        (frame, kind): (&Frame, Kind),
         packet: u32,
         now: Time,
         network: &Network,
-    ) -> (Reception, Option<Frame>) {
+    ) -> (Reception, Option<Kind>) {
         let design = &network.ethernet().nic;
-        let reception = match frame.kind() {
-            Kind::Data if self.received.contains(packet) => Reception::Copy,
-            Kind::Data if design.protocol == Protocol::Roce && packet > self.received.cumulative => {
+        let reception = match kind {
+            Kind::Data if packet > self.received.cumulative && design.protocol == Protocol::Roce => {
                 Reception::OutOfOrder
             }
-            Kind::Data => Reception::New,
+            Kind::Data if self.received.insert(packet) => Reception::New,
+            Kind::Data => Reception::Copy,
             _ => Reception::Header,
         };
         if reception == Reception::New {
-            self.received.insert(packet);
-            let bytes = network.transport.wire_bytes(frame.payload());
+            if self.unacknowledged == 0 {
+                self.held.first = now;
+            }
+            let bytes = frame.payload() + network.transport.header;
             (self.bytes, self.unacknowledged) = (self.bytes.wrapping_add(bytes), self.unacknowledged + bytes);
         }
-        let is_missing = frame.kind() != Kind::Request && !self.received.contains(packet);
+        let is_missing =
+            reception == Reception::OutOfOrder || kind == Kind::Trimmed && !self.received.contains(packet);
         let answer = match design.protocol {
-            Protocol::Uet if is_missing => Some(frame.answer(Kind::Nack)),
-            Protocol::Uet if frame.asks_only_for_grants() && !self.is_complete() => None,
-            Protocol::Uet if self.is_ack_due(frame, reception, design) => {
-                Some(self.acknowledge_selectively(frame, packet))
-            }
-            Protocol::Uet => {
-                self.held = Some(HeldAck {
-                    sequence: frame.sequence,
-                    packet,
-                    entropy: frame.entropy,
-                    plane: frame.input,
-                    first: self.held.map_or(now, |held| held.first),
-                    latest: now,
-                });
+            Protocol::Uet if is_missing => Some(Kind::Nack),
+            Protocol::Uet if kind != Kind::Data && frame.asks_only_for_grants() && !self.is_complete() => {
                 None
             }
-            Protocol::Roce if is_missing => (!std::mem::replace(&mut self.has_noted_gap, true)).then(|| {
-                let mut nack = frame.answer(Kind::Nack);
-                nack.set_acknowledged(packet, self.received.cumulative, self.bytes);
-                nack
-            }),
+            Protocol::Uet if self.is_ack_due(frame, reception, design) => Some(Kind::Ack),
+            Protocol::Uet => {
+                let (sequence, entropy, plane) = (frame.sequence, frame.entropy, frame.input);
+                self.held = HeldAck { sequence, packet, entropy, plane, latest: now, ..self.held };
+                None
+            }
+            Protocol::Roce if is_missing => {
+                (!std::mem::replace(&mut self.has_noted_gap, true)).then_some(Kind::Nack)
+            }
             Protocol::Roce => {
                 self.has_noted_gap &= reception != Reception::New;
-                Some(self.acknowledge(frame, packet))
+                Some(Kind::Ack)
             }
         };
         (reception, answer)
     }
 
+    /// An acknowledgement of a `packet`, or a negative one.
+    #[inline(always)]
+    pub fn answer(&mut self, frame: &Frame, packet: u32, kind: Kind, design: &NicDesign) -> Frame {
+        let mut answer = frame.answer(kind);
+        answer.set_acknowledged(packet, self.received.cumulative, self.bytes);
+        if kind == Kind::Ack {
+            self.unacknowledged = 0;
+            if design.protocol == Protocol::Uet {
+                let map = self.received.has_gaps().then(|| self.received.map(answer.map_start(packet)));
+                answer.set_map(map.unwrap_or(0));
+            }
+        }
+        answer
+    }
+
+    fn held(&self) -> Option<HeldAck> {
+        (self.unacknowledged > 0).then_some(self.held)
+    }
+
     /// When to look again at the acknowledgement that it holds, if it holds one. That is `now` if it is due.
     #[inline]
     pub fn next_ack_check(&self, now: Time, design: &NicDesign) -> Option<Time> {
-        let HeldAck { first, latest, .. } = self.held?;
+        let HeldAck { first, latest, .. } = self.held()?;
         let due = (latest + design.profile(self.profile).ack_delay).min(first + self.longest_hold);
         Some(next_check(due, latest, now))
     }
 
     /// The acknowledgement that it holds, and its plane.
-    pub fn release_ack(&mut self, me: EndpointId) -> Option<(Frame, PortId)> {
-        let HeldAck { sequence, packet, entropy, plane, .. } = self.held?;
+    pub fn release_ack(&mut self, me: EndpointId, design: &NicDesign) -> Option<(Frame, PortId)> {
+        let HeldAck { sequence, packet, entropy, plane, .. } = self.held()?;
         let mut latest = Frame::new(Kind::Data, [self.id.0, me], sequence, entropy);
         latest.set(Flag::Probe, true);
-        Some((self.acknowledge_selectively(&latest, packet), plane))
-    }
-
-    #[inline(always)]
-    pub fn prefetch(&self) {
-        prefetch_one(self);
-        self.received.prefetch();
+        Some((self.answer(&latest, packet, Kind::Ack, design), plane))
     }
 
     #[inline(always)]
     fn is_ack_due(&mut self, frame: &Frame, reception: Reception, design: &NicDesign) -> bool {
-        let has_asked = self.has_noted_gap || frame.has(Flag::AsksForAck);
-        self.has_noted_gap = has_asked && self.received.has_gaps();
-        let is_first = !std::mem::replace(&mut self.has_begun, true);
-        is_first
+        let mut is_due = !std::mem::replace(&mut self.has_begun, true);
+        if self.has_noted_gap || frame.has(Flag::AsksForAck) {
+            self.has_noted_gap = self.received.has_gaps();
+            is_due |= frame.has(Flag::AsksForAck) || !self.has_noted_gap;
+        }
+        is_due
             || reception != Reception::New
             || frame.has(Flag::Marked)
-            || frame.has(Flag::AsksForAck)
-            || (has_asked && !self.received.has_gaps())
             || self.unacknowledged >= design.ack_every
-    }
-
-    #[inline(always)]
-    fn acknowledge_selectively(&mut self, frame: &Frame, packet: u32) -> Frame {
-        let mut ack = self.acknowledge(frame, packet);
-        ack.set_map(self.received.map(ack.map_start(packet)));
-        ack
-    }
-
-    #[inline(always)]
-    fn acknowledge(&mut self, frame: &Frame, packet: u32) -> Frame {
-        (self.unacknowledged, self.held) = (0, None);
-        let mut ack = frame.answer(Kind::Ack);
-        ack.set_acknowledged(packet, self.received.cumulative, self.bytes);
-        ack
     }
 }

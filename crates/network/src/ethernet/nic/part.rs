@@ -22,18 +22,20 @@ pub struct Part {
     /// The sequence number of its first packet.
     pub first: u32,
     pub packets: u32,
-    /// The size of its last packet on the wire. The others are full.
+    /// The size on the wire of all its packets but the last, and of that.
+    pub full_bytes: u16,
     pub last_bytes: u16,
 }
 
 /// Parts of nearly equal length. A message with fewer packets than there are connections takes some at random.
-pub fn parts(manifest: Manifest, network: &Network) -> impl Iterator<Item = Part> {
+#[inline]
+pub fn parts(manifest: Manifest, network: &Network) -> impl ExactSizeIterator<Item = Part> {
     let (transport, entry) = (&network.transport, manifest.entry.index());
     let lanes = network.ethernet().nic.connections.filter(|_| !network.traffic[entry].has_own_connections());
     let (packets, class) = (transport.packets(manifest.size), network.classes[entry]);
     let last_payload = (manifest.size.0 - (packets - 1) * u64::from(transport.mtu)) as u32;
     let count = packets.min(lanes.unwrap_or(1).into());
-    (0..count).map(move |nth| {
+    (0..count as u16).map(u64::from).map(move |nth| {
         let [start, end] = [nth, nth + 1].map(|edge| (edge * packets / count) as u32);
         let lane = |lanes: u16| {
             let number = (mix(manifest.first.into()) / 2 + nth) % u64::from(lanes);
@@ -44,6 +46,7 @@ pub fn parts(manifest: Manifest, network: &Network) -> impl Iterator<Item = Part
             lane: lanes.map(lane),
             first: manifest.first + start,
             packets: end - start,
+            full_bytes: transport.largest_packet() as u16,
             last_bytes: transport.wire_bytes(payload) as u16,
         }
     })

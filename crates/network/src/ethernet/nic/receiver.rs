@@ -8,43 +8,35 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure, impossible};
 
-use super::directory::{Directory, Entries, Entry};
-use super::incoming::{Incoming, Reception};
+use super::directory::{Directory, Entries, Entry, Span};
+use super::incoming::Incoming;
 use super::pacer::ConnectionId;
 use super::part::parts;
 use super::table::Table;
 use crate::Network;
-use crate::ethernet::frame::{Frame, Handle};
+use crate::ethernet::frame::Frame;
 use crate::event::Manifest;
 use crate::ids::EndpointId;
 use crate::report::Message;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct Receiver {
-    parts: Directory<Progress>,
     pub connections: Table<Incoming>,
+    parts: Directory<Progress>,
 }
 
 /// How far a part of a message has got.
 #[derive(Debug, Serialize, Deserialize, Portable)]
 struct Progress {
-    missing: u32,
     manifest: Manifest,
+    /// Which of how many parts it is.
+    nth: u16,
+    parts: u16,
     /// When the last of it came, or [`Time::MAX`].
     delivered: Time,
     /// Once its sender is done with it: whether that has seen it acknowledged.
-    is_acknowledged: Option<bool>,
-}
-
-/// What a packet has done.
-pub struct Arrival<'a> {
-    pub handle: Handle,
-    pub connection: &'a mut Incoming,
-    pub reception: Reception,
-    pub answer: Option<Frame>,
-    /// Of its message; and whether that is now whole.
-    pub manifest: Manifest,
-    pub completes: bool,
+    is_acknowledged: bool,
 }
 
 /// What has ended with a part.
@@ -57,35 +49,36 @@ pub struct Closed {
 
 impl Receiver {
     pub fn expect(&mut self, ends @ [source, _]: [EndpointId; 2], manifest: Manifest, network: &Network) {
-        for part in parts(manifest, network) {
+        let parts = parts(manifest, network);
+        let count = parts.len() as u16;
+        for (nth, part) in (0..).zip(parts) {
             let (handle, connection) =
                 self.connections.open(source, part.lane, || Incoming::new(ends, part, network));
+            let span = Span {
+                first: part.first,
+                start: connection.expect(part.packets),
+                packets: part.packets,
+                connection: handle,
+                is_measured: network.recording.window.contains(manifest.created),
+            };
             let notes =
-                Progress { missing: part.packets, manifest, delivered: Time::MAX, is_acknowledged: None };
-            let start = connection.expect(part.packets);
-            self.parts.push(
-                source,
-                Entry { first: part.first, start, packets: part.packets, connection: handle, notes },
-            );
+                Progress { manifest, nth, parts: count, delivered: Time::MAX, is_acknowledged: false };
+            self.parts.push(source, span, notes);
         }
     }
 
-    /// Takes a packet, unless its sender has closed it, and so wants no answer.
+    /// The part and the connection of a packet, unless its sender has closed it, and so wants no answer.
     #[inline(always)]
-    pub fn receive(&mut self, frame: &Frame, now: Time, network: &Network) -> Option<Arrival<'_>> {
+    pub fn look_up(&mut self, frame: &Frame) -> Option<(&Span, &mut Incoming)> {
+        let span = self.parts.look_up(frame.source(), frame.sequence)?;
+        Some((span, self.connections.get(span.connection)?))
+    }
+
+    /// Notes that a packet has completed its part. Returns its message if that is now whole.
+    pub fn complete(&mut self, frame: &Frame, now: Time) -> Option<Manifest> {
         let (entries, place) = self.parts.find(frame.source(), frame.sequence)?;
-        let entry = &mut entries[place];
-        let (handle, manifest) = (entry.connection, entry.notes.manifest);
-        let connection = self.connections.get(handle).filter(|_| entry.notes.is_acknowledged.is_none())?;
-        let (reception, answer) =
-            connection.receive(frame, entry.packet_number(frame.sequence), now, network);
-        entry.notes.missing -= u32::from(reception == Reception::New);
-        let mut completes = false;
-        if reception == Reception::New && entry.notes.missing == 0 {
-            entry.notes.delivered = now;
-            completes = delivered(entries, siblings(entries, place)) == now;
-        }
-        Some(Arrival { handle, connection, reception, answer, manifest, completes })
+        entries[place].notes.delivered = now;
+        (delivered(entries, siblings(entries, place)) == now).then_some(entries[place].notes.manifest)
     }
 
     /// Forgets a part that its sender has seen acknowledged, or has given up.
@@ -96,21 +89,21 @@ impl Receiver {
         is_acknowledged: bool,
     ) -> Result<Closed, Impossible> {
         let not_open = || impossible!("the message is not open");
-        let (entries, place) = self.parts.find(source, first).ok_or_else(not_open)?;
-        let Entry { connection: handle, ref mut notes, .. } = entries[place];
+        let (entries, place) = self.parts.close(source, first).ok_or_else(not_open)?;
+        let Entry { span: Span { connection: handle, .. }, ref mut notes, .. } = entries[place];
         ensure!(
-            !is_acknowledged || notes.missing == 0,
+            !is_acknowledged || notes.delivered != Time::MAX,
             "the sender takes a message for acknowledged, of which some has not arrived"
         );
-        notes.is_acknowledged = Some(is_acknowledged);
+        notes.is_acknowledged = is_acknowledged;
         let (manifest, places) = (notes.manifest, siblings(entries, place));
-        let verdicts = entries.range(places.clone()).map(|entry| entry.notes.is_acknowledged);
-        let message = verdicts.reduce(|all, one| Some(all? & one?)).flatten();
+        let verdict = |all: bool, entry: &Entry<Progress>| {
+            (!entry.is_open).then_some(all & entry.notes.is_acknowledged)
+        };
+        let message = places.clone().map(|place| &entries[place]).try_fold(true, verdict);
         let message = message.map(|all| (manifest, delivered(entries, places.clone()), all));
         if message.is_some() {
-            let firsts =
-                smallvec::SmallVec::<[u32; 4]>::from_iter(entries.range(places).map(|entry| entry.first));
-            firsts.into_iter().for_each(|first| self.parts.remove(source, first));
+            self.parts.remove(source, manifest.first, places.len());
         }
         let connection = self.connections.get(handle).ok_or_else(not_open)?;
         connection.open_parts -= 1;
@@ -120,8 +113,10 @@ impl Receiver {
 
     pub fn open_messages(&self, me: EndpointId) -> impl Iterator<Item = Message> {
         self.parts.iter().flat_map(move |(source, entries)| {
-            let heads =
-                entries.iter().enumerate().filter(|(_, entry)| entry.first == { entry.notes.manifest.first });
+            let heads = entries
+                .iter()
+                .enumerate()
+                .filter(|(_, entry)| entry.span.first == { entry.notes.manifest.first });
             heads.map(move |(place, entry)| {
                 Message::new(source, me, entry.notes.manifest, delivered(entries, siblings(entries, place)))
             })
@@ -130,20 +125,19 @@ impl Receiver {
 
     #[inline(always)]
     pub fn prefetch(&self) {
-        self.parts.prefetch();
-        self.connections.first_few().for_each(Incoming::prefetch);
+        self.connections.prefetch(self.parts.likely_connection());
     }
 }
 
 /// The places of all the parts of one message, which lie side by side.
+#[inline]
 fn siblings(entries: &Entries<Progress>, place: usize) -> Range<usize> {
-    let message = entries[place].notes.manifest.first;
-    let is_sibling = |entry: &&Entry<Progress>| message == { entry.notes.manifest.first };
-    let before = entries.range(..place).rev().take_while(is_sibling).count();
-    place - before..place + entries.range(place..).take_while(is_sibling).count()
+    let Progress { nth, parts, .. } = entries[place].notes;
+    place - usize::from(nth)..place + usize::from(parts - nth)
 }
 
 /// When the last of these parts came, or [`Time::MAX`].
+#[inline]
 fn delivered(entries: &Entries<Progress>, places: Range<usize>) -> Time {
-    entries.range(places).map(|entry| entry.notes.delivered).max().unwrap_or(Time::MAX)
+    places.map(|place| entries[place].notes.delivered).max().unwrap_or(Time::MAX)
 }

@@ -1,185 +1,234 @@
 //! Selective retransmission: what a sender knows of each packet from its first unacknowledged one on.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure, prefetch_one};
+use warpsim_model::{Impossible, Portable, Time, ensure};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::feedback::{Feedback, Overdue};
+use super::feedback::{Feedback, Overdue, Progress};
+use super::packet_set::PacketSet;
 use super::send_queue::SendQueue;
 use crate::ethernet::frame::{Flag, Frame, serial_difference};
-use crate::port_set::bits;
+
+/// The least room for records, once there is one.
+const FIRST_RECORDS: usize = 8;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct Scoreboard {
-    /// All packets before this one are acknowledged. There is a record for each from here on that has been sent.
-    pub acknowledged: u32,
-    /// How often the first unacknowledged packet has been trimmed, since it became the first.
-    pub trims_of_oldest: u32,
-    records: VecDeque<Record>,
-    /// The bytes of the packets that are to be sent again; and if there are any, the first of those.
-    lost_bytes: u32,
-    first_lost: u32,
-    /// The bytes of all that have been sent, and the most that an acknowledgement has counted.
-    sent_bytes: u64,
-    arrived: u64,
+    /// A ring, whose length is a power of two, with each packet that has been sent from the first unacknowledged one on.
+    #[serde(with = "warpsim_model::in_bulk")]
+    records: Vec<Record>,
+    arrived: PacketSet,
+    /// Once it has lost a packet.
+    losses: Option<Box<Losses>>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
-#[repr(Rust, packed(2))]
-struct Record {
-    /// When its latest copy left.
-    sent: Time,
-    bytes: u16,
-    status: Status,
-    copies: u8,
-    timeouts: u16,
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+struct Losses {
+    /// The packets that are to be sent again, in order.
+    packets: VecDeque<u32>,
+    /// How often each packet has timed out, if it has.
+    timeouts: BTreeMap<u32, u16>,
+    /// A packet, and how often it has been trimmed while it was the first unacknowledged one.
+    trims: (u32, u32),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
-enum Status {
-    Outstanding,
-    Lost,
-    Arrived,
+/// When a packet's latest copy left; and in the lowest two bits, whether it is the first, the second or a later one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable)]
+struct Record(u64);
+
+impl Record {
+    const MANY: u64 = 3;
+
+    #[inline(always)]
+    fn new(sent: Time, copies: u64) -> Self {
+        Self(sent.0 << 2 | copies.min(Self::MANY))
+    }
+
+    #[inline(always)]
+    fn copies(self) -> u64 {
+        self.0 & Self::MANY
+    }
+
+    /// The time has lost its highest bits, but is within weeks of `now`.
+    #[inline(always)]
+    fn sent(self, now: Time) -> Time {
+        Time(now.0.wrapping_add_signed(self.0.wrapping_sub(now.0 << 2) as i64 >> 2))
+    }
 }
 
 impl Scoreboard {
-    /// How many packets have been sent at least once.
     #[inline(always)]
-    pub fn sent(&self) -> u32 {
-        self.acknowledged + self.records.len() as u32
+    fn place(&self, packet: u32) -> usize {
+        packet as usize & self.records.len().wrapping_sub(1)
     }
 
-    /// The packet to send next: the first lost one, or else the first new one.
-    #[inline(always)]
-    pub fn next(&self) -> u32 {
-        if self.lost_bytes == 0 { self.sent() } else { self.first_lost }
-    }
-
-    /// The bytes in flight, and those still to send. A packet that is given up too early can count both as lost and
-    /// as arrived, until it is sent again or acknowledged.
-    #[inline(always)]
-    pub fn flight_and_backlog(&self, queue: &SendQueue) -> (u64, u64) {
-        let out = self.sent_bytes - u64::from(self.lost_bytes);
-        (out.saturating_sub(self.arrived), queue.bytes - out)
-    }
-
-    /// Notes that the [next](Self::next) packet leaves.
-    #[inline]
-    pub fn send(&mut self, bytes: u32, now: Time) {
-        if self.lost_bytes > 0 {
-            let record = &mut self.records[(self.first_lost - self.acknowledged) as usize];
-            (record.sent, record.status, record.copies) =
-                (now, Status::Outstanding, record.copies.saturating_add(1));
-            self.lost_bytes -= bytes;
-            self.find_first_lost();
-        } else {
-            let status = Status::Outstanding;
-            self.records.push_back(Record { sent: now, bytes: bytes as u16, status, copies: 1, timeouts: 0 });
-            self.sent_bytes += u64::from(bytes);
+    #[cold]
+    fn grow(&mut self, progress: &Progress) {
+        let length = FIRST_RECORDS.max(2 * self.records.len());
+        let mut records = vec![Record(0); length];
+        for packet in progress.unacknowledged..progress.unsent {
+            records[packet as usize & (length - 1)] = self.records[self.place(packet)];
         }
+        self.records = records;
+    }
+
+    /// Notes that the next packet leaves.
+    #[inline(always)]
+    pub fn send(&mut self, progress: &mut Progress, now: Time) {
+        if progress.next < progress.unsent {
+            return self.send_again(progress, now);
+        }
+        if (progress.unsent - progress.unacknowledged) as usize == self.records.len() {
+            self.grow(progress);
+        }
+        let place = self.place(progress.next);
+        self.records[place] = Record::new(now, 1);
+        progress.next += 1;
+        progress.unsent = progress.next;
+    }
+
+    #[cold]
+    fn send_again(&mut self, progress: &mut Progress, now: Time) {
+        let place = self.place(progress.next);
+        self.records[place] = Record::new(now, self.records[place].copies() + 1);
+        let losses = self.losses.get_or_insert_default();
+        losses.packets.pop_front();
+        losses.choose_next(progress);
     }
 
     /// Takes the acknowledgement of a `packet`.
-    #[inline]
-    pub fn on_ack(&mut self, ack: &Frame, packet: u32, now: Time) -> Result<Feedback, Impossible> {
-        let (cumulative, map_start) = (ack.cumulative(packet), ack.map_start(packet));
-        let round_trip = self.round_trip(ack, packet, now);
-        let past_map = map_start + u64::BITS - ack.map().leading_zeros();
+    #[inline(always)]
+    pub fn on_ack(
+        &mut self,
+        (ack, packet): (&Frame, u32),
+        progress: &mut Progress,
+        queue: &mut SendQueue,
+        now: Time,
+    ) -> Result<Feedback, Impossible> {
+        const UNSENT: &str = "a packet is acknowledged that has not been sent";
+        let (cumulative, round_trip) = (ack.cumulative(packet), self.round_trip(ack, packet, now));
+        ensure!(cumulative <= progress.unsent, "{UNSENT}");
+        self.arrived.insert_before(cumulative);
+        if ack.map() != 0 {
+            ensure!(ack.map_start(packet) + ack.map().ilog2() < progress.unsent, "{UNSENT}");
+            self.arrived.insert_map(ack.map_start(packet), ack.map());
+        }
+        progress.unacknowledged = self.arrived.cumulative;
+        if progress.next < progress.unsent {
+            self.withdraw_losses(ack.map_start(packet), progress, queue);
+        }
+        let bytes = serial_difference(ack.running_total(), progress.arrived_bytes as u32).max(0) as u64;
+        progress.arrived_bytes += bytes;
         ensure!(
-            cumulative <= self.sent() && (ack.map() == 0 || past_map <= self.sent()),
-            "a packet is acknowledged that has not been sent"
+            progress.arrived_bytes <= progress.sent_bytes
+                || progress.arrived_bytes <= queue.bytes_before(progress.unsent),
+            "more bytes are acknowledged than have been sent"
         );
-        let oldest = self.acknowledged;
-        while self.acknowledged < cumulative {
-            self.settle(self.acknowledged);
-            self.records.pop_front();
-            self.acknowledged += 1;
-        }
-        let known = self.acknowledged.saturating_sub(map_start);
-        let newly_acknowledged = ack.map() & u64::MAX.checked_shl(known).unwrap_or(0);
-        bits(newly_acknowledged).for_each(|bit| self.settle(map_start + bit));
-        while self.records.pop_front_if(|record| record.status == Status::Arrived).is_some() {
-            self.acknowledged += 1;
-        }
-        self.find_first_lost();
-        self.trims_of_oldest *= u32::from(self.acknowledged == oldest);
-        let bytes = serial_difference(ack.running_total(), self.arrived as u32).max(0) as u64;
-        self.arrived += bytes;
-        ensure!(self.arrived <= self.sent_bytes, "more bytes are acknowledged than have been sent");
         Ok(Feedback { bytes, round_trip })
     }
 
+    /// Packets that have arrived after all need not be sent again. They are the first, or in the map from `map_start` on.
+    #[cold]
+    fn withdraw_losses(&mut self, map_start: u32, progress: &mut Progress, queue: &mut SendQueue) {
+        let losses = self.losses.get_or_insert_default();
+        for news in [0..self.arrived.cumulative, map_start..map_start.saturating_add(u64::BITS)] {
+            let mut place = losses.packets.partition_point(|&packet| packet < news.start);
+            while let Some(&packet) = losses.packets.get(place).filter(|packet| news.contains(packet)) {
+                if self.arrived.contains(packet) {
+                    losses.packets.remove(place);
+                    progress.sent_bytes += u64::from(queue.packet(packet).bytes);
+                } else {
+                    place += 1;
+                }
+            }
+        }
+        losses.choose_next(progress);
+    }
+
     /// Marks a trimmed packet for retransmission, unless it is marked or acknowledged already.
-    pub fn on_nack(&mut self, nack: &Frame, packet: u32, now: Time) -> Option<Feedback> {
+    pub fn on_nack(
+        &mut self,
+        (nack, packet): (&Frame, u32),
+        progress: &mut Progress,
+        queue: &mut SendQueue,
+        now: Time,
+    ) -> Option<Feedback> {
+        self.outstanding(packet).filter(|_| packet < progress.unsent)?;
         let round_trip = self.round_trip(nack, packet, now);
-        let record = self.records.get_mut(packet.checked_sub(self.acknowledged)? as usize);
-        let record = record.filter(|record| record.status == Status::Outstanding)?;
-        record.status = Status::Lost;
-        self.trims_of_oldest += u32::from(packet == self.acknowledged);
-        self.first_lost = if self.lost_bytes == 0 { packet } else { self.first_lost.min(packet) };
-        self.lost_bytes += u32::from(record.bytes);
-        Some(Feedback { bytes: record.bytes.into(), round_trip })
+        if packet == progress.unacknowledged {
+            self.losses.get_or_insert_default().trims = (packet, self.trims_of_oldest() + 1);
+        }
+        Some(Feedback { bytes: self.lose(packet, progress, queue), round_trip })
+    }
+
+    /// How often the first unacknowledged packet has been trimmed, since it became the first.
+    pub fn trims_of_oldest(&self) -> u32 {
+        let losses = self.losses.as_ref().filter(|losses| losses.trims.0 == self.arrived.cumulative);
+        losses.map_or(0, |losses| losses.trims.1)
     }
 
     /// Marks for retransmission the unanswered packets that left at the `cutoff` or before.
-    pub fn expire(&mut self, cutoff: Time) -> Overdue {
+    pub fn expire(&mut self, cutoff: Time, progress: &mut Progress, queue: &mut SendQueue) -> Overdue {
         let mut overdue = Overdue::default();
-        for record in &mut self.records {
-            if record.status == Status::Outstanding && { record.sent } <= cutoff {
-                (record.status, record.timeouts) = (Status::Lost, record.timeouts + 1);
-                overdue.bytes += u64::from(record.bytes);
-                overdue.timeouts = overdue.timeouts.max(record.timeouts);
+        if let Some(losses) = &mut self.losses {
+            losses.timeouts = losses.timeouts.split_off(&progress.unacknowledged);
+        }
+        for packet in progress.unacknowledged..progress.unsent {
+            if self.outstanding(packet).is_some_and(|record| record.sent(cutoff) <= cutoff) {
+                overdue.bytes += self.lose(packet, progress, queue);
+                let timeouts = self.losses.get_or_insert_default().timeouts.entry(packet).or_default();
+                *timeouts += 1;
+                overdue.timeouts = overdue.timeouts.max(*timeouts);
             }
         }
-        (self.lost_bytes, self.first_lost) = (self.lost_bytes + overdue.bytes as u32, 0);
-        self.find_first_lost();
         overdue
     }
 
-    /// Moves on to the first lost packet, which is no earlier than the one that was.
-    #[inline(always)]
-    fn find_first_lost(&mut self) {
-        if self.lost_bytes > 0 {
-            let from = self.first_lost.max(self.acknowledged);
-            let later = self.records.range((from - self.acknowledged) as usize..);
-            self.first_lost = from + later.take_while(|record| record.status != Status::Lost).count() as u32;
-        }
+    /// Marks an outstanding packet for retransmission, and returns its size.
+    fn lose(&mut self, packet: u32, progress: &mut Progress, queue: &mut SendQueue) -> u64 {
+        let (losses, bytes) = (self.losses.get_or_insert_default(), queue.packet(packet).bytes.into());
+        losses.packets.insert(losses.packets.partition_point(|&other| other < packet), packet);
+        losses.choose_next(progress);
+        progress.sent_bytes -= bytes;
+        bytes
     }
 
     /// When the oldest copy that is still unanswered left.
-    pub fn waiting_since(&self) -> Option<Time> {
-        self.records
-            .iter()
-            .filter(|record| record.status == Status::Outstanding)
-            .map(|record| record.sent)
-            .min()
+    pub fn waiting_since(&self, progress: &Progress, now: Time) -> Option<Time> {
+        let records =
+            (progress.unacknowledged..progress.unsent).filter_map(|packet| self.outstanding(packet));
+        records.map(|record| record.sent(now)).min()
     }
 
+    /// The record of a packet that has been sent, and has neither arrived nor been given up for lost.
     #[inline(always)]
-    fn settle(&mut self, packet: u32) {
-        let record = &mut self.records[(packet - self.acknowledged) as usize];
-        if std::mem::replace(&mut record.status, Status::Arrived) == Status::Lost {
-            self.lost_bytes -= u32::from(record.bytes);
-        }
+    fn outstanding(&self, packet: u32) -> Option<Record> {
+        let is_lost = self.losses.as_ref().is_some_and(|losses| losses.contains(packet));
+        let record = self.records.get(self.place(packet));
+        record.copied().filter(|_| !is_lost && !self.arrived.contains(packet))
     }
 
     /// The round trip of the packet that is answered, unless it is in doubt which transmission that is. An answer says
     /// only whether it is for a retransmission, so there is no sample from the third transmission on.
     #[inline(always)]
     fn round_trip(&self, answer: &Frame, packet: u32, now: Time) -> Option<Time> {
-        let record = self.records.get(packet.checked_sub(self.acknowledged)? as usize)?;
-        let is_latest = record.copies == 1 + u8::from(answer.has(Flag::Retransmitted));
-        (record.status == Status::Outstanding && is_latest && !answer.has(Flag::Probe))
-            .then(|| now - record.sent)
+        let record = self.outstanding(packet)?;
+        let is_latest = record.copies() == 1 + u64::from(answer.has(Flag::Retransmitted));
+        (is_latest && !answer.has(Flag::Probe)).then(|| now - record.sent(now))
+    }
+}
+
+impl Losses {
+    #[inline(never)]
+    fn contains(&self, packet: u32) -> bool {
+        !self.packets.is_empty() && self.packets.binary_search(&packet).is_ok()
     }
 
-    /// Prefetches the records that sending and an acknowledgement will probably touch.
-    #[inline(always)]
-    pub fn prefetch(&self) {
-        if let (Some(oldest), Some(newest)) = (self.records.front(), self.records.back()) {
-            prefetch_one(oldest);
-            prefetch_one(newest);
-        }
+    /// The first lost packet goes next, or else the first new one.
+    fn choose_next(&self, progress: &mut Progress) {
+        progress.next = self.packets.front().copied().unwrap_or(progress.unsent);
     }
 }

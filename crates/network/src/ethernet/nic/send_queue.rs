@@ -4,30 +4,41 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, prefetch_one};
+use warpsim_model::Portable;
 
 use super::part::Part;
 use crate::capacity::ReleaseSpare;
 
-#[derive(Debug, Serialize, Deserialize, Portable)]
+/// Only the first packet of a part needs more than the connection's own record.
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct SendQueue {
-    parts: VecDeque<Queued>,
-    /// All the bytes and packets that it has been given.
-    pub bytes: u64,
+    /// A copy of the part that was last [looked up](Self::packet).
+    recent: Queued,
+    /// All the packets and bytes that it has been given.
     pub packets: u32,
-    /// The place of the part that the next new packet is in, where a search begins.
-    cursor: u32,
-    full_bytes: u16,
+    pub bytes: u64,
+    /// It has no packets if the queue is empty.
+    oldest: Queued,
+    later: VecDeque<Queued>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
 struct Queued {
     bytes_before: u64,
     /// The sequence number and the packet number of its first packet.
     first: u32,
     start: u32,
     packets: u32,
+    full_bytes: u16,
     last_bytes: u16,
+}
+
+impl Queued {
+    #[inline(always)]
+    fn has(&self, packet: u32) -> bool {
+        packet.wrapping_sub(self.start) < self.packets
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -39,64 +50,64 @@ pub struct Packet {
 }
 
 impl SendQueue {
-    pub fn new(full_bytes: u32) -> Self {
-        Self {
-            parts: VecDeque::with_capacity(1),
-            bytes: 0,
-            packets: 0,
-            cursor: 0,
-            full_bytes: full_bytes as u16,
+    pub fn push(&mut self, Part { first, packets, full_bytes, last_bytes, .. }: Part) {
+        let part =
+            Queued { bytes_before: self.bytes, first, start: self.packets, packets, full_bytes, last_bytes };
+        match self.is_empty() {
+            true => (self.oldest, self.recent) = (part, part),
+            false => self.later.push_back(part),
         }
-    }
-
-    pub fn push(&mut self, Part { first, packets, last_bytes, .. }: Part) {
-        self.parts.push_back(Queued {
-            bytes_before: self.bytes,
-            first,
-            start: self.packets,
-            packets,
-            last_bytes,
-        });
-        self.bytes += u64::from(packets - 1) * u64::from(self.full_bytes) + u64::from(last_bytes);
+        self.bytes += u64::from(packets - 1) * u64::from(full_bytes) + u64::from(last_bytes);
         self.packets += packets;
     }
 
-    /// Takes out the first part if it ends by a packet number, and returns its sequence numbers.
-    #[inline]
-    pub fn pop_before(&mut self, end: u32) -> Option<Range<u32>> {
-        let part = self.parts.pop_front_if(|part| part.start + part.packets <= end)?;
-        self.parts.release_spare();
-        self.cursor = self.cursor.saturating_sub(1);
-        Some(part.first..part.first + part.packets)
+    /// Whether its first part ends by a packet number. It must have one.
+    #[inline(always)]
+    pub fn has_part_before(&self, end: u32) -> bool {
+        self.oldest.start + self.oldest.packets <= end
+    }
+
+    /// Takes out the first part, and returns its sequence numbers.
+    pub fn pop(&mut self) -> Range<u32> {
+        let part = std::mem::replace(&mut self.oldest, self.later.pop_front().unwrap_or_default());
+        self.later.release_spare();
+        part.first..part.first + part.packets
     }
 
     pub fn is_empty(&self) -> bool {
-        self.parts.is_empty()
-    }
-
-    /// Notes that all of a part has been sent for the first time.
-    pub fn advance(&mut self) {
-        self.cursor += 1;
+        self.oldest.packets == 0
     }
 
     #[inline(always)]
     fn part_of(&self, packet: u32) -> &Queued {
-        let has = |part: &&Queued| packet.wrapping_sub(part.start) < part.packets;
-        self.parts.get(self.cursor as usize).filter(has).unwrap_or_else(|| self.search(packet))
+        if self.oldest.has(packet) { &self.oldest } else { self.search(packet) }
     }
 
     #[inline(never)]
     fn search(&self, packet: u32) -> &Queued {
-        &self.parts[self.parts.partition_point(|part| part.start <= packet) - 1]
+        let newest = self.later.back().filter(|part| part.has(packet));
+        newest.unwrap_or_else(|| &self.later[self.later.partition_point(|part| part.start <= packet) - 1])
     }
 
     /// One that it holds.
     #[inline(always)]
-    pub fn packet(&self, packet: u32) -> Packet {
-        let part = self.part_of(packet);
-        let is_last = packet + 1 == part.start + part.packets;
-        let bytes = if is_last { part.last_bytes } else { self.full_bytes };
-        Packet { sequence: part.first + (packet - part.start), bytes: bytes.into(), is_last }
+    pub fn packet(&mut self, packet: u32) -> Packet {
+        let nth = packet.wrapping_sub(self.recent.start);
+        if nth < self.recent.packets - 1 {
+            return Packet {
+                sequence: self.recent.first + nth,
+                bytes: self.recent.full_bytes.into(),
+                is_last: false,
+            };
+        }
+        std::hint::cold_path();
+        if !self.recent.has(packet) {
+            self.recent = *self.part_of(packet);
+        }
+        let Queued { first, start, packets, full_bytes, last_bytes, .. } = self.recent;
+        let is_last = packet + 1 == start + packets;
+        let bytes = if is_last { last_bytes } else { full_bytes };
+        Packet { sequence: first + (packet - start), bytes: bytes.into(), is_last }
     }
 
     /// The size of all the packets before one that it holds, or before its end.
@@ -106,11 +117,6 @@ impl SendQueue {
             return self.bytes;
         }
         let part = self.part_of(packet);
-        part.bytes_before + u64::from(packet - part.start) * u64::from(self.full_bytes)
-    }
-
-    #[inline(always)]
-    pub fn prefetch(&self) {
-        self.parts.get(self.cursor as usize).into_iter().for_each(prefetch_one);
+        part.bytes_before + u64::from(packet - part.start) * u64::from(part.full_bytes)
     }
 }

@@ -1,7 +1,7 @@
 //! The busy connections at one half of a NIC, side by side in a list. There are nearly always a few, but may be millions.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Portable;
+use warpsim_model::{Portable, prefetch_one};
 
 use super::part::Lane;
 use crate::ethernet::frame::Handle;
@@ -12,6 +12,7 @@ use crate::portable_map::PortableMap;
 const SPARE_SLOTS: usize = 4;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
+#[repr(u32)]
 enum Slot<C> {
     Used { serial: u32, connection: C },
     Free { next: u32 },
@@ -96,12 +97,9 @@ impl<C> Table<C> {
         self.used == 0
     }
 
-    /// The connections that are worth prefetching.
+    /// Prefetches the slot that a connection is in, or was.
     #[inline(always)]
-    pub fn first_few(&self) -> impl Iterator<Item = &C> {
-        self.slots.iter().take(self.used.min(1) as usize * 2).filter_map(|slot| match slot {
-            Slot::Used { connection, .. } => Some(connection),
-            Slot::Free { .. } => None,
-        })
+    pub fn prefetch(&self, handle: Handle) {
+        self.slots.get(handle.slot as usize).inspect(|&slot| prefetch_one(slot));
     }
 }

@@ -1,0 +1,92 @@
+//! The connections that wait only for their turn at a link.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::Portable;
+
+use crate::capacity::ReleaseSpare;
+use crate::ethernet::frame::Handle;
+
+/// What a NIC has queues for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Shape {
+    pub planes: u16,
+    pub classes: u8,
+    /// Whether connections keep to one of several planes. Otherwise all planes serve the same queues.
+    pub has_queues_by_plane: bool,
+}
+
+impl Shape {
+    /// That of most NICs.
+    pub const SINGLE: Self = Self { planes: 1, classes: 1, has_queues_by_plane: false };
+
+    /// The number of the queue that a `plane` serves in a `class`.
+    #[inline(always)]
+    pub fn queue(self, plane: usize, class: u8) -> usize {
+        usize::from(self.has_queues_by_plane) * plane * usize::from(self.classes) + usize::from(class)
+    }
+}
+
+/// All of a NIC's queues, by their [numbers](Shape::queue).
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct Ready {
+    /// In all of them, with any that has ended while it waited.
+    pub flows: u32,
+    first: RoundRobin,
+    others: Box<[RoundRobin]>,
+}
+
+impl Ready {
+    pub fn new(shape: Shape) -> Self {
+        let last = shape.queue(usize::from(shape.planes) - 1, shape.classes - 1);
+        Self { flows: 0, first: RoundRobin::default(), others: vec![RoundRobin::default(); last].into() }
+    }
+
+    #[inline(always)]
+    fn queue(&mut self, queue: usize) -> &mut RoundRobin {
+        if queue == 0 { &mut self.first } else { &mut self.others[queue - 1] }
+    }
+
+    /// The connection whose turn it is.
+    #[inline(always)]
+    pub fn front(&self, queue: usize) -> Option<Handle> {
+        if queue == 0 { self.first.front } else { self.others[queue - 1].front }
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, queue: usize, handle: Handle) {
+        self.flows += 1;
+        match self.queue(queue) {
+            RoundRobin { front: front @ None, .. } => *front = Some(handle),
+            RoundRobin { rest, .. } => rest.push_back(handle),
+        }
+    }
+
+    /// The one at the front leaves.
+    #[inline(always)]
+    pub fn pop(&mut self, queue: usize) {
+        self.flows -= 1;
+        let RoundRobin { front, rest } = self.queue(queue);
+        *front = rest.pop_front();
+        rest.release_spare();
+    }
+
+    /// The one at the front goes to the back.
+    #[inline(always)]
+    pub fn rotate(&mut self, queue: usize) {
+        let RoundRobin { front, rest } = self.queue(queue);
+        if let Some(next) = rest.pop_front()
+            && let Some(served) = front.replace(next)
+        {
+            rest.push_back(served);
+        }
+    }
+}
+
+/// Most often a queue has one connection, and taking a turn then changes nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Portable)]
+struct RoundRobin {
+    front: Option<Handle>,
+    rest: VecDeque<Handle>,
+}

@@ -1,0 +1,206 @@
+//! Which packet a NIC sends next. Its connections take turns, a packet each, and higher classes go first.
+//!
+//! What takes a [`Shape`] is compiled once for [`Shape::SINGLE`], which leaves it no loops, and once for any.
+
+use warpsim_model::Time;
+
+use super::connection::{Connection, NicContext, WaitsFor};
+use super::ready::Shape;
+use super::sender::{Sender, set_timer};
+use crate::Network;
+use crate::congestion::Protocol;
+use crate::ethernet::frame::{Frame, Handle, Signal};
+use crate::ethernet::{Context, Event};
+use crate::ids::PortId;
+use crate::report::Observation;
+
+impl Sender {
+    #[inline(always)]
+    pub fn on_wake(&mut self, network: &Network, cx: &mut Context) {
+        if self.wake_at == cx.now() {
+            self.wake_at = Time::MAX;
+            self.serve(network, cx);
+        }
+    }
+
+    pub fn on_pace(&mut self, handle: Handle, network: &Network, cx: &mut Context) {
+        self.schedule(handle, network, cx);
+        self.serve(network, cx);
+    }
+
+    #[inline(never)]
+    pub fn send_control(&mut self, frame: &Frame, plane: PortId, network: &Network, cx: &mut Context) {
+        self.make_and_send_control(|| *frame, plane, network, cx);
+    }
+
+    /// The `frame` is made last, so that it is written straight to its place.
+    #[inline(always)]
+    pub fn make_and_send_control(
+        &mut self,
+        frame: impl FnOnce() -> Frame,
+        plane: PortId,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let port = &self.ports[plane.index()];
+        // Data that is booked ahead could not be paused, so under PFC it waits for all control packets.
+        if port.control_run >= network.ethernet().nic.control_weight
+            && self.ready.flows > 0
+            && port.control_backlog(cx.now()) > Time::ZERO
+            && !network.ethernet().switch.is_lossless()
+        {
+            self.book_data(plane.index(), network, cx);
+        }
+        self.ports[plane.index()].send_control(&frame(), network, cx);
+    }
+
+    #[cold]
+    fn book_data(&mut self, plane: usize, network: &Network, cx: &mut Context) {
+        self.send_data(plane, network.ethernet().nic.shape, network, cx);
+    }
+
+    /// Finds out what a connection that is not queued waits for, and queues it if that is only the link.
+    #[inline(never)]
+    pub(super) fn schedule(&mut self, handle: Handle, network: &Network, cx: &mut Context) {
+        let nic = self.nic(network, cx);
+        let Some(connection) = self.connections.get(handle) else { return };
+        let plane = connection.pinned_plane(self.ports.len());
+        if may_queue((handle, connection), self.ports[plane].free_at, nic, cx) {
+            connection.waits_for = WaitsFor::Link;
+            self.ready.push(nic.design.shape.queue(plane, connection.class), handle);
+        }
+    }
+
+    /// Sends a packet on each link that is free, and arranges to be woken when the next one is.
+    #[inline(always)]
+    pub(super) fn serve(&mut self, network: &Network, cx: &mut Context) {
+        match network.ethernet().nic.shape {
+            Shape { planes: 1, classes: 1, .. } => self.serve_single(network, cx),
+            _ => self.serve_any(network, cx),
+        }
+    }
+
+    #[inline(never)]
+    fn serve_single(&mut self, network: &Network, cx: &mut Context) {
+        self.serve_as(Shape::SINGLE, network, cx);
+    }
+
+    #[inline(never)]
+    fn serve_any(&mut self, network: &Network, cx: &mut Context) {
+        self.serve_as(network.ethernet().nic.shape, network, cx);
+    }
+
+    #[inline(always)]
+    fn serve_as(&mut self, shape: Shape, network: &Network, cx: &mut Context) {
+        let planes = usize::from(shape.planes);
+        let mut plane = usize::from(self.next_plane).min(planes - 1);
+        for _ in 0..planes {
+            if self.free_at(plane, shape) <= cx.now() {
+                self.send_data(plane, shape, network, cx);
+            }
+            if self.ready.flows == 0 {
+                return;
+            }
+            plane = if plane + 1 == planes { 0 } else { plane + 1 };
+        }
+        let mut time = Time::MAX;
+        for plane in 0..planes {
+            if self.next_turn(plane, shape).is_some() {
+                time = time.min(self.free_at(plane, shape).max(cx.now()));
+            }
+        }
+        if time < self.wake_at {
+            self.wake_at = time;
+            cx.schedule(time - cx.now(), Event::Wake(PortId(0)));
+        }
+    }
+
+    /// When a data packet may start into a plane.
+    #[inline(always)]
+    fn free_at(&self, plane: usize, shape: Shape) -> Time {
+        self.ports[plane].free_at.max(if shape.planes > 1 { self.earliest_start } else { Time::ZERO })
+    }
+
+    /// The connection whose turn it is in a plane, and its queue. That is of the highest class that is not paused there.
+    #[inline(always)]
+    fn next_turn(&self, plane: usize, shape: Shape) -> Option<(Handle, usize)> {
+        for class in (0..shape.classes).rev() {
+            let queue = shape.queue(plane, class);
+            if let Some(handle) = self.ready.front(queue)
+                && !self.ports[plane].is_paused(class)
+            {
+                return Some((handle, queue));
+            }
+        }
+        None
+    }
+
+    /// Sends the packet whose turn it is into a plane, if there is one.
+    #[inline(always)]
+    fn send_data(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context) {
+        while let Some((handle, queue)) = self.next_turn(plane, shape) {
+            let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
+            let start = port.free_at.max(cx.now());
+            // While it waited it may have ended, or its window may have shrunk.
+            if let Some(connection) = self.connections.get(handle)
+                && (!connection.has_news || connection.may_send(nic).is_some_and(|time| time <= start))
+            {
+                set_timer(handle, connection, cx);
+                let retry = connection.is_retransmitting();
+                if retry {
+                    self.retransmitted += 1;
+                }
+                cx.observe(Observation::Sent { time: start, retry });
+                let frame = connection.send((plane, start), network.transport.header, &mut self.random, nic);
+                port.send_data(&frame, network, cx);
+                let others = NicContext { waiting_flows: self.ready.flows - 1, ..nic };
+                match may_queue((handle, connection), port.free_at, others, cx) {
+                    true => self.ready.rotate(queue),
+                    false => self.ready.pop(queue),
+                }
+                if shape.planes > 1 {
+                    // Packets that left together would arrive together, and go-back-N would drop whichever won the tie.
+                    if nic.design.protocol == Protocol::Roce && nic.design.is_sprayed() {
+                        self.earliest_start = self.earliest_start.max(start + Time(1));
+                    }
+                    self.next_plane = if plane + 1 == usize::from(shape.planes) { 0 } else { plane as u16 + 1 };
+                }
+                return;
+            }
+            std::hint::cold_path();
+            self.ready.pop(queue);
+            self.schedule(handle, network, cx);
+        }
+    }
+
+    /// Prefetches the connection that will probably send next.
+    #[inline(always)]
+    pub fn prefetch_next(&self) {
+        self.ready.front(0).inspect(|&handle| self.connections.prefetch(handle));
+    }
+}
+
+/// Whether a connection waits only for its link, which is `free_at` some time. If not, it is left to wait for its pace or
+/// for an answer.
+#[inline(always)]
+fn may_queue(
+    (handle, connection): (Handle, &mut Connection),
+    free_at: Time,
+    nic: NicContext,
+    cx: &mut Context,
+) -> bool {
+    connection.has_news = false;
+    connection.waits_for = match connection.may_send(nic) {
+        // With one path, it could not go before its link is free in any case.
+        Some(time) if time <= nic.now || time <= free_at && !nic.design.is_sprayed() => return true,
+        Some(time) => {
+            cx.schedule(time - nic.now, Event::Signal(Signal::Pace(handle)));
+            WaitsFor::Pacing
+        }
+        None => {
+            set_timer(handle, connection, cx);
+            WaitsFor::Answer
+        }
+    };
+    false
+}
