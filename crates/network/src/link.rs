@@ -126,6 +126,8 @@ pub struct Links {
     pub endpoint_limit: Bandwidth,
     /// Whether any two differ in bandwidth.
     pub mixed: bool,
+    /// The time that a full packet takes on the slowest.
+    pub(crate) longest_packet_time: Time,
 }
 
 impl Links {
@@ -151,6 +153,7 @@ impl Links {
             largest_packet,
             endpoint_limit: *BANDWIDTHS.end(),
             mixed: false,
+            longest_packet_time: Time::ZERO,
         })
     }
 
@@ -259,6 +262,7 @@ impl Links {
         let pipe = link.bytes_in(latency * 2 + self.router_delay) + u64::from(self.largest_packet);
         link.pipe = pipe.try_into().unwrap_or(u32::MAX);
         self.mixed |= self.kinds.first().is_some_and(|first| first.bandwidth != bandwidth);
+        self.longest_packet_time = self.longest_packet_time.max(link.time_for(self.largest_packet));
         self.kinds.push(link);
         self.shares.push(share);
         self.numbers.insert(key, LinkKind(number));

@@ -6,7 +6,7 @@ use std::ops::AddAssign;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::ties::rank;
+use super::ties::{may_differ, rank};
 use super::{Sealed, Statistics};
 
 /// A sum of `u64`s or `u128`s. One that would overflow stays at the type's greatest value.
@@ -134,13 +134,13 @@ macro_rules! extreme {
             }
         }
 
-        impl<T: Copy + Ord + Serialize> $name<T> {
+        impl<T: Copy + Ord + Serialize + 'static> $name<T> {
             /// Takes one value into account.
             #[inline(always)]
             pub fn record(&mut self, value: T) {
                 match self.0 {
                     Some(extreme) if extreme.$beats(&value) => {}
-                    Some(extreme) if !value.$beats(&extreme) => self.break_tie(value),
+                    Some(extreme) if may_differ::<T>() && !value.$beats(&extreme) => self.break_tie(value),
                     _ => self.0 = Some(value),
                 }
             }
@@ -155,7 +155,7 @@ macro_rules! extreme {
 
         impl<T> Sealed for $name<T> {}
 
-        impl<T: Copy + Ord + Debug + Serialize + DeserializeOwned + Send $(+ $bound)?> Statistics for $name<T> {
+        impl<T: Copy + Ord + Debug + Serialize + DeserializeOwned + Send + 'static $(+ $bound)?> Statistics for $name<T> {
             type Total = $total;
 
             fn merge(&mut self, other: Self) {

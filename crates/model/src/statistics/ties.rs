@@ -2,8 +2,19 @@
 //!
 //! To keep whichever came first would make a total depend on the order of events.
 
+use std::any::TypeId;
+
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
+
+use crate::Time;
+
+/// Whether equal values of a type may not be the same. Ties of plain numbers are common, and need no rank.
+#[inline(always)]
+pub(super) fn may_differ<T: 'static>() -> bool {
+    let id = TypeId::of::<T>();
+    id != TypeId::of::<Time>() && id != TypeId::of::<u64>() && id != TypeId::of::<u32>()
+}
 
 /// A hash of all that a value saves. Of equal values, the one with the least is kept.
 #[inline]

@@ -23,7 +23,7 @@ impl Arrival {
     #[inline(always)]
     pub fn of(Delivery { time, payload, link, .. }: Delivery, network: &Network) -> Self {
         let (link, bytes) = (&network.links[link], network.transport.wire_bytes(payload));
-        let amount = u128::from(bytes) * u128::from(BIT_PICOSECONDS_PER_BYTE);
+        let amount = amount(bytes.into());
         Self { first_bit: time - link.time_for(bytes), last_bit: time, rate: link.bandwidth.0.into(), amount }
     }
 
@@ -36,6 +36,11 @@ impl Arrival {
         let after = |time| self.amount.min(self.rate * u128::from(self.last_bit.saturating_sub(time).0));
         after(period.start) - after(period.end)
     }
+}
+
+#[inline(always)]
+pub fn amount(bytes: u64) -> u128 {
+    u128::from(bytes) * u128::from(BIT_PICOSECONDS_PER_BYTE)
 }
 
 /// The share that an `amount` is of what links of this `capacity`, in bits a second, carry in `time`; or zero, in no time.

@@ -13,7 +13,10 @@ statistics! {
         pub dropped: Sum,
         pub delivered: Sum,
         pub payload: Sum,
-        /// What came over endpoints' links in it, of the packets whose first or last bit did. See [`Arrival`](super::arrival::Arrival).
+        /// The bytes of packets that came over endpoints' links wholly in it, unless they are counted in the next.
+        pub arrived_whole: Sum,
+        /// What came over endpoints' links in it, of the other packets whose first or last bit did.
+        /// See [`Arrival`](super::arrival::Arrival).
         pub arrived: Sum<u128>,
         /// The bits a second of the packets that take more than one interval to arrive: those that begin to, and those that end.
         pub rate_begun: Sum<u128>,

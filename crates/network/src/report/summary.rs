@@ -65,7 +65,7 @@ impl<'a> Findings<'a> {
         });
         Self {
             accepted_load: arrival::load(
-                totals.accepted,
+                totals.accepted(),
                 totals.capacity,
                 window.length(totals.last_delivery),
             ),

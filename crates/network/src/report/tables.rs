@@ -235,7 +235,8 @@ fn sample_row(start: Time, sample: Sample, rate: u128, layout: SampleRows) -> Ve
     let Sample { sent, retransmitted, dropped, delivered, payload, latency_sum, latency_max, .. } = sample;
     let passed = layout.stopped_at.filter(|&stop| stop > start).map_or(Time::MAX, |stop| stop - start);
     let length = layout.every.min(passed);
-    let load = arrival::load(sample.arrived + rate * u128::from(length.0), layout.capacity, length);
+    let arrived = arrival::amount(sample.arrived_whole) + sample.arrived;
+    let load = arrival::load(arrived + rate * u128::from(length.0), layout.capacity, length);
     let row = [
         start.0.into(),
         sent.into(),

@@ -2,7 +2,7 @@
 
 use warpsim_model::{Bytes, Distribution, Keyed, Max, Output, SeriesTable, Sum, Time, statistics};
 
-use super::arrival::Arrival;
+use super::arrival::{self, Arrival};
 use super::bottleneck::BottleneckTally;
 use super::credits::AuditTally;
 use super::deadlock::WaitTally;
@@ -25,8 +25,10 @@ statistics! {
         /// When the last bit of any kind left any port.
         pub(super) last_sending: Max<Time>,
         pub(super) hops: Sum,
-        /// The amount of data that has [arrived](Arrival) in the measuring window.
-        pub(super) accepted: Sum<u128>,
+        /// The data that has [arrived](Arrival) in the measuring window: as the bytes of packets that were
+        /// far from any edge of it or of an interval, and as the amounts of the others.
+        accepted_whole: Sum,
+        accepted_at_edges: Sum<u128>,
         /// What has come through scale-up switches.
         pub(super) scale_up_messages: Sum,
         pub(super) scale_up_bytes: Sum,
@@ -96,6 +98,13 @@ impl Messages {
     }
 }
 
+impl Totals {
+    /// The amount that has [arrived](Arrival) in the measuring window.
+    pub(super) fn accepted(&self) -> u128 {
+        arrival::amount(self.accepted_whole) + self.accepted_at_edges
+    }
+}
+
 impl Tally {
     /// The interval of the time series that holds `time`.
     #[inline(always)]
@@ -106,31 +115,47 @@ impl Tally {
     #[inline(always)]
     fn deliver(&mut self, delivery: Delivery, network: &Network) {
         let Delivery { time, latency, payload, hops, leg, measured, .. } = delivery;
-        let (window, arrival) = (network.recording.window, Arrival::of(delivery, network));
+        let (window, bytes) = (network.recording.window, u64::from(network.transport.wire_bytes(payload)));
+        let earliest = time.saturating_sub(network.links.longest_packet_time);
         let (start, sample) = self.series.start_and_containing(time, network.recording.sample_every);
         sample.delivered += 1;
         sample.payload += u64::from(payload);
         sample.latency_sum += u128::from(latency.0);
         sample.latency_max.record(latency.0);
-        if arrival.first_bit >= start {
-            sample.arrived += arrival.amount;
+        let is_inside = window.from() <= earliest && time <= window.end();
+        if start <= earliest && (is_inside || time <= window.from() || window.end() <= earliest) {
+            sample.arrived_whole += bytes;
+            if is_inside {
+                self.accepted_whole += bytes;
+            }
         } else {
-            self.share_out(arrival, start, network);
+            self.arrive_at_edge(Arrival::of(delivery, network), start, network);
         }
-        self.accepted += arrival.within(window.from()..window.end());
         self.last_delivery.record(time);
         self.hops += u64::from(hops);
         self.indirect += u64::from(matches!(leg, Leg::Outbound | Leg::Inbound));
-        self.detoured += u64::from(leg == Leg::Detour);
+        if leg == Leg::Detour {
+            self.detoured += 1;
+        }
         if measured {
             self.packet_latency.record(latency.0);
         }
     }
 
+    /// Counts a packet that may lie across an edge of the window, or the `start` of its last interval.
+    #[inline(never)]
+    fn arrive_at_edge(&mut self, arrival: Arrival, start: Time, network: &Network) {
+        let window = network.recording.window;
+        self.accepted_at_edges += arrival.within(window.from()..window.end());
+        if arrival.first_bit >= start {
+            self.sample(start, network).arrived += arrival.amount;
+        } else {
+            self.share_out(arrival, start, network);
+        }
+    }
+
     /// Shares out the bits of a packet that began to arrive before the `last` of its intervals. Those between its first
     /// and its last, which can be many, get only its rate.
-    #[cold]
-    #[inline(never)]
     fn share_out(&mut self, arrival: Arrival, last: Time, network: &Network) {
         let every = network.recording.sample_every;
         let second = every * (arrival.first_bit.0 / every.0 + 1);

@@ -32,7 +32,7 @@ pub fn all(
 ) -> Vec<Warning> {
     let pace = (&totals.bottleneck, totals.last_delivery);
     let window_limited =
-        totals.window_stalls.warning(totals.accepted, totals.capacity, window, pace, network);
+        totals.window_stalls.warning(totals.accepted(), totals.capacity, window, pace, network);
     let buffer_limited = totals.bottleneck.warning(network).filter(|_| !matches!(ending, Ending::Deadlocked));
     let cause = if buffer_limited.is_some() {
         Some("The buffers are too small for this load: raise `router.buffer`.")

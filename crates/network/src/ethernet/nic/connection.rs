@@ -252,9 +252,32 @@ impl Connection {
         }
     }
 
+    /// Its window, if its next packet is like nearly all: new, full, within that window, and in need of no more memory and
+    /// no timer. Sending it then calls nothing.
+    #[inline(always)]
+    pub fn routine_window(&self, nic: NicContext) -> Option<Window> {
+        let (Progress { unacknowledged, next, .. }, window) = (&self.progress, self.window?);
+        let has_room = match &self.recovery {
+            Recovery::Selective(board) => board.has_room(&self.progress),
+            Recovery::GoBackN(_) => true,
+        };
+        let is_routine = has_room
+            && self.has_timer
+            && !self.is_retransmitting()
+            && next + 1 - unacknowledged < nic.design.span
+            && self.fits(window, self.queue.inner_packet(*next)?.bytes, nic);
+        is_routine.then_some(window)
+    }
+
+    /// Whether its `window` has room for so many more `bytes`.
+    #[inline(always)]
+    pub fn fits(&self, window: Window, bytes: u32, nic: NicContext) -> bool {
+        window.may_send(bytes, &self.view(nic)).is_some()
+    }
+
     /// Takes its next packet, which leaves into a `plane` at `start`.
     #[inline(always)]
-    pub fn send(
+    pub fn send<const IS_ROUTINE: bool>(
         &mut self,
         (plane, start): (usize, Time),
         header: u32,
@@ -262,8 +285,9 @@ impl Connection {
         nic: NicContext,
     ) -> Frame {
         let Progress { next: number, unacknowledged, .. } = self.progress;
-        let (packet, is_new) = (self.queue.packet(number), !self.is_retransmitting());
-        let is_at_limit = packet.is_last || number + 1 - unacknowledged >= nic.design.span;
+        let packet = if IS_ROUTINE { self.queue.full_packet(number) } else { self.queue.packet(number) };
+        let is_new = IS_ROUTINE || !self.is_retransmitting();
+        let is_at_limit = !IS_ROUTINE && (packet.is_last || number + 1 - unacknowledged >= nic.design.span);
         let is_watched = match &mut self.recovery {
             Recovery::Selective(board) => {
                 board.send(&mut self.progress, start);
@@ -277,6 +301,7 @@ impl Connection {
                 let view = self.view(nic);
                 (window.is_full(packet.bytes, &view), window.is_at_largest(&view), 0)
             }
+            None if IS_ROUTINE => unreachable!("a routine packet is within a window"),
             None => self.tell_control_of_send(packet.bytes, nic),
         };
         (self.last_active, self.requests) = (nic.now, 0);

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
+use super::span_cache::SpanCache;
 use crate::capacity::ReleaseSpare;
-use crate::ethernet::frame::Handle;
+use crate::ethernet::frame::{Frame, Handle};
 use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
 
@@ -24,7 +25,7 @@ pub struct Span {
 
 impl Span {
     #[inline(always)]
-    fn has(&self, sequence: u32) -> bool {
+    pub fn has(&self, sequence: u32) -> bool {
         sequence.wrapping_sub(self.first) < self.packets
     }
 
@@ -51,10 +52,13 @@ pub type Entries<T> = VecDeque<Entry<T>>;
 pub struct Directory<T> {
     /// A copy of the last that was [looked up](Self::look_up), which is all that most frames need.
     recent: (EndpointId, Span),
+    /// The same for each of many peers.
+    #[serde(skip)]
+    cache: SpanCache,
     /// Most endpoints talk to one peer at a time, and that one's entries are found without hashing.
     nearest: (EndpointId, Entries<T>),
     /// None of these is empty.
-    others: PortableMap<EndpointId, Entries<T>>,
+    others: Box<PortableMap<EndpointId, Entries<T>>>,
 }
 
 impl<T> Default for Directory<T> {
@@ -62,7 +66,8 @@ impl<T> Default for Directory<T> {
         Self {
             recent: (EndpointId(0), Span::default()),
             nearest: (EndpointId(0), VecDeque::new()),
-            others: PortableMap::default(),
+            others: Box::default(),
+            cache: SpanCache::default(),
         }
     }
 }
@@ -93,9 +98,14 @@ impl<T> Directory<T> {
 
     #[inline(never)]
     fn make_recent(&mut self, peer: EndpointId, sequence: u32) -> bool {
+        if let Some(&span) = self.cache.get(peer, sequence) {
+            self.recent = (peer, span);
+            return true;
+        }
         let entry = self.find(peer, sequence).map(|(entries, place)| &entries[place]);
         let Some(&Entry { span, is_open: true, .. }) = entry else { return false };
         self.recent = (peer, span);
+        self.cache.put(peer, span, self.others.len());
         true
     }
 
@@ -115,6 +125,7 @@ impl<T> Directory<T> {
         if self.recent.0 == peer && self.recent.1.has(sequence) {
             self.recent.1 = Span::default();
         }
+        self.cache.forget(peer, sequence);
         let (entries, place) = self.find(peer, sequence)?;
         entries[place].is_open = false;
         Some((entries, place))
@@ -133,6 +144,7 @@ impl<T> Directory<T> {
         entries.release_spare();
         if entries.is_empty() && self.nearest.0 != peer {
             self.others.remove(peer);
+            self.cache.shrink_for(self.others.len());
         }
     }
 
@@ -141,9 +153,12 @@ impl<T> Directory<T> {
         std::iter::once((self.nearest.0, &self.nearest.1)).chain(others)
     }
 
-    /// The connection that the next frame will probably be for.
+    /// The connection that a frame is probably for, or the next frame if none is given.
     #[inline(always)]
-    pub fn likely_connection(&self) -> Handle {
-        self.recent.1.connection
+    pub fn likely_connection(&self, frame: Option<&Frame>) -> Handle {
+        frame
+            .and_then(|frame| self.cache.get(frame.source(), frame.sequence))
+            .unwrap_or(&self.recent.1)
+            .connection
     }
 }

@@ -1,7 +1,7 @@
 //! An endpoint with an Ethernet NIC: what it receives, and the traffic patterns that use it.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure, prefetch, touch};
+use warpsim_model::{Impossible, Portable, Time, ensure, prefetch_one, touch};
 
 use super::design::NicDesign;
 use super::incoming::{Incoming, Reception};
@@ -285,10 +285,10 @@ impl Endpoint {
     /// Prefetches what an event will probably use.
     #[inline]
     pub fn anticipate(&self, event: &Event) {
-        prefetch(&self.sender.ports);
+        self.sender.ports.first().inspect(|&port| prefetch_one(port));
         match event {
-            Event::Arrival(frame) if !frame.is_answer() => self.receiver.prefetch(),
-            Event::Arrival(_) => self.sender.prefetch_answered(),
+            Event::Arrival(frame) if !frame.is_answer() => self.receiver.prefetch(Some(frame)),
+            Event::Arrival(answer) => self.sender.prefetch_answered(Some(answer)),
             _ => self.sender.prefetch_next(),
         }
     }
@@ -297,8 +297,8 @@ impl Endpoint {
     #[inline]
     pub fn warm_up(&self) {
         touch(&self.sender.ports);
-        self.sender.prefetch_answered();
-        self.receiver.prefetch();
+        self.sender.prefetch_answered(None);
+        self.receiver.prefetch(None);
     }
 }
 

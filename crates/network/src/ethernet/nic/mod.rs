@@ -29,4 +29,5 @@ mod scheduler;
 mod scoreboard;
 mod send_queue;
 mod sender;
+mod span_cache;
 mod table;

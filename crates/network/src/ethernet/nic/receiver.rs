@@ -124,8 +124,8 @@ impl Receiver {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self) {
-        self.connections.prefetch(self.parts.likely_connection());
+    pub fn prefetch(&self, frame: Option<&Frame>) {
+        self.connections.prefetch(self.parts.likely_connection(frame));
     }
 }
 

@@ -49,14 +49,9 @@ impl Sender {
             && port.control_backlog(cx.now()) > Time::ZERO
             && !network.ethernet().switch.is_lossless()
         {
-            self.book_data(plane.index(), network, cx);
+            self.send_any_data(plane.index(), network, cx);
         }
         self.ports[plane.index()].send_control(&frame(), network, cx);
-    }
-
-    #[cold]
-    fn book_data(&mut self, plane: usize, network: &Network, cx: &mut Context) {
-        self.send_data(plane, network.ethernet().nic.shape, network, cx);
     }
 
     /// Finds out what a connection that is not queued waits for, and queues it if that is only the link.
@@ -138,6 +133,29 @@ impl Sender {
     /// Sends the packet whose turn it is into a plane, if there is one.
     #[inline(always)]
     fn send_data(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context) {
+        let Some((handle, queue)) = self.next_turn(plane, shape) else { return };
+        let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
+        let Some((window, connection)) =
+            self.connections.get(handle).and_then(|it| Some((it.routine_window(nic)?, it)))
+        else {
+            return self.send_any_data(plane, network, cx);
+        };
+        let header = network.transport.header;
+        let frame = connection.send::<true>((plane, nic.now), header, &mut self.random, nic);
+        let has_room = connection.fits(window, frame.payload() + header, nic);
+        port.send_data(&frame, network, cx);
+        self.note_sent((plane, nic.now), false, shape, network, cx);
+        if has_room {
+            self.rotate(queue);
+        } else {
+            self.reschedule(handle, queue, network, cx);
+        }
+    }
+
+    /// The same for a packet that is not [routine](Connection::routine_window), or if the link is not free yet.
+    #[inline(never)]
+    fn send_any_data(&mut self, plane: usize, network: &Network, cx: &mut Context) {
+        let shape = network.ethernet().nic.shape;
         while let Some((handle, queue)) = self.next_turn(plane, shape) {
             let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
             let start = port.free_at.max(cx.now());
@@ -146,31 +164,63 @@ impl Sender {
                 && (!connection.has_news || connection.may_send(nic).is_some_and(|time| time <= start))
             {
                 set_timer(handle, connection, cx);
-                let retry = connection.is_retransmitting();
-                if retry {
-                    self.retransmitted += 1;
-                }
-                cx.observe(Observation::Sent { time: start, retry });
-                let frame = connection.send((plane, start), network.transport.header, &mut self.random, nic);
-                port.send_data(&frame, network, cx);
+                let (retry, header) = (connection.is_retransmitting(), network.transport.header);
+                port.send_data(
+                    &connection.send::<false>((plane, start), header, &mut self.random, nic),
+                    network,
+                    cx,
+                );
                 let others = NicContext { waiting_flows: self.ready.flows - 1, ..nic };
                 match may_queue((handle, connection), port.free_at, others, cx) {
-                    true => self.ready.rotate(queue),
+                    true => self.rotate(queue),
                     false => self.ready.pop(queue),
                 }
-                if shape.planes > 1 {
-                    // Packets that left together would arrive together, and go-back-N would drop whichever won the tie.
-                    if nic.design.protocol == Protocol::Roce && nic.design.is_sprayed() {
-                        self.earliest_start = self.earliest_start.max(start + Time(1));
-                    }
-                    self.next_plane = if plane + 1 == usize::from(shape.planes) { 0 } else { plane as u16 + 1 };
-                }
-                return;
+                self.retransmitted += u64::from(retry);
+                return self.note_sent((plane, start), retry, shape, network, cx);
             }
-            std::hint::cold_path();
-            self.ready.pop(queue);
-            self.schedule(handle, network, cx);
+            self.reschedule(handle, queue, network, cx);
         }
+    }
+
+    #[inline(always)]
+    fn note_sent(
+        &mut self,
+        (plane, start): (usize, Time),
+        retry: bool,
+        shape: Shape,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        cx.observe(Observation::Sent { time: start, retry });
+        if shape.planes > 1 {
+            let design = &network.ethernet().nic;
+            // Packets that left together would arrive together, and go-back-N would drop whichever won the tie.
+            if design.protocol == Protocol::Roce && design.is_sprayed() {
+                self.earliest_start = self.earliest_start.max(start + Time(1));
+            }
+            self.next_plane = if plane + 1 == usize::from(shape.planes) { 0 } else { plane as u16 + 1 };
+        }
+    }
+
+    /// Gives the turn in a queue to its next connection.
+    #[inline(always)]
+    fn rotate(&mut self, queue: usize) {
+        #[inline(never)]
+        fn among_several(sender: &mut Sender, queue: usize) {
+            sender.ready.rotate(queue);
+            sender.ready.front(queue).inspect(|&next| sender.connections.prefetch(next));
+        }
+
+        if self.ready.flows > 1 {
+            among_several(self, queue);
+        }
+    }
+
+    /// [Schedules](Self::schedule) the connection at the front of a queue anew.
+    #[inline(never)]
+    fn reschedule(&mut self, handle: Handle, queue: usize, network: &Network, cx: &mut Context) {
+        self.ready.pop(queue);
+        self.schedule(handle, network, cx);
     }
 
     /// Prefetches the connection that will probably send next.

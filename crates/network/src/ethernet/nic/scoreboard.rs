@@ -65,6 +65,12 @@ impl Scoreboard {
         packet as usize & self.records.len().wrapping_sub(1)
     }
 
+    /// Whether a new packet's record fits.
+    #[inline(always)]
+    pub fn has_room(&self, progress: &Progress) -> bool {
+        ((progress.unsent - progress.unacknowledged) as usize) < self.records.len()
+    }
+
     #[cold]
     fn grow(&mut self, progress: &Progress) {
         let length = FIRST_RECORDS.max(2 * self.records.len());
@@ -81,13 +87,12 @@ impl Scoreboard {
         if progress.next < progress.unsent {
             return self.send_again(progress, now);
         }
-        if (progress.unsent - progress.unacknowledged) as usize == self.records.len() {
+        if !self.has_room(progress) {
             self.grow(progress);
         }
-        let place = self.place(progress.next);
+        let (packet, place) = (progress.next, self.place(progress.next));
         self.records[place] = Record::new(now, 1);
-        progress.next += 1;
-        progress.unsent = progress.next;
+        (progress.next, progress.unsent) = (packet + 1, packet + 1);
     }
 
     #[cold]

@@ -89,16 +89,24 @@ impl SendQueue {
         newest.unwrap_or_else(|| &self.later[self.later.partition_point(|part| part.start <= packet) - 1])
     }
 
+    /// One of the part that was last looked up, unless it is the last.
+    #[inline(always)]
+    pub fn inner_packet(&self, packet: u32) -> Option<Packet> {
+        (packet.wrapping_sub(self.recent.start) < self.recent.packets - 1).then(|| self.full_packet(packet))
+    }
+
+    /// One that is known to be such.
+    #[inline(always)]
+    pub fn full_packet(&self, packet: u32) -> Packet {
+        let Queued { first, start, full_bytes, .. } = self.recent;
+        Packet { sequence: first + (packet - start), bytes: full_bytes.into(), is_last: false }
+    }
+
     /// One that it holds.
     #[inline(always)]
     pub fn packet(&mut self, packet: u32) -> Packet {
-        let nth = packet.wrapping_sub(self.recent.start);
-        if nth < self.recent.packets - 1 {
-            return Packet {
-                sequence: self.recent.first + nth,
-                bytes: self.recent.full_bytes.into(),
-                is_last: false,
-            };
+        if let Some(inner) = self.inner_packet(packet) {
+            return inner;
         }
         std::hint::cold_path();
         if !self.recent.has(packet) {
