@@ -69,7 +69,7 @@ pub trait Control: Send + Sync {
 }
 
 /// How many bytes a flow may have in flight.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
 pub struct Window {
     size: u32,
     /// With more than this in flight, even the largest window has no room for a full packet.
@@ -95,6 +95,13 @@ impl Window {
     #[inline(always)]
     pub(crate) fn is_full(self, bytes: u32, flow: &Flow) -> bool {
         flow.in_flight + u64::from(bytes) >= self.size.into()
+    }
+
+    /// How many packets of so many `bytes` can go without its getting [full](Self::is_full), or to the largest.
+    #[inline(always)]
+    pub(crate) fn spare_packets(self, in_flight: u64, bytes: u32) -> u32 {
+        let most = self.size.saturating_sub(bytes + 1).min(self.nearly_largest);
+        u64::from(most).saturating_sub(in_flight) as u32 / bytes
     }
 
     #[inline(always)]
@@ -160,16 +167,13 @@ pub struct Ack {
 
 pub type ControlState = AnyState<Wide>;
 
-/// A state, and its [window](Control::window), which is renewed with it.
-type WithWindow<'a> = (&'a mut ControlState, &'a mut Option<Window>);
-
 /// A packet that asks for grants needs the control in any case.
 #[inline(always)]
 fn window_of<C: Control>(control: &C, state: &C::State) -> Option<Window> {
     control.window(state).filter(|_| control.needs().grants.is_none())
 }
 
-/// A [`Control`] with any type of state.
+/// A [`Control`] with any type of state. Whatever may change its [window](Control::window) returns that.
 pub trait AnyControl: Send + Sync {
     fn needs(&self) -> Needs;
     fn start(&self, now: Time) -> ControlState;
@@ -178,9 +182,15 @@ pub trait AnyControl: Send + Sync {
     fn may_send(&self, state: &ControlState, bytes: u32, flow: &Flow) -> Option<Time>;
     /// Returns whether the flow [is then at its largest window](Control::is_at_largest_window), too.
     fn on_send(&self, state: &mut ControlState, bytes: u32, flow: &Flow) -> (bool, bool);
-    fn on_ack(&self, state: WithWindow, ack: Ack, flow: &Flow);
-    fn on_nack(&self, state: WithWindow, bytes: u32, round_trip: Option<Time>, flow: &Flow);
-    fn on_timeout(&self, state: WithWindow, bytes: u64, flow: &Flow);
+    fn on_ack(&self, state: &mut ControlState, ack: Ack, flow: &Flow) -> Option<Window>;
+    fn on_nack(
+        &self,
+        state: &mut ControlState,
+        bytes: u32,
+        round_trip: Option<Time>,
+        flow: &Flow,
+    ) -> Option<Window>;
+    fn on_timeout(&self, state: &mut ControlState, bytes: u64, flow: &Flow) -> Option<Window>;
     fn demand(&self, state: &ControlState, flow: &Flow) -> i64;
     fn on_grant(&self, state: &mut ControlState, bytes: u32, flow: &Flow);
 }
@@ -211,22 +221,28 @@ impl<C: Control> AnyControl for C {
         window_of(self, state.get())
     }
 
-    fn on_ack(&self, (state, window): WithWindow, ack: Ack, flow: &Flow) {
+    fn on_ack(&self, state: &mut ControlState, ack: Ack, flow: &Flow) -> Option<Window> {
         let state = state.get_mut();
         Control::on_ack(self, state, ack, flow);
-        *window = window_of(self, state);
+        window_of(self, state)
     }
 
-    fn on_nack(&self, (state, window): WithWindow, bytes: u32, round_trip: Option<Time>, flow: &Flow) {
+    fn on_nack(
+        &self,
+        state: &mut ControlState,
+        bytes: u32,
+        round_trip: Option<Time>,
+        flow: &Flow,
+    ) -> Option<Window> {
         let state = state.get_mut();
         Control::on_nack(self, state, bytes, round_trip, flow);
-        *window = window_of(self, state);
+        window_of(self, state)
     }
 
-    fn on_timeout(&self, (state, window): WithWindow, bytes: u64, flow: &Flow) {
+    fn on_timeout(&self, state: &mut ControlState, bytes: u64, flow: &Flow) -> Option<Window> {
         let state = state.get_mut();
         Control::on_timeout(self, state, bytes, flow);
-        *window = window_of(self, state);
+        window_of(self, state)
     }
 
     fn demand(&self, state: &ControlState, flow: &Flow) -> i64 {

@@ -48,6 +48,8 @@ pub struct Connection {
     progress: Progress,
     /// What its congestion control last gave. While there is one, sending does not call that.
     window: Option<Window>,
+    /// The new packets before this one are [routine](Self::is_next_routine). All but a plain acknowledgement sets it back.
+    routine_until: u32,
     recovery: Recovery,
     pub queue: SendQueue,
     congestion: Congestion,
@@ -168,6 +170,7 @@ impl Connection {
             timeout: terms.timeout,
             queue: SendQueue::default(),
             progress: Progress::default(),
+            routine_until: 0,
             window: control.window(&congestion.control),
             recovery: match design.protocol {
                 Protocol::Uet => Recovery::Selective(Scoreboard::default()),
@@ -252,27 +255,29 @@ impl Connection {
         }
     }
 
-    /// Its window, if its next packet is like nearly all: new, full, within that window, and in need of no more memory and
-    /// no timer. Sending it then calls nothing.
+    /// Whether its next packet is *routine*, as nearly all are. Such a packet is new and full, asks for nothing, needs no
+    /// more memory and no timer, and leaves room for another. So sending it takes no decisions.
     #[inline(always)]
-    pub fn routine_window(&self, nic: NicContext) -> Option<Window> {
-        let (Progress { unacknowledged, next, .. }, window) = (&self.progress, self.window?);
-        let has_room = match &self.recovery {
-            Recovery::Selective(board) => board.has_room(&self.progress),
-            Recovery::GoBackN(_) => true,
-        };
-        let is_routine = has_room
-            && self.has_timer
-            && !self.is_retransmitting()
-            && next + 1 - unacknowledged < nic.design.span
-            && self.fits(window, self.queue.inner_packet(*next)?.bytes, nic);
-        is_routine.then_some(window)
+    pub fn is_next_routine(&mut self, design: &NicDesign) -> bool {
+        self.progress.next < self.routine_until || self.count_routine_packets(design) > 0
     }
 
-    /// Whether its `window` has room for so many more `bytes`.
-    #[inline(always)]
-    pub fn fits(&self, window: Window, bytes: u32, nic: NicContext) -> bool {
-        window.may_send(bytes, &self.view(nic)).is_some()
+    #[inline(never)]
+    fn count_routine_packets(&mut self, design: &NicDesign) -> u32 {
+        let Progress { unacknowledged, next, .. } = self.progress;
+        let Some(window) = self.window.filter(|_| self.has_timer && !self.is_retransmitting()) else {
+            return 0;
+        };
+        let most_outstanding = match &self.recovery {
+            Recovery::Selective(board) => board.capacity().min(design.span - 1),
+            Recovery::GoBackN(_) => design.span - 1,
+        };
+        let count = window
+            .spare_packets(self.progress.in_flight(), self.queue.full_bytes())
+            .min(self.queue.inner_packets_from(next))
+            .min(most_outstanding.saturating_sub(next - unacknowledged));
+        self.routine_until = next + count;
+        count
     }
 
     /// Takes its next packet, which leaves into a `plane` at `start`.
@@ -285,10 +290,14 @@ impl Connection {
         nic: NicContext,
     ) -> Frame {
         let Progress { next: number, unacknowledged, .. } = self.progress;
-        let packet = if IS_ROUTINE { self.queue.full_packet(number) } else { self.queue.packet(number) };
+        let packet = if IS_ROUTINE { self.queue.inner_packet(number) } else { self.queue.packet(number) };
         let is_new = IS_ROUTINE || !self.is_retransmitting();
         let is_at_limit = !IS_ROUTINE && (packet.is_last || number + 1 - unacknowledged >= nic.design.span);
         let is_watched = match &mut self.recovery {
+            Recovery::Selective(board) if IS_ROUTINE => {
+                board.send_new(&mut self.progress, start);
+                false
+            }
             Recovery::Selective(board) => {
                 board.send(&mut self.progress, start);
                 false
@@ -297,11 +306,11 @@ impl Connection {
         };
         self.progress.sent_bytes += u64::from(packet.bytes);
         let (asks, is_at_largest_window, target) = match self.window {
+            _ if IS_ROUTINE => (false, false, 0),
             Some(window) => {
                 let view = self.view(nic);
                 (window.is_full(packet.bytes, &view), window.is_at_largest(&view), 0)
             }
-            None if IS_ROUTINE => unreachable!("a routine packet is within a window"),
             None => self.tell_control_of_send(packet.bytes, nic),
         };
         (self.last_active, self.requests) = (nic.now, 0);
@@ -362,7 +371,10 @@ impl Connection {
         self.round_trip = feedback.round_trip.unwrap_or(self.round_trip);
         let (is_marked, view) = (ack.has(Flag::Marked), self.view(nic));
         let ack = Ack { bytes: feedback.bytes, is_marked, round_trip: feedback.round_trip };
-        self.control(nic).on_ack((&mut self.congestion.control, &mut self.window), ack, &view);
+        let window = self.control(nic).on_ack(&mut self.congestion.control, ack, &view);
+        if window != self.window {
+            (self.window, self.routine_until) = (window, 0);
+        }
         Ok(())
     }
 
@@ -377,8 +389,9 @@ impl Connection {
             Recovery::GoBackN(_) => GoBackN::on_nack(nack.cumulative(packet), progress, queue),
         };
         let (Some(feedback), view) = (feedback, self.view(nic)) else { return };
-        let (control, state) = (self.control(nic), (&mut self.congestion.control, &mut self.window));
-        control.on_nack(state, feedback.bytes as u32, feedback.round_trip, &view);
+        let (control, state) = (self.control(nic), &mut self.congestion.control);
+        self.window = control.on_nack(state, feedback.bytes as u32, feedback.round_trip, &view);
+        self.routine_until = 0;
         // A trim at the last hop would have happened on any path.
         if nack.has(Flag::TrimmedAtLastHop) {
             self.recycle_entropy(nack);
@@ -473,6 +486,7 @@ impl Connection {
         nic: NicContext,
     ) -> Result<Expiry, Impossible> {
         let NicContext { design, now, .. } = nic;
+        self.routine_until = 0;
         if self.deadline().is_none_or(|deadline| deadline > now) {
             return Ok(Expiry::Nothing);
         }
@@ -485,11 +499,7 @@ impl Connection {
         };
         let view = self.view(nic);
         if overdue.bytes > 0 {
-            self.control(nic).on_timeout(
-                (&mut self.congestion.control, &mut self.window),
-                overdue.bytes,
-                &view,
-            );
+            self.window = self.control(nic).on_timeout(&mut self.congestion.control, overdue.bytes, &view);
             self.congestion.frozen_until = now + design.freeze;
         } else {
             ensure!(

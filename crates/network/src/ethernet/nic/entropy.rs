@@ -92,6 +92,7 @@ impl RepsCache {
     #[inline]
     fn next(&mut self, is_frozen: bool) -> Option<u16> {
         if is_frozen && self.stored > 0 {
+            std::hint::cold_path();
             self.cycle = (self.cycle + 1) % self.stored;
             return Some(self.ring[usize::from(self.cycle)]);
         }

@@ -135,24 +135,19 @@ impl Sender {
     fn send_data(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context) {
         let Some((handle, queue)) = self.next_turn(plane, shape) else { return };
         let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
-        let Some((window, connection)) =
-            self.connections.get(handle).and_then(|it| Some((it.routine_window(nic)?, it)))
+        let Some(connection) =
+            self.connections.get(handle).and_then(|it| it.is_next_routine(nic.design).then_some(it))
         else {
             return self.send_any_data(plane, network, cx);
         };
-        let header = network.transport.header;
-        let frame = connection.send::<true>((plane, nic.now), header, &mut self.random, nic);
-        let has_room = connection.fits(window, frame.payload() + header, nic);
+        let frame =
+            connection.send::<true>((plane, nic.now), network.transport.header, &mut self.random, nic);
         port.send_data(&frame, network, cx);
         self.note_sent((plane, nic.now), false, shape, network, cx);
-        if has_room {
-            self.rotate(queue);
-        } else {
-            self.reschedule(handle, queue, network, cx);
-        }
+        self.rotate(queue);
     }
 
-    /// The same for a packet that is not [routine](Connection::routine_window), or if the link is not free yet.
+    /// The same for a packet that is not [routine](Connection::is_next_routine), or if the link is not free yet.
     #[inline(never)]
     fn send_any_data(&mut self, plane: usize, network: &Network, cx: &mut Context) {
         let shape = network.ethernet().nic.shape;

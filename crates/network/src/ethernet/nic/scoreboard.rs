@@ -65,10 +65,10 @@ impl Scoreboard {
         packet as usize & self.records.len().wrapping_sub(1)
     }
 
-    /// Whether a new packet's record fits.
+    /// How many records it has room for.
     #[inline(always)]
-    pub fn has_room(&self, progress: &Progress) -> bool {
-        ((progress.unsent - progress.unacknowledged) as usize) < self.records.len()
+    pub fn capacity(&self) -> u32 {
+        self.records.len() as u32
     }
 
     #[cold]
@@ -87,9 +87,15 @@ impl Scoreboard {
         if progress.next < progress.unsent {
             return self.send_again(progress, now);
         }
-        if !self.has_room(progress) {
+        if progress.unsent - progress.unacknowledged == self.capacity() {
             self.grow(progress);
         }
+        self.send_new(progress, now);
+    }
+
+    /// The same for a new packet whose record fits.
+    #[inline(always)]
+    pub fn send_new(&mut self, progress: &mut Progress, now: Time) {
         let (packet, place) = (progress.next, self.place(progress.next));
         self.records[place] = Record::new(now, 1);
         (progress.next, progress.unsent) = (packet + 1, packet + 1);

@@ -89,15 +89,20 @@ impl SendQueue {
         newest.unwrap_or_else(|| &self.later[self.later.partition_point(|part| part.start <= packet) - 1])
     }
 
-    /// One of the part that was last looked up, unless it is the last.
+    /// How many *inner* packets there are from one on: those of the part that was last looked up, but for its last.
     #[inline(always)]
-    pub fn inner_packet(&self, packet: u32) -> Option<Packet> {
-        (packet.wrapping_sub(self.recent.start) < self.recent.packets - 1).then(|| self.full_packet(packet))
+    pub fn inner_packets_from(&self, packet: u32) -> u32 {
+        (self.recent.packets - 1).saturating_sub(packet.wrapping_sub(self.recent.start))
     }
 
-    /// One that is known to be such.
     #[inline(always)]
-    pub fn full_packet(&self, packet: u32) -> Packet {
+    pub fn full_bytes(&self) -> u32 {
+        self.recent.full_bytes.into()
+    }
+
+    /// One that is known to be an inner one.
+    #[inline(always)]
+    pub fn inner_packet(&self, packet: u32) -> Packet {
         let Queued { first, start, full_bytes, .. } = self.recent;
         Packet { sequence: first + (packet - start), bytes: full_bytes.into(), is_last: false }
     }
@@ -105,8 +110,8 @@ impl SendQueue {
     /// One that it holds.
     #[inline(always)]
     pub fn packet(&mut self, packet: u32) -> Packet {
-        if let Some(inner) = self.inner_packet(packet) {
-            return inner;
+        if self.inner_packets_from(packet) > 0 {
+            return self.inner_packet(packet);
         }
         std::hint::cold_path();
         if !self.recent.has(packet) {
