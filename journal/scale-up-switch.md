@@ -57,6 +57,6 @@ A manifest took a router's delay and one link. It needs only to beat its first p
 the links, each at the least latency, with a delay at every router. In 536 random scenarios no packet's time changed. A notice of a loss waits as long, so that it can't come first.
 
 On Ethernet the same would give 2.1 µs within a pod of the scaled step and 3.85 µs between pods, in place of 0.75 and 1. We guessed that this too would change nothing, and on that step it does not. But a close must keep its
-order with the manifests, and a receiver that hears of it later answers copies that it would have dropped. That changed packets in 12 of about the first 70 random Ethernet scenarios. So it is off: `Sender::out_of_band_delay` is the one line to change.
+order with the manifests, and a receiver that hears of it later answers copies that it would have dropped. That changed packets in 12 of about the first 70 random Ethernet scenarios. So it was left off at first, and came in with [the flat NIC](flat-nic.md).
 
 The notifications of GOAL and of connection matrices start operations, so their delays are part of the result, and stay.

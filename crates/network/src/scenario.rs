@@ -239,7 +239,7 @@ pub struct Transport {
     /// least 32 × `mtu`; under `uet`, what it can send in 1.5 round trips of the connection's path.
     pub window: Option<Bytes>,
     /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered. Under `reliable`, one that is given doubles at each retry.
-    /// Default: 4ms; under `uet`, 15us and the time to drain a queue for each link of the path.
+    /// Default: 4ms; under `uet`, 15us or two round trips if that is longer, plus the time to drain a queue for each link of the path.
     pub retransmit_after: Option<Time>,
     /// For `reliable`, `uet`, `roce`: the retries after which a sender gives a packet up, and its message with it
     /// (under `reliable` and `roce`, from 8 retries on, unless it may be only late or crowded out). Under `uet` and `roce` only timeouts

@@ -15,7 +15,7 @@ use crate::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::{RouterKind, Scenario, TransportKind};
 
 const LARGEST_FRAME: Bytes = Bytes(u16::MAX as u64);
-/// Ultra Ethernet's timeout is this, and the time that a full queue for each link of the path takes to drain.
+/// Ultra Ethernet's timeout is this or two round trips, and the time that a full queue for each link of the path takes to drain.
 const UET_TIMEOUT: Time = Time::from_ns(15_000);
 
 pub struct Fabric {
@@ -98,12 +98,12 @@ impl Fabric {
         let (round_trip, queues) =
             self.paths.between(ends, |link| self.switch.limits(link).queue_time, parts);
         let usual = match self.nic.protocol {
-            Protocol::Uet => UET_TIMEOUT.saturating_add(queues),
-            Protocol::Roce => LOSSLESS_TIMEOUT,
+            Protocol::Uet => UET_TIMEOUT.max(round_trip * 2).saturating_add(queues),
+            Protocol::Roce => LOSSLESS_TIMEOUT.max(round_trip * 2),
         };
         Terms {
             round_trip,
-            timeout: self.timeout.unwrap_or(usual.max(round_trip * 2).min(LONGEST_DELAY)),
+            timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
             profile: self.nic.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
         }
     }

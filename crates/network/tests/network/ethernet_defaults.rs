@@ -149,6 +149,14 @@ fn a_connection_over_a_long_link_fills_it_from_the_start() {
 }
 
 #[test]
+fn packets_that_queue_for_a_long_link_do_not_time_out() {
+    let flood = "kind = 'incast', to = [16], endpoints = { first = 0, count = 4 }, arrivals = 'together', messages = 1, size = '8MiB'";
+    let outcome = two_sites("100us").with(TRIMMING).traffic(flood).run();
+    assert!(outcome.count("packets/trimmed") > 100);
+    assert_eq!(outcome.count("packets/retransmitted"), outcome.count("packets/trimmed"));
+}
+
+#[test]
 fn ultra_ethernet_marks_by_the_round_trip_in_a_shared_buffer_too() {
     let shared = flood(&uet().with("router.shared_buffer = '32MiB'"), 8, "1MiB");
     let packets = (STANDARD_PS as f64 / PACKET_PS).ceil() as u64;

@@ -441,14 +441,14 @@ impl Connection {
     }
 
     /// When its timer is next to go off, if at all. That is within a timeout, since it may send in the meantime.
-    pub fn next_check(&self, now: Time) -> Option<Time> {
+    pub fn next_check(&mut self, now: Time) -> Option<Time> {
         Some(next_check(self.deadline()?.min(now + self.timeout), self.last_active, now))
     }
 
     /// When something is overdue. A connection with nothing in flight may wait for a grant, which may have been lost. If its
     /// last request was answered, it only waits for its turn, and asks less and less often, or else the requests of a
     /// large flood would fill the link.
-    fn deadline(&self) -> Option<Time> {
+    fn deadline(&mut self) -> Option<Time> {
         if matches!(self.recovery, Recovery::GoBackN(GoBackN { is_watching: true, .. })) {
             return None;
         }
@@ -460,9 +460,11 @@ impl Connection {
         (self.waits_for == WaitsFor::Answer).then(|| self.last_active + wait.min(LONGEST_DELAY))
     }
 
-    fn waiting_since(&self) -> Option<Time> {
-        match &self.recovery {
-            Recovery::Selective(board) => board.waiting_since(&self.progress, self.last_active),
+    fn waiting_since(&mut self) -> Option<Time> {
+        match &mut self.recovery {
+            Recovery::Selective(board) => {
+                board.oldest(&self.progress, self.last_active).map(|(_, sent)| sent)
+            }
             Recovery::GoBackN(state) => state.waiting_since(&self.progress),
         }
     }

@@ -5,35 +5,11 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
-use super::span_cache::SpanCache;
+use super::span::{Span, SpanCache};
 use crate::capacity::ReleaseSpare;
 use crate::ethernet::frame::{Frame, Handle};
 use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
-
-/// The packets of a [part](super::part) of a message.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
-pub struct Span {
-    /// The sequence number and the packet number of the first.
-    pub first: u32,
-    pub start: u32,
-    pub packets: u32,
-    pub connection: Handle,
-    /// Whether the message was created in the measuring window.
-    pub is_measured: bool,
-}
-
-impl Span {
-    #[inline(always)]
-    pub fn has(&self, sequence: u32) -> bool {
-        sequence.wrapping_sub(self.first) < self.packets
-    }
-
-    #[inline(always)]
-    pub fn packet_number(&self, sequence: u32) -> u32 {
-        self.start + (sequence - self.first)
-    }
-}
 
 /// A part, with whatever else one end notes of it.
 #[derive(Debug, Serialize, Deserialize, Portable)]

@@ -9,7 +9,7 @@ use super::pacer::Pacer;
 use super::receiver::{Closed, Receiver};
 use super::sender::Sender;
 use crate::Network;
-use crate::endpoint::HostState;
+use crate::endpoint::{HostState, out_of_band};
 use crate::ethernet::frame::{Flag, Frame, Handle, Kind, Signal};
 use crate::ethernet::{Context, Event};
 use crate::event::Announcement;
@@ -259,7 +259,7 @@ impl Endpoint {
         if let Some((manifest, delivered, is_acknowledged)) = closed.message {
             let message = Message::new(source, me, manifest, delivered);
             let acknowledged = match is_acknowledged {
-                true => cx.now() - Sender::out_of_band_delay([source, me], network),
+                true => cx.now() - out_of_band::delay_ahead([source, me], network),
                 false => Time::MAX,
             };
             cx.observe(match delivered {

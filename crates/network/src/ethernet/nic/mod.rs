@@ -29,5 +29,5 @@ mod scheduler;
 mod scoreboard;
 mod send_queue;
 mod sender;
-mod span_cache;
+mod span;
 mod table;

@@ -8,10 +8,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure, impossible};
 
-use super::directory::{Directory, Entries, Entry, Span};
+use super::directory::{Directory, Entries, Entry};
 use super::incoming::Incoming;
 use super::pacer::ConnectionId;
 use super::part::parts;
+use super::span::Span;
 use super::table::Table;
 use crate::Network;
 use crate::ethernet::frame::Frame;

@@ -21,6 +21,8 @@ pub struct Scoreboard {
     #[serde(with = "warpsim_model::in_bulk")]
     records: Vec<Record>,
     arrived: PacketSet,
+    /// No packet before this one is outstanding for the first time.
+    oldest_new: u32,
     /// Once it has lost a packet.
     losses: Option<Box<Losses>>,
 }
@@ -29,22 +31,29 @@ pub struct Scoreboard {
 struct Losses {
     /// The packets that are to be sent again, in order.
     packets: VecDeque<u32>,
+    /// The copies that have been sent again, in that order. Some are no longer outstanding.
+    resent: VecDeque<(u32, Record)>,
     /// How often each packet has timed out, if it has.
     timeouts: BTreeMap<u32, u16>,
     /// A packet, and how often it has been trimmed while it was the first unacknowledged one.
     trims: (u32, u32),
 }
 
-/// When a packet's latest copy left; and in the lowest two bits, whether it is the first, the second or a later one.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable)]
+/// When a packet's latest copy left. Below that is a bit for whether it is lost, and two for whether it is the first, the
+/// second or a later one.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable,
+)]
 struct Record(u64);
 
 impl Record {
     const MANY: u64 = 3;
+    const LOST: u64 = 4;
+    const TIME_SHIFT: u32 = 3;
 
     #[inline(always)]
     fn new(sent: Time, copies: u64) -> Self {
-        Self(sent.0 << 2 | copies.min(Self::MANY))
+        Self(sent.0 << Self::TIME_SHIFT | copies.min(Self::MANY))
     }
 
     #[inline(always)]
@@ -55,7 +64,11 @@ impl Record {
     /// The time has lost its highest bits, but is within weeks of `now`.
     #[inline(always)]
     fn sent(self, now: Time) -> Time {
-        Time(now.0.wrapping_add_signed(self.0.wrapping_sub(now.0 << 2) as i64 >> 2))
+        Time(
+            now.0.wrapping_add_signed(
+                self.0.wrapping_sub(now.0 << Self::TIME_SHIFT) as i64 >> Self::TIME_SHIFT,
+            ),
+        )
     }
 }
 
@@ -105,7 +118,9 @@ impl Scoreboard {
     fn send_again(&mut self, progress: &mut Progress, now: Time) {
         let place = self.place(progress.next);
         self.records[place] = Record::new(now, self.records[place].copies() + 1);
+        self.oldest_resent();
         let losses = self.losses.get_or_insert_default();
+        losses.resent.push_back((progress.next, self.records[place]));
         losses.packets.pop_front();
         losses.choose_next(progress);
     }
@@ -184,22 +199,25 @@ impl Scoreboard {
     /// Marks for retransmission the unanswered packets that left at the `cutoff` or before.
     pub fn expire(&mut self, cutoff: Time, progress: &mut Progress, queue: &mut SendQueue) -> Overdue {
         let mut overdue = Overdue::default();
-        if let Some(losses) = &mut self.losses {
-            losses.timeouts = losses.timeouts.split_off(&progress.unacknowledged);
-        }
-        for packet in progress.unacknowledged..progress.unsent {
-            if self.outstanding(packet).is_some_and(|record| record.sent(cutoff) <= cutoff) {
-                overdue.bytes += self.lose(packet, progress, queue);
-                let timeouts = self.losses.get_or_insert_default().timeouts.entry(packet).or_default();
-                *timeouts += 1;
-                overdue.timeouts = overdue.timeouts.max(*timeouts);
+        while let Some((packet, sent)) = self.oldest(progress, cutoff)
+            && sent <= cutoff
+        {
+            overdue.bytes += self.lose(packet, progress, queue);
+            let timeouts = &mut self.losses.get_or_insert_default().timeouts;
+            while let Some(stale) = timeouts.first_entry().filter(|it| *it.key() < progress.unacknowledged) {
+                stale.remove();
             }
+            let count = timeouts.entry(packet).or_default();
+            *count += 1;
+            overdue.timeouts = overdue.timeouts.max(*count);
         }
         overdue
     }
 
     /// Marks an outstanding packet for retransmission, and returns its size.
     fn lose(&mut self, packet: u32, progress: &mut Progress, queue: &mut SendQueue) -> u64 {
+        let place = self.place(packet);
+        self.records[place].0 |= Record::LOST;
         let (losses, bytes) = (self.losses.get_or_insert_default(), queue.packet(packet).bytes.into());
         losses.packets.insert(losses.packets.partition_point(|&other| other < packet), packet);
         losses.choose_next(progress);
@@ -207,19 +225,32 @@ impl Scoreboard {
         bytes
     }
 
-    /// When the oldest copy that is still unanswered left.
-    pub fn waiting_since(&self, progress: &Progress, now: Time) -> Option<Time> {
-        let records =
-            (progress.unacknowledged..progress.unsent).filter_map(|packet| self.outstanding(packet));
-        records.map(|record| record.sent(now)).min()
+    /// The packet whose copy has been unanswered for longest, and when that left.
+    pub fn oldest(&mut self, progress: &Progress, now: Time) -> Option<(u32, Time)> {
+        let mut packets = self.oldest_new.max(progress.unacknowledged)..progress.unsent;
+        let new = packets
+            .find_map(|packet| Some((packet, self.outstanding(packet).filter(|it| it.copies() == 1)?)));
+        self.oldest_new = new.map_or(progress.unsent, |(packet, _)| packet);
+        let both = new.into_iter().chain(self.oldest_resent());
+        both.map(|(packet, record)| (packet, record.sent(now))).min_by_key(|&(_, sent)| sent)
+    }
+
+    /// The first copy that has been sent again and is outstanding. It forgets those before.
+    fn oldest_resent(&mut self) -> Option<(u32, Record)> {
+        loop {
+            let (packet, record) = *self.losses.as_ref()?.resent.front()?;
+            if self.outstanding(packet) == Some(record) {
+                return Some((packet, record));
+            }
+            self.losses.as_mut()?.resent.pop_front();
+        }
     }
 
     /// The record of a packet that has been sent, and has neither arrived nor been given up for lost.
     #[inline(always)]
     fn outstanding(&self, packet: u32) -> Option<Record> {
-        let is_lost = self.losses.as_ref().is_some_and(|losses| losses.contains(packet));
         let record = self.records.get(self.place(packet));
-        record.copied().filter(|_| !is_lost && !self.arrived.contains(packet))
+        record.copied().filter(|record| record.0 & Record::LOST == 0 && !self.arrived.contains(packet))
     }
 
     /// The round trip of the packet that is answered, unless it is in doubt which transmission that is. An answer says
@@ -233,11 +264,6 @@ impl Scoreboard {
 }
 
 impl Losses {
-    #[inline(never)]
-    fn contains(&self, packet: u32) -> bool {
-        !self.packets.is_empty() && self.packets.binary_search(&packet).is_ok()
-    }
-
     /// The first lost packet goes next, or else the first new one.
     fn choose_next(&self, progress: &mut Progress) {
         progress.next = self.packets.front().copied().unwrap_or(progress.unsent);

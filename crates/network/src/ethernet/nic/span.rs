@@ -1,15 +1,42 @@
-//! For an endpoint with many peers: the part that each last sent a frame about. A peer's place follows from its number,
-//! so a frame finds its connection with one read of memory, where the directory's own tables take three in a row.
+//! Where the packets of a part lie on their connection, and a cache of that.
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
-use super::directory::Span;
+use crate::ethernet::frame::Handle;
 use crate::ids::EndpointId;
 
 const MOST_PLACES: usize = 4096;
 
+/// The packets of a [part](super::part) of a message.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
+pub struct Span {
+    /// The sequence number and the packet number of the first.
+    pub first: u32,
+    pub start: u32,
+    pub packets: u32,
+    pub connection: Handle,
+    /// Whether the message was created in the measuring window.
+    pub is_measured: bool,
+}
+
+impl Span {
+    #[inline(always)]
+    pub fn has(&self, sequence: u32) -> bool {
+        sequence.wrapping_sub(self.first) < self.packets
+    }
+
+    #[inline(always)]
+    pub fn packet_number(&self, sequence: u32) -> u32 {
+        self.start + (sequence - self.first)
+    }
+}
+
+/// For an endpoint with many peers: the part that each last sent a frame about. A peer's place follows from its number,
+/// so a frame finds its connection with one read of memory, where the directory's own tables take three in a row.
+///
 /// It changes no result, so it is neither saved nor shown.
 #[derive(Default, Portable)]
 pub struct SpanCache(Box<[(EndpointId, Span)]>);
