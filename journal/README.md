@@ -44,7 +44,7 @@ Some things that the entries take for granted:
 - [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
-- [flat-nic](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
+- [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
 - [Time and memory that do not grow](memory.md): a long backlog is generated again and not stored.
 - [Tiny runs](tiny-runs.md): a run of milliseconds starts no host, and a report of thousands draws a hundred.
 - [Tables larger than memory](rows.md): rows are sorted on disk, and checkpoints only list them.
