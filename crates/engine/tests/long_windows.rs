@@ -87,7 +87,7 @@ fn windows_are_as_long_as_the_notice_of_what_crosses_and_none_is_undone() {
 fn rare_letters_at_short_notice_undo_windows_that_still_save_most_rounds() {
     let activity = run(&PenFriends { every: 5000, notice: 1 }, ROOMY);
     assert!(activity.gvt_rounds < TICKS / 20, "{activity:?}");
-    assert!((1..TICKS / 5).contains(&activity.rolled_back), "{activity:?}");
+    assert!((1..activity.processed / 5).contains(&activity.rolled_back), "{activity:?}");
 }
 
 #[test]

@@ -22,7 +22,8 @@ pub(super) fn open<M: Model>(participant: &mut Participant<Coordinator, Task<M>,
     if !is_plain || plan.decision != Some(Decision::Continue) {
         return false;
     }
-    let (mut chosen, mut count, mut idle) = ([(0, 0); MOST_BLOCKS], 0, Report::EMPTY);
+    let (mut chosen, mut count, mut idle) =
+        ([(0, 0); MOST_BLOCKS], 0, Report { last_real: plan.last_real, ..Report::EMPTY });
     for (worker, task) in balancer.parts.iter().filter_map(|part| Some((part.worker, part.task?))) {
         let block = tasks.get(task).block();
         if block.is_idle(plan) && plan.mail_for(task, &outputs).next().is_none() {

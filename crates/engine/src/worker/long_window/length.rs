@@ -12,13 +12,13 @@ const MOST_GROWTH: f64 = 8.0;
 
 pub(super) struct Length {
     lookaheads: f64,
-    /// Windows double at least, until the first is undone.
-    least_growth: f64,
+    /// Until the first is undone, windows grow quickly, as in TCP's slow start.
+    is_starting: bool,
 }
 
 impl Default for Length {
     fn default() -> Self {
-        Self { lookaheads: FIRST, least_growth: 2.0 }
+        Self { lookaheads: FIRST, is_starting: true }
     }
 }
 
@@ -30,15 +30,13 @@ impl Length {
     /// A window that is kept grows by its `overhead`, as a share of its work, and one that is undone is halved. So
     /// about as much is lost by undoing as by overhead. No event can undo a window that is shorter than its `notice`.
     pub fn adapt(&mut self, verdict: Verdict, overhead: f64, notice: Option<f64>) {
-        let growth = (1.0 + overhead).clamp(self.least_growth, MOST_GROWTH);
+        let growth = (1.0 + overhead).min(MOST_GROWTH) * if self.is_starting { 2.0 } else { 1.0 };
         let length = match (verdict, notice) {
             (Verdict::Undo, Some(notice)) if notice < self.lookaheads => notice,
             (Verdict::Undo, _) => self.lookaheads / 2.0,
             (Verdict::Keep, _) => (self.lookaheads * growth).min(notice.unwrap_or(LONGEST)),
         };
         self.lookaheads = length.clamp(SHORTEST, LONGEST);
-        if verdict == Verdict::Undo {
-            self.least_growth = 1.0;
-        }
+        self.is_starting &= verdict == Verdict::Keep;
     }
 }
