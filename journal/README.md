@@ -25,6 +25,7 @@ Some things that the entries take for granted:
 - [What suspension saves](suspension.md): no time, but it lets a model check its invariants.
 - [How far to run ahead](window.md): five rules for the window of optimism, and why each fell short.
 - [A window that opens in the tail](window-rule.md): the rule that followed those, and a bound on storms of rollbacks.
+- [Long windows](long-windows.md): snapshots of whole blocks in place of a round for each lookahead, and a default that seldom loses.
 - [Verdicts that depend on the scenario alone](verdicts.md): a limit of the machine is never reported as a bug of the design.
 
 ## Speed on one machine
@@ -44,6 +45,7 @@ Some things that the entries take for granted:
 - [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
+- [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
 - [Time and memory that do not grow](memory.md): a long backlog is generated again and not stored.
 - [Tiny runs](tiny-runs.md): a run of milliseconds starts no host, and a report of thousands draws a hundred.
 - [Tables larger than memory](rows.md): rows are sorted on disk, and checkpoints only list them.

@@ -52,10 +52,10 @@ fn the_load_and_the_traffic_of_two_segments_are_told_from_the_rest_of_their_bloc
     let pool = Pool::new(&Rally.layout(), &plan, Grid::new(2), &options, Time::ZERO);
     let (mut worker, mut peer) = (Worker::new(&Rally, &pool, 0, None), Peer::default());
     peer.inbox.resize(1000, frame_of_report(&Report::EMPTY));
-    while !matches!(worker.step(&mut peer, false).unwrap(), Step::Closed(Some(run)) if run.processed >= 1000)
-    {
-    }
-    let (profile, traffic) = worker.take_load(1.0, 64);
+    let [_, (profile, traffic)] = [100, 1100].map(|events| {
+        while !matches!(worker.step(&mut peer, false).unwrap(), Step::Closed(Some(run)) if run.processed >= events) {}
+        worker.take_load(1.0, 64)
+    });
     assert_eq!((profile.loads_up_to(&[1, 2, 3, 4]), traffic.events), (vec![0.0, 500.0, 500.0, 0.0], 1000));
     let mut pairs = traffic.sample;
     pairs.sort();

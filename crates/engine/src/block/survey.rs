@@ -64,7 +64,10 @@ impl<M: Model> Turn<'_, M> {
         let crosses =
             |&[from, to]: &[LpId; 2]| lookaheads.end_of_segment(from) != lookaheads.end_of_segment(to);
         survey.sample = (0..TRACED).map(trace).filter(crosses).collect();
-        let share_due = (due.len() as f64 / *last_cost as f64).min(1.0);
+        // A long turn also has the events that are sent while it lasts.
+        let span = self.plan.horizon.time().saturating_sub(self.plan.base);
+        let lookaheads = (span.0 as f64 / self.worker.lookaheads[0].0 as f64).max(1.0);
+        let share_due = (lookaheads * due.len() as f64 / *last_cost as f64).min(1.0);
         survey.crossing = share_due * survey.sample.len() as f64 / TRACED as f64;
     }
 }
