@@ -165,7 +165,7 @@ impl Work {
             let (host, mut inbox) = (hosts[peer], inbox.clone());
             let deliver = async move {
                 let inbox = inbox.wait_for(Option::is_some).await.ok().and_then(|inbox| inbox.clone());
-                move |frame: &mut _| inbox.as_ref().map_or((), |inbox| inbox.deliver(peer, frame))
+                move |frame| inbox.as_ref().map_or((), |inbox| inbox.deliver(peer, frame))
             };
             let (network, pending) = (self.context.network().clone(), self.context.pending_links.clone());
             let mesh = Mesh { network, pending, epoch: self.plan.epoch.0, timeout: self.link_timeout };

@@ -72,18 +72,12 @@ impl Transport for WorkerTransport<'_> {
 
 /// The host's end.
 pub(crate) struct Gateway {
-    /// By channel.
+    /// By channel: the frames that did not fit in its ring, each with the bytes of it that did.
     backlogs: BTreeMap<usize, Mutex<Backlog>>,
     is_stopped: AtomicBool,
 }
 
-#[derive(Default)]
-struct Backlog {
-    /// The frames that did not fit in a ring, each with the bytes of it that did.
-    frames: VecDeque<(Vec<u8>, usize)>,
-    /// Those that have gone. Fresh memory for each frame would cost more than decrypting it.
-    used: Vec<Vec<u8>>,
-}
+type Backlog = VecDeque<(Vec<u8>, usize)>;
 
 impl Gateway {
     pub fn new(region: &Region) -> Self {
@@ -92,11 +86,8 @@ impl Gateway {
     }
 
     /// Hands the workers the next frame from `channel`.
-    pub fn deliver(&self, region: &Region, channel: usize, frame: &mut Vec<u8>) {
-        let mut backlog = self.backlog(channel);
-        let frame = std::mem::replace(frame, backlog.used.pop().unwrap_or_default());
-        backlog.frames.push_back((frame, 0));
-        drop(backlog);
+    pub fn deliver(&self, region: &Region, channel: usize, frame: Vec<u8>) {
+        self.backlog(channel).push_back((frame, 0));
         if !self.flush(region, channel) {
             region.gateway().wake();
         }
@@ -104,15 +95,15 @@ impl Gateway {
 
     /// Moves what it can of a channel's backlog into its ring. Returns true if that was all.
     fn flush(&self, region: &Region, channel: usize) -> bool {
-        let Backlog { frames, used } = &mut *self.backlog(channel);
-        if !frames.is_empty() {
+        let mut backlog = self.backlog(channel);
+        if !backlog.is_empty() {
             let mut ring = region.incoming(channel);
             let mut push =
                 |(frame, sent): &mut (Vec<u8>, _)| push_chunks(&mut ring, (0, channel), frame, sent);
-            used.extend(std::iter::from_fn(|| frames.pop_front_if(&mut push)).map(|(frame, _)| frame));
+            while backlog.pop_front_if(&mut push).is_some() {}
             region.wake_receiver();
         }
-        frames.is_empty()
+        backlog.is_empty()
     }
 
     fn backlog(&self, channel: usize) -> MutexGuard<'_, Backlog> {
@@ -134,9 +125,8 @@ impl Gateway {
             }
             let is_backed_up =
                 self.backlogs.keys().filter(|&&channel| !self.flush(region, channel)).count() > 0;
-            let is_new_backlog = || {
-                !is_backed_up && self.backlogs.keys().any(|&channel| !self.backlog(channel).frames.is_empty())
-            };
+            let is_new_backlog =
+                || !is_backed_up && self.backlogs.keys().any(|&channel| !self.backlog(channel).is_empty());
             let at_most = if is_backed_up { RETRY } else { Duration::from_secs(1) };
             region
                 .gateway()
@@ -177,7 +167,7 @@ mod tests {
             frames.iter().for_each(|frame| worker.send(7, frame));
             sent.iter()
                 .take(frames.len())
-                .for_each(|(channel, mut frame)| gateway.deliver(&region, channel, &mut frame));
+                .for_each(|(channel, frame)| gateway.deliver(&region, channel, frame));
             for frame in &mut received {
                 while !worker.receive(7, frame) {
                     std::thread::yield_now();

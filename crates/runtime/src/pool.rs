@@ -89,8 +89,8 @@ impl Shared {
 pub struct FrameInbox(Arc<Shared>);
 
 impl FrameInbox {
-    /// Hands in the next frame from the host with rank `peer`. A used one may be left in its place.
-    pub fn deliver(&self, peer: usize, frame: &mut Vec<u8>) {
+    /// Hands in the next frame from the host with rank `peer`.
+    pub fn deliver(&self, peer: usize, mut frame: Vec<u8>) {
         let place = frame.pop().unwrap_or_default();
         self.0.gateway.deliver(&self.0.region, self.0.grid.channel(peer, place.into()), frame);
     }

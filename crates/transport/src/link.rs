@@ -73,22 +73,15 @@ impl Link {
 impl Reader {
     /// Fails with [`io::ErrorKind::TimedOut`] once no byte has come for `idle_timeout`.
     pub async fn receive(&mut self, idle_timeout: Duration) -> io::Result<Vec<u8>> {
-        let mut frame = Vec::new();
-        self.receive_into(idle_timeout, &mut frame).await.map(|()| frame)
-    }
-
-    /// The same, in place of what `frame` holds.
-    pub async fn receive_into(&mut self, idle_timeout: Duration, frame: &mut Vec<u8>) -> io::Result<()> {
         let length = timeout(idle_timeout, self.0.read_u64_le()).await??;
-        frame.clear();
-        frame.reserve_exact(length.min(RESERVE_LIMIT) as usize);
+        let mut frame = Vec::with_capacity(length.min(RESERVE_LIMIT) as usize);
         let mut rest = (&mut self.0).take(length);
         while rest.limit() > 0 {
-            if timeout(idle_timeout, rest.read_buf(frame)).await?? == 0 {
+            if timeout(idle_timeout, rest.read_buf(&mut frame)).await?? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }
-        Ok(())
+        Ok(frame)
     }
 }
 

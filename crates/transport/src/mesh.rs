@@ -124,9 +124,8 @@ pub struct Mesh {
 
 impl Mesh {
     /// Returns the sender for a peer, and the task that carries frames both ways until the link fails.
-    /// No frame is read until `receiver` has yielded the function that takes them. What that leaves is
-    /// the room for the next.
-    pub fn link<R: FnMut(&mut Vec<u8>), F: Future<Output = R>>(
+    /// No frame is read until `receiver` has yielded the function that takes them.
+    pub fn link<R: FnMut(Vec<u8>), F: Future<Output = R>>(
         &self,
         peer: HostId,
         receiver: F,
@@ -144,7 +143,7 @@ impl Mesh {
         (FrameSender { outgoing, task: has_task, runtime: Handle::current() }, task)
     }
 
-    async fn run_link<R: FnMut(&mut Vec<u8>)>(
+    async fn run_link<R: FnMut(Vec<u8>)>(
         &self,
         peer: HostId,
         mut unopened: OwnedMutexGuard<Outgoing>,
@@ -161,11 +160,11 @@ impl Mesh {
         unopened.writer = Some(writer);
         drop(unopened);
         let receiving = async {
-            let (mut deliver, mut frame) = (receiver.await, Vec::new());
+            let mut deliver = receiver.await;
             loop {
-                reader.receive_into(self.timeout, &mut frame).await?;
+                let frame = reader.receive(self.timeout).await?;
                 if !frame.is_empty() {
-                    deliver(&mut frame);
+                    deliver(frame);
                 }
             }
         };

@@ -60,11 +60,9 @@ async fn dial(mesh: Mesh) -> Result<(), DialError> {
 async fn frames_arrive_whole_and_in_order() {
     let pair = Pair::new();
     let (arrived, mut frames) = mpsc::unbounded_channel();
-    let (_sender, receiving) = pair
-        .listener("a")
-        .await
-        .link(HostId(0), async { move |frame: &mut Vec<u8>| arrived.send(frame.clone()).unwrap() });
-    let (sender, sending) = pair.mesh(0, "a").link(HostId(1), async { Vec::clear });
+    let (_sender, receiving) =
+        pair.listener("a").await.link(HostId(0), async { move |frame| arrived.send(frame).unwrap() });
+    let (sender, sending) = pair.mesh(0, "a").link(HostId(1), async { drop });
     tokio::spawn(async { tokio::join!(receiving, sending) });
     let frame = |n: usize| vec![n as u8; 1 + n * n * 50];
     std::thread::spawn(move || (0..200).for_each(|n| sender.send(&frame(n))));
@@ -78,7 +76,7 @@ async fn a_peer_that_is_connected_but_silent_is_unreachable() {
     let pair = Pair::new();
     pair.listener("a").await;
     let mesh = Mesh { timeout: Duration::from_millis(200), ..pair.mesh(0, "a") };
-    assert_eq!(mesh.link(HostId(1), async { Vec::clear }).1.await, LinkFailure::Unreachable);
+    assert_eq!(mesh.link(HostId(1), async { drop }).1.await, LinkFailure::Unreachable);
 }
 
 #[tokio::test]
