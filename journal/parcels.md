@@ -57,9 +57,31 @@ Such turns now leave the block's estimates alone. The first version of that let 
 Early frames of 64 KiB cost the gateway and the sockets' threads 4.3 s where frames of 256 KiB cost 3.1 s, checkpoints included. With 25 hosts no worker has that much for one link, and none should send early:
 a second frame to each peer would cost 3.6 ms of a round, to overlap 1.7.
 
+Events that were read from a frame by value stalled on the stack, and mailboxes were freed and grown again in every lookahead. Mending both took the sorting of received events from 470 ms to 186, in two runs each.
+Reusing the memory of received frames gained nothing (1.9 and 2.0 s in the sockets' threads, against 1.9 and 1.8), and was removed.
+
 ## The outcome
 
-OUTCOME
+**Neither aim is shown to be met.** They were a quarter more time with `--hosts 4` than on one host, and half the processor time for messaging among 100 hosts.
+
+Only two cores were free, so four hosts took turns on them, and threw each other out of the caches. Processor seconds, one run each, before the last mend above:
+
+| | one host | four hosts | four hosts, before |
+| --- | --- | --- | --- |
+| to 30 µs, with one checkpoint: wall | 14.7 | 17.7 | 20.1 |
+| … coding and sorting frames | | 1.4 | 2.8 |
+| the whole job: wall | 65 | 109 | |
+| … events, mail and saving | 119 | 153 | |
+| … coding and sorting frames | | 11 | |
+| … copies and the kernel, in workers | 7 | 11 | |
+| … the gateway: a ring, the cipher and the socket | | 8 | |
+| … receiving; packing, copying and storing checkpoints (one, and six) | 2 | 24 | |
+
+That run of four hosts lost its leader for a moment, when the machine's load average was 800, and did some seconds again. Its start took 0.1 s and its end 0.5 s.
+Frames and checkpoints alone add over a third, so the aim also needs cheaper checkpoints. The parcels that are not compressed have 1.4 times the bytes of the plain tables that they replace.
+
+With 100 hosts on eight shared cores, coding took 13.3 s beside 40 of other work in the workers before, and 11.7 beside 53 now. The second run recovered twice, and had 73 rounds for 52. That is about two thirds for the same work, before
+widths were chosen sooner and received events sorted faster.
 
 ## Not built
 
