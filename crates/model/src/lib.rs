@@ -145,7 +145,7 @@ pub use model::{Model, Segment};
 pub use output::{Output, Summary};
 pub use packed::Packed;
 pub use portable::Portable;
-pub use prefetch::{prefetch, prefetch_one, touch};
+pub use prefetch::{prefetch, prefetch_at, prefetch_one, touch};
 pub use random::{Random, mix};
 use rows::{Rows, TableSize};
 pub use scenario::{FromScenario, Inputs, Invalid, Malformed, SharedBytes, Warning};

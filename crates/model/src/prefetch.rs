@@ -27,6 +27,12 @@ pub fn prefetch_one<T>(value: &T) {
     }
 }
 
+/// The same for the one cache line at an address, where there need be no value.
+#[inline(always)]
+pub fn prefetch_at<T>(address: *const T) {
+    fetch_line(address.cast());
+}
+
 /// The same for the first two lines of a value.
 #[inline(always)]
 pub fn prefetch_head<T>(value: &T) {

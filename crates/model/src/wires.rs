@@ -108,6 +108,15 @@ impl<M: Model> Wires<'_, M> {
 pub trait Hops<M: Model> {
     /// Offers each to `hop`, with its switch and its port. Where that returns false, the handler gets the packet.
     fn each(self, hop: impl Fn(&mut M::Lp, u16, &Header, &mut Wires<M>) -> bool);
+
+    /// The same in two steps, which is quicker. `route` sees each packet some events early. It
+    /// [prefetches](crate::prefetch_one) the ports, in place of [`Model::anticipate`], and works out a number that `hop` is
+    /// then given. That number must not depend on anything that an event can change, and `route` must not panic.
+    fn each_routed(
+        self,
+        route: impl Fn(&M::Lp, u16, &Header) -> u32,
+        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
+    );
 }
 
 /// One packet, and whether it has hopped.
@@ -118,6 +127,21 @@ impl<M: Model> Hops<M> for Alone<'_, M> {
     fn each(self, hop: impl Fn(&mut M::Lp, u16, &Header, &mut Wires<M>) -> bool) {
         let Self(lp, (port, header), mut wires, has_hopped) = self;
         *has_hopped = hop(lp, port, &header, &mut wires);
+    }
+
+    #[inline(always)]
+    fn each_routed(
+        self,
+        route: impl Fn(&M::Lp, u16, &Header) -> u32,
+        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
+    ) {
+        self.each(
+            #[inline(always)]
+            |lp, port, header, wires| {
+                let way = route(lp, port, header);
+                hop(lp, port, header, way, wires)
+            },
+        );
     }
 }
 

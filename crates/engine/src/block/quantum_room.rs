@@ -20,7 +20,7 @@ pub(super) struct QuantumRoom<E> {
     /// What is due in the stage in hand.
     pub due: Contents<E>,
     pub sorter: Sorter,
-    pub by_kind: Vec<u32>,
+    pub notes: Vec<u32>,
     pub late: BinaryHeap<Late>,
     /// The sends that were not routine, and are not late.
     pub unusual: Vec<Envelope<E>>,
@@ -30,8 +30,8 @@ pub(super) struct QuantumRoom<E> {
 
 impl<E> Default for QuantumRoom<E> {
     fn default() -> Self {
-        let (due, sorter, by_kind, late, unusual, staying) = Default::default();
-        Self { due, sorter, by_kind, late, unusual, staying }
+        let (due, sorter, notes, late, unusual, staying) = Default::default();
+        Self { due, sorter, notes, late, unusual, staying }
     }
 }
 

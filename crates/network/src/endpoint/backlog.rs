@@ -11,7 +11,7 @@
 use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Portable, Random, Time};
+use warpsim_model::{Bytes, Portable, Random, Time, prefetch};
 
 use super::outgoing::Outgoing;
 use crate::Network;
@@ -49,6 +49,12 @@ impl Backlog {
     #[inline]
     pub fn front(&self) -> Option<&Outgoing> {
         self.front.as_ref()
+    }
+
+    /// Prefetches the second oldest message, or its place.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch(&self.stored[..0]);
     }
 
     /// Adds a message. Only one that finds the queue empty may be partly sent already.

@@ -2,9 +2,10 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, impossible, prefetch};
+use warpsim_model::{Impossible, Portable, Time, impossible, prefetch_at};
 
 use super::outgoing::Piece;
 use super::transport::{Transport, WATCHED_TRANSMISSIONS};
@@ -233,16 +234,18 @@ impl InFlight {
     /// Prefetches where the next acknowledgement is likely to be found.
     #[inline(always)]
     pub fn prefetch_oldest(&self) {
-        let (oldest, _) = self.recent.as_slices();
-        prefetch(&oldest[..oldest.len().min(LIKELY)]);
+        let oldest = self.recent.as_slices().0.as_ptr();
+        [0, LIKELY / 2, LIKELY].into_iter().for_each(|nth| prefetch_at(oldest.wrapping_add(nth)));
     }
 
     /// Prefetches where the next attempt will probably go.
     #[inline(always)]
     pub fn prefetch_newest(&self) {
         let (oldest, newest) = self.recent.as_slices();
-        let newest = if newest.is_empty() { oldest } else { newest };
-        prefetch(&newest[newest.len()..]);
+        let end =
+            select_unpredictable(newest.is_empty(), oldest.as_ptr_range().end, newest.as_ptr_range().end);
+        prefetch_at(end);
+        prefetch_at(end.wrapping_add(1));
     }
 
     /// The pieces that are neither acknowledged nor given up.

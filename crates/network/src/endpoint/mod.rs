@@ -52,11 +52,15 @@ impl Endpoint {
     pub fn anticipate(&self, event: &Event) {
         let in_flight = &self.nic.queue.in_flight;
         match *event {
-            Event::Arrival(ref ack) if ack.is_ack() => in_flight.prefetch_oldest(),
-            Event::Arrival(ref packet) => self.inbox.prefetch(packet.source),
+            // A wrong guess at whether it is an acknowledgement would cost more than fetching for both.
+            Event::Arrival(ref packet) => {
+                in_flight.prefetch_oldest();
+                self.inbox.prefetch(packet.source);
+            }
             Event::Manifest(Announcement { source, .. }) => self.inbox.prefetch(source),
             _ => {
                 in_flight.prefetch_newest();
+                self.nic.queue.outbox.prefetch();
                 if matches!(event, Event::Traffic { .. }) {
                     prefetch(&self.host.roles);
                 }

@@ -85,6 +85,11 @@ impl Outbox {
         self.queue.push(message, Flow { source, destination: None }, network);
     }
 
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        self.queue.prefetch();
+    }
+
     /// The next piece that its window lets go.
     #[inline(always)]
     pub fn peek(&mut self, source: EndpointId, network: &Network) -> Option<Piece> {

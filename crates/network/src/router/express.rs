@@ -31,22 +31,53 @@ fn offer_with(
     hops: impl Hops<NetworkModel<Device>>,
     only_exit: impl Fn(&Router, PortId, &Header) -> Option<Exit>,
 ) {
-    hops.each(
+    hops.each_routed(
         #[inline(always)]
-        move |device, input, words, wires| {
+        move |device, input, words| {
+            let Device::Router(router) = device else { return UNDECIDED };
+            router.fetch_port(PortId(input));
+            if let Some(header) = Header::of_direct(words)
+                && let Some(exit) = only_exit(router, PortId(input), header)
+            {
+                router.fetch_port(exit.output);
+                return exit.to_bits();
+            }
+            std::hint::cold_path();
+            UNDECIDED
+        },
+        #[inline(always)]
+        move |device, input, words, exit, wires| {
             let (Device::Router(router @ Router { is_express: true, .. }), input) = (device, PortId(input))
             else {
                 return declined();
             };
-            if let Some(header) = Header::of_direct(words)
-                && let Some(exit) = only_exit(router, input, header)
-            {
-                return router.try_forward((input, header, words), (exit, false), network, wires);
+            if let Some(header) = Header::of_direct(words).filter(|_| exit != UNDECIDED) {
+                return router.try_forward(
+                    (input, header, words),
+                    (Exit::from_bits(exit), false),
+                    network,
+                    wires,
+                );
             }
             std::hint::cold_path();
             router.choose_and_forward(input, words, network, &mut wires.reborrow())
         },
     );
+}
+
+/// In place of the [bits](Exit::to_bits) of an exit that can't be known ahead of time.
+const UNDECIDED: u32 = u32::MAX;
+
+impl Exit {
+    #[inline(always)]
+    fn to_bits(self) -> u32 {
+        u32::from(self.channel.0) << 24 | u32::from(self.class) << 16 | u32::from(self.output.0)
+    }
+
+    #[inline(always)]
+    fn from_bits(bits: u32) -> Self {
+        Self { output: PortId(bits as u16), class: (bits >> 16) as u8, channel: Channel((bits >> 24) as u8) }
+    }
 }
 
 /// [`Router::only_exit`] for the direct packets of a plain dragonfly, with no call and no branch that is hard to predict.

@@ -20,7 +20,7 @@ mod voq;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, prefetch_one, touch};
+use warpsim_model::{Impossible, Portable, Time, prefetch_at, touch};
 
 use self::crossbar::Crossbar;
 use self::hello::HelloState;
@@ -308,30 +308,19 @@ impl Router {
         self.ports.return_unusual_credit(packet, bytes, gone_at, network, cx);
     }
 
-    /// Prefetches the ports that an event will probably use.
-    #[inline(never)]
-    pub fn anticipate(&self, event: &Event, network: &Network) {
-        let fetch = |port: u16| self.ports.all.get(usize::from(port)).map_or((), prefetch_one);
+    #[inline(always)]
+    fn fetch_port(&self, port: PortId) {
+        prefetch_at(self.ports.all.as_ptr().wrapping_add(port.index()));
+    }
+
+    /// Prefetches what an event will probably use. The [express] hop does so for packets.
+    #[inline(always)]
+    pub fn anticipate(&self, event: &Event) {
         match *event {
             Event::Signal(Signal::Credit { port, channel, .. }) => {
-                fetch(port.0);
+                self.fetch_port(port);
                 if let Queues::Voq(queues) = &self.queues {
                     queues.anticipate_credit(port, channel);
-                }
-            }
-            Event::Arrival(packet) => {
-                fetch(packet.input.0);
-                match network.placement.home_in(self.plane, packet.destination) {
-                    (goal, place) if goal == self.id => fetch(self.first_endpoint_port + place as u16),
-                    (goal, _) => {
-                        let to = if packet.leg == Leg::Outbound { packet.waypoint() } else { goal };
-                        let previous = Previous { input: packet.input, class: packet.class };
-                        if to != self.id
-                            && let Some((port, _)) = network.topology.sole_hop(self.id, to, previous)
-                        {
-                            fetch(port.0);
-                        }
-                    }
                 }
             }
             Event::Greeting(Greeting { port, .. }) => self.hello.anticipate_greeting(port),

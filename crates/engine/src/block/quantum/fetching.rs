@@ -3,19 +3,20 @@
 //! Whether the next event is a packet or an envelope can't be foreseen. So a packet fetches for later packets, and an
 //! envelope for later envelopes, and the processor has only one such branch to guess for each event.
 
+use std::ops::Range;
+
 use warpsim_model::kernel::{Arrival, Narrow};
 use warpsim_model::{Event, Model};
 
 use super::run::Run;
-use crate::fetch::{AHEAD, anticipate, fetch_lp};
+use crate::fetch::{AHEAD, anticipate, fetch_head, fetch_lp};
 
 impl<M: Model> Run<'_, M> {
-    /// Lists the events [by kind](Self::by_kind), and fetches the first few LPs of each kind.
+    /// Notes the places of the packets in their order, and then those of the envelopes. Fetches the first few LPs of each.
     #[inline(never)]
     pub fn begin_fetching(&mut self) {
         let (packets, all) = (self.arrivals.len(), self.tickets.len());
-        self.by_kind.resize(all, 0);
-        let (by_kind, mut packets_seen) = (&mut self.by_kind[..], 0);
+        let (by_kind, mut packets_seen) = (&mut self.notes[..], 0);
         for (seen, ticket) in self.tickets.iter().enumerate() {
             let is_packet = (ticket.place as usize) < packets;
             let nth = std::hint::select_unpredictable(is_packet, packets_seen, packets + seen - packets_seen);
@@ -23,7 +24,7 @@ impl<M: Model> Run<'_, M> {
             packets_seen += usize::from(is_packet);
         }
         for kind in [0..packets, packets..all] {
-            for &place in self.by_kind.get(kind).unwrap_or_default().iter().take(2 * AHEAD) {
+            for &place in self.notes.get(kind).unwrap_or_default().iter().take(2 * AHEAD) {
                 fetch_lp(self.receiver(place), self.lps, self.block.start);
             }
         }
@@ -32,7 +33,7 @@ impl<M: Model> Run<'_, M> {
     /// Fetches for the packets that are a few after the `nth` of that list.
     #[inline(always)]
     pub fn fetch_for_packets(&self, nth: usize) {
-        let ahead = |places| self.arrivals.get(*self.by_kind.get(nth + places)? as usize);
+        let ahead = |places| self.arrivals.get(*self.notes.get(nth + places)? as usize);
         ahead(2 * AHEAD).inspect(|far| fetch_lp(far.address().to(), self.lps, self.block.start));
         if let Some(near) = ahead(AHEAD) {
             self.anticipate_packet(near);
@@ -42,7 +43,7 @@ impl<M: Model> Run<'_, M> {
     /// The same for envelopes.
     #[inline(always)]
     pub fn fetch_for_envelopes(&self, nth: usize) {
-        let ahead = |places| self.events.get(*self.by_kind.get(nth + places)? as usize - self.arrivals.len());
+        let ahead = |places| self.events.get(*self.notes.get(nth + places)? as usize - self.arrivals.len());
         ahead(2 * AHEAD).inspect(|far| fetch_lp(far.to, self.lps, self.block.start));
         if let Some(near) = ahead(AHEAD) {
             anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
@@ -52,7 +53,8 @@ impl<M: Model> Run<'_, M> {
     /// Fetches for the events that are a few after the hop [in hand](Self::in_hand), of whatever kind.
     #[inline(never)]
     pub fn fetch_for_hops(&self) {
-        if let Some(far) = self.tickets.get(self.in_hand + 2 * AHEAD) {
+        let unfetched = if self.in_hand == 0 { 0 } else { self.in_hand + 2 * AHEAD };
+        for far in self.tickets.iter().take(self.in_hand + 2 * AHEAD + 1).skip(unfetched) {
             fetch_lp(self.receiver(far.place), self.lps, self.block.start);
         }
         let Some(near) = self.tickets.get(self.in_hand + AHEAD) else { return };
@@ -60,6 +62,23 @@ impl<M: Model> Run<'_, M> {
             Some(arrival) => self.anticipate_packet(arrival),
             None => {
                 let near = &self.events[near.place as usize - self.arrivals.len()];
+                anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
+            }
+        }
+    }
+
+    /// Fetches for the envelopes in a `batch` of tickets, and the LPs of so many `more`.
+    #[inline(never)]
+    pub fn fetch_for_batch(&self, batch: Range<usize>, more: usize) {
+        let unfetched = if batch.start == 0 { 0 } else { batch.end };
+        for ticket in &self.tickets[unfetched..self.tickets.len().min(batch.end + more)] {
+            match self.arrivals.get(ticket.place as usize) {
+                Some(arrival) => fetch_head(arrival.address().to(), self.lps, self.block.start),
+                None => fetch_lp(self.receiver(ticket.place), self.lps, self.block.start),
+            }
+        }
+        for ticket in self.tickets[batch].iter().take_while(|_| !self.events.is_empty()) {
+            if let Some(near) = self.events.get((ticket.place as usize).wrapping_sub(self.arrivals.len())) {
                 anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
             }
         }

@@ -10,7 +10,6 @@ use super::run::{Run, Running};
 use crate::Totals;
 use crate::block::calendar::sorting::Ticket;
 use crate::current_event::CurrentEvent;
-use crate::fetch::{AHEAD, fetch_lp};
 use crate::panics::catch;
 
 impl<M: Model> Run<'_, M> {
@@ -102,11 +101,6 @@ impl<M: Model> Run<'_, M> {
     /// Returns false at once if the model has no hops.
     #[inline(never)]
     fn run_switches(&mut self, note_event: &impl Fn(Key, LpId)) -> Result<bool, Impossible> {
-        if self.is_cold {
-            for ticket in self.tickets.iter().take(2 * AHEAD) {
-                fetch_lp(self.receiver(ticket.place), self.lps, self.block.start);
-            }
-        }
         loop {
             if self.has_late() {
                 self.run_late(note_event)?;

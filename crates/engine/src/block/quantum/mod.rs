@@ -131,7 +131,7 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
         let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
-        let QuantumRoom { due, sorter, late, unusual, by_kind, .. } = quantum_room;
+        let QuantumRoom { due, sorter, late, unusual, notes, .. } = quantum_room;
         let (block, calendar) = (&mut *self.block.lps, &mut self.block.calendar);
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
@@ -150,6 +150,9 @@ impl<M: Model> Turn<'_, M> {
         // An event after the last real one may prolong the run, which is noted when it is dispatched.
         let filed_before = end_of_ring.min(last_real.time());
         effects.quantum.open((order.base, spacing), limit.time(), least_delays, filed_before);
+        if notes.len() < events {
+            notes.resize(events, 0);
+        }
         let mut run = Run {
             call: Call { model: self.model, effects, output: &mut ledger.output },
             lookaheads: &self.setup.lookaheads,
@@ -163,7 +166,8 @@ impl<M: Model> Turn<'_, M> {
             limit,
             is_cold,
             tickets,
-            by_kind,
+            notes: &mut notes[..events],
+            routed: 0,
             in_hand: 0,
             running: Running::Hop,
             alarms: 0,

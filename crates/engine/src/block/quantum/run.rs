@@ -11,6 +11,7 @@ use super::order::Order;
 use crate::block::Lp;
 use crate::block::calendar::sorting::Ticket;
 use crate::block::quantum_room::Late;
+use crate::current_event::CurrentEvent;
 use crate::lookahead::Lookaheads;
 use crate::panics::attempt;
 use crate::{Diagnostic, Totals};
@@ -39,8 +40,10 @@ pub(super) struct Run<'a, M: Model> {
     pub limit: Key,
     /// Whether the LPs may have left the cache.
     pub is_cold: bool,
-    /// If they may have: the places of the packets in their order, and then those of the envelopes.
-    pub by_kind: &'a mut Vec<u32>,
+    /// A number for each ticket: the way that its packet is to hop, for so many as are `routed`. Where there are no hops,
+    /// they are for [fetching ahead](super::fetching).
+    pub notes: &'a mut [u32],
+    pub routed: usize,
     pub tickets: &'a [Ticket],
     /// Which of those is that of the hop that is running. Outside a streak of hops, it is the next.
     pub in_hand: usize,
@@ -57,13 +60,9 @@ pub(super) struct Run<'a, M: Model> {
 impl<M: Model> Run<'_, M> {
     /// For an event in a streak of hops, which an alarm ends.
     #[inline(never)]
-    pub fn handle_out_of_line(
-        &mut self,
-        place: u32,
-        note_event: &impl Fn(Key, LpId),
-    ) -> Result<(), Impossible> {
+    pub fn handle_in_hand(&mut self) -> Result<(), Impossible> {
         let had_alarm = self.call.effects.quantum.alarm.is_some();
-        self.handle(place, note_event)?;
+        self.handle(self.tickets[self.in_hand].place, &CurrentEvent::installed().marker())?;
         let quantum = &mut self.call.effects.quantum;
         quantum.needs_attention |= quantum.alarm.is_some() != had_alarm;
         Ok(())

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, prefetch_one};
+use warpsim_model::{Portable, prefetch_at};
 
 use super::incoming::{Incoming, PacketId, position};
 use crate::capacity::ReleaseSpare;
@@ -37,7 +37,10 @@ impl Overflow {
 
     #[inline(always)]
     pub fn prefetch(&self, source: EndpointId) {
-        self.buckets.get(self.bucket_of(source)).inspect(|&bucket| prefetch_one(bucket));
+        // Whether it has any buckets can't be foreseen. If not, it fetches what is in the cache already.
+        let bucket = self.buckets.as_ptr().wrapping_add(self.bucket_of(source)).cast::<u8>();
+        let start = std::hint::select_unpredictable(self.filed == 0, std::ptr::from_ref(self).cast(), bucket);
+        (0..size_of::<Bucket>()).step_by(64).for_each(|offset| prefetch_at(start.wrapping_add(offset)));
     }
 
     #[inline(never)]
