@@ -238,9 +238,15 @@ impl Port {
         end
     }
 
+    /// Whether a slot that is not [uneventful](Self::is_uneventful) needs no more than [`Self::update_counters`].
+    #[inline(always)]
+    pub fn is_only_counted(&self, slot: Slot, now: Time) -> bool {
+        self.waiting == 0 && !self.fragile && slot.wait < u32::MAX.into() && slot.end >= now
+    }
+
     /// For the few packets that set a record or pass an edge of the window. The packet has just been booked.
     #[inline(never)]
-    fn update_counters(
+    pub fn update_counters(
         &mut self,
         counters: &mut PortCounters,
         [now, was_free_at]: [Time; 2],

@@ -238,6 +238,16 @@ impl<E: Copy> Buckets<E> {
         self.refunds.warm_up(lists);
     }
 
+    /// Starts to fetch the room for the next few items of some buckets.
+    #[inline(never)]
+    pub fn prefetch_room(&self, buckets: Range<u64>) {
+        for list in lists_of(buckets).filter(|&list| self.is_occupied(list)) {
+            self.events.prefetch_room(list);
+            self.arrivals.prefetch_room(list);
+            self.refunds.prefetch_room(list);
+        }
+    }
+
     /// Keeps empty pages for so many items of each kind at most.
     #[inline]
     pub fn trim(&mut self, items: usize) {

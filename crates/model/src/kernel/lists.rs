@@ -12,7 +12,7 @@
 use std::mem::{MaybeUninit, offset_of};
 use std::ptr::NonNull;
 
-use crate::{prefetch_one, touch};
+use crate::{prefetch_at, prefetch_one, touch};
 
 /// How many lists are a calendar's own.
 pub const FILED: usize = 1024;
@@ -254,6 +254,13 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
             let warm = |(_, items): (_, *mut [T])| touch(unsafe { &*items });
             while chains.iter_mut().flatten().filter_map(|chain| chain.next().map(warm)).count() > 0 {}
         }
+    }
+
+    /// Starts to fetch the room for a list's next few items.
+    #[inline(always)]
+    pub(super) fn prefetch_room(&self, list: usize) {
+        let next = self.cursor(list).next;
+        (0..3 * size_of::<T>()).step_by(64).for_each(|offset| prefetch_at(next.wrapping_byte_add(offset)));
     }
 
     /// Keeps empty pages for so many items at most.

@@ -187,7 +187,9 @@ impl InFlight {
             std::hint::cold_path();
             self.recent.pop_front();
         }
-        self.recent.release_spare();
+        if self.recent.capacity() > SHORT {
+            self.recent.release_spare();
+        }
     }
 
     /// Marks what is overdue for a retry, or gives it up if it has had all its retries, saying whether it may well

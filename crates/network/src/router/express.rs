@@ -105,6 +105,31 @@ impl Router {
     #[inline(always)]
     pub(super) fn try_forward(
         &mut self,
+        arrival: (PortId, &Header, &warpsim_model::Header),
+        exit: (Exit, bool),
+        network: &Network,
+        wires: &mut Wires,
+    ) -> bool {
+        self.forward_with::<false>(arrival, exit, network, wires)
+    }
+
+    /// The same for a packet that sets a record, or passes an edge of the measuring window.
+    #[inline(never)]
+    fn forward_and_count(
+        &mut self,
+        (input, exit): (PortId, u32),
+        words: &warpsim_model::Header,
+        network: &Network,
+        wires: &mut Wires,
+    ) -> bool {
+        let exit = (Exit::from_bits(exit), true);
+        Header::of(words)
+            .is_some_and(|header| self.forward_with::<true>((input, header, words), exit, network, wires))
+    }
+
+    #[inline(always)]
+    fn forward_with<const COUNTS: bool>(
+        &mut self,
         (input, header, words): (PortId, &Header, &warpsim_model::Header),
         (exit, is_settled): (Exit, bool),
         network: &Network,
@@ -128,13 +153,22 @@ impl Router {
             }
         }
         let slot = port.next_slot(link.time_for(hop.bytes), wires.now());
-        if !port.is_uneventful(slot, network) {
+        if COUNTS && !port.is_only_counted(slot, wires.now()) {
             return declined();
+        } else if !COUNTS && !port.is_uneventful(slot, network) {
+            std::hint::cold_path();
+            return warpsim_model::x(64)
+                && self.forward_and_count((input, exit.to_bits()), words, network, &mut wires.reborrow());
         }
+        let was_free_at = port.free_at;
         // An uneventful wait, a packet's time and a scenario's delays are all far too short to overflow.
         let flight = Time(port.flight(slot, network).0 + link.latency().0);
         port.spend_credit(hop);
         port.book(slot, hop);
+        if COUNTS {
+            let counters = &mut self.ports.counters[exit.output.index()];
+            port.update_counters(counters, [wires.now(), was_free_at], hop.bytes, network);
+        }
         // Read again so late, the count of hops takes no register until then.
         let amend = |words: &mut _| exit.hop(header, network).amend(words);
         wires.send_packet(port.peer, port.peer_port.0 % PORTS, flight, words, amend);

@@ -334,7 +334,12 @@ impl<E: Event> Calendar<E> {
     pub fn warm_up(&self, horizon: Key) {
         let due = self.next_bucket..self.bucket_of(horizon).saturating_add(1);
         if due.end.saturating_sub(due.start) >= LEAST_WARMED {
-            self.buckets.warm_up(due);
+            if warpsim_model::x(8) {
+                self.buckets.prefetch_room(due.end..due.end.saturating_add(64));
+            }
+            if !warpsim_model::x(32) {
+                self.buckets.warm_up(due);
+            }
         }
     }
 
