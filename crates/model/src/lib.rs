@@ -145,13 +145,6 @@ pub use model::{Model, Segment};
 pub use output::{Output, Summary};
 pub use packed::Packed;
 pub use portable::Portable;
-/// TEMP
-pub static X: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-/// TEMP
-#[inline(always)]
-pub fn x(n: u32) -> bool {
-    X.load(std::sync::atomic::Ordering::Relaxed) & n != 0
-}
 pub use prefetch::{prefetch, prefetch_at, prefetch_one, touch};
 pub use random::{Random, mix};
 use rows::{Rows, TableSize};

@@ -1,7 +1,7 @@
 //! Getting events to their LPs: into the block's own queues, or by mail to another task.
 
 use warpsim_model::kernel::{Envelope, Key, LpSpan, Narrow, REACH, copy_fresh};
-use warpsim_model::{Event, LpId, Model, Time, prefetch_at};
+use warpsim_model::{Event, LpId, Model, Time};
 
 use super::{Turn, Workspace};
 use crate::Malformed;
@@ -199,10 +199,6 @@ impl<E: Event> Post<'_, E> {
         let (task_of, links) = (plan.routes.finder(), plan.routes.links());
         // Before this, an event neither prolongs the run nor is out of the mail's reach. None is before the mail's base.
         let usual = self.last_real.time().min(plan.base.saturating_add(REACH));
-        // A write that misses holds up those behind it, where these misses overlap.
-        sends.iter().take(if warpsim_model::x(1) { 0 } else { 999 }).for_each(|sent| {
-            prefetch_at(T::list(&mut mail[task_of(sent.address().to())].narrow).as_ptr_range().end)
-        });
         for sent in sends {
             let (task, time) = (task_of(sent.address().to()), sent.address().time(base));
             debug_assert!(time >= plan.base);

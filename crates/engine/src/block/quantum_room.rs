@@ -40,7 +40,6 @@ impl<E> Default for QuantumRoom<E> {
 pub(super) struct Warmth {
     /// How many events they have had in this turn.
     pub events: usize,
-    pub swept: usize,
     /// Whether they were all brought into the cache for this turn, so that their events need not fetch ahead.
     pub is_warm: bool,
 }

@@ -157,8 +157,7 @@ impl Router {
             return declined();
         } else if !COUNTS && !port.is_uneventful(slot, network) {
             std::hint::cold_path();
-            return warpsim_model::x(64)
-                && self.forward_and_count((input, exit.to_bits()), words, network, &mut wires.reborrow());
+            return self.forward_and_count((input, exit.to_bits()), words, network, &mut wires.reborrow());
         }
         let was_free_at = port.free_at;
         // An uneventful wait, a packet's time and a scenario's delays are all far too short to overflow.

@@ -38,6 +38,8 @@ const FEW_OPENED: usize = 4;
 const LEAST_SPARE: usize = 256;
 /// Warming buckets up pays by following their chains side by side, so it takes at least so many.
 const LEAST_WARMED: u64 = 5;
+/// Most of what a busy turn files for later goes to so many buckets after its horizon.
+const OFTEN_FILLED: u64 = 64;
 
 /// A worker's memory for opening the buckets of the block in hand. It stays in the cache, where a block's own would not.
 pub(crate) struct Room<E>(Box<(Sorter, Contents<E>)>);
@@ -334,12 +336,8 @@ impl<E: Event> Calendar<E> {
     pub fn warm_up(&self, horizon: Key) {
         let due = self.next_bucket..self.bucket_of(horizon).saturating_add(1);
         if due.end.saturating_sub(due.start) >= LEAST_WARMED {
-            if warpsim_model::x(8) {
-                self.buckets.prefetch_room(due.end..due.end.saturating_add(64));
-            }
-            if !warpsim_model::x(32) {
-                self.buckets.warm_up(due);
-            }
+            self.buckets.prefetch_room(due.end..due.end.saturating_add(OFTEN_FILLED));
+            self.buckets.warm_up(due);
         }
     }
 

@@ -3,12 +3,15 @@
 use std::panic::{self, AssertUnwindSafe};
 
 use warpsim_model::kernel::{self, Counter, EarlyCredits, Envelope, Narrow, Refund};
-use warpsim_model::{Model, touch};
+use warpsim_model::{Model, prefetch_at};
 
 use crate::Totals;
 use crate::block::Lp;
-use crate::fetch::{AHEAD, fetch_head};
+use crate::fetch::fetch_head;
 use crate::panics::attempt;
+
+/// How many credits ahead to fetch a port. Its LP is fetched twice as far ahead.
+const AHEAD: usize = 16;
 
 /// Counts the `early` credits for the LPs from `first_lp` on, which may have left the cache if they are cold. Those
 /// that must happen in their turn are added to the `events`.
@@ -21,24 +24,15 @@ pub(super) fn count_early<M: Model>(
     events: &mut Vec<Envelope<M::Event>>,
 ) -> Totals {
     let (base, (refunds, mut counter)) = (early.base, early.counter());
-    let pipe = is_cold && warpsim_model::x(4) || warpsim_model::x(16);
-    if pipe {
-        refunds.iter().take(32).for_each(|r| fetch_head(r.address().to(), lps, first_lp));
-        touch_ports(model, (lps, first_lp), &refunds[..refunds.len().min(16)]);
-    } else if is_cold {
-        touch_ports(model, (lps, first_lp), refunds);
+    if is_cold {
+        fetch_first_ports(model, (lps, first_lp), refunds);
     }
+    let count_on = if is_cold { count_on::<M, true> } else { count_on::<M, false> };
     let mut totals = Totals::of_narrow(refunds, base);
     let mut next = 0;
     loop {
         // If the model panics here, it will again in the credit's turn, as it would in any engine.
-        let count = || {
-            if pipe {
-                count_on::<M, true>(model, (&mut *lps, first_lp), refunds, &mut counter, &mut next)
-            } else {
-                count_on::<M, false>(model, (&mut *lps, first_lp), refunds, &mut counter, &mut next)
-            }
-        };
+        let count = || count_on(model, (&mut *lps, first_lp), refunds, &mut counter, &mut next);
         _ = panic::catch_unwind(AssertUnwindSafe(count));
         let Some(refund) = refunds.get(next) else { return totals };
         totals.uncount(refund, base);
@@ -58,11 +52,9 @@ fn count_on<M: Model, const IS_COLD: bool>(
 ) {
     let counter = &mut counter.for_so_many(refunds.len());
     while let Some(refund) = refunds.get(*next) {
-        if IS_COLD && let Some(near) = refunds.get(*next + 4 * AHEAD).map(Refund::address) {
-            refunds.get(*next + 8 * AHEAD).inspect(|far| fetch_head(far.address().to(), lps, first_lp));
-            let lp = lps.get_mut(near.to().0.wrapping_sub(first_lp) as usize);
-            lp.and_then(|lp| model.credits(&mut lp.process.state, near.port()))
-                .inspect(|port| warpsim_model::prefetch_at(*port));
+        if IS_COLD && let Some(near) = refunds.get(*next + AHEAD) {
+            refunds.get(*next + 2 * AHEAD).inspect(|far| fetch_head(far.address().to(), lps, first_lp));
+            fetch_port(model, (lps, first_lp), near);
         }
         let (address, credit) = (refund.address(), refund.credit());
         let Some(lp) = lps.get_mut(address.to().0.wrapping_sub(first_lp) as usize) else { return };
@@ -74,15 +66,21 @@ fn count_on<M: Model, const IS_COLD: bool>(
     }
 }
 
-/// Brings the ports that `refunds` are for into the cache. A loop this short has many reads under way at once.
+/// Fetches for the credits that no earlier one fetches for.
 #[inline(never)]
-fn touch_ports<M: Model>(model: &M, (lps, first_lp): (&mut [Lp<M>], u32), refunds: &[Refund]) {
+fn fetch_first_ports<M: Model>(model: &M, (lps, first_lp): (&mut [Lp<M>], u32), refunds: &[Refund]) {
+    refunds.iter().take(2 * AHEAD).for_each(|refund| fetch_head(refund.address().to(), lps, first_lp));
     attempt(|| {
-        for (nth, address) in refunds.iter().map(Refund::address).enumerate() {
-            refunds.get(nth + 4 * AHEAD).inspect(|later| fetch_head(later.address().to(), lps, first_lp));
-            let lp = &mut lps[address.to().0.wrapping_sub(first_lp) as usize].process.state;
-            model.credits(lp, address.port()).inspect(|port| touch(std::slice::from_ref(*port)));
-        }
+        refunds.iter().take(AHEAD).for_each(|refund| fetch_port(model, (lps, first_lp), refund));
         Some(())
     });
+}
+
+#[inline(always)]
+fn fetch_port<M: Model>(model: &M, (lps, first_lp): (&mut [Lp<M>], u32), refund: &Refund) {
+    if let Some(lp) = lps.get_mut(refund.address().to().0.wrapping_sub(first_lp) as usize)
+        && let Some(port) = model.credits(&mut lp.process.state, refund.address().port())
+    {
+        prefetch_at(port);
+    }
 }

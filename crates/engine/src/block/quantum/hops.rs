@@ -114,11 +114,6 @@ impl<M: Model> Run<'_, M> {
                 std::hint::cold_path();
                 self.fetch_for_hops();
             }
-            if self.swept < size_of_val(self.lps) {
-                let lines = self.lps.as_ptr().wrapping_byte_add(self.swept);
-                (0..4).for_each(|line| warpsim_model::prefetch_at(lines.wrapping_byte_add(64 * line)));
-                self.swept += 256;
-            }
             let has_hopped = match self.arrivals.get(ticket.place as usize) {
                 Some(arrival) => {
                     let (address, way) =

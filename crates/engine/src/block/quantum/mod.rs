@@ -42,8 +42,7 @@ impl<M: Model> Turn<'_, M> {
         for (stage, warmth) in warmth.iter_mut().enumerate() {
             let (events, count) = (std::mem::take(&mut warmth.events), places.count(stage));
             warmth.is_warm = events >= BUSY * count;
-            warmth.swept = if warpsim_model::x(2) { 0 } else { usize::MAX };
-            if !warpsim_model::x(16) && warmth.is_warm && count > 0 {
+            if warmth.is_warm && count > 0 {
                 let warm_up = |lp: usize| self.model.warm_up(&lps[lp].process.state);
                 hook("`warm_up`", || places.members(stage).for_each(warm_up));
             }
@@ -169,7 +168,6 @@ impl<M: Model> Turn<'_, M> {
             tickets,
             notes: &mut notes[..events],
             routed: 0,
-            swept: self.block.warmth[0].swept,
             in_hand: 0,
             running: Running::Hop,
             alarms: 0,
@@ -178,8 +176,7 @@ impl<M: Model> Turn<'_, M> {
             bug: None,
         };
         run.run();
-        let Run { alarms, recalled, bug, swept, .. } = run;
-        self.block.warmth[0].swept = swept;
+        let Run { alarms, recalled, bug, .. } = run;
         CurrentEvent::installed().clear();
         effects.quantum.close();
         let ran = due.events.drain(..).len() + due.arrivals.drain(..).len() + alarms - recalled;

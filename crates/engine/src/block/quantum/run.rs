@@ -44,7 +44,6 @@ pub(super) struct Run<'a, M: Model> {
     /// they are for [fetching ahead](super::fetching).
     pub notes: &'a mut [u32],
     pub routed: usize,
-    pub swept: usize,
     pub tickets: &'a [Ticket],
     /// Which of those is that of the hop that is running. Outside a streak of hops, it is the next.
     pub in_hand: usize,
