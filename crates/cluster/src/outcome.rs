@@ -53,5 +53,5 @@ pub(crate) struct HostResult {
     pub traffic: (u64, u64),
     /// The rows that it has stored in this epoch, and those that its workers still held.
     pub pieces: PieceRange,
-    pub last_rows: Option<ByteBuf>,
+    pub last_rows: Vec<ByteBuf>,
 }

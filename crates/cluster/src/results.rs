@@ -22,7 +22,8 @@ pub(crate) async fn send_to_leader(
     pieces: PieceRange,
 ) -> Result<(), Failure> {
     tracing::info!("the workers are done");
-    let last_rows = rows::pack(context, std::mem::take(&mut worker_result.rows)).await;
+    let mut last_rows = std::mem::take(&mut worker_result.packed_rows);
+    last_rows.extend(rows::pack(context, std::mem::take(&mut worker_result.rows)).await);
     if plan.leader != context.me && worker_result.ledgers.len() > 1 {
         let (simulation, ledgers) = (context.simulation.clone(), std::mem::take(&mut worker_result.ledgers));
         let merge =
@@ -89,7 +90,8 @@ impl Collector {
                 .iter()
                 .map(|(&host, its)| (its.pieces, replication::holders_for(context, plan, host)));
             let (stored, context, plan) = (inherited.chain(new).collect(), context.clone(), plan.clone());
-            let last_rows = self.results.values_mut().filter_map(|result| result.last_rows.take()).collect();
+            let last_rows =
+                self.results.values_mut().flat_map(|result| std::mem::take(&mut result.last_rows)).collect();
             self.gathering.spawn(async move {
                 let gather = rows::gather(&context, &plan, stored, last_rows);
                 match context

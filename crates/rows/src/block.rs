@@ -33,7 +33,7 @@ pub(crate) fn encode_all(rows: &[&[Cell]]) -> Vec<u8> {
     rows.par_chunks(ROWS_IN_A_BLOCK).map(encode).collect::<Vec<_>>().concat()
 }
 
-fn encode(rows: &[&[Cell]]) -> Vec<u8> {
+pub(crate) fn encode(rows: &[&[Cell]]) -> Vec<u8> {
     let width = rows[0].len();
     let mut differences = Vec::with_capacity(rows.len() * width);
     for column in 0..width {

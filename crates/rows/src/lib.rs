@@ -16,10 +16,12 @@ mod order;
 mod series;
 mod sorter;
 
+use std::slice::ChunksExact;
+
 use rayon::prelude::*;
 use serde_bytes::ByteBuf;
 use warpsim_model::kernel::Rows;
-use warpsim_model::{SharedBytes, Table, TableId};
+use warpsim_model::{Cell, SharedBytes, Table, TableId};
 
 pub use sorter::{SortedTable, Sorter};
 
@@ -38,10 +40,24 @@ pub fn with_tables(piece: &[u8], tables: usize) -> std::io::Result<Vec<u8>> {
 
 /// Sorts and compresses some rows of these tables into a piece.
 pub fn pack(tables: &[Table], rows: &Rows) -> Vec<u8> {
-    let sorted_run = |(id, table): (usize, &Table)| {
-        let sorted = order::sorted(rows.cells(TableId(id)).chunks_exact(table.columns.len()));
-        ByteBuf::from(block::encode_all(&sorted))
+    let sorted_run = |(id, table)| block::encode_all(&order::sorted(rows_of(rows, id, table))).into();
+    piece(tables.par_iter().enumerate().map(sorted_run).collect(), rows)
+}
+
+/// The same on the calling thread alone.
+pub fn pack_alone(tables: &[Table], rows: &Rows) -> Vec<u8> {
+    let sorted_run = |(id, table)| {
+        let mut sorted = Vec::from_iter(rows_of(rows, id, table));
+        sorted.sort();
+        Vec::from_iter(sorted.chunks(block::ROWS_IN_A_BLOCK).map(block::encode)).concat().into()
     };
-    let runs: Vec<_> = tables.par_iter().enumerate().map(sorted_run).collect();
+    piece(tables.iter().enumerate().map(sorted_run).collect(), rows)
+}
+
+fn rows_of<'r>(rows: &'r Rows, id: usize, table: &Table) -> ChunksExact<'r, Cell> {
+    rows.cells(TableId(id)).chunks_exact(table.columns.len())
+}
+
+fn piece(runs: Vec<ByteBuf>, rows: &Rows) -> Vec<u8> {
     postcard::to_stdvec(&(runs, rows.chunks())).expect("bytes can be serialised")
 }

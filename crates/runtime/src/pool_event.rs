@@ -78,6 +78,8 @@ pub struct WorkerResult {
     pub ledgers: Vec<ByteBuf>,
     /// The rows of tables that they still held.
     pub rows: Rows,
+    /// More of those, which they have [packed](warpsim_rows::pack).
+    pub packed_rows: Vec<ByteBuf>,
     /// How many they are.
     pub workers: usize,
     /// What they did.
@@ -91,6 +93,7 @@ impl WorkerResult {
     pub fn merge(&mut self, other: Self) {
         self.ledgers.extend(other.ledgers);
         self.rows.extend(&other.rows);
+        self.packed_rows.extend(other.packed_rows);
         self.workers += other.workers;
         self.stats.merge(other.stats);
         self.usage.merge(other.usage);

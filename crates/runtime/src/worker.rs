@@ -31,6 +31,9 @@ const HOLD_UP: Duration = Duration::from_millis(2);
 /// worker need not wait.
 const CELLS_IN_A_BATCH: usize = 1 << 15;
 
+/// A worker packs its last rows itself if they have so many cells, since its host would read all workers' one after another.
+const LEAST_PACKED_CELLS: usize = 1 << 16;
+
 /// An arena that grew by whole huge pages would overrun a smaller limit on speculation than this. So would one with
 /// zones, whose free room a block can't use while it speculates.
 const ROOMY: Bytes = Bytes(6 << 20);
@@ -211,7 +214,12 @@ impl<M: Model> Seat<'_, M> {
     fn send_result(&mut self, ledger: FinalLedger<M>) -> io::Result<()> {
         let mut result = WorkerResult::default();
         if let Some(mut ledger) = ledger {
-            result.rows = ledger.output.take_rows();
+            match ledger.output.take_rows() {
+                rows if rows.cell_count() < LEAST_PACKED_CELLS => result.rows = rows,
+                rows => result
+                    .packed_rows
+                    .push(warpsim_rows::pack_alone(&self.worker.model().tables(), &rows).into()),
+            }
             result.ledgers.push(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into());
         }
         self.memory.measure();

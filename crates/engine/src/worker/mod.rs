@@ -494,6 +494,11 @@ impl<'p, M: Model> Worker<'p, M> {
         Profile::of_stretches(&Vec::from_iter(loads), grain)
     }
 
+    /// The model that it runs.
+    pub fn model(&self) -> &'p M {
+        self.model
+    }
+
     /// What the worker has done so far.
     pub fn activity(&self) -> Activity {
         self.workspace.activity
