@@ -238,9 +238,11 @@ pub struct Transport {
     /// each connection's first and largest window, in bytes on the wire. Default: what an endpoint can send in 15us, and at
     /// least 32 × `mtu`; under `uet`, what it can send in 1.5 round trips of the connection's path.
     pub window: Option<Bytes>,
-    /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered. Under `reliable`, one that is given doubles at each retry.
+    /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered.
     /// Default: 4ms; under `uet`, 15us and the time to drain a queue for each link of the path.
     pub retransmit_after: Option<Time>,
+    /// For `reliable`: whether that time doubles at each retry. Default: `true` if `retransmit_after` is given.
+    pub backoff: Option<bool>,
     /// For `reliable`, `uet`, `roce`: the retries after which a sender gives a packet up, and its message with it
     /// (under `reliable` and `roce`, from 8 retries on, unless it may be only late or crowded out). Under `uet` and `roce` only timeouts
     /// count, and all of the connection's messages fail.

@@ -26,7 +26,7 @@ pub struct Transport {
     /// The most unacknowledged payload from one source to one destination.
     pub window: u64,
     pub retransmit_after: Time,
-    /// Whether that doubles at each retry. The default is long already, and stays as it is, like InfiniBand's.
+    /// Whether that doubles at each retry.
     backs_off: bool,
     pub max_retries: u32,
     /// Whether senders may [forget](super::unanswered) old transmissions that were never answered.
@@ -45,7 +45,7 @@ impl Transport {
             reliable: given.kind != TransportKind::None,
             window: u64::MAX,
             retransmit_after: Time::MAX,
-            backs_off: given.retransmit_after.is_some(),
+            backs_off: given.backoff.unwrap_or(given.retransmit_after.is_some()),
             max_retries: 0,
             forgets_transmissions: true,
         };

@@ -57,6 +57,25 @@ fn the_wait_for_an_acknowledgement_doubles_at_each_retry() {
 }
 
 #[test]
+fn backoff_says_whether_a_given_or_a_default_timeout_doubles() {
+    let default = Study::whole(
+        "topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 2 }
+         links = { bandwidth = '100Gbps', latency.endpoint = '10ns', loss = 1 }
+         router = { delay = '30ns', buffer = '32KiB' }
+         transport.max_retries = 3
+         output.records = ['events']",
+    );
+    let given = default.with("transport = { retransmit_after = '1us', backoff = false }");
+    for (study, microseconds) in
+        [(given, 4), (default.with("transport.backoff = true"), 15 * 4000), (default, 4 * 4000)]
+    {
+        let outcome = study.flow(0, 1, "messages = 1, size = '1B', load = 1").run();
+        let [created] = outcome.rows("events", ["time_ps"])[0];
+        assert_eq!(outcome.totals.end.0 - created, microseconds * 1_000_000, "{study}");
+    }
+}
+
+#[test]
 fn a_window_lets_so_much_go_in_each_round_trip() {
     let study = mesh("[2]").with("links.latency.local = '1us'\ntransport.window = '2400B'");
     let outcome = study.flow(0, 1, "messages = 1, size = '24000B', load = 1").run();

@@ -71,6 +71,7 @@ fn transport(dice: &mut Dice, mtu: u64) -> Value {
         "window": dice.maybe(0.6, |dice| format!("{}B", dice.number(mtu..=8 * mtu))),
         "retransmit_after": dice.time(2000..=50_000),
         "max_retries": dice.number(0..=4),
+        "backoff": dice.maybe(0.3, |dice| dice.chance(0.5)),
     })
 }
 
