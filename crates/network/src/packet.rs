@@ -32,7 +32,7 @@ pub struct Header {
     /// When its first bit left the source. No two of a source's packets leave together, so this also
     /// names the transmission, and an acknowledgement carries the one that it answers.
     pub transmission: Time,
-    /// Its place among all the packets of its source. A retry repeats it.
+    /// Its place among all the packets of its source. A retry repeats it, and so does an acknowledgement.
     pub sequence: u32,
     /// Its top bit is [`WATCHED`].
     payload: u32,
@@ -96,8 +96,8 @@ impl Packet {
     /// The answer to this packet.
     #[inline]
     pub fn acknowledgement(&self) -> Self {
-        let sequence = if self.is_watched() { self.sequence } else { 0 };
-        Self::new(self.destination, self.source, self.transmission, sequence, 0).watched_if(self.is_watched())
+        Self::new(self.destination, self.source, self.transmission, self.sequence, 0)
+            .watched_if(self.is_watched())
     }
 
     #[inline]

@@ -140,12 +140,12 @@ impl AnyNic for Nic {
     }
 
     fn ports(&self) -> impl Iterator<Item = (&Port, &PortCounters)> {
-        std::iter::once((&self.port, &*self.counters))
+        std::iter::once((&self.port, &self.counters.port))
     }
 
     fn counts(&self) -> NicCounts<'_> {
         let (messages_sent, retransmitted) =
             (self.messages_sent.into(), self.queue.in_flight.retransmitted());
-        NicCounts { messages_sent, retransmitted, window_stalls: self.window_stalls.as_deref() }
+        NicCounts { messages_sent, retransmitted, window_stalls: self.counters.window_stalls.as_deref() }
     }
 }

@@ -16,13 +16,13 @@ use crate::keys::HORIZON;
 /// A list of so many attempts is searched from its start. A longer one gets a few guesses, and is then bisected.
 const SHORT: usize = 32;
 const GUESSES: usize = 6;
-/// Most acknowledgements are for one of so many oldest attempts.
-const LIKELY: usize = 6;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct InFlight {
     /// First attempts that are not yet overdue, oldest first.
     recent: VecDeque<Attempt>,
+    /// One more than the sequence number of the last of them.
+    next_sequence: u32,
     /// Most endpoints never need it.
     recovery: Option<Box<Recovery>>,
 }
@@ -31,7 +31,7 @@ pub struct InFlight {
 #[repr(C, packed(4))]
 struct Attempt {
     transmission: Time,
-    /// In a long list, its payload is zero once it has been acknowledged, while older attempts keep it there.
+    /// Its payload is zero once it has been acknowledged, while older attempts keep it there.
     piece: Piece,
 }
 
@@ -84,22 +84,23 @@ impl InFlight {
     #[inline(always)]
     pub fn push(&mut self, transmission: Time, piece: Piece) {
         self.recent.push_back(Attempt { transmission, piece });
+        self.next_sequence = piece.sequence.wrapping_add(1);
     }
 
     /// The piece that an acknowledgement settles, unless another attempt's has already done so.
     #[inline(always)]
     pub fn acknowledge(
         &mut self,
-        transmission: Time,
+        (sequence, transmission): (u32, Time),
         now: Time,
         transport: &Transport,
     ) -> Result<Option<Piece>, Impossible> {
         if now - transmission > transport.retransmit_after {
             self.note_late_answer();
         }
-        if self.recent.len() <= SHORT
-            && let Some(piece) = self.take_from_short_list(transmission)
-        {
+        let place = self.place_in_sequence(sequence);
+        if let Some(attempt) = self.recent.get_mut(place).filter(|attempt| attempt.awaits(transmission)) {
+            let piece = Piece { payload: std::mem::take(&mut attempt.piece.payload), ..attempt.piece };
             self.forget_acknowledged();
             return Ok(Some(piece));
         }
@@ -112,24 +113,13 @@ impl InFlight {
         self.recovery.get_or_insert_default().has_had_late_answer = true;
     }
 
-    /// Each attempt that the search passes moves one place on, so that the one that it finds leaves no hole.
+    /// Where a packet's first attempt is, unless a message has been overtaken while it waited for its window.
     #[inline(always)]
-    fn take_from_short_list(&mut self, transmission: Time) -> Option<Piece> {
-        let mut in_hand = self.recent.pop_front()?;
-        let is_oldest = in_hand.awaits(transmission);
-        let is_next = |next: &mut Attempt| {
-            std::mem::swap(&mut in_hand, next);
-            in_hand.awaits(transmission)
-        };
-        if is_oldest || self.recent.iter_mut().any(is_next) {
-            return Some(in_hand.piece);
-        }
-        std::hint::cold_path();
-        self.recent.push_back(in_hand);
-        None
+    fn place_in_sequence(&self, sequence: u32) -> usize {
+        self.recent.len().wrapping_sub(self.next_sequence.wrapping_sub(sequence) as usize)
     }
 
-    /// For an attempt that is in a long list, or overdue.
+    /// For an attempt that is out of sequence, or overdue.
     #[inline(never)]
     fn acknowledge_otherwise(&mut self, transmission: Time) -> Result<Option<Piece>, Impossible> {
         if let Some(place) =
@@ -158,7 +148,9 @@ impl InFlight {
     #[inline]
     fn place_of(&self, transmission: Time) -> Option<usize> {
         let sent_at = |attempt: &Attempt| attempt.transmission;
-        if sent_at(self.recent.front()?) == transmission {
+        if self.recent.len() <= SHORT {
+            return self.recent.iter().position(|attempt| sent_at(attempt) == transmission);
+        } else if sent_at(self.recent.front()?) == transmission {
             return Some(0);
         }
         // Each probe of a long list misses the cache. A busy sender's attempts are about evenly spaced, so a guess
@@ -184,7 +176,6 @@ impl InFlight {
     #[inline(always)]
     fn forget_acknowledged(&mut self) {
         while self.recent.front().is_some_and(|oldest| oldest.piece.payload == 0) {
-            std::hint::cold_path();
             self.recent.pop_front();
         }
         if self.recent.capacity() > SHORT {
@@ -233,11 +224,21 @@ impl InFlight {
         }
     }
 
-    /// Prefetches where the next acknowledgement is likely to be found.
+    /// Prefetches what an acknowledgement with this sequence number reads: its attempt, and the oldest.
     #[inline(always)]
-    pub fn prefetch_oldest(&self) {
-        let oldest = self.recent.as_slices().0.as_ptr();
-        [0, LIKELY / 2, LIKELY].into_iter().for_each(|nth| prefetch_at(oldest.wrapping_add(nth)));
+    pub fn prefetch_attempt(&self, sequence: u32) {
+        let ((older, newer), place) = (self.recent.as_slices(), self.place_in_sequence(sequence));
+        let place = select_unpredictable(place < self.recent.len(), place, 0);
+        let start = select_unpredictable(
+            place < older.len(),
+            older.as_ptr(),
+            newer.as_ptr().wrapping_sub(older.len()),
+        );
+        for attempt in
+            [older.as_ptr().wrapping_add(1), start.wrapping_add(place), start.wrapping_add(place + 2)]
+        {
+            prefetch_at(attempt);
+        }
     }
 
     /// Prefetches where the next attempt will probably go.

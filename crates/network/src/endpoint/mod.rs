@@ -54,7 +54,7 @@ impl Endpoint {
         match *event {
             // A wrong guess at whether it is an acknowledgement would cost more than fetching for both.
             Event::Arrival(ref packet) => {
-                in_flight.prefetch_oldest();
+                in_flight.prefetch_attempt(packet.sequence);
                 self.inbox.prefetch(packet.source);
             }
             Event::Manifest(Announcement { source, .. }) => self.inbox.prefetch(source),
@@ -71,7 +71,7 @@ impl Endpoint {
     /// The same for many events.
     #[inline]
     pub fn warm_up(&self) {
-        self.nic.queue.in_flight.prefetch_oldest();
+        self.nic.queue.in_flight.prefetch_attempt(0);
         self.nic.queue.in_flight.prefetch_newest();
     }
 }

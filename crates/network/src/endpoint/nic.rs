@@ -42,7 +42,13 @@ pub struct Nic {
     #[expect(clippy::box_collection, reason = "it is rare, and an endpoint should be small")]
     acks: Option<Box<VecDeque<Packet>>>,
     pub queue: SendQueue,
-    pub counters: Box<PortCounters>,
+    pub counters: Box<NicCounters>,
+}
+
+/// What few packets touch.
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+pub struct NicCounters {
+    pub port: PortCounters,
     /// Few endpoints have any.
     pub window_stalls: Option<Box<SenderStalls>>,
 }
@@ -64,8 +70,8 @@ impl Nic {
         let lp = network.placement.router_lp(router);
         let mut port = Port::new(network, Far::Router, cx.link_to(lp), port, link);
         // An endpoint's longest queue is not reported. With a record that is hard to beat, no time goes into keeping it.
-        let mut counters = Box::<PortCounters>::default();
-        port.note_queue(&mut counters, Time(u32::MAX.into()), 0, network);
+        let mut counters = Box::<NicCounters>::default();
+        port.note_queue(&mut counters.port, Time(u32::MAX.into()), 0, network);
         Self {
             id,
             port,
@@ -78,7 +84,6 @@ impl Nic {
             timeout_at: Time::MAX,
             next_sequence: 0,
             messages_sent: 0,
-            window_stalls: None,
         }
     }
 
@@ -168,7 +173,7 @@ impl Nic {
         let has_resumed = was_idle && idle_since < cx.now() && self.data_gone_at > idle_since;
         if has_resumed && network.recording.window.contains(cx.now()) {
             let stall = WindowStall::new(ack, idle_since, cx.now());
-            self.window_stalls.get_or_insert_default().add(stall);
+            self.counters.window_stalls.get_or_insert_default().add(stall);
             cx.observe(Observation::WindowStall(stall));
         }
     }
@@ -198,8 +203,8 @@ impl Nic {
         if cx.now() >= self.data_gone_at {
             let Some(next) = self.queue.peek(self.id, network) else { return Status::Idle };
             if self.acks.is_some() || !self.has_credit(next.piece.payload, network, cx) {
-                self.counters.stalls =
-                    self.counters.stalls.saturating_add((self.status != Status::Stalled).into());
+                self.counters.port.stalls =
+                    self.counters.port.stalls.saturating_add((self.status != Status::Stalled).into());
                 return Status::Stalled;
             }
             self.send_piece(next, network, cx);
@@ -265,7 +270,7 @@ impl Nic {
         cx: &mut Context,
     ) -> Time {
         self.port.spend_credit(hop);
-        self.port.transmit(packet, hop, &mut self.counters, network, cx)
+        self.port.transmit(packet, hop, &mut self.counters.port, network, cx)
     }
 
     #[inline(always)]

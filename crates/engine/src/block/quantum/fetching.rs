@@ -67,17 +67,21 @@ impl<M: Model> Run<'_, M> {
         }
     }
 
-    /// Fetches for the envelopes in a `batch` of tickets, and the LPs of so many `more`.
+    /// Fetches the LPs of those of these `tickets` that there are.
     #[inline(never)]
-    pub fn fetch_for_batch(&self, batch: Range<usize>, more: usize) {
-        let unfetched = if batch.start == 0 { 0 } else { batch.end };
-        for ticket in &self.tickets[unfetched..self.tickets.len().min(batch.end + more)] {
+    pub fn fetch_switches(&self, tickets: Range<usize>) {
+        for ticket in &self.tickets[tickets.start..self.tickets.len().min(tickets.end)] {
             match self.arrivals.get(ticket.place as usize) {
                 Some(arrival) => fetch_head(arrival.address().to(), self.lps, self.block.start),
                 None => fetch_lp(self.receiver(ticket.place), self.lps, self.block.start),
             }
         }
-        for ticket in self.tickets[batch].iter().take_while(|_| !self.events.is_empty()) {
+    }
+
+    /// Fetches for the envelopes among some `tickets`. Warming switches up brings in only what their packets need.
+    #[inline(never)]
+    pub fn anticipate_envelopes(&self, tickets: Range<usize>) {
+        for ticket in &self.tickets[tickets] {
             if let Some(near) = self.events.get((ticket.place as usize).wrapping_sub(self.arrivals.len())) {
                 anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
             }

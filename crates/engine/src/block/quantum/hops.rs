@@ -81,7 +81,10 @@ impl<M: Model> Run<'_, M> {
         let batch = self.routed..self.tickets.len().min(self.routed + BATCH);
         self.routed = batch.end;
         if self.is_cold {
-            self.fetch_for_batch(batch.clone(), BATCH);
+            self.fetch_switches(if batch.start == 0 { 0 } else { batch.end }..batch.end + BATCH);
+        }
+        if !self.events.is_empty() {
+            self.anticipate_envelopes(batch.clone());
         }
         let (arrivals, lps, first_lp) = (self.arrivals, &*self.lps, self.block.start);
         let batch = self.tickets[batch.clone()].iter().zip(&mut self.notes[batch]);
