@@ -91,9 +91,9 @@ impl AnyDevice for Device {
     }
 
     #[inline(always)]
-    fn anticipate(&self, event: &Event, _: &Network) {
+    fn anticipate(&self, event: &Event, network: &Network) {
         match self {
-            Self::Router(router) => router.anticipate(event),
+            Self::Router(router) => router.anticipate(event, network),
             Self::Endpoint(endpoint) => endpoint.anticipate(event),
             Self::MultiQueue(_) => {}
         }

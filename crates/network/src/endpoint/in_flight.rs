@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, impossible, prefetch_at};
+use warpsim_model::{Impossible, Portable, Time, impossible, prefetch_at, prefetch_one};
 
 use super::outgoing::Piece;
 use super::transport::{Transport, WATCHED_TRANSMISSIONS};
@@ -16,6 +16,8 @@ use crate::keys::HORIZON;
 /// A list of so many attempts is searched from its start. A longer one gets a few guesses, and is then bisected.
 const SHORT: usize = 32;
 const GUESSES: usize = 6;
+/// Most acknowledgements are for one of so many oldest attempts.
+const LIKELY: usize = 6;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct InFlight {
@@ -31,7 +33,7 @@ pub struct InFlight {
 #[repr(C, packed(4))]
 struct Attempt {
     transmission: Time,
-    /// Its payload is zero once it has been acknowledged, while older attempts keep it there.
+    /// In a long list, its payload is zero once it has been acknowledged, while older attempts keep it there.
     piece: Piece,
 }
 
@@ -98,13 +100,13 @@ impl InFlight {
         if now - transmission > transport.retransmit_after {
             self.note_late_answer();
         }
-        let place = self.place_in_sequence(sequence);
-        if let Some(attempt) = self.recent.get_mut(place).filter(|attempt| attempt.awaits(transmission)) {
-            let piece = Piece { payload: std::mem::take(&mut attempt.piece.payload), ..attempt.piece };
+        if self.recent.len() <= SHORT
+            && let Some(piece) = self.take_from_short_list(transmission)
+        {
             self.forget_acknowledged();
             return Ok(Some(piece));
         }
-        self.acknowledge_otherwise(transmission)
+        self.acknowledge_otherwise(sequence, transmission)
     }
 
     #[cold]
@@ -113,17 +115,38 @@ impl InFlight {
         self.recovery.get_or_insert_default().has_had_late_answer = true;
     }
 
-    /// Where a packet's first attempt is, unless a message has been overtaken while it waited for its window.
+    /// Each attempt that the search passes moves one place on, so that the one that it finds leaves no hole.
+    #[inline(always)]
+    fn take_from_short_list(&mut self, transmission: Time) -> Option<Piece> {
+        let mut in_hand = self.recent.pop_front()?;
+        let is_oldest = in_hand.awaits(transmission);
+        let is_next = |next: &mut Attempt| {
+            std::mem::swap(&mut in_hand, next);
+            in_hand.awaits(transmission)
+        };
+        if is_oldest || self.recent.iter_mut().any(is_next) {
+            return Some(in_hand.piece);
+        }
+        std::hint::cold_path();
+        self.recent.push_back(in_hand);
+        None
+    }
+
+    /// Where a packet's first attempt is, if those after it have the next sequence numbers.
     #[inline(always)]
     fn place_in_sequence(&self, sequence: u32) -> usize {
         self.recent.len().wrapping_sub(self.next_sequence.wrapping_sub(sequence) as usize)
     }
 
-    /// For an attempt that is out of sequence, or overdue.
+    /// For an attempt that is in a long list, or overdue.
     #[inline(never)]
-    fn acknowledge_otherwise(&mut self, transmission: Time) -> Result<Option<Piece>, Impossible> {
+    fn acknowledge_otherwise(
+        &mut self,
+        sequence: u32,
+        transmission: Time,
+    ) -> Result<Option<Piece>, Impossible> {
         if let Some(place) =
-            self.place_of(transmission).filter(|&place| self.recent[place].awaits(transmission))
+            self.place_of(sequence, transmission).filter(|&place| self.recent[place].awaits(transmission))
         {
             let piece = self.recent[place].piece;
             self.recent[place].piece.payload = 0;
@@ -146,10 +169,11 @@ impl InFlight {
 
     /// Where a first attempt is among the recent ones.
     #[inline]
-    fn place_of(&self, transmission: Time) -> Option<usize> {
+    fn place_of(&self, sequence: u32, transmission: Time) -> Option<usize> {
         let sent_at = |attempt: &Attempt| attempt.transmission;
-        if self.recent.len() <= SHORT {
-            return self.recent.iter().position(|attempt| sent_at(attempt) == transmission);
+        let place = self.place_in_sequence(sequence);
+        if self.recent.get(place).map(sent_at) == Some(transmission) {
+            return Some(place);
         } else if sent_at(self.recent.front()?) == transmission {
             return Some(0);
         }
@@ -224,21 +248,20 @@ impl InFlight {
         }
     }
 
-    /// Prefetches what an acknowledgement with this sequence number reads: its attempt, and the oldest.
+    /// Prefetches where an acknowledgement with this sequence number is likely to find its attempt.
     #[inline(always)]
     pub fn prefetch_attempt(&self, sequence: u32) {
-        let ((older, newer), place) = (self.recent.as_slices(), self.place_in_sequence(sequence));
-        let place = select_unpredictable(place < self.recent.len(), place, 0);
-        let start = select_unpredictable(
-            place < older.len(),
-            older.as_ptr(),
-            newer.as_ptr().wrapping_sub(older.len()),
-        );
-        for attempt in
-            [older.as_ptr().wrapping_add(1), start.wrapping_add(place), start.wrapping_add(place + 2)]
-        {
-            prefetch_at(attempt);
+        self.prefetch_oldest();
+        if self.recent.len() > SHORT {
+            self.recent.get(self.place_in_sequence(sequence)).map_or((), prefetch_one);
         }
+    }
+
+    /// Prefetches where the next acknowledgement is likely to be found.
+    #[inline(always)]
+    pub fn prefetch_oldest(&self) {
+        let oldest = self.recent.as_slices().0.as_ptr();
+        [0, LIKELY / 2, LIKELY].into_iter().for_each(|nth| prefetch_at(oldest.wrapping_add(nth)));
     }
 
     /// Prefetches where the next attempt will probably go.

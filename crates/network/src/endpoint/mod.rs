@@ -71,7 +71,7 @@ impl Endpoint {
     /// The same for many events.
     #[inline]
     pub fn warm_up(&self) {
-        self.nic.queue.in_flight.prefetch_attempt(0);
+        self.nic.queue.in_flight.prefetch_oldest();
         self.nic.queue.in_flight.prefetch_newest();
     }
 }
