@@ -158,4 +158,4 @@ pub use statistics::{
 pub use table::{Cell, Column, Table, TableId};
 pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;
-pub use wires::{FETCH_MORE, Header, Hops, PORTS, Wires};
+pub use wires::{Header, Hops, PORTS, Wires};

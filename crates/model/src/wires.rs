@@ -13,9 +13,6 @@ pub type Header = [u32; 8];
 /// [`Wires`] reach the ports below this number.
 pub const PORTS: u16 = 1 << Credit::PORT_BITS;
 
-/// A [routed](Hops::each_routed) packet is [anticipated](Model::anticipate) only if its number has this bit.
-pub const FETCH_MORE: u32 = 1 << 31;
-
 /// The part of a [`Context`](crate::Context::wires) that a [hop](Model::hop) needs.
 pub struct Wires<'a, M: Model> {
     pub(crate) key: Key,
@@ -112,9 +109,9 @@ pub trait Hops<M: Model> {
     /// Offers each to `hop`, with its switch and its port. Where that returns false, the handler gets the packet.
     fn each(self, hop: impl Fn(&mut M::Lp, u16, &Header, &mut Wires<M>) -> bool);
 
-    /// The same in two steps, which is quicker. `route` sees each packet some events early, and must not panic. It
-    /// [prefetches](crate::prefetch_at) the ports, and works out a number that `hop` is then given. What the hop does with
-    /// that must not depend on when `route` was called.
+    /// The same in two steps, which is quicker. `route` sees each packet some events early. It
+    /// [prefetches](crate::prefetch_one) the ports, in place of [`Model::anticipate`], and works out a number that `hop` is
+    /// then given. That number must not depend on anything that an event can change, and `route` must not panic.
     fn each_routed(
         self,
         route: impl Fn(&M::Lp, u16, &Header) -> u32,

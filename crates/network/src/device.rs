@@ -91,9 +91,9 @@ impl AnyDevice for Device {
     }
 
     #[inline(always)]
-    fn anticipate(&self, event: &Event, network: &Network) {
+    fn anticipate(&self, event: &Event, _: &Network) {
         match self {
-            Self::Router(router) => router.anticipate(event, network),
+            Self::Router(router) => router.anticipate(event),
             Self::Endpoint(endpoint) => endpoint.anticipate(event),
             Self::MultiQueue(_) => {}
         }

@@ -253,7 +253,7 @@ impl InFlight {
     pub fn prefetch_attempt(&self, sequence: u32) {
         self.prefetch_oldest();
         if self.recent.len() > SHORT {
-            self.recent.get(self.place_in_sequence(sequence)).map_or((), prefetch_one);
+            self.recent.get(self.place_in_sequence(sequence)).inspect(|&attempt| prefetch_one(attempt));
         }
     }
 

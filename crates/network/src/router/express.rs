@@ -2,14 +2,13 @@
 
 use std::hint::select_unpredictable as select;
 
-use warpsim_model::{Credits, FETCH_MORE, Hops, Moment, PORTS, Time};
+use warpsim_model::{Credits, Hops, Moment, PORTS, Time};
 
 use super::{Exit, Queues, Router};
 use crate::device::Device;
 use crate::ids::{Channel, PortId, RouterId};
 use crate::numbering::Numbering;
-use crate::packet::{Header, Leg};
-use crate::routing::tie_break::FEW;
+use crate::packet::Header;
 use crate::{Network, NetworkModel, Wires};
 
 /// Offers the express hop to the packets at some routers.
@@ -41,16 +40,10 @@ fn offer_with(
                 && let Some(exit) = only_exit(router, PortId(input), header)
             {
                 router.fetch_port(exit.output);
-                if !router.is_calm {
-                    std::hint::cold_path();
-                    router.fetch_for_waiting((PortId(input), header.channel), exit);
-                    return exit.to_bits() | FETCH_MORE;
-                }
                 return exit.to_bits();
             }
             std::hint::cold_path();
-            Header::of(words)
-                .map_or(UNDECIDED, |header| router.route_by_waypoint(PortId(input), header, network))
+            UNDECIDED
         },
         #[inline(always)]
         move |device, input, words, exit, wires| {
@@ -58,7 +51,7 @@ fn offer_with(
             else {
                 return declined();
             };
-            if let Some(header) = Header::of(words).filter(|_| exit != UNDECIDED) {
+            if let Some(header) = Header::of_direct(words).filter(|_| exit != UNDECIDED) {
                 return router.try_forward(
                     (input, header, words),
                     (Exit::from_bits(exit), false),
@@ -76,25 +69,14 @@ fn offer_with(
 const UNDECIDED: u32 = u32::MAX;
 
 impl Exit {
-    /// There is none for a class that has no channel.
-    #[inline(always)]
-    fn of((output, class): (PortId, u8), header: &Header, network: &Network) -> Option<Self> {
-        let channels = &network.routing.channels;
-        (class < channels.classes).then(|| Self { output, class, channel: channels.of(header, class) })
-    }
-
     #[inline(always)]
     fn to_bits(self) -> u32 {
-        u32::from(self.output.0) << 16 | u32::from(self.channel.0) << 8 | u32::from(self.class)
+        u32::from(self.channel.0) << 24 | u32::from(self.class) << 16 | u32::from(self.output.0)
     }
 
     #[inline(always)]
     fn from_bits(bits: u32) -> Self {
-        Self {
-            output: PortId((bits >> 16) as u16 % PORTS),
-            class: bits as u8,
-            channel: Channel((bits >> 8) as u8),
-        }
+        Self { output: PortId(bits as u16), class: (bits >> 16) as u8, channel: Channel((bits >> 24) as u8) }
     }
 }
 
@@ -195,55 +177,6 @@ impl Router {
         true
     }
 
-    /// The [bits](Exit::to_bits) of the only way to or from a waypoint, if the packet is on one.
-    #[inline(never)]
-    fn route_by_waypoint(&self, input: PortId, header: &Header, network: &Network) -> u32 {
-        let (goal, place) = network.placement.home_in(self.plane, header.destination);
-        let exit = if goal == self.id {
-            self.exit_to_endpoint(place, header)
-        } else {
-            let way = network.routing.sole_hop_on_leg(&*network.topology, (self.id, goal), (header, input));
-            let Some(exit) = way.and_then(|way| Exit::of(way, header, network)) else { return UNDECIDED };
-            exit
-        };
-        self.fetch_port(exit.output);
-        if self.is_calm {
-            return exit.to_bits();
-        }
-        self.fetch_for_waiting((input, header.channel), exit);
-        exit.to_bits() | FETCH_MORE
-    }
-
-    /// Prefetches the counts that a packet changes if it has to wait.
-    #[inline(never)]
-    fn fetch_for_waiting(&self, input: (PortId, Channel), exit: Exit) {
-        self.ports.fetch_for_waiting(input, exit.output);
-        if let Queues::Voq(queues) = &self.queues {
-            queues.fetch_number(exit.output, exit.channel);
-        }
-    }
-
-    /// Prefetches what routing a packet early could not: the few ports to choose from, or else the end of its queue.
-    #[inline(never)]
-    pub(super) fn anticipate_packet(&self, input: PortId, header: Header, network: &Network) {
-        let (goal, _) = network.placement.home_in(self.plane, header.destination);
-        let to = if header.leg == Leg::Outbound && header.waypoint() != self.id {
-            header.waypoint()
-        } else {
-            goal
-        };
-        match (self.only_exit(input, &header, network), &self.queues) {
-            (Some(exit), Queues::Voq(queues)) => queues.anticipate_packet(exit.output, exit.channel),
-            (Some(_), Queues::Crossbar(_)) => {}
-            (None, _) => {
-                let ports = network.routing.next_hops(&*network.topology, (self.id, to), &header);
-                if ports.has_at_most(FEW) {
-                    ports.few().for_each(|port| self.fetch_port(port));
-                }
-            }
-        }
-    }
-
     #[inline(never)]
     fn choose_and_forward(
         &mut self,
@@ -253,7 +186,8 @@ impl Router {
         wires: &mut Wires,
     ) -> bool {
         // Where packets wait, this one may well have to, and the handler would only make the same choice again.
-        let Some(header) = Header::of(words).filter(|_| self.is_calm) else { return declined() };
+        let is_calm = matches!(&self.queues, Queues::Voq(queues) if queues.is_empty());
+        let Some(header) = Header::of(words).filter(|_| is_calm) else { return declined() };
         let Some(exit) = self.chosen_exit(input, header, network, wires.moment()) else { return declined() };
         self.try_forward((input, header, words), (exit, false), network, wires)
     }
@@ -266,14 +200,18 @@ impl Router {
         if goal == self.id {
             return Some(self.exit_to_endpoint(place, header));
         }
-        let way = routing.foresee(
+        let (output, class) = routing.foresee(
             &*network.topology,
             (self.id, goal),
             (header, input, input.0 < self.first_endpoint_port),
             #[inline(always)]
             |port| if self.ports[port].dead { u64::MAX } else { self.ports[port].load_at(network, now) },
         )?;
-        Exit::of(way, header, network)
+        (class < routing.channels.classes).then(|| Exit {
+            output,
+            class,
+            channel: routing.channels.of(header, class),
+        })
     }
 }
 

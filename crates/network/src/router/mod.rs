@@ -51,8 +51,6 @@ pub struct Router {
     is_express: bool,
     /// Whether its own links differ in bandwidth, so that a packet may leave faster than it came.
     has_mixed_links: bool,
-    /// Whether it has virtual output queues, and they are all empty.
-    is_calm: bool,
     plane: u8,
     /// If it is in a dragonfly.
     seat: Seat,
@@ -126,7 +124,6 @@ impl Router {
                 && !has_mixed_links
                 && !network.priorities.are_several(),
             has_mixed_links,
-            is_calm: network.router.speedup.is_none(),
             plane,
             seat: topology.compass().map(|compass| compass.seat(id)).unwrap_or_default(),
             ports,
@@ -157,7 +154,6 @@ impl Router {
                             if network.router.buffers.shared > 0 {
                                 queues.drain_all(port, &mut self.ports, network, cx);
                             }
-                            self.is_calm = queues.is_empty();
                         }
                         Queues::Crossbar(crossbar) => crossbar.arbitrate(port, &mut self.ports, network, cx),
                     }
@@ -296,11 +292,7 @@ impl Router {
                 network.priorities.copy_of(hop.channel, network.priorities.of_channel(packet.channel));
         }
         match &mut self.queues {
-            Queues::Voq(queues) => {
-                queues.admit(packet, hop, &mut self.ports, network, cx)?;
-                self.is_calm = queues.is_empty();
-                Ok(())
-            }
+            Queues::Voq(queues) => queues.admit(packet, hop, &mut self.ports, network, cx),
             Queues::Crossbar(crossbar) => {
                 crossbar.admit(Buffered { packet: *packet, hop }, &mut self.ports, network, cx)
             }
@@ -321,9 +313,9 @@ impl Router {
         prefetch_at(self.ports.all.as_ptr().wrapping_add(port.index()));
     }
 
-    /// Prefetches what an event will probably use.
+    /// Prefetches what an event will probably use. The [express] hop does so for packets.
     #[inline(always)]
-    pub fn anticipate(&self, event: &Event, network: &Network) {
+    pub fn anticipate(&self, event: &Event) {
         match *event {
             Event::Signal(Signal::Credit { port, channel, .. }) => {
                 self.fetch_port(port);
@@ -331,7 +323,6 @@ impl Router {
                     queues.anticipate_credit(port, channel);
                 }
             }
-            Event::Arrival(Packet { header, input }) => self.anticipate_packet(input, header, network),
             Event::Greeting(Greeting { port, .. }) => self.hello.anticipate_greeting(port),
             _ => {}
         }

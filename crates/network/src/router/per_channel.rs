@@ -3,7 +3,7 @@
 use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, prefetch_at};
+use warpsim_model::Portable;
 
 use crate::ids::{Channel, PortId};
 
@@ -32,11 +32,6 @@ impl<T: Default> PerChannel<T> {
     #[inline(always)]
     pub fn get(&self, port: PortId, channel: Channel) -> Option<&T> {
         self.values.get(channel.index() * self.ports + port.index())
-    }
-
-    #[inline(always)]
-    pub fn prefetch(&self, port: PortId, channel: Channel) {
-        self.get(port, channel).inspect(|&value| prefetch_at(value));
     }
 
     #[cold]

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credit, Credits, Impossible, PORTS, Portable, Time, ensure, prefetch_one, touch};
+use warpsim_model::{Credit, Credits, Impossible, PORTS, Portable, Time, ensure, touch};
 
 use super::egress::EgressQueues;
 use super::per_channel::PerChannel;
@@ -265,12 +265,6 @@ impl Ports {
             port.credits.stop_awaiting();
         }
         self.forward(packet, *hop, network, cx);
-    }
-
-    #[inline(always)]
-    pub fn fetch_for_waiting(&self, (input, channel): (PortId, Channel), output: PortId) {
-        self.held.prefetch(input, channel);
-        self.counters.get(output.index()).map_or((), prefetch_one);
     }
 
     /// Brings into the cache what only packets that wait need.

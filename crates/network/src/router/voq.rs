@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, prefetch_at, prefetch_one, touch};
+use warpsim_model::{Impossible, Portable, prefetch_one, touch};
 
 use super::per_channel::PerChannel;
 use super::ports::Ports;
@@ -107,19 +107,6 @@ impl OutputQueues {
         let Some(queue) = self.queue(output, channel) else { return };
         for place in [0, 1] {
             queue.get(place.min(queue.len() - 1)).map_or((), prefetch_one)
-        }
-    }
-
-    #[inline(always)]
-    pub fn fetch_number(&self, output: PortId, channel: Channel) {
-        self.numbers.prefetch(output, channel);
-    }
-
-    /// Prefetches the place at which a packet would probably join a queue.
-    #[inline(always)]
-    pub fn anticipate_packet(&self, output: PortId, channel: Channel) {
-        if let Some(last) = self.queue(output, channel).and_then(VecDeque::back) {
-            [1, 2].into_iter().for_each(|places| prefetch_at(std::ptr::from_ref(last).wrapping_add(places)));
         }
     }
 

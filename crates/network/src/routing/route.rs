@@ -9,7 +9,6 @@ use super::rule::{AnyRule, Choice, Departure, Traits};
 use super::tie_break;
 use crate::ids::{PortId, RouterId};
 use crate::packet::{Header, Leg, Packet};
-use crate::port_set::PortSet;
 use crate::priority::Priorities;
 use crate::scenario::Scenario;
 use crate::state::AnyState;
@@ -152,34 +151,6 @@ impl Routing {
         Some((output, base + class))
     }
 
-    /// The port and the class of a packet that is on its way to or from a waypoint, if it has no choice here.
-    #[inline(always)]
-    pub fn sole_hop_on_leg(
-        &self,
-        topology: &dyn Topology,
-        (at, goal): (RouterId, RouterId),
-        (header, input): (&Header, PortId),
-    ) -> Option<(PortId, u8)> {
-        let (base, to) = self.leg(header.leg, header.waypoint(), goal);
-        if !matches!(header.leg, Leg::Outbound | Leg::Inbound) || to == at {
-            return None;
-        }
-        let (output, class) =
-            topology.sole_hop(at, to, Previous { input, class: header.class.saturating_sub(base) })?;
-        Some((output, base + class))
-    }
-
-    /// The ports among which a packet would be given one towards a router.
-    #[inline(always)]
-    pub fn next_hops(
-        &self,
-        topology: &dyn Topology,
-        (at, to): (RouterId, RouterId),
-        header: &Header,
-    ) -> PortSet {
-        topology.next_hops(Trip { at, to, salt: self.salt(header) })
-    }
-
     /// The first class of a leg, and the router at which it ends.
     #[inline(always)]
     fn leg(&self, leg: Leg, waypoint: RouterId, goal: RouterId) -> (u8, RouterId) {
@@ -224,10 +195,11 @@ impl Routing {
         let base = |leg| self.leg(leg, goal, goal).0;
         let end = |leg, waypoint| self.leg(leg, waypoint, goal).1;
         let previous = Previous { input: packet.input, class: packet.class.saturating_sub(base(leg)) };
-        if let Some((output, class)) = self.sole_hop_on_leg(topology, (at, goal), (packet, packet.input))
+        if (leg == Leg::Inbound || (leg == Leg::Outbound && waypoint != at))
+            && let Some((output, class)) = topology.sole_hop(at, end(leg, waypoint), previous)
             && switch.is_live(output)
         {
-            return Some(Way { output, class, leg, waypoint });
+            return Some(Way { output, class: base(leg) + class, leg, waypoint });
         }
 
         let cx = &mut RouteContext { topology, switch, at, flow: (packet.source, packet.destination) };

@@ -15,7 +15,7 @@ use crate::ids::{PortId, RouterId};
 use crate::port_set::{PortSet, bits};
 
 /// With no more ports than this, it is quickest to find the cost and the lot of each.
-pub const FEW: u32 = 3;
+const FEW: u32 = 3;
 
 /// What a router draws its lots with.
 #[inline(always)]

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use warpsim_model::kernel::{Arrival, Narrow};
-use warpsim_model::{Event, FETCH_MORE, Model};
+use warpsim_model::{Event, Model};
 
 use super::run::Run;
 use crate::fetch::{AHEAD, anticipate, fetch_head, fetch_lp};
@@ -78,14 +78,12 @@ impl<M: Model> Run<'_, M> {
         }
     }
 
-    /// Fetches for the envelopes among some routed `tickets`, and in cold switches for the packets that ask for it.
+    /// Fetches for the envelopes among some `tickets`. Warming switches up brings in only what their packets need.
     #[inline(never)]
-    pub fn anticipate_batch(&self, tickets: Range<usize>) {
-        for (ticket, way) in self.tickets[tickets.clone()].iter().zip(&self.notes[tickets]) {
+    pub fn anticipate_envelopes(&self, tickets: Range<usize>) {
+        for ticket in &self.tickets[tickets] {
             if let Some(near) = self.events.get((ticket.place as usize).wrapping_sub(self.arrivals.len())) {
                 anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
-            } else if self.is_cold && way & FETCH_MORE != 0 {
-                self.anticipate_packet(&self.arrivals[ticket.place as usize]);
             }
         }
     }

@@ -83,13 +83,16 @@ impl<M: Model> Run<'_, M> {
         if self.is_cold {
             self.fetch_switches(if batch.start == 0 { 0 } else { batch.end }..batch.end + BATCH);
         }
+        if !self.events.is_empty() {
+            self.anticipate_envelopes(batch.clone());
+        }
         let (arrivals, lps, first_lp) = (self.arrivals, &*self.lps, self.block.start);
-        let ways = self.tickets[batch.clone()].iter().zip(&mut self.notes[batch.clone()]);
+        let batch = self.tickets[batch.clone()].iter().zip(&mut self.notes[batch]);
         hook(
             "the `route` of a hop",
             #[inline(always)]
             || {
-                for (ticket, way) in ways {
+                for (ticket, way) in batch {
                     if let Some(arrival) = arrivals.get(ticket.place as usize) {
                         let address = arrival.address();
                         let switch = &lps[address.to().0.wrapping_sub(first_lp) as usize].process.state;
@@ -98,9 +101,6 @@ impl<M: Model> Run<'_, M> {
                 }
             },
         );
-        if self.is_cold || !self.events.is_empty() {
-            self.anticipate_batch(batch);
-        }
     }
 
     /// Runs the tickets from the one in hand to the one before `end`, or to one that needs attention. The last stays in hand.
