@@ -239,7 +239,7 @@ pub struct Transport {
     /// least 32 × `mtu`; under `uet`, what it can send in 1.5 round trips of the connection's path.
     pub window: Option<Bytes>,
     /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered.
-    /// Default: 4ms; under `uet`, 15us and the time to drain a queue for each link of the path.
+    /// Default: 4ms; under `uet`, 15us or two round trips if that is longer, plus the time to drain a queue for each link of the path.
     pub retransmit_after: Option<Time>,
     /// For `reliable`: whether that time doubles at each retry. Default: `true` if `retransmit_after` is given.
     pub backoff: Option<bool>,

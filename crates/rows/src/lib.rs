@@ -61,3 +61,20 @@ fn rows_of<'r>(rows: &'r Rows, id: usize, table: &Table) -> ChunksExact<'r, Cell
 fn piece(runs: Vec<ByteBuf>, rows: &Rows) -> Vec<u8> {
     postcard::to_stdvec(&(runs, rows.chunks())).expect("bytes can be serialised")
 }
+
+#[cfg(test)]
+mod tests {
+    use warpsim_model::{Column, Random};
+
+    use super::*;
+
+    #[test]
+    fn one_thread_packs_the_same_piece_as_many() {
+        let tables = [Table { name: "pairs", columns: vec![Column::integer("a"), Column::integer("b")] }];
+        let (mut rows, mut random) = (Rows::default(), Random::new(1, 0));
+        for _ in 0..5 * block::ROWS_IN_A_BLOCK / 2 {
+            rows.push(TableId(0), &[random.below(100), random.bits()].map(Cell));
+        }
+        assert!(pack_alone(&tables, &rows) == pack(&tables, &rows));
+    }
+}
