@@ -1,4 +1,4 @@
-//! A training job computes and sends what `docs/jobs.md` says, in that order.
+//! A training job computes and sends what `docs/training.md` says, in that order.
 
 use crate::study::*;
 
@@ -94,7 +94,13 @@ fn time_in_which_ranks_only_compute_costs_no_events() {
 #[test]
 fn a_model_that_does_not_divide_is_refused_by_key() {
     for (keys, key) in [
-        ("layers = 3, batch = 1, parallel.pipeline = 2", "layers"),
+        ("layers = 3, batch = 1, parallel.pipeline = 4", "parallel.pipeline"),
+        ("layers = 4, batch = 1, parallel.pipeline = 2, interleave = 3", "interleave"),
+        ("layers = 1, batch = 1, parallel.order = ['data', 'data']", "parallel.order"),
+        ("layers = 1, batch = 1, kv_heads = 2", "heads"),
+        ("layers = 1, batch = 1, heads = 2, kv_heads = 3", "kv_heads"),
+        ("layers = 1, batch = 1, expert_skew = nan", "expert_skew"),
+        ("batch = 1", "layers"),
         ("layers = 1, batch = 6, micro_batch = 2, parallel.data = 2", "batch"),
         ("layers = 1, batch = 2, experts = 3, parallel.expert = 2", "experts"),
         ("layers = 1, batch = 1, experts_per_token = 2", "experts_per_token"),
@@ -116,4 +122,140 @@ fn training_needs_a_rate_of_computing_which_may_be_infinite() {
     let time = |flops| study.with(&format!("host.flops = {flops}")).run().count("completion_time_ps");
     // At the second rate, all of its operations take far less than a picosecond.
     assert!(time("inf").abs_diff(time("1e30")) < 10 && time("inf") < time("1e9"));
+}
+
+#[test]
+fn a_preset_that_is_too_large_is_refused_with_a_split_that_fits() {
+    let refusal = training("preset = 'llama3-405b'").build().err().unwrap();
+    let split = "{ tensor = 8, pipeline = 2 }";
+    assert!(refusal.fix.ends_with(split), "{refusal:?}");
+    assert!(training(&format!("preset = 'llama3-405b', parallel = {split}")).build().is_ok());
+}
+
+#[test]
+fn interleaving_divides_the_bubble_and_multiplies_the_sends() {
+    for (p, v, m) in [(2, 2, 2), (4, 2, 8), (4, 3, 4), (4, 6, 6), (3, 4, 7), (8, 3, 16)] {
+        let run = ideal(&format!(
+            "layers = 24, batch = {m}, parallel.pipeline = {p}, interleave = {v}, iterations = 2"
+        ));
+        assert_near(times(&run)[0], (3 * 24 / (p * v) * (m * v + p - 1) * LAYER_PS) as f64, 1e-5);
+        assert_eq!(run.count("traffic/0/sends"), 2 * 2 * m * (p * v - 1));
+    }
+}
+
+#[test]
+fn any_number_of_layers_and_micro_batches_is_computed_and_reduced_exactly_once() {
+    for (p, v, layers) in [(2, 1, 3), (4, 1, 7), (4, 2, 5), (4, 2, 6), (3, 3, 10), (8, 2, 14)] {
+        for (m, sharding) in (1..=9).zip(["none", "optimizer", "full"].into_iter().cycle()) {
+            let run = ideal(&format!(
+                "layers = {layers}, batch = {}, parallel = {{ pipeline = {p}, data = 2 }}, interleave = {v}, sharding = '{sharding}'",
+                2 * m
+            ));
+            let [iteration, exposed] = times(&run);
+            assert_near(iteration - exposed, (3 * m * layers * LAYER_PS) as f64 / p as f64, 1e-6);
+            assert_eq!(run.count("traffic/0/collectives"), layers * [3 * m, 1, 2][m as usize % 3]);
+        }
+    }
+}
+
+#[test]
+fn sharding_gathers_weights_and_scatters_gradients_of_their_own_widths() {
+    let weights = 2 * 256 * 256 + 2 * 256 * 64 + 3 * 256 * 700;
+    for (sharding, bytes_of_a_weight) in [("none", 2 * 4), ("optimizer", 2 + 4), ("full", 3 * (2 + 2 + 4))] {
+        let run = training(&format!(
+            "layers = 2, batch = 12, parallel.data = 4, heads = 8, kv_heads = 2, feed_forward = 700, gated = true, \
+             gradient_element = '4B', sharding = '{sharding}'"
+        ));
+        assert_eq!(run.run().count("bytes_delivered"), 2 * 3 * weights * bytes_of_a_weight, "{sharding}");
+    }
+}
+
+#[test]
+fn only_the_first_gather_and_the_last_scatter_of_sharded_weights_are_exposed() {
+    let [alone, _] =
+        times(&switch(2).traffic("kind = 'collective', operation = 'allgather', size = '1536KiB'").run());
+    for sharding in ["optimizer", "full"] {
+        let run =
+            training(&format!("layers = 3, batch = 2, parallel.data = 2, sharding = '{sharding}'")).check();
+        assert_eq!(times(&run)[1], 2.0 * alone, "{sharding}");
+    }
+}
+
+#[test]
+fn a_context_group_shares_the_computing_and_exchanges_keys_and_values() {
+    let run = training("layers = 1, batch = 1, parallel.context = 4, heads = 4, kv_heads = 1").check();
+    assert_eq!(times(&run)[0] - times(&run)[1], (3 * 128 * (21 * 256 * 256 + 4 * 128 * 256) / 4) as f64);
+    assert_eq!(run.count("bytes_delivered"), 3 * 3 * (2 * ACTIVATION / 4) + 6 * 21 * 256 * 256);
+}
+
+#[test]
+fn the_order_of_the_kinds_decides_whom_a_rank_sends_to() {
+    let (gradient, slice) = (12 * 256 * 256, ACTIVATION / 2);
+    for (order, expected) in [
+        ("[]", [4 * ACTIVATION, gradient, slice]),
+        ("['tensor', 'pipeline']", [4 * ACTIVATION, slice, gradient]),
+        ("['data', 'pipeline', 'tensor']", [gradient, slice, 4 * ACTIVATION]),
+    ] {
+        let keys = format!(
+            "layers = 2, batch = 2, parallel = {{ tensor = 2, pipeline = 2, data = 2, order = {order} }}"
+        );
+        let sent = messages(&keys);
+        assert_eq!([1, 2, 4].map(|to| sum(&sent, |ends| ends == [0, to])), expected, "{order}");
+    }
+}
+
+#[test]
+fn replicas_sum_their_gradients_even_with_stages_between_them() {
+    let split = "{ context = 2, pipeline = 2, data = 2, order = ['context', 'pipeline'] }";
+    let sent = messages(&format!("layers = 2, batch = 2, algorithm = 'ring', parallel = {split}"));
+    let mut ring = Vec::from_iter(sent.iter().filter(|row| row[2] == 6 * 256 * 256).map(|row| row[1]));
+    ring.dedup();
+    assert_eq!(ring, [1, 4, 3, 6, 5, 0, 7, 2]);
+}
+
+fn messages(keys: &str) -> Vec<[u64; 3]> {
+    training(keys)
+        .with("output.records = ['messages']")
+        .run()
+        .rows("messages", ["source", "destination", "bytes"])
+}
+
+fn sum(messages: &[[u64; 3]], counts: impl Fn([u64; 2]) -> bool) -> u64 {
+    messages.iter().filter(|row| counts([row[0], row[1]])).map(|row| row[2]).sum()
+}
+
+#[test]
+fn skewed_experts_get_tokens_by_a_zipf_law_but_none_gets_a_token_twice() {
+    for (k, shares) in [(1, [0.12, 0.16, 0.24, 0.48]), (3, [6.0, 8.0, 12.0, 13.0].map(|part| part / 39.0))] {
+        let keys = format!(
+            "layers = 1, batch = 4, experts = 4, experts_per_token = {k}, expert_skew = 1, parallel.expert = 4"
+        );
+        // Larger messages are gradients.
+        let mut sizes =
+            Vec::from_iter(messages(&keys).iter().map(|row| row[2]).filter(|&it| it <= ACTIVATION));
+        sizes.sort_unstable();
+        let expected = shares.map(|share| [(share * (k * ACTIVATION) as f64).round() as u64; 12]);
+        assert_eq!(sizes, expected.concat());
+        let block = (128 * 16 * 256 * 256) as f64;
+        assert_near(
+            times(&ideal(&keys))[0],
+            3.0 * (LAYER_PS as f64 + (4.0 * shares[3] * k as f64 - 1.0) * block),
+            1e-3,
+        );
+    }
+}
+
+#[test]
+fn presets_have_their_published_numbers_of_active_weights() {
+    // Each without its two tables of embeddings.
+    for (preset, weights) in
+        [("llama3-405b", 405e9 - 4.2e9), ("llama3-70b", 70e9 - 2.1e9), ("deepseek-v3", 37e9 - 1.9e9)]
+    {
+        let split = "{ tensor = 1, pipeline = 1, expert = 1, data = 1 }";
+        let entry =
+            format!("kind = 'training', preset = '{preset}', sequence = 1, batch = 1, parallel = {split}");
+        let run = switch(2).with("host.flops = 1e15").traffic(&entry).run();
+        assert_near(run.real("traffic/0/flops_per_rank"), 1e15, 1e-4);
+        assert_near(1e15 / run.real("traffic/0/tokens_per_second"), 6.0 * weights, 0.02);
+    }
 }

@@ -53,9 +53,10 @@ function jobsSection({ result, settings, network }) {
       time(job.iteration_time_ps),
       time(job.exposed_communication_ps),
       percent(job.exposed_communication_ps / job.iteration_time_ps),
+      job.tokens_per_second ? count(Math.round(job.tokens_per_second)) : "–",
     ];
   const rows = result.network.traffic.map(row).filter(Boolean);
-  const headings = ["", "ranks", "collectives", "iteration time", "exposed communication", "its share"];
+  const headings = ["", "ranks", "collectives", "iteration time", "exposed communication", "its share", "tokens/s"];
   const caption =
     "Exposed communication is the part of an iteration in which the average rank does not compute. " +
     "That includes a pipeline's bubble, and waiting for stragglers.";

@@ -13,7 +13,7 @@ use crate::publish::MODEL_VERSION;
 use crate::scenario::DOUBTFUL;
 
 /// A column of numbers: its heading, its name in the table, its unit and its decimals.
-type Column = (&'static str, &'static str, f64, usize);
+type Column<'a> = (&'a str, &'a str, f64, usize);
 
 /// These are shown only for runs that completed. A deadlocked one would look fast, because its slowest
 /// messages never arrive.
@@ -26,6 +26,11 @@ const PERFORMANCE: [Column; 7] = [
     ("response p99 µs", "network.traffic.0.response_time_ps.p99", 1e6, 3),
     ("completion µs", "network.completion_time_ps", 1e6, 3),
 ];
+/// The same, for each traffic entry that has them. The names are within the entry.
+const OF_JOBS: &[Column] =
+    &[("iteration µs", "iteration_time_ps", 1e6, 3), ("tokens/s", "tokens_per_second", 1.0, 0)];
+/// Only so many of the first entries are looked at.
+const MOST_ENTRIES: usize = 8;
 const COUNTS: [Column; 4] = [
     ("lost messages", "network.messages.failed", 1.0, 0),
     ("events", "events.real", 1.0, 0),
@@ -56,7 +61,7 @@ fn by_run(table: &Table, plan: &Plan, has_warnings: bool) -> Vec<Vec<String>> {
     let mut columns = Vec::from_iter(plan.keys.iter().map(|key| texts(table, key)));
     columns.extend(models(table));
     columns.push(texts(table, "status"));
-    columns.extend(PERFORMANCE.iter().filter_map(|column| numbers(table, column, |status| status == DONE)));
+    columns.extend(performance(table, |status| status == DONE));
     columns.extend(COUNTS.iter().filter_map(|column| numbers(table, column, |_| true)));
     columns.extend(has_warnings.then(|| texts(table, "warnings")));
     columns
@@ -64,7 +69,7 @@ fn by_run(table: &Table, plan: &Plan, has_warnings: bool) -> Vec<Vec<String>> {
 
 fn by_point(summary: &Table, plan: &Plan, has_warnings: bool) -> Vec<Vec<String>> {
     let names = plan.keys.iter().map(String::as_str).filter(|&key| key != SEED);
-    let means = PERFORMANCE.iter().filter_map(|column| numbers(summary, column, |_| true));
+    let means = performance(summary, |_| true);
     let counts = ["seeds", DONE].map(|name| texts(summary, name));
     names
         .map(|name| texts(summary, name))
@@ -73,6 +78,20 @@ fn by_point(summary: &Table, plan: &Plan, has_warnings: bool) -> Vec<Vec<String>
         .chain(means)
         .chain(has_warnings.then(|| texts(summary, "warnings")))
         .collect()
+}
+
+/// The network's figures, and then the jobs'. Those of any entry but the first are headed with its number.
+fn performance(table: &Table, is_shown: fn(&Value) -> bool) -> Vec<Vec<String>> {
+    let mut columns =
+        Vec::from_iter(PERFORMANCE.iter().filter_map(|column| numbers(table, column, is_shown)));
+    for entry in 0..MOST_ENTRIES {
+        for &(heading, name, unit, decimals) in OF_JOBS {
+            let heading = if entry == 0 { heading.to_owned() } else { format!("{entry}: {heading}") };
+            let name = format!("network.traffic.{entry}.{name}");
+            columns.extend(numbers(table, &(&heading, &name, unit, decimals), is_shown));
+        }
+    }
+    columns
 }
 
 /// Each row's model, unless all have the same.

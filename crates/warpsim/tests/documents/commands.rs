@@ -21,6 +21,7 @@ const GUIDES: &[&str] = &[
     "docs/getting-started.md",
     "docs/importing.md",
     "docs/jobs.md",
+    "docs/training.md",
     "docs/measuring.md",
     "docs/report.md",
     "docs/saturation.md",

@@ -70,6 +70,13 @@ fn on_rails_gradients_stay_in_their_leaves_and_an_iteration_is_shorter() {
 }
 
 #[test]
+fn an_interleaved_pipeline_trains_llama_half_as_fast_again() {
+    let runs = run_commands_in("examples/llama3.toml");
+    let [interleaved, plain] = runs.map(|run| figure(&run, "traffic/0/tokens_per_second"));
+    assert!((1.45..1.55).contains(&(interleaved / plain)), "{interleaved} against {plain}");
+}
+
+#[test]
 fn each_of_two_jobs_is_slower_than_it_is_alone() {
     let [together, experts, solver] = run_commands_in("examples/two-jobs.toml");
     let slowdown = |job: u32, alone| {

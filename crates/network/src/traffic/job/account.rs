@@ -76,8 +76,12 @@ impl Account {
     }
 }
 
-/// The job's keys in the result, and its line for the terminal. A job that did not finish has no times.
-pub fn summarise(totals: &Totals, Extent { start, ranks, iterations }: Extent, label: &str) -> Summary {
+/// The job's keys in the result with its line for the terminal, and the time of an iteration. A job that did not finish has no times.
+pub fn summarise(
+    totals: &Totals,
+    Extent { start, ranks, iterations }: Extent,
+    label: &str,
+) -> (Summary, Option<Time>) {
     let sum = |figure: Figure| totals.sums.get(&(figure as u8)).copied().unwrap_or(0);
     let (unfinished, iterations) = (sum(Figure::UnfinishedRanks), u64::from(iterations.max(1)));
     let iteration = totals.maxima.get(&END).map_or(0, |end| end.saturating_sub(start.0)) / iterations;
@@ -102,5 +106,8 @@ pub fn summarise(totals: &Totals, Extent { start, ranks, iterations }: Extent, l
         ),
         _ => format!("UNFINISHED: {unfinished} of the {ranks} ranks of {label} wait for ever"),
     };
-    Summary { json: json.into_iter().map(|(key, value)| (key.to_owned(), value)).collect(), text }
+    (
+        Summary { json: json.into_iter().map(|(key, value)| (key.to_owned(), value)).collect(), text },
+        (unfinished == 0).then_some(Time(iteration)),
+    )
 }

@@ -118,6 +118,8 @@ impl<P: Program> Workload for Job<P> {
     }
 
     fn conclude(&self, totals: &Totals) -> Option<Conclusion> {
-        Some(Conclusion { summary: account::summarise(totals, self.extent, &self.label), is_stuck: false })
+        let (mut summary, iteration) = account::summarise(totals, self.extent, &self.label);
+        self.program.add_figures(iteration, &self.label, &mut summary);
+        Some(Conclusion { summary, is_stuck: false })
     }
 }

@@ -1,7 +1,7 @@
 //! What the ranks of a job are to do, as tasks that are handed out when they are ready.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Portable, Random, Time, Warning};
+use warpsim_model::{Bytes, Portable, Random, Summary, Time, Warning};
 
 use super::collective::Collective;
 use crate::state::State;
@@ -32,10 +32,13 @@ pub trait Program: Send + Sync {
         group.first + place * group.stride
     }
 
-    /// The size of a collective's next message, for which its algorithm has `planned` this.
-    fn message_size(&self, planned: Bytes, _random: &mut Random) -> Bytes {
-        planned
+    /// The size of a collective's next message.
+    fn message_size(&self, planned: Planned, _progress: &Self::Progress, _random: &mut Random) -> Bytes {
+        planned.size
     }
+
+    /// Adds what follows from the time of an iteration, which a job that did not finish lacks.
+    fn add_figures(&self, _iteration: Option<Time>, _label: &str, _summary: &mut Summary) {}
 
     /// The ranks at the ends of a typical message.
     fn sample_flow(&self, random: &mut Random) -> Option<(u32, u32)>;
@@ -48,6 +51,23 @@ pub trait Program: Send + Sync {
     fn footprint(&self) -> Bytes {
         Bytes::ZERO
     }
+}
+
+/// A message, as a collective's algorithm has it.
+#[derive(Clone, Copy)]
+pub struct Planned {
+    /// The number of its task.
+    pub task: u32,
+    /// Those of its sender and its receiver in their group.
+    pub places: [u32; 2],
+    pub size: Bytes,
+}
+
+/// The first of the `next` so many tags in a row, out of `all` that are used in turn.
+pub fn take_tags(next: &mut u32, count: u32, all: u32) -> u32 {
+    let first = if *next + count > all { 0 } else { *next };
+    *next = first + count;
+    first
 }
 
 /// Messages find their tasks by their tags. Tasks that can be under way at a rank together have different ones.

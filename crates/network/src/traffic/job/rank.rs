@@ -8,7 +8,7 @@ use warpsim_model::{Bytes, Impossible, Portable, Time, ensure, impossible};
 use super::account::Account;
 use super::collective::Step;
 use super::groups::Groups;
-use super::program::{Bookings, Program, Resource, Task};
+use super::program::{Bookings, Planned, Program, Resource, Task};
 use super::rings::Seat;
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
@@ -222,13 +222,15 @@ impl<P: Program> Turn<'_, P> {
 
     /// Takes a task's next step, or finishes it if it has none. It says whether it can go straight on.
     fn take_step(&mut self, running: &mut Running) -> Result<bool, Impossible> {
-        let (Task::Collective { group, .. }, Some((step, tag))) = (running.task, running.step()) else {
+        let (Task::Collective { group, place, .. }, Some((step, tag))) = (running.task, running.step())
+        else {
             self.finish(*running);
             return Ok(false);
         };
         for peer in step.peers() {
             let peer = running.ring.map_or(peer, |ring| ring.seat.successor);
-            let size = self.program.message_size(step.size, self.host.random());
+            let planned = Planned { task: running.id, places: [place, peer], size: step.size };
+            let size = self.program.message_size(planned, &self.rank.progress, self.host.random());
             self.send(self.program.member(group, peer), size, tag)?;
         }
         Ok(self.receive(tag, step.receives(), *running)? && self.end_step(running))

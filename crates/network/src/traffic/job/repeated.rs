@@ -9,7 +9,7 @@ use super::collective::{Algorithm, Collective, Operation};
 use super::estimate::Estimate;
 use super::layout::Layout;
 use super::pattern::Job;
-use super::program::{Group, Program, Task};
+use super::program::{Group, Planned, Program, Task};
 use crate::key_set::Both;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::sizes::{Size, Sizes};
@@ -173,8 +173,8 @@ impl Program for Repeated {
         (0..self.ranks).filter_map(|rank| Some((rank, self.next(rank, &mut self.begin(rank))?.1)))
     }
 
-    fn message_size(&self, planned: Bytes, random: &mut Random) -> Bytes {
-        self.drawn_sizes.as_ref().map_or(planned, |sizes| sizes.draw(random))
+    fn message_size(&self, planned: Planned, _: &Progress, random: &mut Random) -> Bytes {
+        self.drawn_sizes.as_ref().map_or(planned.size, |sizes| sizes.draw(random))
     }
 
     /// It is drawn from the first step. Where steps differ, that is usually one of those with the most packets.

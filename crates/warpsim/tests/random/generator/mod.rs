@@ -16,6 +16,7 @@ mod rails;
 mod topology;
 mod traces;
 mod traffic;
+mod transformers;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -127,6 +128,7 @@ pub fn generate(seed: u64) -> Scenario {
     if !servers.is_null() {
         rails::add(&mut dice("rings"), servers, &mut keys, &mut scenario);
     }
+    transformers::vary(&mut dice("transformers"), &mut keys);
     if seed >= PRIORITY_SEEDS.start && keys["router"]["kind"] != "ethernet" {
         fabric::add_classes(&mut dice("classes"), &mut keys, &mut scenario);
     }
