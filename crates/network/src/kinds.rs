@@ -75,7 +75,7 @@ impl Kinds {
         .traffic("allreduce", repeated::ABOUT_ALLREDUCE, repeated::allreduce)
         .traffic("alltoall", repeated::ABOUT_ALLTOALL, repeated::alltoall)
         .traffic("collective", repeated::ABOUT, repeated::collective)
-        .traffic("training", training::ABOUT, training::job)
+        .traffic("training", training::ABOUT, training::keys::job)
         .traces()
         .congestion_control("nscc", nscc::ABOUT, nscc::Nscc::new)
         .congestion_control("rccc", rccc::ABOUT, rccc::Rccc::new)

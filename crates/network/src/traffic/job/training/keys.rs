@@ -5,7 +5,7 @@ use serde::Deserialize;
 use warpsim_model::{Bytes, Invalid};
 
 use super::schedule::Schedule;
-use super::{TAGS, Training, Work};
+use super::{Sharding, Stragglers, TAGS, Training, Work};
 use crate::key_set::Both;
 use crate::keys::{Keys, LONGEST_DELAY};
 use crate::traffic::blueprint::Blueprint;
@@ -14,10 +14,10 @@ use crate::traffic::job::collective::Operation::{Allgather, Allreduce, Alltoall,
 use crate::traffic::job::estimate::Estimate;
 use crate::traffic::job::layout::Layout;
 use crate::traffic::job::transformer::experts::{self, Way};
-use crate::traffic::job::transformer::grid::Grid;
 use crate::traffic::job::transformer::grid::Kind::{self, Context, Data, Expert, Pipeline, Tensor};
+use crate::traffic::job::transformer::grid::{Grid, share};
 use crate::traffic::job::transformer::presets::Preset;
-use crate::traffic::job::transformer::{self, ModelKeys, Transformer, bytes, share};
+use crate::traffic::job::transformer::{self, ModelKeys, Transformer, bytes};
 use crate::traffic::job::{Job, choice};
 use crate::traffic::shuffle::Shuffle;
 
@@ -39,26 +39,6 @@ pub struct TrainingKeys {
     iterations: Option<u64>,
     /// Ranks that compute more slowly than the rest.
     stragglers: Option<Stragglers>,
-}
-
-#[derive(Clone, Copy, PartialEq, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Sharding {
-    /// Nothing: gradients are summed by an allreduce.
-    None,
-    /// The optimiser's state: weights are gathered, and gradients scattered, once in an iteration.
-    Optimizer,
-    /// The weights too: they are gathered for each pass, and gradients are scattered after each backward pass.
-    Full,
-}
-
-#[derive(Clone, Copy, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Stragglers {
-    /// How many ranks, drawn at random.
-    pub count: u64,
-    /// How many times as long they take to compute, as in `1.3`.
-    pub slowdown: f64,
 }
 
 pub fn job(
@@ -146,9 +126,9 @@ fn grid(shape: &ModelKeys, model: &Transformer, entry: &Blueprint) -> Result<Gri
     let preset: ModelKeys = shape.preset.map(Preset::training).unwrap_or_default();
     let (mut parallel, endpoints) = (shape.parallel.or(preset.parallel), entry.members.count);
     if shape.preset.is_some() && parallel.data.is_none() {
-        parallel.data = Some((endpoints / Grid::new(&parallel, model, endpoints, entry.keys)?.ranks).into());
+        parallel.data = Some((endpoints / model.split(&parallel, endpoints, entry.keys)?.ranks).into());
     }
-    Grid::new(&parallel, model, endpoints, entry.keys)
+    model.split(&parallel, endpoints, entry.keys)
 }
 
 impl TrainingKeys {

@@ -4,15 +4,14 @@
 //! its [schedule]. The *gradient* stream reduces each layer's gradients as soon as they are whole, and the *weight* stream
 //! gathers sharded weights ahead of the main one. An iteration ends when all have.
 
-mod keys;
+pub mod keys;
 mod schedule;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use warpsim_model::{Bytes, Portable, Random, Summary, Time};
 
-pub use self::keys::job;
-use self::keys::{Sharding, Stragglers};
 use self::schedule::{Pass, Schedule};
 use super::collective::Collective;
 use super::program::{Group, Planned, Program, Task, take_tags};
@@ -33,6 +32,26 @@ const GRADIENT: u32 = 2;
 const TAGS: u32 = 1 << 29;
 const FORWARD_TAGS: u32 = 4 * TAGS;
 const BACKWARD_TAGS: u32 = 6 * TAGS;
+
+#[derive(Clone, Copy, PartialEq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+enum Sharding {
+    /// Nothing: gradients are summed by an allreduce.
+    None,
+    /// The optimiser's state: weights are gathered, and gradients scattered, once in an iteration.
+    Optimizer,
+    /// The weights too: they are gathered for each pass, and gradients are scattered after each backward pass.
+    Full,
+}
+
+#[derive(Clone, Copy, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct Stragglers {
+    /// How many ranks, drawn at random.
+    count: u64,
+    /// How many times as long they take to compute, as in `1.3`.
+    slowdown: f64,
+}
 
 /// A part of a layer's work.
 #[derive(Clone, Copy)]

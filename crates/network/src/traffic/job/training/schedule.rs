@@ -3,7 +3,7 @@
 //! A stage first goes forward until the pipeline is full, then forward and backward in turn, and ends with the backward
 //! passes that are left.
 
-use crate::traffic::job::transformer::layers_of_stage;
+use crate::traffic::job::transformer::grid::layers_of_stage;
 
 pub struct Schedule {
     layers: u32,

@@ -4,7 +4,6 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Invalid;
 
-use super::{Transformer, share};
 use crate::keys::Keys;
 use crate::traffic::job::choice::quoted;
 use crate::traffic::job::program::Group;
@@ -78,7 +77,12 @@ struct Dimension {
 pub struct Axis(u32);
 
 impl Grid {
-    pub fn new(given: &Parallel, model: &Transformer, endpoints: u32, keys: Keys) -> Result<Self, Invalid> {
+    pub fn new(
+        given: &Parallel,
+        [layers, experts]: [u32; 2],
+        endpoints: u32,
+        keys: Keys,
+    ) -> Result<Self, Invalid> {
         let degree = |key, value: Option<u64>| keys.count(key, value.unwrap_or(1));
         let degrees @ [t, c, e, d, p] = [
             degree("parallel.tensor", given.tensor)?,
@@ -98,11 +102,11 @@ impl Grid {
             );
             return Err(keys.invalid("parallel", problem, fix));
         }
-        if p > model.layers {
-            let problem = format!("{p} stages can't share {} layers", model.layers);
-            return Err(keys.invalid("parallel.pipeline", problem, format!("use {} at most", model.layers)));
+        if p > layers {
+            let problem = format!("{p} stages can't share {layers} layers");
+            return Err(keys.invalid("parallel.pipeline", problem, format!("use {layers} at most")));
         }
-        share(keys, "experts", model.experts, e.into(), "`parallel.expert`")?;
+        share(keys, "experts", experts, e.into(), "`parallel.expert`")?;
         let mut order = Vec::new();
         for &kind in given.order.iter().flatten() {
             if order.contains(&kind) {
@@ -194,4 +198,20 @@ fn fitting(degrees: [u32; 5], mut endpoints: u32) -> String {
         parts.extend((degree > 1).then(|| format!("{name} = {less}")));
     }
     format!("{{ {} }}", parts.join(", "))
+}
+
+/// One of so many equal `parts` of a key's value. `among` names the keys that give their number.
+pub fn share(keys: Keys, key: &str, whole: u32, parts: u64, among: &str) -> Result<u32, Invalid> {
+    u64::from(whole).is_multiple_of(parts).then(|| whole / parts as u32).ok_or_else(|| {
+        let problem = format!("{whole} does not divide by {among}, which is {parts}");
+        let next = u64::from(whole).next_multiple_of(parts);
+        keys.invalid(key, problem, format!("use a multiple of {parts}, such as {next}"))
+    })
+}
+
+/// The layers of one of so many stages. Those at the ends have the fewest, as they do where they hold embeddings.
+pub fn layers_of_stage(layers: u32, stage: u32, stages: u32) -> u32 {
+    let (each, more) = (layers / stages, layers % stages);
+    let first = (stages - more).div_ceil(2);
+    each + u32::from((first..first + more).contains(&stage))
 }

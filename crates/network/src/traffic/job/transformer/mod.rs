@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use warpsim_model::{Bytes, Invalid};
 
-use self::grid::Parallel;
+use self::grid::{Grid, Parallel};
 use self::presets::Preset;
 use super::collective::Algorithm;
 use crate::keys::Keys;
@@ -71,7 +71,7 @@ const MOST_EXPERTS: u64 = 1 << 20;
 
 impl Transformer {
     pub fn new(given: &ModelKeys, keys: Keys) -> Result<Self, Invalid> {
-        let preset = given.preset.map(Preset::model).unwrap_or_default();
+        let preset: ModelKeys = given.preset.map(Preset::model).unwrap_or_default();
         let value = |key: fn(&ModelKeys) -> Option<u64>| key(given).or(key(&preset));
         let size = |key, value: Option<u64>, default: f64| {
             value.map_or(Ok(default), |value| keys.within(key, value, 1..=1 << 48).map(|it| it as f64))
@@ -119,6 +119,11 @@ impl Transformer {
         2.0 * (own * self.dense_weights + served * self.experts_per_token * self.expert_weights)
     }
 
+    /// Its ranks, of which there may be as many as `endpoints`.
+    pub fn split(&self, parallel: &Parallel, endpoints: u32, keys: Keys) -> Result<Grid, Invalid> {
+        Grid::new(parallel, [self.layers, self.experts], endpoints, keys)
+    }
+
     pub fn bytes(&self, elements: f64) -> Bytes {
         bytes(elements, self.element)
     }
@@ -130,20 +135,4 @@ pub fn element(keys: Keys, key: &str, size: Bytes) -> Result<Bytes, Invalid> {
 
 pub fn bytes(elements: f64, each: Bytes) -> Bytes {
     Bytes((elements * each.0 as f64).ceil().min(2e18) as u64)
-}
-
-/// One of so many equal `parts` of a key's value. `among` names the keys that give their number.
-pub fn share(keys: Keys, key: &str, whole: u32, parts: u64, among: &str) -> Result<u32, Invalid> {
-    u64::from(whole).is_multiple_of(parts).then(|| whole / parts as u32).ok_or_else(|| {
-        let problem = format!("{whole} does not divide by {among}, which is {parts}");
-        let next = u64::from(whole).next_multiple_of(parts);
-        keys.invalid(key, problem, format!("use a multiple of {parts}, such as {next}"))
-    })
-}
-
-/// The layers of one of so many stages. Those at the ends have the fewest, as they do where they hold embeddings.
-pub fn layers_of_stage(layers: u32, stage: u32, stages: u32) -> u32 {
-    let (each, more) = (layers / stages, layers % stages);
-    let first = (stages - more).div_ceil(2);
-    each + u32::from((first..first + more).contains(&stage))
 }

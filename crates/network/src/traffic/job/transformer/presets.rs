@@ -4,8 +4,6 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::ModelKeys;
-
 #[derive(Clone, Copy, Deserialize, JsonSchema)]
 pub enum Preset {
     /// Llama 3 with 405 billion weights. A replica trains on 128 ranks.
@@ -20,7 +18,7 @@ pub enum Preset {
 }
 
 impl Preset {
-    pub fn model(self) -> ModelKeys {
+    pub fn model<Keys: DeserializeOwned>(self) -> Keys {
         parse(match self {
             Self::Llama405 => {
                 "layers = 126, hidden = 16384, feed_forward = 53248, gated = true, heads = 128, kv_heads = 8"
