@@ -181,12 +181,13 @@ def saturate(
     hosts: StrPath | None = None,
     launch: str | None = None,
 ) -> dict[str, Any]:
-    """Finds the `load` at which the first traffic entry saturates. It returns saturation.json, with `curve` as a frame."""
+    """Finds the `load` at which the first traffic entry saturates, or the `rate` that an inference job can serve.
+    It returns saturation.json, with `curve` as a frame."""
     if out is None:
         out = _own_folder(scenario, "saturations", [messages])
     arguments = _arguments(scenario, out=out, messages=messages, workers=workers, hosts=hosts, launch=launch)
     answer = execute("saturate", arguments)
-    return {key: answer[key] for key in ("load", "low", "high", "notes")} | {
+    return {key: answer[key] for key in ("load", "rate", "low", "high", "notes") if key in answer} | {
         "curve": pandas.json_normalize(answer["curve"])
     }
 

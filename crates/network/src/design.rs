@@ -218,8 +218,9 @@ impl Network {
         let kinds = kinds.collect::<Result<Vec<_>, _>>()?;
         let common = kinds.iter().map(|(_, keys)| keys.parse()).collect::<Result<Vec<_>, _>>()?;
         let numbering = &self.placement.numbering;
-        let rpcs = kinds.iter().enumerate().filter(|(_, (kind, _))| kind.name == "rpc");
-        let servers = rpcs.map(|(number, (_, keys))| Ok((number, keys.parse()?)));
+        let serving =
+            kinds.iter().enumerate().filter(|(_, (kind, _))| ["rpc", "inference"].contains(&kind.name));
+        let servers = serving.map(|(number, (_, keys))| Ok((number, keys.parse()?)));
         let servers = servers.collect::<Result<Vec<_>, Invalid>>()?;
         let (entries, mut pool) =
             traffic::settle(&common, &servers, self.seed, (numbering, self.servers.size), inputs)?;

@@ -16,7 +16,7 @@ use crate::topology::{
     self, PlaneKeys, Topology, clos, dragonfly, dragonfly_plus, fat_tree, graph, grid, hyperx,
 };
 use crate::traffic::destinations::{incast, permutation, shift, uniform, zipf};
-use crate::traffic::job::{repeated, training};
+use crate::traffic::job::{inference, repeated, training};
 use crate::traffic::{self, AnyPattern, EntryKeys, Pattern, Stream, imported, rpc};
 
 type BuildControl =
@@ -76,6 +76,7 @@ impl Kinds {
         .traffic("alltoall", repeated::ABOUT_ALLTOALL, repeated::alltoall)
         .traffic("collective", repeated::ABOUT, repeated::collective)
         .traffic("training", training::ABOUT, training::keys::job)
+        .traffic("inference", inference::ABOUT, inference::Inference::new)
         .traces()
         .congestion_control("nscc", nscc::ABOUT, nscc::Nscc::new)
         .congestion_control("rccc", rccc::ABOUT, rccc::Rccc::new)

@@ -9,7 +9,7 @@ use warpsim_model::{Bandwidth, Bytes, Time};
 pub struct ServerKeys {
     /// So many consecutive endpoints, such as GPUs, make a server. `rails` and `scale_up` need it. Default: `1`.
     pub endpoints: Option<u64>,
-    // In `rail-cluster.toml` it shortens a step from 2.874 ms to 2.187. It is off since it is a way of wiring that
+    // In `rail-cluster.toml` it shortens a step from 2.413 ms to 1.73. It is off since it is a way of wiring that
     // only some designs have. Turn it on for those. See journal/jobs.md, and docs/jobs.md for the figures.
     /// Whether a leaf serves the i-th endpoint of many servers, in place of all endpoints of a few. It is for a
     /// fat tree, a Clos or a Dragonfly+. Default: `false`.

@@ -1,4 +1,4 @@
-//! Reading a key whose value is either a string (or a flag) or a table.
+//! Reading a key whose value is either a string (or a flag or a number) or a table.
 //!
 //! An untagged enum would do that too, but would swallow the complaints about units and keys.
 
@@ -40,6 +40,11 @@ impl<'de, Text: Deserialize<'de>, Table: Deserialize<'de>, Value> de::Visitor<'d
     fn visit_bool<E: de::Error>(self, flag: bool) -> Result<Value, E> {
         let text: Result<Text, E> = Text::deserialize(flag.into_deserializer());
         text.map(self.from_text).map_err(|_| E::invalid_type(de::Unexpected::Bool(flag), &self))
+    }
+
+    fn visit_i64<E: de::Error>(self, number: i64) -> Result<Value, E> {
+        let text: Result<Text, E> = Text::deserialize(number.into_deserializer());
+        text.map(self.from_text).map_err(|_| E::invalid_type(de::Unexpected::Signed(number), &self))
     }
 
     fn visit_map<A: de::MapAccess<'de>>(self, table: A) -> Result<Value, A::Error> {

@@ -14,6 +14,11 @@ impl Network {
         self.traffic.first()?.offered_load()
     }
 
+    /// The requests of the first traffic entry, if it is an inference job.
+    pub fn first_requests(&self) -> Option<u64> {
+        self.traffic.first()?.requests()
+    }
+
     /// For how long each traffic entry would last if only endpoints' links held it up, and what it offers if it is a stream with a `load`.
     pub fn entries(&self) -> impl Iterator<Item = (Range<Time>, Option<&OfferedLoad>)> {
         self.traffic

@@ -154,6 +154,15 @@ def test_each_job_has_its_iteration_time_and_a_timeline_under_its_name(run, repo
     assert len(traces(page, "Timeline of solver")[0]["z"]) == 32
 
 
+def test_an_inference_job_has_its_times_to_tokens_and_a_timeline(run, report):
+    folder = run("inference", "traffic.0.requests=3", scenario=ROOT / "examples/inference.toml")
+    page, job = report(folder), network(folder)["traffic"][0]
+    cells = card(page, "Inference").locator("td").all_text_contents()
+    assert cells[:3] == ["chat (inference)", "6", "3"]
+    assert cells[4] == f"{job['time_to_first_token_ps']['mean'] / 1e9:.3g} ms"
+    assert len(traces(page, "Timeline of chat")[0]["z"]) == 6
+
+
 def test_hot_spots_begin_with_the_worst_link_and_the_slowest_endpoint(folder, report):
     page, links = report(folder), table(folder, "links")
     worst = links.loc[links["peak_queue_bytes"].idxmax()]

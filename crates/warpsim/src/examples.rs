@@ -21,6 +21,8 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "ethernet.toml",
     "rail-cluster.toml",
     "two-jobs.toml",
+    "llama3.toml",
+    "inference.toml",
     "failing-link.toml",
     "fifo-switch.toml",
     "torus.toml",

@@ -105,6 +105,10 @@ impl<N: HostInterface<D>, D: AnyDevice> Host for HostView<'_, '_, N, D> {
         });
     }
 
+    fn record_wait(&mut self, distribution: u8, since: Time) {
+        self.cx.observe(Observation::Waited { entry: self.entry, distribution, since, until: self.cx.now() });
+    }
+
     fn record_response(&mut self, asked: Time) {
         self.cx.observe(Observation::Answered { entry: self.entry, asked, answered: self.cx.now() });
     }

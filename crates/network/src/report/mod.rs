@@ -148,6 +148,13 @@ pub enum Observation {
         asked: Time,
         answered: Time,
     },
+    /// A wait that a pattern measures for itself has ended.
+    Waited {
+        entry: EntryId,
+        distribution: u8,
+        since: Time,
+        until: Time,
+    },
     /// A message has come through a scale-up switch to the endpoint that is to forward it.
     Forwarded,
     /// All of a message has come through a scale-up switch to its destination.

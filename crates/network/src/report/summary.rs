@@ -230,7 +230,7 @@ impl<'a> Findings<'a> {
     }
 }
 
-fn distribution(latency: &Histogram) -> Value {
+pub fn distribution(latency: &Histogram) -> Value {
     let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| latency.quantile(share));
     let mut figures = json!({ "min": latency.min(), "mean": latency.mean(), "p50": p50, "p99": p99, "p999": p999, "max": latency.max() });
     // A zero would be taken for a measurement, and averaged with those of other seeds.
@@ -240,7 +240,7 @@ fn distribution(latency: &Histogram) -> Value {
     figures
 }
 
-fn spread(latency: &Histogram) -> String {
+pub fn spread(latency: &Histogram) -> String {
     if latency.count() == 0 {
         return "none measured".into();
     }

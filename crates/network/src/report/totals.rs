@@ -201,6 +201,11 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
                 totals.entries.at(entry).response_time.record((answered - asked).0);
             }
         }
+        Observation::Waited { entry, distribution, since, until } => {
+            if recording.window.contains(since) {
+                totals.patterns.at(entry).distributions.at(distribution).record((until - since).0);
+            }
+        }
         Observation::Forwarded => totals.forwarded_messages += 1,
         Observation::ScaledUp { time, size } => {
             totals.scale_up_messages += 1;

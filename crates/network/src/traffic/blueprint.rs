@@ -92,7 +92,9 @@ impl<'a> Blueprint<'a> {
     /// The endpoints that one of the pattern's own keys selects.
     pub fn selection(&mut self, key: &str, given: &Selection) -> Result<Members, Invalid> {
         let path = format!("{}.{key}", self.keys.0);
-        let members = self.fabric.pool.select(given, Keys(&path), &mut self.random, self.inputs)?;
+        let mut pool = self.fabric.pool.clone();
+        self.scope.selections.iter().for_each(|earlier| pool.take(earlier));
+        let members = pool.select(given, Keys(&path), &mut self.random, self.inputs)?;
         self.scope.selections.push(members.clone());
         Ok(members)
     }

@@ -34,10 +34,12 @@ pub struct EntryKeys {
     seed: Option<u64>,
 }
 
-/// The key with which an `rpc` entry selects more endpoints.
+/// The keys with which an `rpc` or `inference` entry selects more endpoints.
 #[derive(Deserialize, JsonSchema)]
 pub struct ServerKeys {
     servers: Option<Selection>,
+    prefill: Option<Selection>,
+    decode: Option<Selection>,
 }
 
 pub struct Entry {
@@ -65,9 +67,10 @@ pub fn settle<'a>(
     let mut order = Vec::from_iter(0..given.len());
     order.sort_by_key(|&number| given[number].endpoints.is_random());
     let (mut pool, mut entries) = (Pool::new(numbering, per_server), Vec::new());
-    for (number, ServerKeys { servers }) in servers {
-        if let Some(fixed) = servers.as_ref().filter(|servers| !servers.is_random()) {
-            let path = format!("traffic.{number}.servers");
+    for (number, ServerKeys { servers, prefill, decode }) in servers {
+        for (key, given) in [("servers", servers), ("prefill", prefill), ("decode", decode)] {
+            let Some(fixed) = given.as_ref().filter(|given| !given.is_random()) else { continue };
+            let path = format!("traffic.{number}.{key}");
             pool.take(&pool.select(fixed, Keys(&path), &mut Random::new(seed, 0), inputs)?);
         }
     }

@@ -54,6 +54,9 @@ pub trait Host {
 
     /// Records that the request which was created at `asked` has just had its response.
     fn record_response(&mut self, asked: Time);
+
+    /// Records the time `since` then in one of the [tally](super::Tally)'s distributions, if that was in the measuring window.
+    fn record_wait(&mut self, distribution: u8, since: Time);
 }
 
 /// What a job's rank spends its time on. It may do several things at once.

@@ -71,6 +71,12 @@ impl Members {
         }
     }
 
+    /// Those that are not among the `others`, if there are any.
+    pub(super) fn without(&self, others: &Self) -> Option<Self> {
+        let rest = self.iter().filter(|&endpoint| others.rank_of(endpoint).is_none());
+        Self::listed(rest.collect()).ok().filter(|rest| rest.count > 0)
+    }
+
     /// All of them, by rank.
     pub fn iter(&self) -> impl Iterator<Item = EndpointId> {
         (0..self.count).map(|rank| self.at(rank))

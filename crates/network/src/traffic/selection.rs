@@ -35,6 +35,7 @@ pub struct Selection {
 }
 
 /// The network's endpoints, and which of them have been given to an entry.
+#[derive(Clone)]
 pub struct Pool<'a> {
     numbering: &'a Numbering,
     per_server: u32,

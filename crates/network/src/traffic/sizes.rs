@@ -36,6 +36,13 @@ pub struct SizeFile {
     unit: Option<Bytes>,
 }
 
+impl Size {
+    /// For a file of plain counts, each of which then stands for as many bytes.
+    pub(super) fn counts_in(path: &str) -> Self {
+        Self::Measured(SizeFile { cdf: path.into(), unit: Some(Bytes(1)) })
+    }
+}
+
 impl<'de> Deserialize<'de> for Size {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let expected = "a size in quotes, such as \"64KiB\", or { cdf = \"FILE\" }";

@@ -96,6 +96,10 @@ impl<D: AnyDevice> Host for LateHost<'_, '_, D> {
         panic!("{TOO_SOON}")
     }
 
+    fn record_wait(&mut self, _: u8, _: Time) {
+        panic!("{TOO_SOON}")
+    }
+
     fn record_response(&mut self, _: Time) {
         panic!("{TOO_SOON}")
     }

@@ -27,6 +27,11 @@ pub trait Workload: Send + Sync {
         None
     }
 
+    /// If it serves `requests` that come at a `rate`: how many.
+    fn requests(&self) -> Option<u64> {
+        None
+    }
+
     /// Its key that says nothing but how long it goes on, if a what-if [can change that](super::Pattern::change_length).
     fn length(&self) -> Option<Length> {
         None

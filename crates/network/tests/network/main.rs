@@ -21,6 +21,7 @@ mod failures;
 mod graphs;
 mod idle_network;
 mod ignored_keys;
+mod inference;
 mod instants;
 mod measuring;
 mod memory;

@@ -44,6 +44,28 @@ function ranksCard({ traffic, from_ps, interval_ps, ranks }, settings) {
   return card({ title, caption: key, wide: true }, chart([map], layout));
 }
 
+function inferenceCard(entries, settings) {
+  const times = (found) => ["mean", "p50", "p99"].map((statistic) => time(found[statistic]));
+  const row = (job, traffic) =>
+    "time_to_first_token_ps" in job && [
+      distributionName({ traffic }, settings),
+      count(job.ranks),
+      count(job.requests - job.unanswered_requests),
+      tokenRate(job),
+      ...times(job.time_to_first_token_ps),
+      ...times(job.time_per_token_ps),
+    ];
+  const rows = entries.map(row).filter(Boolean);
+  const tails = ["first token", "later tokens"].flatMap((name) => [`${name}: mean`, "p50", "p99"]);
+  const caption = "A first token counts once its KV cache has reached the ranks that decode.";
+  const headings = ["", "ranks", "requests answered", "tokens/s", ...tails];
+  return rows.length > 0 && card({ title: "Inference", caption, wide: true }, table(headings, rows));
+}
+
+function tokenRate(job) {
+  return job.tokens_per_second ? count(Math.round(job.tokens_per_second)) : "–";
+}
+
 function jobsSection({ result, settings, network }) {
   const row = (job, traffic) =>
     "collectives" in job && [
@@ -53,7 +75,7 @@ function jobsSection({ result, settings, network }) {
       time(job.iteration_time_ps),
       time(job.exposed_communication_ps),
       percent(job.exposed_communication_ps / job.iteration_time_ps),
-      job.tokens_per_second ? count(Math.round(job.tokens_per_second)) : "–",
+      tokenRate(job),
     ];
   const rows = result.network.traffic.map(row).filter(Boolean);
   const headings = ["", "ranks", "collectives", "iteration time", "exposed communication", "its share", "tokens/s"];
@@ -63,6 +85,7 @@ function jobsSection({ result, settings, network }) {
   return section(
     "Jobs",
     rows.length > 0 && card({ title: "Iterations", caption, wide: true }, table(headings, rows)),
+    inferenceCard(result.network.traffic, settings),
     network.timelines.map((timeline) => ranksCard(timeline, settings)),
   );
 }

@@ -5,6 +5,7 @@
 
 mod axis;
 mod beginnings;
+mod capacity;
 mod child;
 #[cfg(feature = "network")]
 mod conditions;

@@ -27,8 +27,13 @@ const PERFORMANCE: [Column; 7] = [
     ("completion µs", "network.completion_time_ps", 1e6, 3),
 ];
 /// The same, for each traffic entry that has them. The names are within the entry.
-const OF_JOBS: &[Column] =
-    &[("iteration µs", "iteration_time_ps", 1e6, 3), ("tokens/s", "tokens_per_second", 1.0, 0)];
+const OF_JOBS: &[Column] = &[
+    ("iteration µs", "iteration_time_ps", 1e6, 3),
+    ("tokens/s", "tokens_per_second", 1.0, 0),
+    ("first token ms", "time_to_first_token_ps.mean", 1e9, 3),
+    ("first token p99 ms", "time_to_first_token_ps.p99", 1e9, 3),
+    ("later tokens p99 ms", "time_per_token_ps.p99", 1e9, 3),
+];
 /// Only so many of the first entries are looked at.
 const MOST_ENTRIES: usize = 8;
 const COUNTS: [Column; 4] = [

@@ -9,8 +9,9 @@ use std::thread;
 
 use clap::Args;
 use miette::miette;
-use serde_json::json;
+use serde_json::{Value, json};
 
+use super::capacity::{RATE, Service};
 use super::plan::{Plan, SATURATE};
 use super::point::Point;
 use super::probe::{LOAD, Probe, Stream};
@@ -48,7 +49,7 @@ pub(crate) struct Flags {
     workers: Option<NonZeroUsize>,
 
     /// The messages of each endpoint in a run; four times as many halve the error [default: 400, or more if
-    /// endpoints are few or sizes vary]
+    /// endpoints are few or sizes vary]. For inference: the requests to begin with
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(16..))]
     messages: Option<u32>,
 
@@ -63,17 +64,24 @@ pub(crate) struct Flags {
 
 struct Search<'a> {
     stream: Stream<'a>,
-    scheduler: Scheduler,
-    plan: Plan,
+    study: Study,
     tried: Vec<(Probe, Point)>,
+}
+
+/// Where a search's runs and findings go.
+pub(super) struct Study {
+    scheduler: Scheduler,
+    pub plan: Plan,
     json: bool,
 }
 
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let Flags { source, json, .. } = flags;
-    let (mut stream, fleet) = (Stream::new(source, flags.messages, models)?, flags.hosts.fleet()?);
+    let service = Service::new(source, flags.messages, models);
+    let stream = service.is_none().then(|| Stream::new(source, flags.messages, models)).transpose()?;
+    let (key, fleet) = (if service.is_some() { RATE } else { LOAD }, flags.hosts.fleet()?);
     let out = flags.out.clone().unwrap_or_else(|| format!("{}-saturation", source.name()).into());
-    let plan = Plan { command: SATURATE, ..Plan::empty(source, out, vec![LOAD.into()]) }.claim()?;
+    let plan = Plan { command: SATURATE, ..Plan::empty(source, out, vec![key.into()]) }.claim()?;
     let claim = status::try_lock(&plan.out).while_(format_args!("writing in {}", plan.out.display()))?;
     let _claim =
         claim.ok_or_else(|| Failure::BadInput(miette!("another search is using {}", plan.out.display())))?;
@@ -83,8 +91,14 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     let scheduler = Scheduler { all, workers_per_run: None, tasks: 1 };
     let limits = Limits { cores: flags.workers.map(usize::from), ..Limits::default() };
     let connect = |fleet| Dealer::connect(fleet, &plan.out, limits, false, &StopSignals::default());
-    stream.dealer = fleet.map(connect).transpose()?;
-    let mut search = Search { stream, scheduler, plan, tried: Vec::new(), json: *json };
+    let (dealer, study) = (fleet.map(connect).transpose()?, Study { scheduler, plan, json: *json });
+    if let Some(mut service) = service {
+        service.dealer = dealer;
+        return service.search(study);
+    }
+    let mut stream = stream.expect("what is no service is a stream");
+    stream.dealer = dealer;
+    let mut search = Search { stream, study, tried: Vec::new() };
 
     let (mut low, mut high) = (0.0, 1.0);
     loop {
@@ -124,10 +138,13 @@ impl Search<'_> {
     /// can't use. That only fills their folders: the search takes the same steps on any machine.
     fn run_ahead(&self, loads: &[f64]) -> Result<(), Failure> {
         let first = self.stream.at(loads[0])?;
-        let each = self.resources_of(&first);
-        let room =
-            self.stream.dealer.as_ref().map_or(each.times_in(self.scheduler.all), |it| it.room_for(&first));
-        if room < 2 || Probe::is_in(&self.plan.path(&first)) {
+        let each = self.study.resources_of(&first);
+        let room = self
+            .stream
+            .dealer
+            .as_ref()
+            .map_or(each.times_in(self.study.scheduler.all), |it| it.room_for(&first));
+        if room < 2 || Probe::is_in(&self.study.plan.path(&first)) {
             return Ok(());
         }
         let points = loads.iter().take(room).map(|&load| Ok((load, self.stream.at(load)?)));
@@ -135,7 +152,7 @@ impl Search<'_> {
         thread::scope(|scope| {
             for (load, point) in &points {
                 // A run that fails is tried again if the search comes to it, and is reported then.
-                let probe = || _ = self.stream.probe(*load, point, &self.plan, each);
+                let probe = || _ = self.stream.probe(*load, point, &self.study.plan, each);
                 _ = thread::Builder::new().spawn_scoped(scope, probe);
             }
         });
@@ -159,21 +176,13 @@ impl Search<'_> {
         (probes().map(|probe| probe.load).filter(|&load| load < high).fold(0.0, f64::max), high)
     }
 
-    fn resources_of(&self, point: &Point) -> Resources {
-        self.scheduler.fit(point.useful_workers, point.footprint, 1, &[]).expect("a lone run always fits")
-    }
-
     fn is_saturated(&mut self, load: f64) -> Result<bool, Failure> {
         if let Some((probe, _)) = self.tried.iter().find(|(probe, _)| probe.load == load) {
             return Ok(probe.saturated);
         }
         let point = self.stream.at(load)?;
-        let probe = self.stream.probe(load, &point, &self.plan, self.resources_of(&point))?;
-        print(&if self.json {
-            json!({ "type": "probe", "probe": probe }).to_string()
-        } else {
-            describe(&probe)
-        });
+        let probe = self.stream.probe(load, &point, &self.study.plan, self.study.resources_of(&point))?;
+        self.study.say(&json!({ "type": "probe", "probe": probe }), &describe(&probe));
         let saturated = probe.saturated;
         self.tried.push((probe, point));
         Ok(saturated)
@@ -186,10 +195,31 @@ impl Search<'_> {
         let bounds = curve.iter().filter(|probe| [low, high].contains(&probe.load));
         let mut notes = self.stream.conditions.notes();
         notes.extend(bounds.flat_map(|probe| probe.notes.clone()));
-        let mut answer = json!({ "load": load, "low": low, "high": high, "notes": notes, "curve": curve });
-        self.plan
+        let answer = json!({ "load": load, "low": low, "high": high, "notes": notes, "curve": curve });
+        self.study
+            .plan
             .points
             .extend(self.tried.into_iter().filter(|(probe, _)| !probe.saturated).map(|(_, point)| point));
+        let finding = match (low, high) {
+            (0.0, _) => format!("It is saturated even at a load of {high}."),
+            (_, 1.0) => format!("It carries every load that was tried, up to {low}."),
+            _ => format!("It saturates at a load of about {load}: {low} was carried, and {high} was not."),
+        };
+        self.study.conclude(answer, &finding, &notes)
+    }
+}
+
+impl Study {
+    pub fn resources_of(&self, point: &Point) -> Resources {
+        self.scheduler.fit(point.useful_workers, point.footprint, 1, &[]).expect("a lone run always fits")
+    }
+
+    /// Prints one of two forms of the same thing.
+    pub fn say(&self, json: &Value, text: &str) {
+        print(&if self.json { json.to_string() } else { text.into() });
+    }
+
+    pub fn conclude(&self, mut answer: Value, finding: &str, notes: &[String]) -> Result<(), Failure> {
         self.plan.publish()?;
         if Table::publish(&self.plan)?.count("failed") > 0 {
             return Err(Failure::Other(miette!("some runs' files can't be read; run again to retry")));
@@ -197,17 +227,12 @@ impl Search<'_> {
         directory::publish(&self.plan.out, FILE, directory::pretty(&answer))?;
 
         answer["type"] = "saturation".into();
-        let finding = match (low, high) {
-            (0.0, _) => format!("It is saturated even at a load of {high}."),
-            (_, 1.0) => format!("It carries every load that was tried, up to {low}."),
-            _ => format!("It saturates at a load of about {load}: {low} was carried, and {high} was not."),
-        };
         let notes = String::from_iter(notes.iter().map(|note| format!("note: {note}\n")));
         let text = format!(
             "\n{finding}\n{notes}The curve is in {}",
             warpsim_store::held::name_of(&self.plan.out.join(FILE)).display()
         );
-        print(&if self.json { answer.to_string() } else { text });
+        self.say(&answer, &text);
         Ok(())
     }
 }
@@ -232,6 +257,6 @@ fn describe(probe: &Probe) -> String {
 }
 
 /// To three significant digits, since people read loads and copy them.
-fn rounded(load: f64) -> f64 {
+pub(super) fn rounded(load: f64) -> f64 {
     format!("{load:.2e}").parse().unwrap_or(load)
 }

@@ -22,6 +22,7 @@ const GUIDES: &[&str] = &[
     "docs/importing.md",
     "docs/jobs.md",
     "docs/training.md",
+    "docs/inference.md",
     "docs/measuring.md",
     "docs/report.md",
     "docs/saturation.md",

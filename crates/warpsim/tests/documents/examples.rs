@@ -77,6 +77,14 @@ fn an_interleaved_pipeline_trains_llama_half_as_fast_again() {
 }
 
 #[test]
+fn slower_nics_delay_the_first_token_but_no_later_one() {
+    let [fast, slow] = run_commands_in("examples/inference.toml");
+    let added = |path| (figure(&slow, path) - figure(&fast, path)) / MICROSECOND;
+    assert!(added("traffic/0/time_to_first_token_ps/mean") > 100_000.0);
+    assert!(added("traffic/0/time_per_token_ps/mean").abs() < 100.0);
+}
+
+#[test]
 fn each_of_two_jobs_is_slower_than_it_is_alone() {
     let [together, experts, solver] = run_commands_in("examples/two-jobs.toml");
     let slowdown = |job: u32, alone| {

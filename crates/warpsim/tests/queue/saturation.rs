@@ -75,3 +75,28 @@ fn traffic_that_has_no_load_is_refused() {
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(said.contains("no load to raise") && !said.contains("--set traffic.0.load"), "{said}");
 }
+
+#[test]
+fn an_inference_job_serves_what_its_processors_its_link_or_its_batches_allow() {
+    let (weights, hidden) = (855_638_016.0, 8192.0);
+    let by_processors = 4.0 * 5.5e14 / (2.0 * 2048.0 * (weights + 2049.0 * hidden));
+    let by_link = 2.0 * 1e9 / 8.0 / (2048.0 * 2048.0 * 2.0);
+    // A pass reads the weights and eight caches, at a byte for each 200 operations.
+    let by_batches = 2.0 * 8.0 / 199.0 * 5.5e14 / 400.0 / (weights + 8.0 * 2148.0 * 2048.0);
+    for (flags, limit) in [
+        ("", by_processors),
+        ("--set links.bandwidth=1Gbps --set transport.retransmit_after=100s", by_link),
+        ("--set traffic.0.batch=8 --set traffic.0.output=200", by_batches),
+    ] {
+        let workdir = Workdir::new();
+        let output = saturate(
+            &workdir,
+            "inference",
+            &format!("--set traffic.0.layers=1 --set traffic.0.parallel.tensor=1 {flags}"),
+        );
+        assert!(output.status.success(), "{output:?}");
+        let answer: Value = serde_json::from_str(&workdir.read("out/saturation.json")).unwrap();
+        assert!((answer["rate"].as_f64().unwrap() / limit - 1.0).abs() < 0.03, "{limit} in {answer}");
+        assert_eq!(workdir.read("out/results.csv").lines().count(), 1 + 4);
+    }
+}

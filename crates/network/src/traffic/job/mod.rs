@@ -3,8 +3,8 @@
 //! ```text
 //!  repeated ─┐            ┌─▶ collective ─▶ phase
 //!  training ─┼─▶ program ─▶ rank ─▶ the endpoint
-//!  chakra ───┘            ├─▶ groups ─▶ rings
-//!                         └─▶ account
+//!  chakra ───┤            ├─▶ groups ─▶ rings
+//!  inference ┘            └─▶ account
 //! ```
 
 mod account;
@@ -14,6 +14,7 @@ mod collective;
 mod double_tree;
 mod estimate;
 mod groups;
+pub mod inference;
 mod layout;
 mod part;
 mod pattern;

@@ -20,13 +20,13 @@ use crate::traffic::workload::{Conclusion, Length, Partners, Workload};
 const SHOWN_RANKS: u32 = 32;
 
 pub struct Job<P> {
-    program: P,
-    members: Members,
+    pub(super) program: P,
+    pub(super) members: Members,
     groups: Groups,
     costs: HostCosts,
     extent: Extent,
     volume: Volume,
-    label: String,
+    pub(super) label: String,
 }
 
 impl<P: Program> Job<P> {
@@ -43,7 +43,7 @@ impl<P: Program> Job<P> {
         }
     }
 
-    fn turn<'a>(&'a self, rank: &'a mut Rank<P::Progress>, host: &'a mut dyn Host) -> Turn<'a, P> {
+    pub(super) fn turn<'a>(&'a self, rank: &'a mut Rank<P::Progress>, host: &'a mut dyn Host) -> Turn<'a, P> {
         let is_shown = rank.number().is_multiple_of(self.extent.ranks.div_ceil(SHOWN_RANKS));
         let Self { program, members, groups, costs, .. } = self;
         Turn { program, members, groups, costs, is_shown, rank, host }

@@ -19,6 +19,9 @@ use crate::traffic::members::Members;
 /// After so many tasks in one event, even a computation that takes no time sets a timer, so that the event stays short.
 const MOST_AT_ONCE: u64 = 1 << 21;
 
+/// The tags of its timers are below this.
+pub const TIMER_TAGS: u32 = 1 << 31;
+
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Rank<Progress> {
     number: u32,
@@ -102,8 +105,12 @@ impl<Progress> Rank<Progress> {
         &self.progress
     }
 
+    pub fn progress_mut(&mut self) -> &mut Progress {
+        &mut self.progress
+    }
+
     fn new_key(&mut self) -> u32 {
-        self.next_key = self.next_key.wrapping_add(1);
+        self.next_key = (self.next_key + 1) % TIMER_TAGS;
         self.next_key
     }
 
@@ -155,7 +162,7 @@ impl<P: Program> Turn<'_, P> {
         self.rank.tasks.get(key).copied().ok_or_else(|| impossible!("its job has no task {key} under way"))
     }
 
-    fn start_ready_tasks(&mut self) -> Result<(), Impossible> {
+    pub fn start_ready_tasks(&mut self) -> Result<(), Impossible> {
         let (now, mut started) = (self.host.now(), 0_u64);
         while let Some((id, task)) = self.program.next(self.rank.number, &mut self.rank.progress) {
             started += 1;

@@ -4,6 +4,7 @@
 //! that file's `KINDS`. Kinds of routing, router and transport are in `fabric.rs` and `ethernet.rs`. A test fails for as
 //! long as the schema has a key or a kind that is never generated.
 
+mod applications;
 mod crowds;
 mod ethernet;
 mod fabric;
@@ -40,6 +41,9 @@ pub const MIXED_SEEDS: Range<u64> = 3_300_360..3_300_440;
 
 /// These seeds have servers on [`rails`]. Half of them are Ethernet's.
 pub const RAIL_SEEDS: Range<u64> = 9_900_376..9_900_424;
+
+/// These seeds have an [application](applications). Half of them are Ethernet's.
+pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
 
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
@@ -127,6 +131,9 @@ pub fn generate(seed: u64) -> Scenario {
     jobs::add(&mut dice("jobs"), &mut keys, &mut scenario);
     if !servers.is_null() {
         rails::add(&mut dice("rings"), servers, &mut keys, &mut scenario);
+    }
+    if APPLICATION_SEEDS.contains(&seed) {
+        applications::add(&mut dice("applications"), &mut keys, &mut scenario);
     }
     transformers::vary(&mut dice("transformers"), &mut keys);
     if seed >= PRIORITY_SEEDS.start && keys["router"]["kind"] != "ethernet" {

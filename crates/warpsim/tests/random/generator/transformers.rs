@@ -1,8 +1,8 @@
-//! The further keys of a transformer's job.
+//! The further keys of a training job, and an inference job.
 
 use serde_json::{Value, json};
 
-use super::merge;
+use super::{Scenario, merge};
 use crate::dice::Dice;
 
 /// Varies the scenario's training job, if it has one.
@@ -48,4 +48,36 @@ fn training(dice: &mut Dice, job: &mut Value) {
     job["interleave"] = json!((stages > 1).then(|| dice.number(1..=layers.div_ceil(stages))));
     job["sharding"] = json!(dice.maybe(0.8, |dice| dice.pick(&["none", "optimizer", "full"])));
     job["gradient_element"] = json!(dice.maybe(0.3, |_| "4B"));
+}
+
+pub fn inference(dice: &mut Dice, scenario: &mut Scenario) -> Value {
+    let (mut left, mut size) = (scenario.endpoints.min(24) / 2, 1);
+    let [expert, pipeline, tensor] = [(); 3].map(|()| {
+        let degree = dice.number(1..=left.min(3));
+        (left, size) = (left / degree, size * degree);
+        degree
+    });
+    let [prefill, decode] = [(); 2].map(|()| size * dice.number(1..=left));
+    let lengths = json!({ "cdf": scenario.add_file("txt", vec!["1 0.2".into(), "5 1".into()]) });
+    let places = match dice.chance(0.7) {
+        true => json!({ "prefill": { "first": decode, "count": prefill }, "decode": { "count": decode } }),
+        false => json!({ "endpoints": { "count": prefill + decode } }),
+    };
+    let job = json!({
+        "kind": "inference",
+        "layers": pipeline + dice.index(2),
+        "hidden": dice.number(4..=24),
+        "experts": expert * dice.number(1..=2),
+        "parallel": { "tensor": tensor, "pipeline": pipeline, "expert": expert },
+        "requests": dice.index(12),
+        "rate": dice.pick(&[1e5, 1e6, 1e12]),
+        "burstiness": dice.maybe(0.5, |dice| dice.pick(&[0.0, 0.5, 3.0])),
+        "prompt": dice.number(1..=20),
+        "output": lengths,
+        "batch": dice.maybe(0.5, |dice| dice.number(1..=3)),
+        "batch_tokens": dice.maybe(0.5, |dice| dice.number(1..=40)),
+        "memory_bandwidth": dice.maybe(0.5, |_| "3600Gbps"),
+        "start": dice.maybe(0.4, |dice| dice.time(0..=10_000)),
+    });
+    merge(merge(job, places), shape(dice))
 }

@@ -1,4 +1,4 @@
-//! Published models, and how they are split for training. `docs/training.md` has the sources.
+//! Published models, and how they are split. `docs/training.md` has the sources.
 
 use schemars::JsonSchema;
 use serde::Deserialize;
@@ -48,6 +48,13 @@ impl Preset {
                 "sequence = 4096, batch = 15360, sharding = 'optimizer', gradient_element = '4B', \
                  parallel = { pipeline = 16, expert = 64 }"
             }
+        })
+    }
+
+    pub fn inference<Keys: DeserializeOwned>(self) -> Keys {
+        parse(match self {
+            Self::Llama405 | Self::Llama70 => "parallel.tensor = 8",
+            Self::DeepSeek => "parallel.expert = 32",
         })
     }
 }
