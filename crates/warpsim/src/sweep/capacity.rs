@@ -12,7 +12,7 @@ use super::inputs::Inputs;
 use super::point::Point;
 use super::probe::{self, set};
 use super::remote::Dealer;
-use super::saturate::{Study, rounded};
+use super::study::{Study, rounded};
 use crate::failure::Failure;
 use crate::scenario::{ModelKind, Scenario, Source};
 

@@ -24,6 +24,7 @@ pub(crate) mod remote;
 pub(crate) mod saturate;
 mod scheduler;
 mod status;
+mod study;
 mod summary;
 mod table;
 #[cfg(feature = "network")]

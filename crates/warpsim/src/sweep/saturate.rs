@@ -9,7 +9,7 @@ use std::thread;
 
 use clap::Args;
 use miette::miette;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::capacity::{RATE, Service};
 use super::plan::{Plan, SATURATE};
@@ -18,14 +18,11 @@ use super::probe::{LOAD, Probe, Stream};
 use super::remote::{Dealer, HostFlags, Limits};
 use super::scheduler::{self, Resources, Scheduler};
 use super::status;
-use super::table::Table;
-use crate::directory;
-use crate::display::print;
+use super::study::{FILE, Study, rounded};
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
 use crate::scenario::{ModelKind, Source};
 
-const FILE: &str = "saturation.json";
 /// The search ends when its bounds are this close, and within this share of the upper one too.
 const PRECISION: (f64, f64) = (0.01, 0.05);
 /// No load below this is tried.
@@ -66,13 +63,6 @@ struct Search<'a> {
     stream: Stream<'a>,
     study: Study,
     tried: Vec<(Probe, Point)>,
-}
-
-/// Where a search's runs and findings go.
-pub(super) struct Study {
-    scheduler: Scheduler,
-    pub plan: Plan,
-    json: bool,
 }
 
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
@@ -209,34 +199,6 @@ impl Search<'_> {
     }
 }
 
-impl Study {
-    pub fn resources_of(&self, point: &Point) -> Resources {
-        self.scheduler.fit(point.useful_workers, point.footprint, 1, &[]).expect("a lone run always fits")
-    }
-
-    /// Prints one of two forms of the same thing.
-    pub fn say(&self, json: &Value, text: &str) {
-        print(&if self.json { json.to_string() } else { text.into() });
-    }
-
-    pub fn conclude(&self, mut answer: Value, finding: &str, notes: &[String]) -> Result<(), Failure> {
-        self.plan.publish()?;
-        if Table::publish(&self.plan)?.count("failed") > 0 {
-            return Err(Failure::Other(miette!("some runs' files can't be read; run again to retry")));
-        }
-        directory::publish(&self.plan.out, FILE, directory::pretty(&answer))?;
-
-        answer["type"] = "saturation".into();
-        let notes = String::from_iter(notes.iter().map(|note| format!("note: {note}\n")));
-        let text = format!(
-            "\n{finding}\n{notes}The curve is in {}",
-            warpsim_store::held::name_of(&self.plan.out.join(FILE)).display()
-        );
-        self.say(&answer, &text);
-        Ok(())
-    }
-}
-
 fn describe(probe: &Probe) -> String {
     let microseconds = |statistic: &str| probe.message_latency_ps[statistic].as_f64().unwrap_or(0.0) / 1e6;
     let finding = match probe.stopped_at_ps {
@@ -254,9 +216,4 @@ fn describe(probe: &Probe) -> String {
         }
     };
     format!("load {:<8}{finding}", probe.load)
-}
-
-/// To three significant digits, since people read loads and copy them.
-pub(super) fn rounded(load: f64) -> f64 {
-    format!("{load:.2e}").parse().unwrap_or(load)
 }

@@ -1,0 +1,54 @@
+//! What the searches of `warpsim saturate` have in common: their folder, and how they answer.
+
+use miette::miette;
+use serde_json::Value;
+
+use super::plan::Plan;
+use super::point::Point;
+use super::scheduler::{Resources, Scheduler};
+use super::table::Table;
+use crate::directory;
+use crate::display::print;
+use crate::failure::Failure;
+
+pub(super) const FILE: &str = "saturation.json";
+
+/// Where a search's runs and findings go.
+pub(super) struct Study {
+    pub scheduler: Scheduler,
+    pub plan: Plan,
+    pub json: bool,
+}
+
+impl Study {
+    pub fn resources_of(&self, point: &Point) -> Resources {
+        self.scheduler.fit(point.useful_workers, point.footprint, 1, &[]).expect("a lone run always fits")
+    }
+
+    /// Prints one of two forms of the same thing.
+    pub fn say(&self, json: &Value, text: &str) {
+        print(&if self.json { json.to_string() } else { text.into() });
+    }
+
+    pub fn conclude(&self, mut answer: Value, finding: &str, notes: &[String]) -> Result<(), Failure> {
+        self.plan.publish()?;
+        if Table::publish(&self.plan)?.count("failed") > 0 {
+            return Err(Failure::Other(miette!("some runs' files can't be read; run again to retry")));
+        }
+        directory::publish(&self.plan.out, FILE, directory::pretty(&answer))?;
+
+        answer["type"] = "saturation".into();
+        let notes = String::from_iter(notes.iter().map(|note| format!("note: {note}\n")));
+        let text = format!(
+            "\n{finding}\n{notes}The curve is in {}",
+            warpsim_store::held::name_of(&self.plan.out.join(FILE)).display()
+        );
+        self.say(&answer, &text);
+        Ok(())
+    }
+}
+
+/// To three significant digits, since people read loads and copy them.
+pub(super) fn rounded(load: f64) -> f64 {
+    format!("{load:.2e}").parse().unwrap_or(load)
+}
