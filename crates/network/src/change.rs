@@ -62,6 +62,10 @@ impl<'a> Differences<'a> {
         let at_zero = |reason: &str| Err(Divergence { time: Time::ZERO, reason: reason.into() });
         if BTreeSet::from_iter(&old.classes) != BTreeSet::from_iter(&new.classes) {
             return at_zero("other priority classes are in use, which changes every router's queues");
+        } else if entries.iter().any(|&change| change != EntryChange::None)
+            && [old, new].iter().any(|it| it.traffic_scopes.iter().any(|scope| scope.after.is_some()))
+        {
+            return at_zero("the traffic differs, and an entry with `after` may begin at any time");
         } else if old.transport.forgets_transmissions != new.transport.forgets_transmissions {
             return at_zero("senders remember more in a run with a `duplicate-ack` than in one without");
         }

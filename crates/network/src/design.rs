@@ -25,6 +25,7 @@ use crate::routing::{Deadlock, Detours, Routing};
 use crate::scale_up::Contention;
 use crate::scenario::FaultKind;
 use crate::servers::Servers;
+use crate::topology::lattice::LatticeKeys;
 use crate::topology::{PlaneKeys, Planes};
 use crate::traffic::{EntryKeys, Fabric, Volume};
 use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic};
@@ -232,6 +233,8 @@ impl Network {
         let servers = servers.collect::<Result<Vec<_>, Invalid>>()?;
         let (entries, mut pool) =
             traffic::settle(&common, &servers, self.seed, (numbering, self.servers.size), inputs)?;
+        let (_, shape) = Kinds::installed().topologies.select(&given.topology, topology::KEYS)?;
+        let lattice = shape.parse::<LatticeKeys>().ok().map(|it| it.dimensions);
         let (mut has_job, mut needs_flops) = (false, false);
         for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
             let fabric = Fabric {
@@ -242,6 +245,7 @@ impl Network {
                 bandwidth: self.injection_bandwidth,
                 servers: &self.servers,
                 host: &self.host,
+                lattice: lattice.as_deref(),
                 router_delay: self.router.delay,
                 mtu: self.transport.mtu,
                 header: self.transport.header,
@@ -249,7 +253,10 @@ impl Network {
             };
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);
-            self.traffic.push((kind.build)(&keys, &mut blueprint)?);
+            let pattern = (kind.build)(&keys, &mut blueprint)?;
+            blueprint.check_shared_endpoints()?;
+            blueprint.check_after(pattern.sequencing(), |earlier| self.traffic[earlier].sequencing())?;
+            self.traffic.push(pattern);
             has_job |= blueprint.is_job.get();
             needs_flops |= blueprint.needs_flops;
             let scope = blueprint.scope;

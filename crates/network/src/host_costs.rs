@@ -58,6 +58,11 @@ impl HostCosts {
         }
     }
 
+    /// How long a message takes from one of its ranks to another.
+    pub fn between_ranks(&self, size: Bytes) -> Time {
+        (self.message_overhead + self.copying(size)).max(Time(1))
+    }
+
     pub fn reducing(&self, size: Bytes) -> Time {
         at(self.reduce_rate, size)
     }

@@ -15,8 +15,9 @@ use crate::state::{self, StateType};
 use crate::topology::{
     self, PlaneKeys, Topology, clos, dragonfly, dragonfly_plus, fat_tree, graph, grid, hyperx,
 };
+use crate::traffic::destinations::classic::{self, Classic, Formula};
 use crate::traffic::destinations::{incast, permutation, shift, uniform, zipf};
-use crate::traffic::job::{inference, repeated, training};
+use crate::traffic::job::{inference, repeated, stencil, training};
 use crate::traffic::{self, AnyPattern, EntryKeys, Pattern, Stream, imported, rpc};
 
 type BuildControl =
@@ -72,10 +73,17 @@ impl Kinds {
         .traffic("shift", shift::ABOUT, Stream::<shift::Shift>::new)
         .traffic("zipf", zipf::ABOUT, Stream::<zipf::HotSpots>::new)
         .traffic("incast", incast::ABOUT, Stream::<incast::Incast>::new)
+        .classic::<classic::Transpose>("transpose")
+        .classic::<classic::BitComplement>("bit-complement")
+        .classic::<classic::BitReverse>("bit-reverse")
+        .classic::<classic::PerfectShuffle>("shuffle")
+        .classic::<classic::Tornado>("tornado")
         .traffic("rpc", rpc::ABOUT, rpc::Rpc::new)
         .traffic("allreduce", repeated::ABOUT_ALLREDUCE, repeated::allreduce)
         .traffic("alltoall", repeated::ABOUT_ALLTOALL, repeated::alltoall)
         .traffic("collective", repeated::ABOUT, repeated::collective)
+        .traffic("halo", stencil::ABOUT_HALO, stencil::halo)
+        .traffic("sweep", stencil::ABOUT_SWEEP, stencil::sweep)
         .traffic("training", training::ABOUT, training::keys::job)
         .traffic("inference", inference::ABOUT, inference::Inference::new)
         .traces()
@@ -91,6 +99,10 @@ impl Kinds {
         self.topologies.mark_built_in();
         self.rules.mark_built_in();
         self
+    }
+
+    fn classic<F: Formula + 'static>(self, name: &'static str) -> Self {
+        self.traffic(name, F::ABOUT, Classic::<F>::new)
     }
 
     /// Adds the kind `trace`, whose file decides which pattern it is.

@@ -23,6 +23,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "two-jobs.toml",
     "llama3.toml",
     "inference.toml",
+    "mpi.toml",
     "failing-link.toml",
     "fifo-switch.toml",
     "torus.toml",

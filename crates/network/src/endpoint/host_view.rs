@@ -11,7 +11,7 @@ use crate::device::Device;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::report::Observation;
-use crate::traffic::{Activity, Host};
+use crate::traffic::{Activity, Host, followers};
 use crate::{AnyDevice, Context, Network};
 
 /// What a host asks of its NIC, in either kind of fabric.
@@ -89,6 +89,15 @@ impl<N: HostInterface<D>, D: AnyDevice> Host for HostView<'_, '_, N, D> {
         // If it took no time, a rank could never know that it has heard all that a moment brings.
         let delay = delay.max(Time(1));
         self.cx.send(network.placement.endpoint_lp(to), delay, Event::Traffic { entry: self.entry, tag });
+    }
+
+    fn start_followers(&mut self) {
+        let Self { entry: own, network, .. } = *self;
+        for follower in followers(own, self.me(), network) {
+            self.entry = follower;
+            network.traffic[follower.index()].start(self);
+        }
+        self.entry = own;
     }
 
     fn must_let_time_pass(&self) -> bool {

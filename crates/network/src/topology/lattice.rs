@@ -14,7 +14,7 @@ use crate::link::{LinkKind, Tier};
 #[derive(Deserialize, JsonSchema)]
 pub struct LatticeKeys {
     /// The routers along each dimension, as in `[8, 8]`. The first varies fastest.
-    dimensions: Vec<u64>,
+    pub dimensions: Vec<u64>,
     /// The endpoints at each router.
     endpoints_per_router: u64,
 }

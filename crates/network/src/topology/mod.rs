@@ -15,7 +15,7 @@ pub(crate) mod graph;
 pub(crate) mod grid;
 pub(crate) mod hyperx;
 mod import;
-mod lattice;
+pub(crate) mod lattice;
 mod path_table;
 mod planes;
 mod shape;

@@ -8,6 +8,7 @@ use super::entries::Entry;
 use super::members::Members;
 use super::selection::{Pool, Selection};
 use super::volume::{Cost, LONGEST};
+use super::workload::Sequencing;
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::keys::Keys;
@@ -28,6 +29,8 @@ pub struct Fabric<'a> {
     pub bandwidth: Bandwidth,
     pub servers: &'a Servers,
     pub host: &'a HostCosts,
+    /// The topology's `dimensions`, if it has that key.
+    pub lattice: Option<&'a [u64]>,
     pub router_delay: Time,
     pub mtu: u32,
     pub header: u32,
@@ -46,6 +49,8 @@ pub(super) struct Distance {
 /// When a traffic entry begins, and where it runs.
 #[derive(PartialEq)]
 pub struct Scope {
+    /// The entry that it follows, from whose end its start then counts.
+    pub after: Option<usize>,
     pub start: Time,
     /// That of what it draws at time zero, unless those are the endpoints' own random numbers.
     pub seed: Option<u64>,
@@ -74,14 +79,31 @@ pub struct Blueprint<'a> {
     pub(crate) is_job: Cell<bool>,
     /// Whether it gives computations as counts of operations.
     pub(crate) needs_flops: bool,
+    /// Whether its kind lets an endpoint have several ranks, and the key to blame if one has them all the same.
+    may_share: Cell<bool>,
+    sharing_key: String,
 }
 
 impl<'a> Blueprint<'a> {
     pub(crate) fn new(keys: Keys<'a>, entry: Entry, fabric: Fabric<'a>, inputs: &'a mut dyn Inputs) -> Self {
-        let Entry { name, start, members, is_counted, random, seed } = entry;
-        let scope = Scope { start, seed, selections: vec![members.clone()] };
-        let (is_job, needs_flops) = Default::default();
-        Self { keys, members, is_counted, start, random, inputs, name, fabric, scope, is_job, needs_flops }
+        let Entry { name, start, members, is_counted, after, sharing_key, random, seed } = entry;
+        let scope = Scope { after, start, seed, selections: vec![members.clone()] };
+        let (is_job, needs_flops, may_share) = Default::default();
+        Self {
+            keys,
+            members,
+            is_counted,
+            start,
+            random,
+            inputs,
+            name,
+            fabric,
+            scope,
+            is_job,
+            needs_flops,
+            sharing_key,
+            may_share,
+        }
     }
 
     /// What sentences call the entry: its `name`, or its number.
@@ -95,8 +117,48 @@ impl<'a> Blueprint<'a> {
         let mut pool = self.fabric.pool.clone();
         self.scope.selections.iter().for_each(|earlier| pool.take(earlier));
         let members = pool.select(given, Keys(&path), &mut self.random, self.inputs)?;
+        require_one_rank_each(&members, Keys(&path), given.listing_key())?;
         self.scope.selections.push(members.clone());
         Ok(members)
+    }
+
+    pub(super) fn allow_shared_endpoints(&self) {
+        self.may_share.set(true);
+    }
+
+    pub(crate) fn check_shared_endpoints(&self) -> Result<(), Invalid> {
+        if self.may_share.get() {
+            Ok(())
+        } else {
+            require_one_rank_each(&self.members, self.keys, &self.sharing_key)
+        }
+    }
+
+    /// Refuses an `after` that the entry's own pattern, or the `earlier` one that it names, can't keep to.
+    pub(crate) fn check_after(
+        &self,
+        own: Sequencing,
+        earlier: impl Fn(usize) -> Sequencing,
+    ) -> Result<(), Invalid> {
+        let problem = match self.scope.after {
+            Some(_) if own == Sequencing::Neither => {
+                "this entry goes by the clock, so it can't follow another".into()
+            }
+            Some(it) if earlier(it) != Sequencing::Both => {
+                format!("an endpoint can't tell when traffic.{it} has finished")
+            }
+            _ => return Ok(()),
+        };
+        Err(self.keys.invalid(
+            "after",
+            problem,
+            "use `start` alone, or give a stream `messages` in place of its `duration`",
+        ))
+    }
+
+    /// The topology's `dimensions`, if it has them and all its endpoints take part.
+    pub(super) fn lattice(&self) -> Option<&[u64]> {
+        self.fabric.lattice.filter(|_| self.members.count == self.fabric.topology.shape().endpoints)
     }
 
     pub(super) fn servers(&self) -> &'a Servers {
@@ -206,4 +268,12 @@ impl<'a> Blueprint<'a> {
         }
         Ok(self.start + Time(duration as u64))
     }
+}
+
+fn require_one_rank_each(members: &Members, keys: Keys, key: &str) -> Result<(), Invalid> {
+    let mut ranks = 0..if members.slots().are_several() { members.count } else { 0 };
+    ranks.find(|&rank| members.slot_of(rank) > 0).map_or(Ok(()), |rank| {
+        let problem = format!("{:?} takes part twice", members.at(rank));
+        Err(keys.invalid(key, problem, "in this kind of traffic, an endpoint has just one rank"))
+    })
 }

@@ -4,10 +4,11 @@
 
 use schemars::JsonSchema;
 use serde::Deserialize;
-use warpsim_model::{Inputs, Invalid, Random, Time};
+use warpsim_model::{Inputs, Invalid, LpId, Random, Time};
 
 use super::members::Members;
 use super::selection::{Pool, Selection};
+use super::slots::Slots;
 use crate::keys::Keys;
 use crate::numbering::Numbering;
 
@@ -19,12 +20,16 @@ const STREAMS: u64 = 2 << 32;
 pub struct EntryKeys {
     /// What results, tables and charts call it. Default: none.
     name: Option<String>,
-    /// When it begins. Default: `"0ns"`.
+    /// The `name` of an earlier entry. At each endpoint, this one begins when that has finished there. Default: none.
+    after: Option<String>,
+    /// When it begins, or with `after` the pause before it does. Default: `"0ns"`.
     #[serde(default)]
     start: Time,
     /// The endpoints that take part; all of them, if this is left out.
     #[serde(default)]
     endpoints: Selection,
+    /// So many consecutive ranks of a collective, a halo, a sweep or a trace share each of `endpoints`. Default: `1`.
+    ranks_per_endpoint: Option<u64>,
     /// Its priority class, from 0 to 7. A higher one goes first, and has queues and buffers of its own. Default: `0`.
     #[serde(default)]
     pub class: u64,
@@ -47,6 +52,9 @@ pub struct Entry {
     pub(super) start: Time,
     pub(super) members: Members,
     pub(super) is_counted: bool,
+    pub(super) after: Option<usize>,
+    /// The key to blame if an endpoint has several ranks.
+    pub(super) sharing_key: String,
     pub(super) random: Random,
     /// See [`Scope::seed`](super::Scope::seed).
     pub(super) seed: Option<u64>,
@@ -83,6 +91,16 @@ pub fn settle<'a>(
         let mut random = Random::new(own_seed.unwrap_or(seed), STREAMS + number as u64);
         let members = pool.select(endpoints, Keys(&format!("{path}.endpoints")), &mut random, inputs)?;
         pool.take(&members);
+        let sharing_key = match members.slots().are_several() {
+            true => format!("endpoints.{}", endpoints.listing_key()),
+            false => "ranks_per_endpoint".into(),
+        };
+        let members = repeated(members, given[number].ranks_per_endpoint, Keys(&path))?;
+        let after = given[number]
+            .after
+            .as_ref()
+            .map(|name| named(name, &given[..number], Keys(&path)))
+            .transpose()?;
         let start = Keys(&path).delay("start", *start)?;
         entries.push((
             number,
@@ -91,6 +109,8 @@ pub fn settle<'a>(
                 start,
                 members,
                 is_counted: endpoints.is_counted(),
+                after,
+                sharing_key,
                 random,
                 seed: own_seed,
             },
@@ -98,6 +118,30 @@ pub fn settle<'a>(
     }
     entries.sort_by_key(|&(number, _)| number);
     Ok((entries.into_iter().map(|(_, entry)| entry).collect(), pool))
+}
+
+/// With so many ranks in place of each.
+fn repeated(members: Members, each: Option<u64>, keys: Keys) -> Result<Members, Invalid> {
+    const KEY: &str = "ranks_per_endpoint";
+    let Some(each) = each.filter(|&each| each != 1) else { return Ok(members) };
+    let each = keys.within(KEY, each, 1..=Slots::MOST.min(LpId::LIMIT / members.count).into())? as usize;
+    let ranks = members.iter().flat_map(|endpoint| std::iter::repeat_n(endpoint, each));
+    Members::sharing(ranks.collect(), Slots::MOST).map_err(|full| {
+        keys.invalid(KEY, format!("{full:?} would have over {} ranks", Slots::MOST), "list it once")
+    })
+}
+
+/// The number of the entry that `after` names.
+fn named(name: &str, earlier: &[EntryKeys], keys: Keys) -> Result<usize, Invalid> {
+    earlier.iter().position(|other| other.name.as_deref() == Some(name)).ok_or_else(|| {
+        let latest = earlier.iter().rev().find_map(|other| other.name.as_ref());
+        let example = latest.map_or(String::new(), |name| format!(", such as \"{name}\""));
+        keys.invalid(
+            "after",
+            format!("no earlier entry is called \"{name}\""),
+            format!("give the `name` of one above it{example}"),
+        )
+    })
 }
 
 fn check_name(name: &str, earlier: &[EntryKeys], keys: Keys) -> Result<(), Invalid> {

@@ -44,6 +44,9 @@ pub trait Host {
     /// at least a picosecond.
     fn tell(&mut self, to: EndpointId, tag: u32);
 
+    /// Starts the entries that come `after` this one. It is called once, when the pattern [has finished here](super::Workload::finishes_at).
+    fn start_followers(&mut self);
+
     /// Whether so many events in a row have taken no time that the next must take some.
     fn must_let_time_pass(&self) -> bool {
         false

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
+use super::slots::Slots;
 use crate::divisor::Divisor;
 use crate::ids::EndpointId;
 
-/// Some endpoints, each with a *rank* among them, from 0.
+/// Some endpoints, each with a *rank* among them, from 0. Only built-in kinds let an endpoint have several.
 #[derive(Clone, Debug)]
 pub struct Members {
     /// At least one.
     pub count: u32,
     ranking: Ranking,
+    slots: Slots,
 }
 
 #[derive(Clone, Debug)]
@@ -34,17 +36,53 @@ impl PartialEq for Members {
 
 impl Members {
     pub(super) fn evenly_spaced(first: u32, stride: u32, count: u32) -> Self {
-        Self { count, ranking: Ranking::EvenlySpaced { first, stride: Divisor::new(stride) } }
+        Self {
+            count,
+            ranking: Ranking::EvenlySpaced { first, stride: Divisor::new(stride) },
+            slots: Slots::new(1),
+        }
     }
 
     /// These endpoints, in the order of their ranks. It fails with one that is listed twice.
     pub(super) fn listed(by_rank: Vec<EndpointId>) -> Result<Self, EndpointId> {
-        let mut ranks = Vec::from_iter(by_rank.iter().copied().zip(0..));
+        Self::sharing(by_rank, 1)
+    }
+
+    /// The same, where an endpoint may have up to so many ranks.
+    pub(super) fn sharing(by_rank: Vec<EndpointId>, most: u32) -> Result<Self, EndpointId> {
+        let (mut ranks, mut fullest) = (Vec::from_iter(by_rank.iter().copied().zip(0..)), 1);
         ranks.sort_unstable();
-        if let Some(pair) = ranks.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            return Err(pair[0].0);
+        for own in ranks.chunk_by(|a, b| a.0 == b.0) {
+            fullest = Some(fullest.max(own.len() as u32)).filter(|&it| it <= most).ok_or(own[0].0)?;
         }
-        Ok(Self { count: ranks.len() as u32, ranking: Ranking::Listed(Arc::new(Listing { by_rank, ranks })) })
+        let (count, slots) = (ranks.len() as u32, Slots::new(fullest));
+        Ok(Self { count, slots, ranking: Ranking::Listed(Arc::new(Listing { by_rank, ranks })) })
+    }
+
+    pub(super) fn slots(&self) -> Slots {
+        self.slots
+    }
+
+    /// An endpoint's ranks, by slot.
+    pub(super) fn ranks_at(&self, endpoint: EndpointId) -> Vec<u32> {
+        match &self.ranking {
+            Ranking::Listed(listing) if self.slots.are_several() => {
+                let later = &listing.ranks[listing.ranks.partition_point(|pair| pair.0 < endpoint)..];
+                later.iter().take_while(|pair| pair.0 == endpoint).map(|pair| pair.1).collect()
+            }
+            _ => Vec::from_iter(self.rank_of(endpoint)),
+        }
+    }
+
+    pub(super) fn slot_of(&self, rank: u32) -> u32 {
+        match &self.ranking {
+            Ranking::Listed(listing) if self.slots.are_several() => {
+                let [first, own] =
+                    [0, rank].map(|it| listing.ranks.partition_point(|&pair| pair < (self.at(rank), it)));
+                (own - first) as u32
+            }
+            _ => 0,
+        }
     }
 
     /// An endpoint's rank, if it is one of them.

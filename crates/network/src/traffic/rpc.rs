@@ -11,7 +11,7 @@ use super::pattern::Pattern;
 use super::selection::Selection;
 use super::sizes::{Size, Sizes};
 use super::volume::Volume;
-use super::workload::{Length, Workload};
+use super::workload::{Length, Sequencing, Workload};
 use super::zipf::Zipf;
 use crate::ids::EndpointId;
 
@@ -152,6 +152,8 @@ impl Pattern for Rpc {
         host.record_response(party.asked_at);
         if party.requests_left > 0 {
             host.set_timer(self.think_time, THOUGHT);
+        } else {
+            host.start_followers();
         }
         Ok(())
     }
@@ -181,6 +183,14 @@ impl Workload for Rpc {
 
     fn warnings(&self) -> Vec<Warning> {
         self.request_size.warning().into_iter().chain(self.response_size.warning()).collect()
+    }
+
+    fn sequencing(&self) -> Sequencing {
+        Sequencing::Both
+    }
+
+    fn finishes_at(&self, endpoint: EndpointId) -> bool {
+        self.requests > 0 && self.clients.rank_of(endpoint).is_some()
     }
 
     fn has_responses(&self) -> bool {

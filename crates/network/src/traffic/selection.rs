@@ -9,6 +9,7 @@ use warpsim_model::{Inputs, Invalid, Random};
 use super::endpoint_list::{self, Span};
 use super::members::Members;
 use super::shuffle::Shuffle;
+use super::slots::Slots;
 use crate::ids::EndpointId;
 use crate::keys::Keys;
 use crate::number_or_text::NumberOrText;
@@ -25,7 +26,7 @@ pub struct Selection {
     count: Option<u64>,
     /// The step from one number to the next. Default: `1`.
     stride: Option<u64>,
-    /// The endpoints' numbers in the order of their ranks, as in `[4, 0, 9]` or `["8-15", 2]`. Default: none.
+    /// The endpoints' numbers in the order of their ranks, as in `[4, 0, 9]` or `["8-15", 2]`. One that is listed again has several ranks. Default: none.
     list: Option<Vec<NumberOrText>>,
     /// A file with such a list, parted by spaces, commas or lines, or a table with a column `endpoint`. Default: none.
     file: Option<String>,
@@ -45,6 +46,11 @@ pub struct Pool<'a> {
 impl Selection {
     pub(super) fn is_random(&self) -> bool {
         self.random.is_some()
+    }
+
+    /// Its key that can name an endpoint twice.
+    pub(super) fn listing_key(&self) -> &'static str {
+        if self.file.is_some() { "file" } else { "list" }
     }
 
     /// Whether it says how many endpoints it has, and does not just take as many as fit.
@@ -129,11 +135,16 @@ impl<'a> Pool<'a> {
         if spans.is_empty() {
             return Err(keys.invalid(key, "no endpoint is selected", "list one at least"));
         }
-        // A longer list repeats an endpoint, however long its ranges are.
-        let numbers = spans.into_iter().flatten().take(self.numbering.count() as usize + 1);
+        // A longer list repeats an endpoint too often, however long its ranges are.
+        let numbers =
+            spans.into_iter().flatten().take(self.numbering.count() as usize * Slots::MOST as usize + 1);
         let endpoints = numbers.map(|number| self.numbering.named(keys, key, Some(number)));
-        Members::listed(endpoints.collect::<Result<_, _>>()?).map_err(|twice| {
-            keys.invalid(key, format!("{twice:?} is listed twice"), "an endpoint has just one rank")
+        Members::sharing(endpoints.collect::<Result<_, _>>()?, Slots::MOST).map_err(|full| {
+            keys.invalid(
+                key,
+                format!("{full:?} is listed too often"),
+                format!("give it {} ranks at most", Slots::MOST),
+            )
         })
     }
 

@@ -33,16 +33,35 @@ pub fn start_entry<D: AnyDevice>(
     let Scope { start, seed, .. } = network.traffic_scopes[entry.index()];
     let stream = (u64::from(entry.0) + 1) * STREAMS_OF_ENTRY + u64::from(me.0);
     let put_aside = seed.map(|seed| std::mem::replace(cx.random(), Random::new(seed, stream)));
+    let waits = awaited(entry.index(), me, network).is_some();
     let role = match start {
-        Time::ZERO => at_once(cx),
-        _ => {
-            network.traffic[entry.index()].start(&mut LateHost { entry, start, me, bandwidth, timers: 0, cx })
-        }
+        Time::ZERO if !waits => at_once(cx),
+        _ => network.traffic[entry.index()].start(&mut LateHost {
+            entry,
+            start,
+            me,
+            bandwidth,
+            timers: 0,
+            waits,
+            cx,
+        }),
     };
     if let Some(random) = put_aside {
         *cx.random() = random;
     }
     Some((entry, role?))
+}
+
+/// The entry for whose end an entry waits at an endpoint. It passes over those that have no work there.
+fn awaited(entry: usize, me: EndpointId, network: &Network) -> Option<usize> {
+    let before = |&entry: &usize| network.traffic_scopes[entry].after;
+    std::iter::successors(before(&entry), before).find(|&earlier| network.traffic[earlier].finishes_at(me))
+}
+
+/// The entries that wait for the end of this one at an endpoint.
+pub fn followers(entry: EntryId, me: EndpointId, network: &Network) -> impl Iterator<Item = EntryId> {
+    let later = (entry.0 + 1..network.traffic.len() as u16).map(EntryId);
+    later.filter(move |later| awaited(later.index(), me, network) == Some(entry.index()))
 }
 
 /// An endpoint at time zero, as such an entry sees it.
@@ -53,6 +72,8 @@ struct LateHost<'a, 'cx, D: AnyDevice> {
     bandwidth: Bandwidth,
     /// How many it has set.
     timers: u32,
+    /// Whether it follows another entry here, whose end sets its timers.
+    waits: bool,
     cx: &'a mut Context<'cx, D>,
 }
 
@@ -75,6 +96,9 @@ impl<D: AnyDevice> Host for LateHost<'_, '_, D> {
 
     fn set_timer(&mut self, delay: Time, tag: u32) {
         assert!(delay >= self.start, "{TOO_SOON}");
+        if self.waits {
+            return;
+        }
         let timer = Event::Traffic { entry: self.entry, tag };
         if self.timers < 1 << TIMER_BITS {
             self.cx.plan_numbered(u32::from(self.entry.0) << TIMER_BITS | self.timers, delay, timer);
@@ -93,6 +117,10 @@ impl<D: AnyDevice> Host for LateHost<'_, '_, D> {
     }
 
     fn record_activity(&mut self, _: u32, _: Activity, _: Time) {
+        panic!("{TOO_SOON}")
+    }
+
+    fn start_followers(&mut self) {
         panic!("{TOO_SOON}")
     }
 

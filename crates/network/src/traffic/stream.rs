@@ -12,7 +12,7 @@ use super::members::Members;
 use super::pattern::Pattern;
 use super::sizes::{Size, Sizes};
 use super::volume::{LONGEST, OfferedLoad, Volume};
-use super::workload::{Drawn, Length, Workload};
+use super::workload::{Drawn, Length, Sequencing, Workload};
 use crate::ids::EndpointId;
 use crate::key_set::{Both, KeySet};
 
@@ -184,7 +184,9 @@ impl<D: Destinations> Stream<D> {
             Volume { messages: all, packets: all * cost.packets, at_once: 0.0, wire_time, start, end };
         let bit_picoseconds = load.map(|_| gap * entry.given_bandwidth().0 as f64);
         let senders = (0..members.count).filter(|&rank| destinations.sends(rank, &members));
-        let bandwidths = entry.bandwidths(senders.map(|rank| members.at(rank)));
+        // Nobody knows beforehand when one that follows another entry offers its load.
+        let bandwidths =
+            entry.bandwidths(senders.map(|rank| members.at(rank))).filter(|_| entry.scope.after.is_none());
         // The senders with the fastest links are the first to run out of messages.
         let offered_load = bit_picoseconds.zip(bandwidths).map(|(bit_picoseconds, bandwidths)| {
             let [gap, shortest_gap] = bandwidths.map(|bandwidth| bit_picoseconds / bandwidth.0 as f64);
@@ -200,6 +202,13 @@ impl<D: Destinations> Stream<D> {
             }
         });
         Ok(Self { members, period, messages, sizes, bit_picoseconds, destinations, offered_load, volume })
+    }
+
+    /// An endpoint's rank, if it has anything to send.
+    fn sender(&self, endpoint: EndpointId) -> Option<u32> {
+        self.members
+            .rank_of(endpoint)
+            .filter(|&rank| self.messages > 0 && self.destinations.sends(rank, &self.members))
     }
 
     /// The time between two messages of an endpoint whose link has this bandwidth.
@@ -234,10 +243,7 @@ impl<D: Destinations> Pattern for Stream<D> {
     type State = Source;
 
     fn start(&self, host: &mut dyn Host) -> Option<Source> {
-        let rank = self.members.rank_of(host.me())?;
-        if self.messages == 0 || !self.destinations.sends(rank, &self.members) {
-            return None;
-        }
+        let rank = self.sender(host.me())?;
         let gap = self.gap(host.bandwidth(), host.random());
         let mut source = Source { messages_left: self.messages };
         self.await_next(&mut source, self.period.start.saturating_add(gap), rank, host);
@@ -258,6 +264,9 @@ impl<D: Destinations> Pattern for Stream<D> {
                 self.await_next(source, gap, rank, host);
             }
             host.send_drawn(destination, size, 0, before)?;
+            if source.messages_left == 0 {
+                host.start_followers();
+            }
             if !goes_on {
                 return Ok(());
             }
@@ -296,6 +305,14 @@ impl<D: Destinations> Workload for Stream<D> {
 
     fn warnings(&self) -> Vec<Warning> {
         Vec::from_iter(self.sizes.warning())
+    }
+
+    fn sequencing(&self) -> Sequencing {
+        if self.period.end == Time::MAX { Sequencing::Both } else { Sequencing::Neither }
+    }
+
+    fn finishes_at(&self, endpoint: EndpointId) -> bool {
+        self.sender(endpoint).is_some()
     }
 
     fn reacts(&self) -> bool {

@@ -32,6 +32,16 @@ pub trait Workload: Send + Sync {
         None
     }
 
+    /// What it can be to another entry, through `after`.
+    fn sequencing(&self) -> Sequencing {
+        Sequencing::Neither
+    }
+
+    /// Whether it has work at an endpoint, at whose end it [starts its followers](super::Host::start_followers) there.
+    fn finishes_at(&self, _endpoint: EndpointId) -> bool {
+        false
+    }
+
     /// Its key that says nothing but how long it goes on, if a what-if [can change that](super::Pattern::change_length).
     fn length(&self) -> Option<Length> {
         None
@@ -90,6 +100,18 @@ pub trait Workload: Send + Sync {
     fn conclude(&self, _totals: &Totals) -> Option<Conclusion> {
         None
     }
+}
+
+/// Whether an entry can follow another, and be followed. One that follows is [started](super::Pattern::start) twice at an
+/// endpoint: at time zero for its state, and for its timers once the other has finished there.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sequencing {
+    /// It goes by the clock.
+    Neither,
+    /// It can follow, but has no end that an endpoint could tell.
+    Follows,
+    /// It can follow, and be followed.
+    Both,
 }
 
 /// Endpoints between which messages may go.

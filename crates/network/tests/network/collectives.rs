@@ -45,6 +45,9 @@ fn a_collective_takes_a_latency_for_each_step_and_the_time_of_the_blocks_on_its_
         (8, "broadcast", "binomial", 3, 3 * 8),
         (7, "broadcast", "tree", 2, 4 * 7),
         (8, "reduce", "binomial", 3, 3 * 8),
+        (8, "gather", "binomial", 3, 7),
+        (8, "scatter", "binomial", 3, 7),
+        (8, "scan", "bruck", 3, 3 * 8),
         (6, "gather", "direct", 1, 5),
         (6, "scatter", "direct", 1, 5),
     ] {
@@ -52,6 +55,12 @@ fn a_collective_takes_a_latency_for_each_step_and_the_time_of_the_blocks_on_its_
             (time(&collective(ranks, operation, algorithm)), steps * LATENCY_PS + blocks * BLOCK * PACKET_PS);
         assert_eq!(taken, formula, "{operation} by {algorithm} among {ranks}");
     }
+}
+
+#[test]
+fn a_barrier_takes_a_byte_s_time_for_each_doubling() {
+    let barrier = switch(6).with(UNRELIABLE).traffic("kind = 'collective', operation = 'barrier'");
+    assert_eq!(time(&barrier), 3 * (LATENCY_PS + 51 * 80));
 }
 
 #[test]

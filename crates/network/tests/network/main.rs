@@ -1,5 +1,6 @@
 //! The network model's behaviour, on the sequential engine.
 
+mod applications;
 mod booksim;
 mod bugs;
 mod chakra;

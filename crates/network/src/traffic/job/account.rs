@@ -11,6 +11,7 @@ use crate::traffic::tally::{Tally, Totals};
 /// One rank's finished tasks.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Account {
+    pub began: Option<Time>,
     computed: Time,
     latest: Time,
     /// Those in whose group it is the first, so that each is counted once.
@@ -33,8 +34,9 @@ enum Figure {
     UnfinishedRanks,
 }
 
-/// The number of the tally's maximum that has the end.
+/// The numbers of the tally's maxima: the end, and the complement of the beginning.
 const END: u8 = 0;
+const BEGINNING: u8 = 1;
 
 /// The bounds of a job, which its figures are reckoned against.
 #[derive(Clone, Copy)]
@@ -62,6 +64,7 @@ impl Account {
 
     pub fn close(&self, has_finished: bool, tally: &mut Tally) {
         tally.maxima.at(END).record(self.latest.0);
+        tally.maxima.at(BEGINNING).record(self.began.map_or(0, |time| !time.0));
         for (figure, value) in [
             (Figure::ComputedHigh, self.computed.0 >> 32),
             (Figure::ComputedLow, self.computed.0 % (1 << 32)),
@@ -79,12 +82,13 @@ impl Account {
 /// The job's keys in the result with its line for the terminal, and the time of an iteration. A job that did not finish has no times.
 pub fn summarise(
     totals: &Totals,
-    Extent { start, ranks, iterations }: Extent,
+    Extent { ranks, iterations, .. }: Extent,
     label: &str,
 ) -> (Summary, Option<Time>) {
     let sum = |figure: Figure| totals.sums.get(&(figure as u8)).copied().unwrap_or(0);
     let (unfinished, iterations) = (sum(Figure::UnfinishedRanks), u64::from(iterations.max(1)));
-    let iteration = totals.maxima.get(&END).map_or(0, |end| end.saturating_sub(start.0)) / iterations;
+    let [end, beginning] = [END, BEGINNING].map(|it| totals.maxima.get(&it).copied().unwrap_or(0));
+    let iteration = end.saturating_sub(!beginning) / iterations;
     let computed = (u128::from(sum(Figure::ComputedHigh)) << 32) + u128::from(sum(Figure::ComputedLow));
     let exposed = iteration - (computed / u128::from(ranks) / u128::from(iterations)) as u64;
     let time = |time: u64| json!((unfinished == 0).then_some(time));

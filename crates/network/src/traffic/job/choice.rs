@@ -56,7 +56,10 @@ pub fn check(
 }
 
 pub fn check_servers(algorithm: Option<Algorithm>, entry: &Blueprint) -> Result<(), Invalid> {
-    if algorithm == Some(Algorithm::Hierarchical) && entry.servers().size == 1 {
+    if algorithm == Some(Algorithm::Hierarchical)
+        && entry.servers().size == 1
+        && !entry.members.slots().are_several()
+    {
         let problem = "a hierarchical algorithm needs servers of several endpoints";
         return Err(entry.keys.invalid("algorithm", problem, "set `servers.endpoints`, or use another"));
     }

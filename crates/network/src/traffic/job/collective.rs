@@ -36,6 +36,10 @@ pub enum Operation {
     Gather,
     /// Every rank gets one block of the first rank's vector.
     Scatter,
+    /// Every rank gets the sum of its own and all earlier ranks' vectors.
+    Scan,
+    /// No rank goes on until all have come.
+    Barrier,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Portable)]
@@ -93,7 +97,9 @@ impl Operation {
             }
             Self::Alltoall => &[Direct, Pairwise, Bruck, Hierarchical],
             Self::Broadcast | Self::Reduce => &[Binomial, Tree, MultiRing, Hierarchical],
-            Self::Gather | Self::Scatter => &[Direct],
+            Self::Gather | Self::Scatter => &[Direct, Binomial],
+            Self::Scan => &[Bruck],
+            Self::Barrier => &[Bruck, Binomial, Tree],
         }
     }
 }
@@ -220,8 +226,8 @@ impl Collective {
             (_, Hierarchical) => return smallvec![reduce(Server, up), reduce(Leaders, up)],
             (Allreduce, Ring | MultiRing) => return there_and_back(ring, ring),
             (Allreduce, Direct) => return there_and_back(direct, direct),
-            (Allreduce, Binomial) => return there_and_back(up, down),
-            (Allreduce, Tree) => return there_and_back(Binary(ToRoot), Binary(FromRoot)),
+            (Allreduce | Barrier, Binomial) => return there_and_back(up, down),
+            (Allreduce | Barrier, Tree) => return there_and_back(Binary(ToRoot), Binary(FromRoot)),
             (_, HalvingDoubling) => {
                 return there_and_back(
                     Butterfly(FurthestFirst, MostToFurthest),
@@ -240,7 +246,10 @@ impl Collective {
             (Allreduce, Bruck) => {
                 return there_and_back(Exchange::Bruck(FurthestFirst), Exchange::Bruck(NearestFirst));
             }
-            (Allgather, Bruck) => Exchange::Bruck(NearestFirst),
+            (Scan, _) => Exchange::Prefix,
+            (Gather, Binomial) => Exchange::Subtrees(ToRoot),
+            (Scatter, Binomial) => Exchange::Subtrees(FromRoot),
+            (Allgather | Barrier, Bruck) => Exchange::Bruck(NearestFirst),
             (ReduceScatter, Bruck) => Exchange::Bruck(FurthestFirst),
             (_, Bruck) => BruckAlltoall,
             (Broadcast, Binomial) => down,
@@ -256,7 +265,7 @@ impl Collective {
             (Reduce, MultiRing) => Chain(ToRoot),
             (_, Ring | MultiRing) => ring,
         };
-        smallvec![phase(All, only, matches!(self.operation, Allreduce | ReduceScatter | Reduce))]
+        smallvec![phase(All, only, matches!(self.operation, Allreduce | ReduceScatter | Reduce | Scan))]
     }
 
     /// Those of all its rings together, at most. Each has a tag.
@@ -282,7 +291,7 @@ impl Collective {
                 part,
                 stride,
                 base,
-                size: phase.size(step),
+                size: phase.size_at(rank, step),
                 phase,
             });
         }
@@ -327,10 +336,10 @@ impl Collective {
         let (temporary, copied) = match (self.operation, self.algorithm) {
             _ if self.ranks == 1 => (none, none),
             (Allreduce, Ring | MultiRing | Hierarchical) => (block, whole),
-            (Allreduce | Reduce | ReduceScatter, _) => (whole, whole),
+            (Allreduce | Reduce | ReduceScatter | Scan, _) => (whole, whole),
             (Allgather | Alltoall, Bruck) => (whole, whole * 2),
             (Allgather | Alltoall | Gather | Scatter, _) => (none, block),
-            (Broadcast, _) => (none, none),
+            (Broadcast | Barrier, _) => (none, none),
         };
         // Halving receives no more than half of the vector, and its later steps use the same pages.
         let halves = matches!(self.algorithm, Rabenseifner | HalvingDoubling);
@@ -346,7 +355,18 @@ mod tests {
     use super::*;
 
     fn every_collective() -> impl Iterator<Item = Collective> {
-        let operations = [Allreduce, Allgather, ReduceScatter, Alltoall, Broadcast, Reduce, Gather, Scatter];
+        let operations = [
+            Allreduce,
+            Allgather,
+            ReduceScatter,
+            Alltoall,
+            Broadcast,
+            Reduce,
+            Gather,
+            Scatter,
+            Scan,
+            Barrier,
+        ];
         let groups = [(1, 1), (2, 1), (3, 3), (6, 2), (7, 1), (8, 4), (15, 3), (16, 16), (32, 4)];
         let of = move |(operation, algorithm)| {
             groups.map(|(ranks, per_server)| Collective {
@@ -382,6 +402,7 @@ mod tests {
             assert!(collective.step(0, collective.steps()).is_none());
             let is_whole = match collective.operation {
                 Broadcast | Scatter => heard.iter().all(|known| known.contains(&0)),
+                Scan => heard.iter().enumerate().all(|(rank, known)| known.iter().copied().eq(0..=rank)),
                 Reduce | Gather => heard[0].len() == ranks,
                 _ => heard.iter().all(|known| known.len() == ranks),
             };

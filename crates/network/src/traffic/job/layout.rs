@@ -12,6 +12,8 @@ const SAMPLES: usize = 64;
 pub struct Layout {
     pub ranks: u32,
     pub spread: Spread,
+    /// The ranks that share the first one's endpoint, and so its link.
+    pub sharing: u32,
     /// From the first rank to those 1, 2, 4… places on.
     pub doublings: Vec<Distance>,
     pub all: Circle,
@@ -21,7 +23,7 @@ pub struct Layout {
 
 /// The distances among some ranks.
 pub struct Circle {
-    /// The share of them whose next rank is on the same scale-up switch.
+    /// The share of them whose next rank is on the same endpoint or scale-up switch.
     pub local_share: f64,
     /// The mean from each of the others to the next.
     pub next: Distance,
@@ -43,11 +45,13 @@ impl Layout {
                 (spread.servers, widest) = (places.len() as u32, group);
             }
         }
+        let sharing = entry.members.ranks_at(widest[0]).len() as u32;
         let powers = (0..widest.len().next_power_of_two().ilog2()).map(|power| widest[1 << power]);
         let rail = Vec::from_iter(widest.iter().copied().step_by(spread.per_server as usize));
         Self {
             ranks: widest.len() as u32,
-            spread,
+            spread: Spread { rings: spread.rings.div_ceil(sharing), ..spread },
+            sharing,
             doublings: powers.map(|to| entry.distance(widest[0], to)).collect(),
             all: Circle::new(&widest, entry),
             rail: Circle::new(&rail, entry),
@@ -59,7 +63,8 @@ impl Circle {
     fn new(ranks: &[EndpointId], entry: &Blueprint) -> Self {
         let (count, sampled) = (ranks.len(), ranks.len().min(SAMPLES));
         let hops = (0..sampled).map(|place| (ranks[place], ranks[(place + 1) % count]));
-        let in_fabric = hops.filter(|&(from, to)| entry.servers().switch_between(from, to).is_none());
+        let in_fabric =
+            hops.filter(|&(from, to)| from != to && entry.servers().switch_between(from, to).is_none());
         let latencies = Vec::from_iter(in_fabric.map(|(from, to)| entry.distance(from, to).latency));
         let latency = latencies.iter().sum::<f64>() / latencies.len().max(1) as f64;
         // The last is far in a mesh or a tree, and the middle one in a torus.

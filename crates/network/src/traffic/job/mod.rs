@@ -23,6 +23,7 @@ mod program;
 mod rank;
 pub mod repeated;
 mod rings;
+pub mod stencil;
 pub mod training;
 mod transformer;
 mod tuner;

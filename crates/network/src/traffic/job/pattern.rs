@@ -1,6 +1,7 @@
 //! The traffic pattern that runs any [`Program`].
 
-use warpsim_model::{Bytes, Impossible, Random, Warning};
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Bytes, Impossible, Portable, Random, Warning};
 
 use super::account::{self, Extent};
 use super::groups::Groups;
@@ -12,9 +13,10 @@ use crate::traffic::blueprint::Blueprint;
 use crate::traffic::host::Host;
 use crate::traffic::members::Members;
 use crate::traffic::pattern::Pattern;
+use crate::traffic::slots::LOCAL;
 use crate::traffic::tally::{Tally, Totals};
 use crate::traffic::volume::Volume;
-use crate::traffic::workload::{Conclusion, Length, Partners, Workload};
+use crate::traffic::workload::{Conclusion, Length, Partners, Sequencing, Workload};
 
 /// The timeline shows no more of a job's ranks than this, evenly spaced.
 const SHOWN_RANKS: u32 = 32;
@@ -27,6 +29,19 @@ pub struct Job<P> {
     extent: Extent,
     volume: Volume,
     pub(super) label: String,
+}
+
+/// The ranks of one endpoint, by slot.
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct Ranks<Progress> {
+    pub(super) first: Rank<Progress>,
+    others: Vec<Rank<Progress>>,
+}
+
+impl<Progress> Ranks<Progress> {
+    fn iter(&self) -> impl Iterator<Item = &Rank<Progress>> {
+        std::iter::once(&self.first).chain(&self.others)
+    }
 }
 
 impl<P: Program> Job<P> {
@@ -43,6 +58,32 @@ impl<P: Program> Job<P> {
         }
     }
 
+    fn ranks_at(&self, endpoint: EndpointId) -> impl Iterator<Item = u32> + use<P> {
+        let Extent { ranks, iterations, .. } = self.extent;
+        self.members.ranks_at(endpoint).into_iter().filter(move |&rank| rank < ranks && iterations > 0)
+    }
+
+    /// Gives a message from a `source`, or else a timer, to the rank that its tag is for.
+    fn hand_over(
+        &self,
+        ranks: &mut Ranks<P::Progress>,
+        source: Option<EndpointId>,
+        tag: u32,
+        host: &mut dyn Host,
+    ) -> Result<(), Impossible> {
+        let (tag, slot) = self.members.slots().split(tag);
+        let rank = slot.checked_sub(1).map_or(&mut ranks.first, |other| &mut ranks.others[other]);
+        let mut turn = self.turn(rank, host);
+        match source {
+            Some(source) => turn.on_message(source, tag)?,
+            None => turn.on_timer(tag)?,
+        }
+        if rank.has_finished() && ranks.iter().all(Rank::has_finished) {
+            host.start_followers();
+        }
+        Ok(())
+    }
+
     pub(super) fn turn<'a>(&'a self, rank: &'a mut Rank<P::Progress>, host: &'a mut dyn Host) -> Turn<'a, P> {
         let is_shown = rank.number().is_multiple_of(self.extent.ranks.div_ceil(SHOWN_RANKS));
         let Self { program, members, groups, costs, .. } = self;
@@ -51,40 +92,43 @@ impl<P: Program> Job<P> {
 }
 
 impl<P: Program> Pattern for Job<P> {
-    type State = Rank<P::Progress>;
+    type State = Ranks<P::Progress>;
 
     fn start(&self, host: &mut dyn Host) -> Option<Self::State> {
-        let Extent { start, ranks, iterations } = self.extent;
-        let number = self.members.rank_of(host.me()).filter(|&rank| rank < ranks && iterations > 0)?;
-        host.set_timer(start, 0);
-        Some(Rank::new(number, self.program.begin(number)))
+        let mut ranks = self.ranks_at(host.me()).zip(0..).map(|(number, slot)| {
+            host.set_timer(self.extent.start, slot);
+            Rank::new(number, self.program.begin(number))
+        });
+        Some(Ranks { first: ranks.next()?, others: ranks.collect() })
     }
 
-    fn on_timer(&self, rank: &mut Self::State, tag: u32, host: &mut dyn Host) -> Result<(), Impossible> {
-        self.turn(rank, host).on_timer(tag)
+    fn on_timer(&self, ranks: &mut Self::State, tag: u32, host: &mut dyn Host) -> Result<(), Impossible> {
+        self.hand_over(ranks, (tag >= LOCAL).then(|| host.me()), tag % LOCAL, host)
     }
 
     fn on_message(
         &self,
-        rank: &mut Self::State,
+        ranks: &mut Self::State,
         source: EndpointId,
         tag: u32,
         host: &mut dyn Host,
     ) -> Result<(), Impossible> {
-        self.turn(rank, host).on_message(source, tag)
+        self.hand_over(ranks, Some(source), tag, host)
     }
 
-    fn change_length(&self, old: Length, _: EndpointId, rank: &mut Self::State) -> bool {
+    fn change_length(&self, old: Length, _: EndpointId, ranks: &mut Self::State) -> bool {
         let fewest = old.value.min(self.extent.iterations.into());
-        self.program.iterations_done(rank.progress()).is_some_and(|done| done < fewest)
+        ranks
+            .iter()
+            .all(|rank| self.program.iterations_done(rank.progress()).is_some_and(|done| done < fewest))
     }
 
-    fn is_waiting(&self, rank: &Self::State) -> bool {
-        !rank.has_finished()
+    fn is_waiting(&self, ranks: &Self::State) -> bool {
+        !ranks.iter().all(Rank::has_finished)
     }
 
-    fn finish(&self, rank: &Self::State, tally: &mut Tally) {
-        rank.account.close(rank.has_finished(), tally);
+    fn finish(&self, ranks: &Self::State, tally: &mut Tally) {
+        ranks.iter().for_each(|rank| rank.account.close(rank.has_finished(), tally));
     }
 }
 
@@ -99,6 +143,14 @@ impl<P: Program> Workload for Job<P> {
 
     fn partners(&self) -> Option<Vec<Partners>> {
         Some(self.groups.partners(&self.program, &self.members))
+    }
+
+    fn sequencing(&self) -> Sequencing {
+        Sequencing::Both
+    }
+
+    fn finishes_at(&self, endpoint: EndpointId) -> bool {
+        self.ranks_at(endpoint).next().is_some()
     }
 
     fn length(&self) -> Option<Length> {

@@ -27,6 +27,10 @@ pub enum Exchange {
     BruckAlltoall,
     /// The vector, along a binomial tree: for d = 1, 2, 4… ranks r below d are joined to r + d.
     Binomial(Direction),
+    /// Along the same tree, the blocks of all the ranks that lie beyond each link.
+    Subtrees(Direction),
+    /// For d = 1, 2, 4… below p: the vector to rank r + d, if there is one.
+    Prefix,
     /// The vector, along a binary tree, a level at a time: rank r is joined to 2r + 1 and 2r + 2.
     Binary(Direction),
     /// A block between rank 0 and every other, all in one step.
@@ -102,13 +106,19 @@ impl Phase {
             Exchange::Butterfly(Order::FurthestFirst, _)
             | Exchange::Bruck(Order::FurthestFirst)
             | Exchange::Binomial(Direction::ToRoot)
+            | Exchange::Subtrees(Direction::ToRoot)
             | Exchange::Binary(Direction::ToRoot) => 1 << (self.steps() - 1 - step),
             _ => 1 << step,
         }
     }
 
-    /// Of each message in a step. It is at least a byte.
+    /// Of the largest message in a step.
     pub fn size(&self, step: u32) -> Bytes {
+        self.size_at(0, step)
+    }
+
+    /// Of each of a rank's messages in a step. It is at least a byte.
+    pub fn size_at(&self, rank: u32, step: u32) -> Bytes {
         let p = self.ranks;
         let blocks = match self.exchange {
             Exchange::DoubleTree => {
@@ -116,7 +126,14 @@ impl Phase {
             }
             Exchange::Chain(_) => return Bytes(self.vector.0.div_ceil(self.chunks().into()).max(1)),
             Exchange::Ring | Exchange::Pairwise | Exchange::Direct | Exchange::Star(_) => 1,
-            Exchange::Butterfly(_, Share::Whole) | Exchange::Binomial(_) | Exchange::Binary(_) => p,
+            Exchange::Butterfly(_, Share::Whole)
+            | Exchange::Binomial(_)
+            | Exchange::Binary(_)
+            | Exchange::Prefix => p,
+            Exchange::Subtrees(_) => {
+                let d = self.power(step);
+                (p - d).saturating_sub(rank % d).div_ceil(2 * d)
+            }
             Exchange::Butterfly(_, Share::MostToFurthest) => self.power(step),
             Exchange::Butterfly(_, Share::MostToNearest) => p / 2 / self.power(step),
             Exchange::Bruck(_) => self.power(step).min(p - self.power(step)),
@@ -147,7 +164,11 @@ impl Phase {
             Exchange::Butterfly(..) => swap(rank ^ self.power(step)),
             Exchange::Bruck(Order::NearestFirst) => swap(rank + p - self.power(step)),
             Exchange::Bruck(Order::FurthestFirst) | Exchange::BruckAlltoall => swap(rank + self.power(step)),
-            Exchange::Binomial(direction) => {
+            Exchange::Prefix => {
+                let d = self.power(step);
+                Part::new(rank + d, (rank + d < p).into(), (rank >= d).into())
+            }
+            Exchange::Binomial(direction) | Exchange::Subtrees(direction) => {
                 let d = self.power(step);
                 let children = u32::from(rank < d && rank + d < p);
                 direction.part((d..2 * d).contains(&rank).then(|| rank - d), rank + d, children)
@@ -181,7 +202,19 @@ impl Phase {
             Exchange::Chain(_) => (self.steps().min(1), f64::from(self.chunks()) * (p - 1.0)),
             _ => (self.steps(), p),
         };
-        (0..distinct).map(move |step| (each, phase.size(step)))
+        (0..distinct).flat_map(move |step| {
+            // Only some links of a tree have its largest subtrees.
+            let (largest, all) = match phase.exchange {
+                Exchange::Prefix => (p - f64::from(phase.power(step)), 0.0),
+                Exchange::Subtrees(_) => {
+                    let (d, beyond) = (phase.power(step), phase.ranks - phase.power(step));
+                    (f64::from(d.min((beyond - 1) % (2 * d) + 1)), f64::from(d.min(beyond)))
+                }
+                _ => (each, 0.0),
+            };
+            let others = (all > largest).then(|| (all - largest, phase.size_at(largest as u32, step)));
+            std::iter::once((largest, phase.size(step))).chain(others)
+        })
     }
 }
 

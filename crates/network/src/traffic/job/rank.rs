@@ -15,6 +15,7 @@ use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
 use crate::traffic::host::{Activity, Host};
 use crate::traffic::members::Members;
+use crate::traffic::slots::{LOCAL, Slots};
 
 /// After so many tasks in one event, even a computation that takes no time sets a timer, so that the event stays short.
 const MOST_AT_ONCE: u64 = 1 << 21;
@@ -109,8 +110,8 @@ impl<Progress> Rank<Progress> {
         &mut self.progress
     }
 
-    fn new_key(&mut self) -> u32 {
-        self.next_key = (self.next_key + 1) % TIMER_TAGS;
+    fn new_key(&mut self, slots: Slots) -> u32 {
+        self.next_key = slots.wrap(self.next_key + 1) % TIMER_TAGS;
         self.next_key
     }
 
@@ -138,6 +139,8 @@ impl<P: Program> Turn<'_, P> {
         if std::mem::replace(&mut self.rank.has_begun, true) {
             let running = self.running(key)?;
             self.proceed(running)?;
+        } else {
+            self.rank.account.began = Some(self.host.now());
         }
         self.start_ready_tasks()
     }
@@ -166,7 +169,14 @@ impl<P: Program> Turn<'_, P> {
         let (now, mut started) = (self.host.now(), 0_u64);
         while let Some((id, task)) = self.program.next(self.rank.number, &mut self.rank.progress) {
             started += 1;
-            let mut running = Running { key: self.rank.new_key(), id, task, since: now, step: 0, ring: None };
+            let mut running = Running {
+                key: self.rank.new_key(self.members.slots()),
+                id,
+                task,
+                since: now,
+                step: 0,
+                ring: None,
+            };
             let goes_on = match task {
                 Task::Compute(time) | Task::Occupy(_, time) => {
                     running.since = self.rank.bookings.book(task.resource(), now, time);
@@ -214,7 +224,7 @@ impl<P: Program> Turn<'_, P> {
         self.rank.tasks.remove(whole.key);
         self.rank.open_rings.entry(whole.id, || of);
         let start = |(number, seat)| Running {
-            key: self.rank.new_key(),
+            key: self.rank.new_key(self.members.slots()),
             ring: Some(Ring { number, of, seat }),
             ..whole
         };
@@ -259,6 +269,7 @@ impl<P: Program> Turn<'_, P> {
 
     /// Takes so many messages if they are there, and otherwise has the task wait for them.
     fn receive(&mut self, tag: u32, count: u32, running: Running) -> Result<bool, Impossible> {
+        let tag = self.members.slots().wrap(tag);
         let mailbox = self.rank.mailboxes.entry(tag, Mailbox::default);
         ensure!(mailbox.arrived <= count, "too many messages have come with the tag {tag}");
         let are_there = mailbox.arrived == count;
@@ -280,11 +291,20 @@ impl<P: Program> Turn<'_, P> {
 
     fn work_for(&mut self, time: Time, running: Running) {
         *self.rank.tasks.entry(running.key, || running) = running;
-        self.host.set_timer(time, running.key);
+        self.host.set_timer(time, self.tag_for(self.rank.number, running.key));
     }
 
     fn send(&mut self, to: u32, size: Bytes, tag: u32) -> Result<(), Impossible> {
-        self.host.send(self.members.at(to), size.max(Bytes(1)), tag).map(drop)
+        let (endpoint, tag) = (self.members.at(to), self.tag_for(to, tag));
+        if self.members.slots().are_several() && endpoint == self.host.me() {
+            self.host.set_timer(self.costs.between_ranks(size), LOCAL | tag);
+            return Ok(());
+        }
+        self.host.send(endpoint, size.max(Bytes(1)), tag).map(drop)
+    }
+
+    fn tag_for(&self, rank: u32, tag: u32) -> u32 {
+        self.members.slots().join(tag, self.members.slot_of(rank))
     }
 
     fn finish(&mut self, Running { key, id, task, since, ring, .. }: Running) {

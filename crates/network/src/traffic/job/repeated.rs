@@ -27,7 +27,8 @@ pub struct OperationKeys {
 #[derive(Deserialize, JsonSchema)]
 pub struct VectorKeys {
     /// The whole vector, which must be fixed: all that is reduced or gathered, or that a rank sends in an all-to-all.
-    size: Size,
+    /// Only a barrier needs none. Default: none.
+    size: Option<Size>,
     /// The order of the exchanges. Default: the one that is estimated to be quickest for this size and group.
     algorithm: Option<Algorithm>,
 }
@@ -71,6 +72,11 @@ pub fn collective(
     entry: &mut Blueprint,
 ) -> Result<Job<Repeated>, Invalid> {
     let Both(VectorKeys { size, algorithm }, groups) = given;
+    let is_barrier = own.operation == Operation::Barrier;
+    if is_barrier && size.is_some() {
+        entry.ignore("size", "a barrier's messages have one byte");
+    }
+    let size = if is_barrier { Size::Fixed(Bytes(1)) } else { entry.keys.required("size", size)? };
     let Sizes::Fixed(vector) = Sizes::new("size", &size, entry)? else {
         let problem = "all ranks of a collective have the same vector";
         return Err(entry.keys.invalid("size", problem, "give one size, such as \"1MiB\""));
@@ -128,6 +134,7 @@ impl GroupKeys {
         estimate.collective(f64::from(iterations) * f64::from(ranks / collective.ranks), &collective, entry);
         estimate.compute(f64::from(iterations) * f64::from(ranks) * compute.0 as f64);
         let volume = estimate.volume(ranks, ["size", "iterations"], entry)?;
+        entry.allow_shared_endpoints();
         let program =
             Repeated { collective, steps: collective.steps(), drawn_sizes, ranks, iterations, compute };
         Ok(Job::new(program, ranks, iterations, volume, entry))

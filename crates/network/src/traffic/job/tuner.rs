@@ -68,13 +68,22 @@ impl Tuner<'_, '_> {
     }
 
     fn phase(&self, among: Among, phase: &Phase, rings: u32) -> f64 {
-        let Layout { spread, doublings, all, rail, .. } = self.layout;
+        let Layout { spread, sharing, doublings, all, rail, .. } = self.layout;
         let on_rail = matches!(among, Among::Rail | Among::Leaders);
-        // Each run of so many of the phase's ranks is on one scale-up switch.
-        let run = if on_rail || self.entry.servers().scale_up.is_none() { 1 } else { spread.per_server };
+        // Each run of so many of the phase's ranks is on one endpoint or scale-up switch.
+        let servers = self.entry.servers();
+        let run =
+            if on_rail || servers.scale_up.is_none() && servers.size > 1 { 1 } else { spread.per_server };
         let &Circle { local_share, next, furthest } = if on_rail || rings > 1 { rail } else { all };
         let (ranks, steps) = (f64::from(phase.ranks), f64::from(phase.steps()));
-        let over = |distance, step| self.transfer(phase, step, (run < phase.ranks).then_some(distance));
+        // A ring through all ranks leaves an endpoint only once.
+        let is_one_ring =
+            among == Among::All && matches!(phase.exchange, Exchange::Ring | Exchange::Chain(_));
+        let senders = if is_one_ring || among == Among::Leaders { 1.0 } else { f64::from(*sharing) };
+        let over = |distance: Distance, step| {
+            let distance = Distance { crowding: senders * distance.crowding, ..distance };
+            self.transfer(phase, step, (run < phase.ranks).then_some(distance))
+        };
         let (local, far) = (self.transfer(phase, 0, None), over(furthest, 0));
         let doubling = |step| match phase.power(step) {
             power if run.is_multiple_of(2 * power) => self.transfer(phase, step, None),
@@ -110,8 +119,12 @@ impl Tuner<'_, '_> {
                 local.burst(local_peers).max(far.burst(far_peers * slowdown))
             }
             Exchange::Star(_) => local.burst(local_peers).max(far.burst(far_peers)),
-            Exchange::Binomial(_) | Exchange::Butterfly(..) => sum(&|step| doubling(step).alone),
-            Exchange::Bruck(_) | Exchange::BruckAlltoall => sum(&|step| over(furthest, step).alone),
+            Exchange::Binomial(_) | Exchange::Subtrees(_) | Exchange::Butterfly(..) => {
+                sum(&|step| doubling(step).alone)
+            }
+            Exchange::Bruck(_) | Exchange::Prefix | Exchange::BruckAlltoall => {
+                sum(&|step| over(furthest, step).alone)
+            }
             Exchange::Binary(_) => steps * far.burst(2.0),
             Exchange::DoubleTree => steps * far.burst(DOUBLE_TREE_CHUNKS),
         }

@@ -29,9 +29,9 @@ mod starts;
 use std::ops::Range;
 
 use schemars::JsonSchema;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
-use warpsim_model::{Bytes, Impossible, Invalid, Random, SharedBytes, Summary, Time};
+use warpsim_model::{Bytes, Impossible, Invalid, Portable, Random, SharedBytes, Summary, Time};
 
 use self::account::Account;
 use self::draft::Draft;
@@ -42,14 +42,15 @@ use self::outcome::Outcome;
 use self::rank::{Rank, Stimulus, Surroundings};
 use self::remains::{Remains, Unsettled};
 use self::schedule::Schedule;
-use self::signal::Signal;
+use self::signal::{BEGINNING, LOCAL_MESSAGES, Signal};
 use super::blueprint::Blueprint;
 use super::host::Host;
 use super::members::Members;
 use super::pattern::Pattern;
 use super::tally::{Tally, Totals};
 use super::volume::{LONGEST, Volume};
-use super::workload::{Conclusion, Workload};
+use super::workload::{Conclusion, Sequencing, Workload};
+use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::servers::Servers;
 use crate::text_file;
@@ -87,6 +88,17 @@ pub struct Trace {
     header: Bytes,
     acknowledges: bool,
     servers: Servers,
+    /// If an endpoint has several ranks.
+    costs: Option<HostCosts>,
+    follows: bool,
+}
+
+/// The ranks of one endpoint.
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct Ranks {
+    by_slot: Vec<Rank>,
+    /// The file's times count from then.
+    origin: Time,
 }
 
 impl Trace {
@@ -100,7 +112,10 @@ impl Trace {
             header: entry.header(),
             acknowledges: entry.acknowledges(),
             servers: entry.servers().clone(),
+            costs: entry.members.slots().are_several().then(|| *entry.host_costs()),
+            follows: entry.scope.after.is_some(),
         };
+        entry.allow_shared_endpoints();
         if !entry.inputs.was_validated() {
             trace.warn_of_what_cannot_finish(entry)?;
         }
@@ -143,8 +158,19 @@ impl Trace {
         Account::new(&Outcome::new(&self.schedule, remains))
     }
 
-    fn handle(&self, rank: &mut Rank, stimulus: Stimulus, host: &mut dyn Host) -> Result<(), Impossible> {
-        rank.handle(stimulus, &self.schedule, &mut Simulated { trace: self, host })
+    fn handle(
+        &self,
+        ranks: &mut Ranks,
+        slot: u32,
+        stimulus: Stimulus,
+        host: &mut dyn Host,
+    ) -> Result<(), Impossible> {
+        let world = &mut Simulated { trace: self, origin: ranks.origin, slot, host };
+        ranks.by_slot[slot as usize].handle(stimulus, &self.schedule, world)
+    }
+
+    fn receiver_slot(&self, send: OpId) -> u32 {
+        self.schedule.action(send).message().map_or(0, |(to, _)| self.members.slot_of(to))
     }
 }
 
@@ -238,33 +264,60 @@ fn volume(draft: &Draft, entry: &Blueprint) -> Result<Volume, Invalid> {
 }
 
 impl Pattern for Trace {
-    type State = Rank;
+    type State = Ranks;
 
-    fn start(&self, host: &mut dyn Host) -> Option<Rank> {
-        let number = self.members.rank_of(host.me()).filter(|&rank| rank < self.schedule.header().ranks)?;
-        Some(Rank::new(number, &self.schedule, &mut Simulated { trace: self, host }))
+    fn start(&self, host: &mut dyn Host) -> Option<Ranks> {
+        let mut numbers = self.members.ranks_at(host.me());
+        numbers.retain(|&rank| rank < self.schedule.header().ranks);
+        numbers.first()?;
+        if self.follows {
+            host.set_timer(self.start, BEGINNING);
+        }
+        let origin = self.start;
+        let new = |(number, slot)| {
+            Rank::new(number, &self.schedule, &mut Simulated { trace: self, origin, slot, host })
+        };
+        Some(Ranks { by_slot: numbers.into_iter().zip(0..).map(new).collect(), origin })
     }
 
-    fn on_timer(&self, rank: &mut Rank, tag: u32, host: &mut dyn Host) -> Result<(), Impossible> {
-        self.handle(rank, Stimulus::Signal(Signal::from_tag(tag)), host)
+    fn on_timer(&self, ranks: &mut Ranks, tag: u32, host: &mut dyn Host) -> Result<(), Impossible> {
+        if tag == BEGINNING {
+            ranks.origin = host.now();
+            return Ok(());
+        } else if let Some(send) = tag.checked_sub(LOCAL_MESSAGES) {
+            return self.on_message(ranks, host.me(), send, host);
+        }
+        let signal = Signal::from_tag(tag);
+        let slot = match signal {
+            Signal::Due | Signal::Free | Signal::Settled => tag - signal.tag(0),
+            Signal::Finish(op) | Signal::Input(op) => self.members.slot_of(self.schedule.rank(op)),
+            Signal::Sent(send) => self.receiver_slot(send),
+        };
+        self.handle(ranks, slot, Stimulus::Signal(signal), host)
     }
 
     fn on_message(
         &self,
-        rank: &mut Rank,
+        ranks: &mut Ranks,
         _: EndpointId,
         tag: u32,
         host: &mut dyn Host,
     ) -> Result<(), Impossible> {
-        self.handle(rank, Stimulus::Message(OpId(tag)), host)
+        self.handle(ranks, self.receiver_slot(OpId(tag)), Stimulus::Message(OpId(tag)), host)
     }
 
-    fn on_acknowledged(&self, rank: &mut Rank, sequence: u32, host: &mut dyn Host) -> Result<(), Impossible> {
-        self.handle(rank, Stimulus::Acknowledged(sequence), host)
+    fn on_acknowledged(
+        &self,
+        ranks: &mut Ranks,
+        sequence: u32,
+        host: &mut dyn Host,
+    ) -> Result<(), Impossible> {
+        (0..ranks.by_slot.len() as u32)
+            .try_for_each(|slot| self.handle(ranks, slot, Stimulus::Acknowledged(sequence), host))
     }
 
-    fn finish(&self, rank: &Rank, tally: &mut Tally) {
-        rank.leave(tally);
+    fn finish(&self, ranks: &Ranks, tally: &mut Tally) {
+        ranks.by_slot.iter().for_each(|rank| rank.leave(tally));
     }
 }
 
@@ -285,6 +338,10 @@ impl Workload for Trace {
             let (to, _) = self.schedule.action(op).message()?;
             Some((self.members.at(self.schedule.rank(op)), self.members.at(to)))
         })
+    }
+
+    fn sequencing(&self) -> Sequencing {
+        Sequencing::Follows
     }
 
     fn footprint(&self) -> Bytes {
@@ -316,7 +373,17 @@ impl Workload for Trace {
 /// A rank's place in the simulated network.
 struct Simulated<'a> {
     trace: &'a Trace,
+    origin: Time,
+    slot: u32,
     host: &'a mut dyn Host,
+}
+
+impl Simulated<'_> {
+    /// The host's costs, if this is another rank of the same endpoint.
+    fn costs_to(&self, rank: u32) -> Option<&HostCosts> {
+        let Trace { costs, members, .. } = self.trace;
+        costs.as_ref().filter(|_| members.at(rank) == self.host.me() && members.slot_of(rank) != self.slot)
+    }
 }
 
 impl Surroundings for Simulated<'_> {
@@ -325,7 +392,7 @@ impl Surroundings for Simulated<'_> {
     }
 
     fn start(&self) -> Time {
-        self.trace.start
+        self.origin
     }
 
     fn wire_time(&self, size: Bytes) -> Time {
@@ -334,25 +401,38 @@ impl Surroundings for Simulated<'_> {
     }
 
     fn scale_up_time(&self, to: u32, size: Bytes) -> Option<Time> {
+        if let Some(costs) = self.costs_to(to) {
+            return Some(costs.copying(size));
+        }
         let switch = self.trace.servers.switch_between(self.host.me(), self.trace.members.at(to))?;
         Some(switch.bandwidth.time_for(size).min(LONGEST))
     }
 
     fn acknowledges(&self, peer: u32) -> bool {
         let Trace { acknowledges, servers, members, .. } = self.trace;
-        *acknowledges && servers.through_switch(self.host.me(), members.at(peer)).is_none()
+        *acknowledges
+            && self.costs_to(peer).is_none()
+            && servers.through_switch(self.host.me(), members.at(peer)).is_none()
     }
 
     fn send(&mut self, op: OpId, to: u32, size: Bytes) -> Result<Range<u32>, Impossible> {
+        if let Some(time) = self.costs_to(to).map(|costs| costs.between_ranks(size)) {
+            self.host.set_timer(time, LOCAL_MESSAGES + op.0);
+            return Ok(0..0);
+        }
         self.host.send(self.trace.members.at(to), size, op.0)
     }
 
     fn set_timer(&mut self, delay: Time, signal: Signal) {
-        self.host.set_timer(delay, signal.tag());
+        self.host.set_timer(delay, signal.tag(self.slot));
     }
 
     fn tell(&mut self, rank: u32, signal: Signal) {
-        self.host.tell(self.trace.members.at(rank), signal.tag());
+        let tag = signal.tag(self.trace.members.slot_of(rank));
+        match self.costs_to(rank) {
+            Some(_) => self.host.set_timer(Time(1), tag),
+            None => self.host.tell(self.trace.members.at(rank), tag),
+        }
     }
 
     fn must_let_time_pass(&self) -> bool {

@@ -2,6 +2,11 @@
 
 use super::operation::OpId;
 
+/// Timers from this tag on are no signals, but messages between two ranks of one endpoint.
+pub const LOCAL_MESSAGES: u32 = 6 << OpId::BITS;
+/// The timer at which a trace begins that follows another entry.
+pub const BEGINNING: u32 = 7 << OpId::BITS;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Signal {
     /// The time has come for the next of the operations that wait for nothing else.
@@ -19,11 +24,12 @@ pub enum Signal {
 }
 
 impl Signal {
-    pub fn tag(self) -> u32 {
+    /// The `slot` is that of the rank which it is for.
+    pub fn tag(self, slot: u32) -> u32 {
         let (kind, number) = match self {
-            Self::Due => (0, 0),
-            Self::Free => (1, 0),
-            Self::Settled => (2, 0),
+            Self::Due => (0, slot),
+            Self::Free => (1, slot),
+            Self::Settled => (2, slot),
             Self::Finish(op) => (3, op.0),
             Self::Input(op) => (4, op.0),
             Self::Sent(op) => (5, op.0),

@@ -48,6 +48,7 @@ impl Inference {
         let (keys, model) = (entry.keys, Transformer::new(&shape, entry.keys)?);
         choice::check_servers(shape.algorithm, entry)?;
         entry.require_flops()?;
+        entry.check_shared_endpoints()?;
         let instances = given.instances(&shape, &model, entry)?;
         let (grid, ranks) = (&instances.grid, instances.ranks());
         let limit = |key, value: Option<u64>, each: u64| {

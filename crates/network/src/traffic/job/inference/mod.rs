@@ -15,7 +15,7 @@ use warpsim_model::{Bytes, Impossible, Portable, Random, Summary};
 use self::passes::{Batch, CACHE_TAGS, Passes};
 use self::scheduler::{FIRST_TOKEN, LATER_TOKEN, Limits, Notice, Queues, Scheduler};
 use super::Job;
-use super::rank::Rank;
+use super::pattern::Ranks;
 use crate::ids::EndpointId;
 use crate::report::summary::{distribution, spread};
 use crate::traffic::{Conclusion, Host, Pattern, Tally, Totals, Volume, Workload};
@@ -32,7 +32,7 @@ pub struct Inference {
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Server {
-    rank: Rank<Vec<Batch>>,
+    ranks: Ranks<Vec<Batch>>,
     queues: Queues,
 }
 
@@ -48,7 +48,11 @@ impl Inference {
         }
     }
 
-    fn go_on(&self, Server { rank, queues }: &mut Server, host: &mut dyn Host) -> Result<(), Impossible> {
+    fn go_on(
+        &self,
+        Server { ranks: Ranks { first: rank, .. }, queues }: &mut Server,
+        host: &mut dyn Host,
+    ) -> Result<(), Impossible> {
         while self.scheduler(rank.number(), queues, host).turn_over(rank.progress_mut()) {
             self.job.turn(rank, host).start_ready_tasks()?;
         }
@@ -60,16 +64,18 @@ impl Pattern for Inference {
     type State = Server;
 
     fn start(&self, host: &mut dyn Host) -> Option<Server> {
-        let rank = self.job.start(host)?;
-        let mut queues = Queues::new(rank.progress().len());
-        self.scheduler(rank.number(), &mut queues, host).start();
-        Some(Server { rank, queues })
+        let ranks = self.job.start(host)?;
+        let mut queues = Queues::new(ranks.first.progress().len());
+        self.scheduler(ranks.first.number(), &mut queues, host).start();
+        Some(Server { ranks, queues })
     }
 
     fn on_timer(&self, server: &mut Server, tag: u32, host: &mut dyn Host) -> Result<(), Impossible> {
         match Notice::from_tag(tag) {
-            Some(notice) => self.scheduler(server.rank.number(), &mut server.queues, host).hear(notice),
-            None => self.job.on_timer(&mut server.rank, tag, host)?,
+            Some(notice) => {
+                self.scheduler(server.ranks.first.number(), &mut server.queues, host).hear(notice)
+            }
+            None => self.job.turn(&mut server.ranks.first, host).on_timer(tag)?,
         }
         self.go_on(server, host)
     }
@@ -84,12 +90,12 @@ impl Pattern for Inference {
         if let Some(request) = tag.checked_sub(CACHE_TAGS) {
             return self.on_timer(server, Notice::Cached(request).tag(), host);
         }
-        self.job.on_message(&mut server.rank, source, tag, host)?;
+        self.job.turn(&mut server.ranks.first, host).on_message(source, tag)?;
         self.go_on(server, host)
     }
 
     fn is_waiting(&self, server: &Server) -> bool {
-        self.job.is_waiting(&server.rank)
+        self.job.is_waiting(&server.ranks)
     }
 
     fn finish(&self, server: &Server, tally: &mut Tally) {

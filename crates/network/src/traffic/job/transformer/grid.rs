@@ -7,6 +7,7 @@ use warpsim_model::Invalid;
 use crate::keys::Keys;
 use crate::traffic::job::choice::quoted;
 use crate::traffic::job::program::Group;
+use crate::traffic::rank_grid::Dimension;
 
 #[derive(Clone, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -64,12 +65,6 @@ pub struct Grid {
     dimensions: Vec<Dimension>,
     /// Which of them each kind has.
     places: [usize; 5],
-}
-
-#[derive(Clone, Copy)]
-struct Dimension {
-    ranks: u32,
-    stride: u32,
 }
 
 /// One way in which ranks are grouped. It has a bit for each dimension in which a group's ranks differ.
@@ -131,15 +126,12 @@ impl Grid {
 
     /// A rank's place among those that differ from it only in this kind.
     pub fn place(&self, kind: Kind, rank: u32) -> u32 {
-        let Dimension { ranks, stride } = self.dimensions[self.places[kind as usize]];
-        rank / stride % ranks
+        self.dimensions[self.places[kind as usize]].place(rank)
     }
 
     /// The rank that is so many places further on in a kind, wrapping round.
     pub fn ahead(&self, kind: Kind, rank: u32, places: u32) -> u32 {
-        let (Dimension { ranks, stride }, own) =
-            (self.dimensions[self.places[kind as usize]], self.place(kind, rank));
-        rank - own * stride + (own + places) % ranks * stride
+        self.dimensions[self.places[kind as usize]].ahead(rank, places)
     }
 
     pub fn axis(&self, kinds: &[Kind]) -> Axis {
