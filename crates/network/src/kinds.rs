@@ -98,6 +98,8 @@ impl Kinds {
     fn marked_built_in(mut self) -> Self {
         self.topologies.mark_built_in();
         self.rules.mark_built_in();
+        self.patterns.mark_built_in();
+        self.controls.mark_built_in();
         self
     }
 

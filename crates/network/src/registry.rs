@@ -99,7 +99,9 @@ impl<Build: ?Sized> Registry<Build> {
         Self { about, default, kinds: Vec::new() }
     }
 
+    /// A program's own kind takes the place of a built-in one of the same name, so a release can add kinds safely.
     pub fn add<K: KeySet>(&mut self, name: &'static str, about: &'static str, build: Box<Build>) {
+        self.kinds.retain(|kind| !kind.is_built_in || kind.name != name);
         assert!(self.kinds.iter().all(|kind| kind.name != name), "two kinds are called `{name}`");
         self.kinds.push(Kind {
             name,

@@ -1,7 +1,7 @@
 //! The `network` part of `result.json`, and the same in a few lines for the terminal.
 
 use serde_json::{Value, json};
-use warpsim_model::{Bytes, Histogram, Invalid, Output, Statistics, Summary, Time};
+use warpsim_model::{Bytes, Invalid, Output, Statistics, Summary, Time};
 
 use super::expectations::{ExpectKeys, Expectation};
 use super::series::Sample;
@@ -14,6 +14,7 @@ use crate::Network;
 use crate::ids::EntryId;
 use crate::inventory::{Inventory, describe_cost};
 use crate::keys::Keys;
+use crate::latency_figures::{distribution, spread};
 use crate::rounding::roughly;
 use crate::traffic::Conclusion;
 
@@ -252,23 +253,4 @@ impl<'a> Findings<'a> {
         }
         lines
     }
-}
-
-pub fn distribution(latency: &Histogram) -> Value {
-    let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| latency.quantile(share));
-    let mut figures = json!({ "min": latency.min(), "mean": latency.mean(), "p50": p50, "p99": p99, "p999": p999, "max": latency.max() });
-    // A zero would be taken for a measurement, and averaged with those of other seeds.
-    if latency.count() == 0 {
-        figures.as_object_mut().into_iter().flatten().for_each(|(_, figure)| *figure = Value::Null);
-    }
-    figures
-}
-
-pub fn spread(latency: &Histogram) -> String {
-    if latency.count() == 0 {
-        return "none measured".into();
-    }
-    let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| roughly(latency.quantile(share) as f64));
-    let max = roughly(latency.max() as f64);
-    format!("mean {}, p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}", roughly(latency.mean()))
 }

@@ -85,6 +85,16 @@ fn slower_nics_delay_the_first_token_but_no_later_one() {
 }
 
 #[test]
+fn a_taper_slows_the_solver_s_halo_but_not_its_sweep() {
+    let [full, tapered] = run_commands_in("examples/mpi.toml");
+    let slowdown = |path| figure(&tapered, path) / figure(&full, path);
+    assert!(
+        slowdown("traffic/0/exposed_communication_ps") > 2.0
+            && slowdown("traffic/2/iteration_time_ps") < 1.01
+    );
+}
+
+#[test]
 fn each_of_two_jobs_is_slower_than_it_is_alone() {
     let [together, experts, solver] = run_commands_in("examples/two-jobs.toml");
     let slowdown = |job: u32, alone| {
