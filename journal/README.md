@@ -82,6 +82,7 @@ Some things that the entries take for granted:
 - [Jobs, servers and planes](jobs.md): one executor for all jobs, and how well real machines can be predicted.
 - [A ring through each NIC](multi-ring.md): the default collectives among servers.
 - [Choosing a collective's algorithm](choosing-algorithms.md): by an estimate of its time.
+- [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
 - [Sharing a scale-up port](scale-up-switch.md): exact fair shares, one event a message in a ring, forwarding, and slower manifests.
 - [Replaying traces](traces.md): one graph for all formats, and an account of any schedule that can't finish.
 - [Reading Chakra traces](chakra.md): every field of the schema, and one order for a group's collectives.

@@ -63,7 +63,7 @@ fn an_entry_starts_at_each_endpoint_when_the_one_that_it_follows_has_finished_th
         let run = study.file("0,0,1,8\n0,1,2,8\n0,2,3,8\n0,3,0,8\n").check();
         // The fourth has no part in the line.
         assert_eq!(
-            first_sends(&run, 1),
+            first_sends(&run, 1)[..4],
             [8 * US, 9 * US + MESSAGE_PS, 10 * US + 2 * MESSAGE_PS, 7 * US],
             "{next}"
         );

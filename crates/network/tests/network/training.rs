@@ -259,3 +259,16 @@ fn presets_have_their_published_numbers_of_active_weights() {
         assert_near(1e15 / run.real("traffic/0/tokens_per_second"), 6.0 * weights, 0.02);
     }
 }
+
+/// Its report has 430 TFLOP/s for each GPU if a replica has 32 sequences, and 400 if it has 16.
+#[test]
+fn llama_3_loses_as_much_by_halving_its_replicas_batches_as_its_report_says() {
+    let study = Study::whole(include_str!("../../../../examples/llama3.toml"))
+        .with("topology = { children = [32, 8], parents = [1, 32] }\noutput.sample_every = '1s'")
+        .with("transport = { mtu = '8MiB', retransmit_after = '1s' }\nrouter.buffer = '64MiB'");
+    let [large, small] = [64, 32].map(|batch| {
+        let entry = format!("kind = 'training', preset = 'llama3-405b', batch = {batch}");
+        study.traffic(&entry).run().real("traffic/0/flops_per_rank")
+    });
+    assert_near(small / large, 400.0 / 430.0, 0.03);
+}
