@@ -177,7 +177,13 @@ fn what_does_not_fit_is_refused_by_key() {
         (tree.with("servers = { endpoints = 16, rails = true }"), "servers.rails"),
         (mesh("[4]").with("servers = { endpoints = 2, rails = true }"), "servers.rails"),
         (tree.with(SCALE_UP).with("servers.scale_up.bandwidth = '0bps'"), "servers.scale_up.bandwidth"),
-        (on("list = [1, 2, 1]"), "traffic.0.endpoints.list"),
+        (
+            tree.traffic(
+                "kind = 'uniform', size = '1kB', messages = 1, load = 0.1, endpoints.list = [1, 2, 1]",
+            ),
+            "traffic.0.endpoints.list",
+        ),
+        (on(&format!("list = {:?}", [1; 257])), "traffic.0.endpoints.list"),
         (on("list = [1, 32]"), "traffic.0.endpoints.list"),
         (on("list = []"), "traffic.0.endpoints.list"),
         (on("file = 'nodes'").file("1\ntwo\n"), "traffic.0.endpoints.file"),
