@@ -23,3 +23,13 @@ The proof is made once, where the scenario is validated. The result may be writt
 
 Removing the folder would take the user's notes too. Outputs are known by their receipts, and the hosts' files by their names. All refusals come before the first removal, so that nobody loses the old result and then gets no new one.
 A launched host removes only a run that is older than the launch. Otherwise a host that is started again hours later could destroy a newer result.
+
+## Probes and occupancy
+
+A probe is a timer whose handler only reads its device. The one number that it must remember travels in its event, so no device has a field for it.
+
+Occupancy was meant for the `links` table of every run. But most hops take the express path, which books a packet on its output and keeps nothing of it. A peak needs every packet's time of leaving, in order,
+so that path would have to go for all runs. It is therefore a table on request, and only the routers that are watched give up the express path. It is a table of its own since it has a row for each channel.
+An Ethernet switch that is watched reads all its queues after each event. That is slow, but leaves its own code as it was.
+
+`reordered` is counted where a receiver already deals with a gap. To count it among the messages of a pair on a credit fabric, each endpoint would need a word for every source.

@@ -17,6 +17,7 @@ use crate::link::{BANDWIDTHS, Links, Tier};
 use crate::names::Names;
 use crate::placement::Placement;
 use crate::priority::Priorities;
+use crate::probe::design::Probe;
 use crate::report::cost::Costs;
 use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
@@ -97,6 +98,7 @@ impl FromScenario for Network {
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
+            probes: Probe::all(&given.output.probes, is_ethernet, &*topology, &placement)?,
             expectations: Vec::new(),
             costs: given.cost.map(Costs::checked).transpose()?,
             least_delay,

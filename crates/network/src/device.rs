@@ -8,10 +8,12 @@ use warpsim_model::{Credits, Hops, Impossible, Output, Portable, Time};
 use crate::endpoint::{Endpoint, HostInterface, HostState, MultiQueueNic};
 use crate::event::Event;
 use crate::fabric::AnyDevice;
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, PortId};
 use crate::packet::Packet;
 use crate::placement::Node;
 use crate::port::Booking;
+use crate::probe::occupancy::Side;
+use crate::probe::sampling::OutputReading;
 use crate::report::tables;
 use crate::report::totals::Tally;
 use crate::router::{Router, express};
@@ -108,12 +110,21 @@ impl AnyDevice for Device {
         }
     }
 
-    fn finish(&self, _: Time, network: &Network, output: &mut Output<Tally>) {
+    fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>) {
+        if let Self::Router(router) = self
+            && let Some(occupancy) = router.ports.occupancy.as_ref().filter(|_| network.recording.buffers)
+        {
+            occupancy.record((router.id, Side::Input), end, network, output);
+        }
         match self {
             Self::Router(router) => tables::finish_router(router, network, output),
             Self::Endpoint(endpoint) => tables::finish_endpoint(endpoint, network, output),
             Self::MultiQueue(endpoint) => tables::finish_endpoint(endpoint, network, output),
         }
+    }
+
+    fn read_output(&self, output: PortId, now: Time, network: &Network) -> Option<OutputReading> {
+        if let Self::Router(router) = self { Some(router.read_output(output, now, network)) } else { None }
     }
 
     fn endpoint(&self) -> Option<EndpointId> {

@@ -44,6 +44,11 @@ pub enum Event<P: AnyPacket = Packet> {
     ScaleUpWhole(Transfer),
     /// A scale-up port may have finished with a message, or may have one to begin.
     ScaleUpAlarm(Side),
+    /// A probe is due to take a sample. It carries the bytes that its link had sent at the last.
+    Probe {
+        probe: u32,
+        sent: [u32; 2],
+    } = 32,
 }
 
 const _: () = assert!(size_of::<Event>() == 36);
@@ -73,6 +78,7 @@ impl Event {
         "scale-up-head",
         "scale-up-tail",
         "scale-up-alarm",
+        "probe",
     ];
 }
 
@@ -96,6 +102,7 @@ impl<P: AnyPacket> Event<P> {
             Self::ScaleUpHead(_) => 19,
             Self::ScaleUpTail(_) | Self::ScaleUpWhole(_) => 20,
             Self::ScaleUpAlarm(_) => 21,
+            Self::Probe { .. } => 22,
         }
     }
 }
@@ -106,6 +113,7 @@ impl<P: AnyPacket> fmt::Debug for Event<P> {
         let (name, content): (_, &dyn fmt::Debug) = match self {
             Self::Signal(signal) => return signal.fmt(f),
             Self::Traffic { entry, tag } => return write!(f, "Traffic {{ entry: {entry:?}, tag: {tag} }}"),
+            Self::Probe { probe, .. } => ("Probe", probe),
             Self::HelloTimer => return f.write_str("HelloTimer"),
             Self::Handover => return f.write_str("Handover"),
             Self::Arrival(it) => ("Arrival", it),
@@ -148,6 +156,7 @@ impl<P: AnyPacket> Hash for Event<P> {
             Self::Arrival(_) | Self::Signal(_) | Self::HelloTimer | Self::Handover => {}
             Self::Greeting(greeting) => greeting.hash(hasher),
             Self::Fault(fault) => fault.hash(hasher),
+            Self::Probe { probe, sent } => (probe, sent[0], sent[1]).hash(hasher),
         }
     }
 }
@@ -162,7 +171,7 @@ impl<P: AnyPacket> warpsim_model::Event for Event<P> {
     fn is_maintenance(&self) -> bool {
         match self {
             Self::Signal(signal) => signal.is_maintenance(),
-            _ => matches!(self, Self::HelloTimer | Self::Greeting(_) | Self::Fault(_)),
+            _ => matches!(self, Self::HelloTimer | Self::Greeting(_) | Self::Fault(_) | Self::Probe { .. }),
         }
     }
 

@@ -15,6 +15,7 @@ use crate::event::Event;
 use crate::ids::{EndpointId, EntryId, PortId};
 use crate::placement::Node;
 use crate::port::Booking;
+use crate::probe::sampling::{ConnectionReading, OutputReading};
 use crate::report::Transmission;
 use crate::report::totals::Tally;
 use crate::state::AnyState;
@@ -48,6 +49,14 @@ pub trait AnyDevice: Portable + Debug + Serialize + DeserializeOwned + 'static {
     fn warm_up(&self);
 
     fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>);
+
+    /// For a probe, if it is a router.
+    fn read_output(&self, output: PortId, now: Time, network: &Network) -> Option<OutputReading>;
+
+    /// For a probe, if it is an endpoint that has connections.
+    fn read_connections(&self, _peer: EndpointId, _now: Time, _network: &Network) -> Vec<ConnectionReading> {
+        Vec::new()
+    }
 
     /// The endpoint that it is, if it is one.
     fn endpoint(&self) -> Option<EndpointId>;

@@ -11,7 +11,7 @@ use crate::ids::{PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
 use crate::placement::Placement;
 use crate::scenario::{self, FaultKind, RouterKind, Scenario, TransportKind};
-use crate::topology::{Topology, far_end, wires};
+use crate::topology::{Topology, cables, far_end, wires};
 use crate::{AnyDevice, Context};
 
 /// The first of the seed's streams from which random links are drawn.
@@ -169,20 +169,10 @@ impl Planner<'_> {
         let shape = self.topology.shape();
         let mut links = BTreeSet::new();
         match (fault.routers.as_deref(), fault.random) {
-            (Some([a, b]), None) => {
-                let names = &self.placement.names;
-                let [a, b] = [a, b].map(|end| names.find_router(keys, "routers", Some(end), shape.routers));
-                let (a, b) = (a?, b?);
-                links.extend(
-                    wires(self.topology, a).filter(|(_, wire)| wire.router == b).map(|(port, _)| (a, port)),
-                );
-                if links.is_empty() {
-                    let some: Vec<_> =
-                        wires(self.topology, a).take(8).map(|(_, wire)| names.number(wire.router)).collect();
-                    let [a, b] = [a, b].map(|end| names.router(end));
-                    let fix = format!("the neighbours of {a} include {some:?}");
-                    return Err(keys.invalid("routers", format!("no link joins {a} and {b}"), fix));
-                }
+            (Some(ends), None) => {
+                let (router, ports) =
+                    cables::between((ends, None), keys, self.topology, &self.placement.names)?;
+                links.extend(ports.into_iter().map(|port| (router, port)));
             }
             (None, Some(count)) => {
                 keys.within("random", Some(count), 0..=shape.links.min(1 << 20))?;

@@ -11,6 +11,7 @@ use crate::ids::EntryId;
 use crate::link::Links;
 use crate::placement::Placement;
 use crate::priority::Priorities;
+use crate::probe::design::Probe;
 use crate::report::Recording;
 use crate::report::cost::Costs;
 use crate::report::expectations::Expectation;
@@ -47,6 +48,7 @@ pub struct Network {
     /// Whether any of the patterns wants to hear of acknowledgements.
     pub(crate) traffic_awaits_acks: bool,
     pub(crate) recording: Recording,
+    pub(crate) probes: Vec<Probe>,
     pub(crate) expectations: Vec<Expectation>,
     pub(crate) costs: Option<Costs>,
     /// No event takes less from one router or endpoint to another.

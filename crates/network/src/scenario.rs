@@ -10,6 +10,7 @@ use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::by_tier::ByTier;
 use crate::number_or_text::NumberOrText;
+use crate::probe::design::ProbeKeys;
 use crate::registry::{KindChoice, KindTable};
 use crate::report::cost::Costs;
 use crate::report::expectations::ExpectKeys;
@@ -374,6 +375,8 @@ pub struct Output {
     // job's tables take 332 MiB. Ask for them when the summaries are not enough. See journal/rows.md.
     /// Tables to write besides the usual ones. They can be large. Default: `[]`.
     pub records: Vec<Record>,
+    /// Links and connections to sample, into the table `probes`. They change no figure.
+    pub probes: Vec<ProbeKeys>,
 }
 
 /// The measuring window: `"steady"`, or `{ from, to }`.
@@ -415,4 +418,6 @@ pub enum Record {
     Messages,
     /// A row for each committed event.
     Events,
+    /// A row for each buffer of each router, with its peak and its mean occupancy.
+    Buffers,
 }

@@ -24,6 +24,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../web/network/latency.js"),
     include_str!("../web/network/throughput.js"),
     include_str!("../web/network/congestion.js"),
+    include_str!("../web/network/probes.js"),
     include_str!("../web/network/sizes.js"),
     include_str!("../web/network/jobs.js"),
     include_str!("../web/network/links.js"),

@@ -498,3 +498,14 @@ def test_a_sweep_draws_its_figure_of_merit_against_what_was_varied_and_against_c
     dots = [(*dot["x"], *dot["y"]) for dot in traces(page, "What it costs")]
     assert dots == list(zip(rows["network.inventory.price"], rows["network.accepted_load"]))
     press_every_button(page)
+
+
+def test_probes_are_drawn_with_the_values_of_their_table(run, report):
+    folder = run("out", scenario=ROOT / "examples/probes.toml")
+    page, rows = report(folder), table(folder, "probes")
+    [queue] = traces(page, "The link to endpoint 0: queue")
+    assert max(queue["y"]) * 1024 == rows[rows["quantity"] == "queue_bytes"]["value"].max() > 0
+    assert [line["name"] for line in traces(page, "Endpoint 1 to endpoint 0: window")] == [
+        "window, class 0",
+        "in flight, class 0",
+    ]

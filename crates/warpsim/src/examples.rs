@@ -26,6 +26,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "torus.toml",
     "protocol-bug.toml",
     "sign-off.toml",
+    "probes.toml",
     "topologies.designs",
 ];
 /// The examples point editors at this schema, which is written beside them.

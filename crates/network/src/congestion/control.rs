@@ -54,6 +54,20 @@ pub trait Control: Send + Sync {
 
     /// With [grants](Needs::grants): the receiver has granted so many more `bytes`, which may be none.
     fn on_grant(&self, _state: &mut Self::State, _bytes: u32, _flow: &Flow) {}
+
+    /// For probes only: what it lets the flow send.
+    fn allowance(&self, _state: &Self::State) -> Allowance {
+        Allowance::default()
+    }
+}
+
+/// The limits that a control has set a flow.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Allowance {
+    /// The bytes that may be in flight.
+    pub window: Option<u64>,
+    /// In bits a second.
+    pub rate: Option<u64>,
 }
 
 /// What a congestion control relies on.
@@ -115,6 +129,7 @@ pub type ControlState = AnyState<Wide>;
 
 /// A [`Control`] with any type of state.
 pub trait AnyControl: Send + Sync {
+    fn allowance(&self, state: &ControlState) -> Allowance;
     fn needs(&self) -> Needs;
     fn start(&self, now: Time) -> ControlState;
     fn is_as_new(&self, state: &ControlState) -> bool;
@@ -129,6 +144,10 @@ pub trait AnyControl: Send + Sync {
 }
 
 impl<C: Control> AnyControl for C {
+    fn allowance(&self, state: &ControlState) -> Allowance {
+        Control::allowance(self, state.get())
+    }
+
     fn needs(&self) -> Needs {
         Control::needs(self)
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Invalid, Portable, Time};
 
 use super::blueprint::{Blueprint, KEYS, Protocol};
-use super::control::{Ack, Control, Flow, Needs};
+use super::control::{Ack, Allowance, Control, Flow, Needs};
 use crate::link::BANDWIDTHS;
 
 pub const ABOUT: &str = "For `roce`: a rate that marks cut, and that recovers by the clock.";
@@ -153,6 +153,10 @@ impl Control for Dcqcn {
 
     fn needs(&self) -> Needs {
         Needs { marks: true, ..Needs::default() }
+    }
+
+    fn allowance(&self, rate: &Rate) -> Allowance {
+        Allowance { window: None, rate: Some(rate.current) }
     }
 
     fn start(&self, now: Time) -> Rate {

@@ -3,7 +3,7 @@
 use warpsim_model::{Invalid, Time};
 
 use super::blueprint::{Blueprint, Protocol};
-use super::control::{Control, Flow};
+use super::control::{Allowance, Control, Flow};
 use crate::key_set::NoKeys;
 
 pub const ABOUT: &str =
@@ -23,6 +23,10 @@ impl FixedWindow {
 
 impl Control for FixedWindow {
     type State = ();
+
+    fn allowance(&self, (): &()) -> Allowance {
+        Allowance { window: Some(self.window).filter(|&size| size < u32::MAX.into()), rate: None }
+    }
 
     fn start(&self, _: Time) {}
 

@@ -11,5 +11,5 @@ pub(crate) mod nscc;
 pub(crate) mod rccc;
 
 pub use self::blueprint::{Blueprint, KEYS, Protocol};
-pub use self::control::{Ack, Control, Flow, Grants, Needs};
+pub use self::control::{Ack, Allowance, Control, Flow, Grants, Needs};
 pub(crate) use self::control::{AnyControl, ControlState};

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Invalid, Portable, Time};
 
 use super::blueprint::{Blueprint, KEYS, Protocol};
-use super::control::{Ack, Control, Flow, Needs};
+use super::control::{Ack, Allowance, Control, Flow, Needs};
 use crate::keys::LONGEST_DELAY;
 
 pub const ABOUT: &str = "For `uet`: a window that follows marks, trims and queueing delay.";
@@ -212,6 +212,10 @@ impl Control for Nscc {
 
     fn needs(&self) -> Needs {
         Needs { marks: true, ..Needs::default() }
+    }
+
+    fn allowance(&self, window: &Self::State) -> Allowance {
+        Allowance { window: Some(window.size as u64), rate: None }
     }
 
     fn start(&self, now: Time) -> Window {

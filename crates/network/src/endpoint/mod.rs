@@ -143,6 +143,9 @@ impl<N: AnyNic> Endpoint<N> {
             cx.observe(Observation::Duplicate);
             return Ok(());
         };
+        if progress.is_early {
+            cx.observe(Observation::Reordered);
+        }
         self.host.bytes_received += u64::from(packet.payload());
         let port = self.nic.ports().nth({ packet.input }.index());
         cx.observe(Observation::Delivered(Delivery {

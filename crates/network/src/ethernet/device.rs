@@ -11,9 +11,10 @@ use super::switch::Switch;
 use super::{Context, Event};
 use crate::endpoint::HostState;
 use crate::fabric::AnyDevice;
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, PortId};
 use crate::placement::Node;
 use crate::port::Booking;
+use crate::probe::sampling::{ConnectionReading, OutputReading};
 use crate::report::totals::Tally;
 use crate::{Network, report};
 
@@ -40,7 +41,13 @@ impl AnyDevice for Device {
     #[inline]
     fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match self {
-            Self::Switch(switch) => switch.handle(event, network, cx),
+            Self::Switch(switch) => {
+                switch.handle(event, network, cx)?;
+                if network.recording.buffers {
+                    switch.update_occupancy(cx.now(), network);
+                }
+                Ok(())
+            }
             Self::Endpoint(endpoint) => endpoint.handle(event, network, cx),
         }
     }
@@ -63,6 +70,21 @@ impl AnyDevice for Device {
 
     fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>) {
         report::ethernet::finish(self, end, network, output);
+        if let Self::Switch(switch) = self {
+            switch.record_buffers(end, network, output);
+        }
+    }
+
+    fn read_output(&self, output: PortId, now: Time, network: &Network) -> Option<OutputReading> {
+        if let Self::Switch(switch) = self { Some(switch.read_output(output, now, network)) } else { None }
+    }
+
+    fn read_connections(&self, peer: EndpointId, now: Time, network: &Network) -> Vec<ConnectionReading> {
+        if let Self::Endpoint(endpoint) = self {
+            endpoint.sender.read_connections(peer, now, network)
+        } else {
+            Vec::new()
+        }
     }
 
     fn endpoint(&self) -> Option<EndpointId> {

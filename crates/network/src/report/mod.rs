@@ -28,6 +28,7 @@ use warpsim_model::{Bytes, Invalid, LpId, Portable, Time};
 
 pub use self::deadlock::Buffer;
 use self::quarters::Quarters;
+pub use self::records::node;
 pub use self::stall::{SenderStalls, WindowStall};
 use self::window::Window;
 use crate::event::Manifest;
@@ -35,6 +36,7 @@ use crate::ids::{EndpointId, EntryId, PortId};
 use crate::keys::Keys;
 use crate::link::LinkKind;
 use crate::packet::Leg;
+use crate::probe::sampling::Sample;
 use crate::scenario::{self, Measure, NamedWindow, Record};
 use crate::traffic::{Activity, AnyPattern};
 
@@ -54,6 +56,7 @@ pub struct Recording {
     pub sample_every: Time,
     pub messages: bool,
     pub events: bool,
+    pub buffers: bool,
 }
 
 impl Recording {
@@ -76,6 +79,7 @@ impl Recording {
             sample_every,
             messages,
             events,
+            buffers: given.records.contains(&Record::Buffers),
         })
     }
 
@@ -123,6 +127,9 @@ pub enum Observation {
     Delivered(Delivery),
     /// It arrived again.
     Duplicate,
+    /// It arrived ahead of an earlier one.
+    Reordered,
+    Probed(Sample),
     /// A hop of a detour is safe from deadlock only if routers have so many virtual channels.
     ChannelsNeeded(u16),
     /// A data packet reached its receiver marked, or only its header did.

@@ -176,6 +176,7 @@ impl<'a> Findings<'a> {
                 "dropped": packets.dropped,
                 "retransmitted": packets.retransmitted,
                 "duplicates": totals.duplicates,
+                "reordered": totals.reordered,
                 "marked": packets.marked,
                 "trimmed": packets.trimmed,
                 "stuck": totals.stuck,

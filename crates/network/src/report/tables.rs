@@ -14,6 +14,8 @@ use crate::ids::PortId;
 use crate::link::Tier;
 use crate::placement::Node;
 use crate::port::{Far, Port, PortCounters};
+use crate::probe::occupancy::SIDES;
+use crate::probe::sampling::Quantity;
 use crate::router::Router;
 use crate::traffic::Activity;
 
@@ -99,6 +101,22 @@ pub fn tables(network: &Network) -> Vec<Table> {
             [integers(&["traffic", "rank", "from_ps", "to_ps"]), label("activity", Activity::NAMES)];
         tables.push(table("timeline", &columns));
     }
+    if !network.probes.is_empty() {
+        let place = [integers(&["probe", "time_ps"]), label("quantity", Quantity::NAMES)].concat();
+        tables.push(table("probes", &[place, integers(&["channel"]), real("value")]));
+    }
+    if network.recording.buffers {
+        tables.push(table(
+            "buffers",
+            &[
+                integers(&["router", "port", "channel"]),
+                label("side", SIDES),
+                label("neighbour_kind", NODES),
+                integers(&["neighbour", "peak_bytes"]),
+                real("mean_bytes"),
+            ],
+        ));
+    }
     if let words @ [_, ..] = network.placement.names.words() {
         tables.push(table("names", &[label("kind", NODES), integers(&["number"]), label("name", words)]));
     }
@@ -108,6 +126,17 @@ pub fn tables(network: &Network) -> Vec<Table> {
         }
     }
     tables
+}
+
+/// The table `probes`, which follows those that every run has, and any of messages, events and timelines.
+pub fn of_probes(Network { recording, traffic, .. }: &Network) -> TableId {
+    let earlier =
+        [recording.messages, recording.events, traffic.iter().any(|pattern| pattern.has_timeline())];
+    TableId(OUTAGES.0 + 1 + earlier.into_iter().filter(|&exists| exists).count())
+}
+
+pub fn of_buffers(network: &Network) -> TableId {
+    TableId(of_probes(network).0 + usize::from(!network.probes.is_empty()))
 }
 
 /// Notes how busy a sender's port was, and returns the bytes that it sent in the measuring window.

@@ -32,6 +32,7 @@ statistics! {
         pub(super) scale_up_bytes: Sum,
         pub(super) forwarded_messages: Sum,
         pub(super) duplicates: Sum,
+        pub(super) reordered: Sum,
         /// Acknowledgements, requests and grants that found a switch's control queue full.
         pub(super) control_dropped: Sum,
         /// Delivered by way of a waypoint, and round dead links.
@@ -155,6 +156,8 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::ControlDropped => totals.control_dropped += 1,
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
         Observation::Duplicate => totals.duplicates += 1,
+        Observation::Reordered => totals.reordered += 1,
+        Observation::Probed(sample) => sample.record(network, output),
         Observation::ChannelsNeeded(channels) => totals.channels_needed.record(channels),
         Observation::Marked(time) => totals.sample(time, network).marked += 1,
         Observation::Trimmed(time) => totals.sample(time, network).trimmed += 1,

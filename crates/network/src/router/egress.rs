@@ -57,6 +57,10 @@ impl EgressQueues {
         Some(next)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Buffered> {
+        self.queues.iter().flatten()
+    }
+
     fn of(&mut self, output: PortId, network: &Network) -> &mut [VecDeque<Buffered>] {
         let count = network.priorities.count();
         &mut self.queues[output.index() * count..][..count]

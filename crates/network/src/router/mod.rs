@@ -13,6 +13,7 @@ pub mod express;
 pub mod hello;
 mod per_channel;
 mod ports;
+mod reading;
 mod route_view;
 pub mod timings;
 mod voq;
@@ -24,6 +25,7 @@ use warpsim_model::{Impossible, Portable, Time, prefetch_one, touch};
 
 use self::crossbar::Crossbar;
 use self::hello::HelloState;
+pub use self::per_channel::PerChannel;
 pub use self::ports::Ports;
 use self::route_view::RouteView;
 use self::voq::OutputQueues;
@@ -32,6 +34,7 @@ use crate::ids::{Channel, PortId, RouterId};
 use crate::loss::drop_packet;
 use crate::packet::{Header, Leg, Packet};
 use crate::port::{Buffered, Far, Hop, Port, PortCounters};
+use crate::probe::occupancy::Occupancy;
 use crate::report::{DropSite, Observation};
 use crate::routing::Origin;
 use crate::signal::Signal;
@@ -110,7 +113,9 @@ impl Router {
             let (lp, link) = (placement.endpoint_lp(endpoint), topology.endpoint_link_at(id, endpoint));
             Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link)
         });
-        let ports = Ports::new(to_routers.chain(to_endpoints).collect()).with_egress_queues(network);
+        let mut ports = Ports::new(to_routers.chain(to_endpoints).collect()).with_egress_queues(network);
+        let is_watched = network.recording.buffers || network.probes.iter().any(|probe| probe.lp == cx.me());
+        ports.occupancy = is_watched.then(|| Occupancy::new(ports.all.len()));
         let queues = match network.router.speedup {
             None => Queues::Voq(OutputQueues::new(ports.all.len())),
             Some(_) => Queues::Crossbar(Crossbar::new(ports.all.len(), network)),
@@ -122,6 +127,7 @@ impl Router {
             is_express: ports.fit_wires(network)
                 && network.router.speedup.is_none()
                 && !has_mixed_links
+                && !is_watched
                 && !network.priorities.are_several(),
             has_mixed_links,
             plane,
@@ -279,6 +285,15 @@ impl Router {
     ) -> Result<(), Impossible> {
         let mut hop = exit.hop(packet, network);
         if !self.is_express {
+            // A packet that has lagged comes again from the router itself.
+            if let Some(occupancy) = self.ports.occupancy.as_mut().filter(|_| !cx.is_own()) {
+                occupancy.enter(
+                    (packet.input, packet.channel),
+                    hop.bytes,
+                    cx.now() - network.router.delay,
+                    network,
+                );
+            }
             if self.has_mixed_links {
                 let lag = self.ports.lag(arrived.input, hop.output, hop.bytes, network, cx);
                 if lag > Time::ZERO {
@@ -305,6 +320,9 @@ impl Router {
         drop_packet(*packet, cx.now(), DropSite::NoPath, network, cx);
         let bytes = network.transport.wire_bytes(packet.payload());
         let gone_at = cx.now() + network.links[self.ports[packet.input].link].time_for(bytes);
+        if let Some(occupancy) = self.ports.occupancy.as_mut().filter(|_| cx.is_own()) {
+            occupancy.leave((packet.input, packet.channel), None, bytes, gone_at);
+        }
         self.ports.return_unusual_credit(packet, bytes, gone_at, network, cx);
     }
 

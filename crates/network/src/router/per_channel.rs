@@ -7,7 +7,7 @@ use warpsim_model::Portable;
 
 use crate::ids::{Channel, PortId};
 
-#[derive(Serialize, Deserialize, Portable)]
+#[derive(Clone, Serialize, Deserialize, Portable)]
 pub struct PerChannel<T> {
     /// By channel, then by port.
     values: Vec<T>,
@@ -47,6 +47,12 @@ impl<T: Default> PerChannel<T> {
         self.values.iter().skip(port.index()).step_by(self.ports.max(1))
     }
 
+    /// All that have their room.
+    pub fn iter(&self) -> impl Iterator<Item = ((PortId, Channel), &T)> {
+        let name = |place: usize| (PortId((place % self.ports) as u16), Channel((place / self.ports) as u8));
+        self.values.iter().enumerate().map(move |(place, value)| (name(place), value))
+    }
+
     pub fn values(&self) -> &[T] {
         &self.values
     }
@@ -56,12 +62,6 @@ impl<T: Default> PerChannel<T> {
 impl<T: Debug + Default> Debug for PerChannel<T> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let unused = format!("{:?}", T::default());
-        let mut map = f.debug_map();
-        for (channel, row) in self.values.chunks(self.ports.max(1)).enumerate() {
-            for (port, value) in row.iter().enumerate().filter(|(_, value)| format!("{value:?}") != unused) {
-                map.entry(&(PortId(port as u16), Channel(channel as u8)), value);
-            }
-        }
-        map.finish()
+        f.debug_map().entries(self.iter().filter(|(_, value)| format!("{value:?}") != unused)).finish()
     }
 }

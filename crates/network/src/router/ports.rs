@@ -12,6 +12,7 @@ use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::packet::Packet;
 use crate::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
+use crate::probe::occupancy::Occupancy;
 use crate::signal::Signal;
 use crate::{Context, Network};
 
@@ -30,7 +31,8 @@ pub struct Ports {
     head_at: Vec<Time>,
     #[serde(with = "warpsim_model::in_bulk")]
     pub counters: Vec<PortCounters>,
-    egress: Option<Box<EgressQueues>>,
+    pub(super) egress: Option<Box<EgressQueues>>,
+    pub occupancy: Option<Box<Occupancy>>,
 }
 
 impl Ports {
@@ -43,6 +45,7 @@ impl Ports {
             duplicates_next_credit: false,
             head_at: Vec::new(),
             egress: None,
+            occupancy: None,
         }
     }
 
@@ -157,6 +160,14 @@ impl Ports {
     #[inline(always)]
     fn depart(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) {
         let gone_at = self.transmit(packet, hop, network, cx);
+        if let Some(occupancy) = &mut self.occupancy {
+            occupancy.leave(
+                (packet.input, packet.channel),
+                Some((hop.output, hop.channel)),
+                hop.bytes,
+                gone_at,
+            );
+        }
         let input = &self[packet.input];
         let fits =
             Credit::new(input.peer_port.0, packet.channel.0, hop.bytes).is_some() && hop.output.0 < PORTS;

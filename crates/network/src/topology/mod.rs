@@ -5,6 +5,7 @@
 //! `every_design` in the tests too, which try its wiring, its paths, its clusters and its freedom from deadlock.
 
 mod blueprint;
+pub(crate) mod cables;
 pub(crate) mod clos;
 pub(crate) mod compass;
 pub(crate) mod dragonfly;

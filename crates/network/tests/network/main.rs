@@ -29,6 +29,7 @@ mod notices;
 mod outcomes;
 mod physics;
 mod priorities;
+mod probes;
 mod refusals;
 mod routing;
 mod scale_up;

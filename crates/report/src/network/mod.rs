@@ -8,6 +8,7 @@ mod heat_map;
 mod latency;
 mod links;
 mod names;
+mod probes;
 mod series;
 mod sizes;
 mod timeline;
@@ -41,6 +42,7 @@ pub struct Charts {
 struct Drawn {
     latency: Vec<latency::Distribution>,
     series: series::Series,
+    probes: Vec<probes::Probe>,
     sizes: Vec<sizes::SizeClass>,
     timelines: Vec<timeline::Timeline>,
     links: links::Charts,
@@ -72,9 +74,11 @@ impl Drawn {
         let links = links::Charts::new(&links, scenario.get("topology"), share(CELLS));
         let endpoints = endpoints::read(&table("endpoints")?)?;
         let sample_every = given_or_default(scenario, "output", "sample_every");
+        let series = series::read(&table("time_series")?, sample_every, share(POINTS))?;
         Ok(Self {
             latency: latency::read(&table("latency")?)?,
-            series: series::read(&table("time_series")?, sample_every, share(POINTS))?,
+            probes: probes::read(&table("probes")?, scenario, series.end_ps(), share(POINTS))?,
+            series,
             sizes: sizes::read(&table("messages")?)?,
             timelines: timeline::read(&table("timeline")?, share(POINTS))?,
             names: names::read(&table("names")?, &links.endpoints().chain(endpoints.numbers()).collect())?,

@@ -24,6 +24,12 @@ pub struct Series {
     max_queue_bytes: Vec<f64>,
 }
 
+impl Series {
+    pub fn end_ps(&self) -> f64 {
+        self.interval_ps * self.accepted_load.len() as f64
+    }
+}
+
 const COLUMNS: [&str; 12] = [
     "time_ps",
     "accepted_load",

@@ -73,6 +73,7 @@ const networkView = {
       sizesSection(run),
       throughputSection(run),
       congestionSection(run),
+      probesSection(run),
       section("Link use", hasLinks && [heatMapCard(links.maps, names), spreadCard(run)]),
       section("Hot spots", congestedLinksCard(links, names), slowestEndpointsCard(endpoints, names)),
     ];

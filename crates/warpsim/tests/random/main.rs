@@ -20,6 +20,7 @@ mod execution;
 mod generator;
 mod idle;
 mod other_build;
+mod probes;
 mod table;
 mod trial;
 mod unused_link;
@@ -176,6 +177,12 @@ fn a_link_that_no_packet_takes_changes_nothing() {
         unused_link::check(trial);
         "checked".into()
     });
+}
+
+#[test]
+fn probes_and_recorded_buffers_change_no_figure() {
+    let labels = for_each_seed(probes::check);
+    assert!(env::var_os("WARPSIM_SEEDS").is_some() || labels.contains_key(probes::LABEL));
 }
 
 /// By default it takes a half of the seeds. With `WARPSIM_SEEDS` it takes all of those.

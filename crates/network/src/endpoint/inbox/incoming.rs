@@ -77,6 +77,11 @@ impl Incoming {
         is_in_order
     }
 
+    /// Whether a packet that it has taken has overtaken any that it keeps track of.
+    pub fn has_gap_before(&self, sequence: u32) -> bool {
+        self.gaps.unbounded_shr(self.reached - sequence) != 0
+    }
+
     /// Stops keeping track of a packet, and says whether it had been waiting for it. The gaps that this leaves too far
     /// behind are given to `spill`.
     #[inline(always)]

@@ -57,11 +57,12 @@ impl Troubles {
         message.take(sequence, |gap| _ = self.of(id).gaps.entry(gap, || 0))
     }
 
-    /// Takes a packet in, unless it is a copy.
+    /// Takes a packet in, unless it is a copy, and says whether an earlier one is still on its way.
     #[inline(never)]
-    fn take_out_of_order(&mut self, message: &mut Incoming, sequence: u32) -> bool {
-        self.take(message, sequence)
-            || self.get(message.id()).is_some_and(|it| it.gaps.remove(sequence).is_some())
+    fn take_out_of_order(&mut self, message: &mut Incoming, sequence: u32) -> Option<bool> {
+        let is_new = self.take(message, sequence)
+            || self.get(message.id()).is_some_and(|it| it.gaps.remove(sequence).is_some());
+        is_new.then(|| message.has_gap_before(sequence))
     }
 
     /// For a message that [seems over](Incoming::seems_over). If it is, this forgets it, and says whether it failed.
@@ -85,6 +86,8 @@ pub struct Progress {
     pub created: Time,
     /// Whether it is time to [try to close](Inbox::close_if_over) it.
     pub seems_over: bool,
+    /// Whether an earlier packet of the message is still on its way.
+    pub is_early: bool,
 }
 
 impl Inbox {
@@ -101,8 +104,9 @@ impl Inbox {
     #[inline(always)]
     pub fn accept(&mut self, packet: PacketId) -> Option<Progress> {
         let (message, troubles) = self.message_of(packet)?;
-        (message.take_in_order(packet.sequence) || troubles.take_out_of_order(message, packet.sequence))
-            .then(|| Progress { created: message.manifest.created, seems_over: message.seems_over() })
+        let is_early = !message.take_in_order(packet.sequence)
+            && troubles.take_out_of_order(message, packet.sequence)?;
+        Some(Progress { created: message.manifest.created, seems_over: message.seems_over(), is_early })
     }
 
     /// Notes that one transmission of a packet has been dropped. Once all have been, its message has failed.

@@ -16,6 +16,7 @@ use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind, Loss, serial_difference};
 use crate::ids::EndpointId;
 use crate::keys::LONGEST_DELAY;
+use crate::probe::sampling::ConnectionReading;
 
 /// As in uet-htsim, a connection that has stopped asking relies on grants that nobody has asked for. But those come last, and
 /// may never come, so after so many requests it asks for what it needs.
@@ -243,6 +244,14 @@ impl Connection {
         };
         let has_new_data = self.pointers().unsent < self.queue.packets;
         congestion::Flow { now, in_flight, backlog, has_new_data, waiting_flows }
+    }
+
+    /// For a probe.
+    pub fn read(&self, nic: NicContext) -> ConnectionReading {
+        let congestion::Allowance { window, rate } =
+            nic.design.profile(self.profile).control.allowance(&self.congestion.control);
+        let round_trip = Some(self.round_trip).filter(|&time| time > Time::ZERO);
+        ConnectionReading { class: self.class, in_flight: self.view(nic).in_flight, window, rate, round_trip }
     }
 
     /// The time from which its next packet may go, unless it has none or must wait for an answer.

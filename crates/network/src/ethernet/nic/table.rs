@@ -43,6 +43,12 @@ impl<C> Table<C> {
         }
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &C> {
+        self.slots
+            .iter()
+            .filter_map(|slot| if let Slot::Used { connection, .. } = slot { Some(connection) } else { None })
+    }
+
     /// The connection of a `lane`, which is made first if it is not busy. With no lane it is a new one.
     pub fn open(
         &mut self,

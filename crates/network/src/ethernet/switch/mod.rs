@@ -14,6 +14,7 @@ pub mod design;
 pub mod features;
 mod pfc;
 mod queues;
+mod reading;
 mod route;
 
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,7 @@ use crate::Network;
 use crate::event::Greeting;
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
+use crate::probe::occupancy::Occupancy;
 use crate::report::{DropSite, Observation};
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
@@ -57,6 +59,7 @@ pub struct Switch {
     hello: HelloState,
     /// What the routing rule remembers.
     routing: AnyState,
+    occupancy: Option<Box<Occupancy>>,
 }
 
 impl Switch {
@@ -79,6 +82,7 @@ impl Switch {
         let inputs = if design.is_lossless() { ports.len() * usize::from(design.classes) } else { 0 };
         Self {
             id,
+            occupancy: network.recording.buffers.then(|| Occupancy::new(ports.len())),
             first_endpoint_port,
             plane,
             queues: Queues::new(ports.len(), design.classes),

@@ -14,7 +14,7 @@ use crate::ethernet::port::Port;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable)]
 #[repr(C)]
 pub struct Ingress {
-    charge: u32,
+    pub(super) charge: u32,
     /// While the neighbour is paused: the charge at which the headroom is full. Otherwise zero.
     limit: u32,
 }

@@ -138,6 +138,9 @@ pub fn generate(seed: u64) -> Scenario {
     if seed >= CROWDED_SEEDS.start && (seed < MIXED_SEEDS.start || dice("is crowded").chance(0.1)) {
         crowds::add(&mut dice("crowds"), &mut keys, &mut scenario);
     }
+    if dice("is probed").chance(0.2) {
+        sign_off::add_probes(&mut dice("probes"), topology.neighbours, &mut keys, &scenario);
+    }
     sign_off::add(&mut dice("sign-off"), &mut keys, &scenario);
     scenario.renumber_routers(&mut keys["faults"]);
     scenario.renumber_routers(&mut keys["links"]["slow"]);

@@ -1,8 +1,8 @@
-//! Costs, and expectations that every run meets.
+//! Costs, probes, and expectations that every run meets.
 
 use serde_json::{Value, json};
 
-use super::Scenario;
+use super::{Scenario, merge};
 use crate::dice::Dice;
 
 pub fn add(dice: &mut Dice, keys: &mut Value, scenario: &Scenario) {
@@ -18,4 +18,17 @@ pub fn add(dice: &mut Dice, keys: &mut Value, scenario: &Scenario) {
         { "figure": "accepted_load", "at_least": 0, "at_most": 1 },
         { "figure": "endpoints", "equals": scenario.endpoints },
     ])));
+}
+
+/// Watches a link between two `neighbours` if there are any, the link to an endpoint, and a pair's connections.
+pub fn add_probes(dice: &mut Dice, neighbours: Option<[u64; 2]>, keys: &mut Value, scenario: &Scenario) {
+    let mut endpoint = || dice.index(scenario.endpoints);
+    let targets = [
+        neighbours.map(|ends| json!({ "routers": ends.map(|end| scenario.router_number(end)) })),
+        Some(json!({ "endpoint": endpoint() })),
+        (keys["router"]["kind"] == "ethernet").then(|| json!({ "from": endpoint(), "to": endpoint() })),
+    ];
+    let timed = |target| merge(target, json!({ "every": dice.time(2000..=9000) }));
+    keys["output"]["probes"] = targets.into_iter().flatten().map(timed).collect();
+    keys["output"]["records"].as_array_mut().unwrap().extend(dice.maybe(0.6, |_| json!("buffers")));
 }

@@ -1,0 +1,48 @@
+//! What a probe sees of a switch, and how full its buffers are.
+
+use warpsim_model::{Output, Time};
+
+use super::Switch;
+use crate::Network;
+use crate::ids::{Channel, PortId};
+use crate::probe::occupancy::Side;
+use crate::probe::sampling::OutputReading;
+
+impl Switch {
+    pub fn read_output(&self, output: PortId, now: Time, network: &Network) -> OutputReading {
+        let (port, design) = (&self.ports[output.index()], &network.ethernet().switch);
+        let queue = |&class: &u8| {
+            (class, u64::from(self.queues.bytes(output, class) + port.leaving_bytes_of(class, now)))
+        };
+        OutputReading {
+            link: port.link,
+            bytes_sent: port.bytes_sent,
+            free_at: port.free_at,
+            queues: network.classes.iter().map(queue).collect(),
+            paused: design.is_lossless().then_some(port.paused),
+        }
+    }
+
+    /// Reads all its buffers after an event, if they are recorded.
+    #[cold]
+    #[inline(never)]
+    pub fn update_occupancy(&mut self, now: Time, network: &Network) {
+        let (Some(occupancy), design) = (&mut self.occupancy, &network.ethernet().switch) else { return };
+        for port in (0..self.ports.len() as u16).map(PortId) {
+            for class in 0..design.classes {
+                let bytes = match design.is_lossless() {
+                    true => {
+                        self.ingress[port.index() * usize::from(design.classes) + usize::from(class)].charge
+                    }
+                    false => self.queues.bytes(port, class),
+                };
+                occupancy.set((port, Channel(class)), bytes, now, network);
+            }
+        }
+    }
+
+    pub fn record_buffers<S>(&self, end: Time, network: &Network, output: &mut Output<S>) {
+        let side = if network.ethernet().switch.is_lossless() { Side::Input } else { Side::Output };
+        self.occupancy.iter().for_each(|occupancy| occupancy.record((self.id, side), end, network, output));
+    }
+}

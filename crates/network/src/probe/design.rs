@@ -1,0 +1,83 @@
+//! `[[output.probes]]`: what is watched, and how often.
+
+use schemars::JsonSchema;
+use serde::Deserialize;
+use warpsim_model::{Invalid, LpId, Time};
+
+use crate::ids::{EndpointId, PortId};
+use crate::keys::{Keys, LONGEST_DELAY};
+use crate::number_or_text::NumberOrText;
+use crate::placement::Placement;
+use crate::topology::{Topology, cables};
+
+const DEFAULT_EVERY: Time = Time::from_ns(1000);
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ProbeKeys {
+    /// Watches the link from the first router to the second, as in `[0, 1]` or `["leaf1", "spine2"]`. Parallel links count
+    /// as one. Default: none.
+    routers: Option<Vec<NumberOrText>>,
+    /// Watches the link that leads to this endpoint, in the first plane. Default: none.
+    endpoint: Option<u64>,
+    /// Under `uet` or `roce`, watches the connections from this endpoint. Default: none.
+    from: Option<u64>,
+    /// The endpoint that those lead to. Default: none.
+    to: Option<u64>,
+    /// The time between samples. Default: `"1us"`.
+    every: Option<Time>,
+}
+
+pub struct Probe {
+    /// The router or the endpoint that takes its samples.
+    pub lp: LpId,
+    pub target: Target,
+    pub every: Time,
+}
+
+pub enum Target {
+    Outputs(Vec<PortId>),
+    ConnectionsTo(EndpointId),
+}
+
+impl Probe {
+    pub fn all(
+        given: &[ProbeKeys],
+        has_connections: bool,
+        topology: &dyn Topology,
+        placement: &Placement,
+    ) -> Result<Vec<Self>, Invalid> {
+        let probe = |(number, given): (usize, &ProbeKeys)| {
+            let path = format!("output.probes.{number}");
+            let keys = Keys(&path);
+            let endpoint = |key, number| placement.numbering.named(keys, key, number);
+            let (lp, target) = match (&given.routers, given.endpoint, given.from.or(given.to)) {
+                (Some(ends), None, None) => {
+                    let (router, ports) = cables::between((ends, None), keys, topology, &placement.names)?;
+                    (placement.router_lp(router), Target::Outputs(ports))
+                }
+                (None, Some(_), None) => {
+                    let (router, port, _) =
+                        placement.attachment(endpoint("endpoint", given.endpoint)?, 0, topology);
+                    (placement.router_lp(router), Target::Outputs(vec![port]))
+                }
+                (None, None, Some(_)) if has_connections => (
+                    placement.endpoint_lp(endpoint("from", given.from)?),
+                    Target::ConnectionsTo(endpoint("to", given.to)?),
+                ),
+                (None, None, Some(_)) => {
+                    let problem = "only the transports `uet` and `roce` have connections";
+                    return Err(Invalid::new(path, problem, "watch a link, with `routers` or `endpoint`"));
+                }
+                _ => {
+                    let fix = "give either `routers = [a, b]`, or `endpoint`, or `from` and `to`";
+                    return Err(Invalid::new(path, "it is not clear what to watch", fix));
+                }
+            };
+            let every =
+                keys.within("every", given.every.unwrap_or(DEFAULT_EVERY), Time::from_ns(1)..=LONGEST_DELAY)?;
+            Ok(Self { lp, target, every })
+        };
+        given.iter().enumerate().map(probe).collect()
+    }
+}

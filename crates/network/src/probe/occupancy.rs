@@ -1,0 +1,130 @@
+//! How full each of a router's buffers is over time. Only a router that is probed, or whose buffers are recorded, keeps count.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Cell, Output, Portable, Time};
+
+use crate::Network;
+use crate::ids::{Channel, PortId, RouterId};
+use crate::report::{node, tables};
+use crate::router::PerChannel;
+
+/// The words of the table's column `side`.
+pub const SIDES: &[&str] = &["input", "output"];
+
+#[derive(Clone, Copy)]
+pub enum Side {
+    Input,
+    Output,
+}
+
+/// One channel or class of a port.
+pub type Lane = (PortId, Channel);
+
+#[derive(Clone, Debug, Serialize, Deserialize, Portable)]
+pub struct Occupancy {
+    gauges: PerChannel<Gauge>,
+    /// The packets that have been booked on their outputs and are still counted, the first to leave first.
+    leaving: VecDeque<Leaving>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
+struct Gauge {
+    bytes: u32,
+    peak: u32,
+    since: Time,
+    /// Bytes times picoseconds, in the measuring window.
+    area: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+struct Leaving {
+    gone_at: Time,
+    bytes: u32,
+    input: Lane,
+    output: Option<Lane>,
+}
+
+impl Gauge {
+    fn set(&mut self, bytes: u32, time: Time, network: &Network) {
+        let window = network.recording.window;
+        let measured = time.min(window.end()).saturating_sub(self.since.max(window.from()));
+        let area = self.area + f64::from(self.bytes) * measured.0 as f64;
+        *self = Self { bytes, peak: self.peak.max(bytes), since: time, area };
+    }
+}
+
+impl Occupancy {
+    pub fn new(ports: usize) -> Box<Self> {
+        Box::new(Self { gauges: PerChannel::new(ports), leaving: VecDeque::new() })
+    }
+
+    /// Notes what a buffer holds from this time on.
+    pub fn set(&mut self, (port, channel): Lane, bytes: u32, time: Time, network: &Network) {
+        let gauge = self.gauges.at(port, channel);
+        if gauge.bytes != bytes {
+            gauge.set(bytes, time, network);
+        }
+    }
+
+    /// Counts a packet whose head came to an input at this time, which is no earlier than the last one's.
+    #[cold]
+    pub fn enter(&mut self, (port, channel): Lane, bytes: u32, time: Time, network: &Network) {
+        self.catch_up(time, network);
+        let gauge = self.gauges.at(port, channel);
+        gauge.set(gauge.bytes + bytes, time, network);
+    }
+
+    /// Notes when its last bit will have left. A packet that is dropped has no `output`.
+    #[cold]
+    pub fn leave(&mut self, input: Lane, output: Option<Lane>, bytes: u32, gone_at: Time) {
+        let place = self.leaving.partition_point(|other| other.gone_at <= gone_at);
+        self.leaving.insert(place, Leaving { gone_at, bytes, input, output });
+    }
+
+    fn catch_up(&mut self, time: Time, network: &Network) {
+        while let Some(&Leaving { gone_at, bytes, input: (port, channel), .. }) = self.leaving.front()
+            && gone_at <= time
+        {
+            let gauge = self.gauges.at(port, channel);
+            gauge.set(gauge.bytes - bytes, gone_at, network);
+            self.leaving.pop_front();
+        }
+    }
+
+    /// The output and the size of each packet that is booked, and has not left in full.
+    pub fn booked(&self, now: Time) -> impl Iterator<Item = (Lane, u32)> {
+        self.leaving.iter().filter(move |it| it.gone_at > now).filter_map(|it| Some((it.output?, it.bytes)))
+    }
+
+    /// Gives the table `buffers` a row for each that has ever held anything.
+    pub fn record<S>(
+        &self,
+        (router, side): (RouterId, Side),
+        end: Time,
+        network: &Network,
+        output: &mut Output<S>,
+    ) {
+        let (mut last, lp) = (self.clone(), network.placement.router_lp(router));
+        last.catch_up(end, network);
+        for ((port, channel), mut gauge) in last.gauges.iter().map(|(lane, &gauge)| (lane, gauge)) {
+            let Some(far) =
+                network.placement.far_end(lp, port, &*network.topology).filter(|_| gauge.peak > 0)
+            else {
+                continue;
+            };
+            gauge.set(0, end, network);
+            let window = network.recording.window;
+            let length = end.min(window.end()).saturating_sub(window.from());
+            let mean = (length > Time::ZERO).then(|| gauge.area / length.0 as f64);
+            let ([_, router], [kind, neighbour]) = (node(lp, network), node(far, network));
+            let place =
+                [router, Cell(port.0.into()), Cell(channel.0.into()), Cell(side as u64), kind, neighbour];
+            output.record(
+                tables::of_buffers(network),
+                &[&place[..], &[gauge.peak.into(), mean.into()]].concat(),
+            );
+        }
+    }
+}

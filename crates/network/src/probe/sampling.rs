@@ -1,0 +1,153 @@
+//! Taking a probe's samples. Its timer is a maintenance event that only reads its device, so it changes no figure.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use warpsim_model::{Cell, Output, Packed, Portable, Time};
+
+use super::design::Target;
+use crate::event::Event;
+use crate::keys::HORIZON;
+use crate::link::LinkKind;
+use crate::report::{Observation, tables};
+use crate::{AnyDevice, Context, Network};
+
+#[derive(Clone, Copy, Debug, Portable)]
+pub enum Quantity {
+    Queue,
+    Utilisation,
+    Paused,
+    Window,
+    InFlight,
+    Rate,
+    RoundTrip,
+}
+
+impl Quantity {
+    pub const NAMES: &[&str] = &[
+        "queue_bytes",
+        "utilisation",
+        "paused",
+        "window_bytes",
+        "in_flight_bytes",
+        "rate_bps",
+        "round_trip_ps",
+    ];
+}
+
+/// What a device tells a probe of one of its outputs.
+pub struct OutputReading {
+    pub link: LinkKind,
+    /// All that it has booked, and when that will have left.
+    pub bytes_sent: u64,
+    pub free_at: Time,
+    /// By channel or class: the bytes of the packets that have yet to leave in full.
+    pub queues: BTreeMap<u8, u64>,
+    /// Under PFC, a bit for each class that is paused.
+    pub paused: Option<u8>,
+}
+
+/// Likewise of a connection that is busy.
+pub struct ConnectionReading {
+    pub class: u8,
+    pub in_flight: u64,
+    pub window: Option<u64>,
+    pub rate: Option<u64>,
+    pub round_trip: Option<Time>,
+}
+
+/// A row of the table `probes`.
+#[derive(Clone, Copy, Debug, Portable)]
+pub struct Sample {
+    probe: u32,
+    time: Time,
+    quantity: Quantity,
+    channel: Option<u8>,
+    value: f64,
+}
+
+impl Sample {
+    #[cold]
+    pub fn record<S>(self, network: &Network, output: &mut Output<S>) {
+        let Self { probe, time, quantity, channel, value } = self;
+        let row =
+            [probe.into(), time.0.into(), Cell(quantity as u64), channel.map(u32::from).into(), value.into()];
+        output.record(tables::of_probes(network), &row);
+    }
+}
+
+/// Sets the timers of the LP that is starting.
+pub fn start(network: &Network, cx: &mut Context<impl AnyDevice>) {
+    let me = cx.me();
+    for (probe, design) in (0..).zip(&network.probes).filter(|(_, probe)| probe.lp == me) {
+        cx.schedule(design.every, Event::Probe { probe, sent: [0; 2] });
+    }
+}
+
+/// Its links had `sent` so many bytes at its last sample.
+#[cold]
+#[inline(never)]
+pub fn on_timer<D: AnyDevice>(
+    probe: u32,
+    sent: [u32; 2],
+    device: &D,
+    network: &Network,
+    cx: &mut Context<D>,
+) {
+    let (design, time, mut sent) =
+        (&network.probes[probe as usize], cx.now(), Packed::join(sent[0], sent[1]));
+    let mut note = |quantity, channel, value| {
+        cx.observe(Observation::Probed(Sample { probe, time, quantity, channel, value }));
+    };
+    match &design.target {
+        Target::Outputs(ports) => {
+            let outputs =
+                Vec::from_iter(ports.iter().filter_map(|&port| device.read_output(port, time, network)));
+            let sum = |of: &dyn Fn(&OutputReading) -> u64| outputs.iter().map(of).sum::<u64>();
+            let unsent = |output: &OutputReading| {
+                network.links[output.link].bytes_in(output.free_at.saturating_sub(time))
+            };
+            let before =
+                std::mem::replace(&mut sent, sum(&|output| output.bytes_sent.saturating_sub(unsent(output))));
+            let capacity =
+                sum(&|output| network.links[output.link].bandwidth.0) as f64 * design.every.0 as f64 / 8e12;
+            note(Quantity::Utilisation, None, (sent.saturating_sub(before) as f64 / capacity).min(1.0));
+            for &channel in BTreeSet::from_iter(outputs.iter().flat_map(|output| output.queues.keys())) {
+                let queued = sum(&|output| output.queues.get(&channel).copied().unwrap_or(0));
+                note(Quantity::Queue, Some(channel), queued as f64);
+                if let Some(paused) =
+                    outputs.iter().filter_map(|output| Some(output.paused? >> channel & 1)).max()
+                {
+                    note(Quantity::Paused, Some(channel), paused.into());
+                }
+            }
+        }
+        Target::ConnectionsTo(peer) => {
+            let mut connections = device.read_connections(*peer, time, network);
+            connections.sort_by_key(|connection| connection.class);
+            for class in connections.chunk_by(|one, other| one.class == other.class) {
+                for (quantity, value) in pool(class) {
+                    value.inspect(|&value| note(quantity, Some(class[0].class), value as f64));
+                }
+            }
+        }
+    }
+    if time < HORIZON {
+        cx.schedule(design.every, Event::Probe { probe, sent: Packed::split(sent) });
+    }
+}
+
+/// The sums over a pair's connections in one class, and their longest round trip.
+fn pool(connections: &[ConnectionReading]) -> [(Quantity, Option<u64>); 4] {
+    let sum = |of: fn(&ConnectionReading) -> Option<u64>| {
+        connections.iter().filter_map(of).reduce(u64::saturating_add)
+    };
+    [
+        (Quantity::Window, sum(|it| it.window)),
+        (Quantity::InFlight, sum(|it| Some(it.in_flight))),
+        (
+            Quantity::Rate,
+            sum(|it| it.rate.or_else(|| Some((it.window? as f64 * 8e12 / it.round_trip?.0 as f64) as u64))),
+        ),
+        (Quantity::RoundTrip, connections.iter().filter_map(|it| Some(it.round_trip?.0)).max()),
+    ]
+}
