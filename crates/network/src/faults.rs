@@ -7,7 +7,7 @@ use std::ops::Range;
 use warpsim_model::{Inputs, Invalid, LpId, Random, Time};
 
 use crate::event::{Event, Fault};
-use crate::ids::{PortId, RouterId};
+use crate::ids::{EndpointId, PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
 use crate::placement::Placement;
 use crate::scenario::{self, FaultKind, RouterKind, Scenario, TransportKind};
@@ -16,6 +16,9 @@ use crate::{AnyDevice, Context};
 
 /// The first of the seed's streams from which random links are drawn.
 const STREAMS: u64 = 1 << 32;
+/// Of one fault: over all its links, and on each.
+const MOST_OUTAGES: u64 = 1 << 20;
+const MOST_FLAPS: u64 = 1000;
 
 #[derive(Default)]
 pub struct Faults {
@@ -80,9 +83,9 @@ impl Faults {
     }
 
     pub fn is_down(&self, lp: LpId, port: PortId, time: Time) -> bool {
-        self.outages
-            .get(&(lp, port))
-            .is_some_and(|outages| outages.iter().any(|outage| outage.contains(&time)))
+        self.outages.get(&(lp, port)).is_some_and(|outages| {
+            outages.get(outages.partition_point(|it| it.end <= time)).is_some_and(|it| it.start <= time)
+        })
     }
 
     /// The first time at which a fault happens in one timetable and not in the other, or [`Time::MAX`].
@@ -130,23 +133,14 @@ impl Planner<'_> {
         let router =
             || self.placement.names.find_router(keys, "router", fault.router.as_ref(), shape.routers);
         let (lp, bug) = match fault.kind {
-            FaultKind::LinkDown => {
-                let outage = outage(fault, keys)?;
-                self.links(fault, keys, random)?
-                    .into_iter()
-                    .for_each(|(router, port)| self.cut(router, port, &outage));
-                return Ok(());
-            }
+            FaultKind::LinkDown => return self.cut_all(self.links(fault, keys, random)?, fault, keys),
             FaultKind::RouterDown => {
-                let (router, outage) = (router()?, outage(fault, keys)?);
-                wires(self.topology, router).for_each(|(port, _)| self.cut(router, port, &outage));
+                let router = router()?;
                 let plane = self.placement.plane_of(router);
-                for endpoint in self.placement.endpoints_at(router) {
-                    let (_, port, _) = self.placement.attachment(endpoint, plane, self.topology);
-                    self.take_down(self.placement.endpoint_lp(endpoint), PortId(plane.into()), &outage);
-                    self.cut(router, port, &outage);
-                }
-                return Ok(());
+                let links = wires(self.topology, router).map(|(port, _)| (router, port));
+                let to_endpoints =
+                    self.placement.endpoints_at(router).map(|endpoint| self.link_of(endpoint, plane));
+                return self.cut_all(links.chain(to_endpoints).collect(), fault, keys);
             }
             FaultKind::DuplicateAck => {
                 let endpoint = self.placement.numbering.named(keys, "endpoint", fault.endpoint)?;
@@ -168,14 +162,23 @@ impl Planner<'_> {
     ) -> Result<BTreeSet<(RouterId, PortId)>, Invalid> {
         let shape = self.topology.shape();
         let mut links = BTreeSet::new();
-        match (fault.routers.as_deref(), fault.random) {
-            (Some(ends), None) => {
+        keys.only_beside("cable", fault.cable, "routers", fault.routers.is_some())?;
+        keys.only_beside("plane", fault.plane, "endpoint", fault.endpoint.is_some())?;
+        match (fault.routers.as_deref(), fault.random, fault.endpoint) {
+            (None, None, Some(_)) => {
+                let endpoint = self.placement.numbering.named(keys, "endpoint", fault.endpoint)?;
+                let all = self.placement.planes;
+                let only = fault.plane.map(|plane| keys.member("plane", plane, "plane", all)).transpose()?;
+                let planes = only.map_or(0..all, |plane| plane..plane + 1);
+                links.extend(planes.map(|plane| self.link_of(endpoint, plane as u8)));
+            }
+            (Some(ends), None, None) => {
                 let (router, ports) =
-                    cables::between((ends, None), keys, self.topology, &self.placement.names)?;
+                    cables::between((ends, fault.cable), keys, self.topology, &self.placement.names)?;
                 links.extend(ports.into_iter().map(|port| (router, port)));
             }
-            (None, Some(count)) => {
-                keys.within("random", Some(count), 0..=shape.links.min(1 << 20))?;
+            (None, Some(count), None) => {
+                keys.within("random", Some(count), 0..=shape.links.min(MOST_OUTAGES))?;
                 while (links.len() as u64) < count {
                     let router = RouterId(random.below(shape.routers.into()) as u32);
                     let port = PortId(random.below(shape.most_ports.into()) as u16);
@@ -187,16 +190,52 @@ impl Planner<'_> {
                 return Err(keys.invalid(
                     "routers",
                     "it is not clear which link fails",
-                    "give either `routers = [a, b]` or `random = N`",
+                    "give one of `routers = [a, b]`, `endpoint = N` and `random = N`",
                 ));
             }
         }
         Ok(links)
     }
 
-    /// Takes down a router's port, and the far end too if that is a router's.
+    fn link_of(&self, endpoint: EndpointId, plane: u8) -> (RouterId, PortId) {
+        let (router, port, _) = self.placement.attachment(endpoint, plane, self.topology);
+        (router, port)
+    }
+
+    /// Takes some links down, once or as often as they flap.
+    fn cut_all(
+        &mut self,
+        links: BTreeSet<(RouterId, PortId)>,
+        fault: &scenario::Fault,
+        keys: Keys,
+    ) -> Result<(), Invalid> {
+        let mut outage = outage(fault, keys)?;
+        keys.only_beside("times", fault.times, "every", fault.every.is_some())?;
+        keys.only_beside("every", fault.every, "times", fault.times.is_some())?;
+        keys.only_beside("every", fault.every, "repair_at", fault.repair_at.is_some())?;
+        if let Some(every) = fault.every.filter(|&every| every <= outage.end - outage.start) {
+            let fix = format!("make it longer than the outage, which lasts {}", outage.end - outage.start);
+            return Err(keys.invalid("every", format!("after {every} the link has not been repaired"), fix));
+        }
+        let most = (MOST_OUTAGES / links.len().max(1) as u64).clamp(1, MOST_FLAPS);
+        for _ in 0..keys.within("times", fault.times.unwrap_or(1), 1..=most)? {
+            links.iter().for_each(|&(router, port)| self.cut(router, port, &outage));
+            let [start, end] =
+                [outage.start, outage.end].map(|time| time.saturating_add(fault.every.unwrap_or_default()));
+            outage = start..end;
+        }
+        Ok(())
+    }
+
+    /// Takes down a router's port and its far end.
     fn cut(&mut self, router: RouterId, port: PortId, outage: &Range<Time>) {
         let far = far_end(self.topology, router, port);
+        if far.is_none()
+            && let Some(endpoint) =
+                self.placement.far_end(self.placement.router_lp(router), port, self.topology)
+        {
+            self.take_down(endpoint, PortId(self.placement.plane_of(router).into()), outage);
+        }
         for (router, port) in far.map(|wire| (wire.router, wire.port)).into_iter().chain([(router, port)]) {
             let lp = self.placement.router_lp(router);
             self.take_down(lp, port, outage);

@@ -33,6 +33,20 @@ impl Keys<'_> {
         self.invalid(key, format!("`{key}` is missing"), format!("add it to {}", self.0))
     }
 
+    /// Refuses a value that means nothing without an `other` key.
+    pub(crate) fn only_beside<T>(
+        self,
+        key: &str,
+        value: Option<T>,
+        other: &str,
+        has_other: bool,
+    ) -> Result<(), Invalid> {
+        match value.is_some() && !has_other {
+            true => Err(self.invalid(key, format!("it needs `{other}`"), "add that, or leave this out")),
+            false => Ok(()),
+        }
+    }
+
     /// A value that must be given, and lie in `range`.
     pub fn within<T: PartialOrd + Display>(
         self,

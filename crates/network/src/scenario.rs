@@ -74,7 +74,7 @@ pub struct Links {
     /// The chance, from 0 to 1, that a link corrupts a packet, which is then dropped. Default: `0`.
     #[serde(default)]
     pub loss: f64,
-    /// Routers whose links all run slowly, both ways. Routing is not told.
+    /// Links that run slowly, both ways. Routing is not told.
     #[serde(default)]
     pub slow: Vec<Slow>,
 }
@@ -82,9 +82,16 @@ pub struct Links {
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Slow {
-    /// The router's number, or its name in `topology.file`.
-    pub router: NumberOrText,
-    /// The share of their rate that its links keep, from 0.001 to 1. Their private Ethernet queues and their ECN
+    /// All the links of this router, by its number or its name in `topology.file`. Give this, `routers` or `endpoint`.
+    /// Default: none.
+    pub router: Option<NumberOrText>,
+    /// The links that join these two routers, as in `[0, 1]`. Default: none.
+    pub routers: Option<Vec<NumberOrText>>,
+    /// Only this one of those, counting from 0. Default: all.
+    pub cable: Option<u64>,
+    /// This endpoint's link, in each plane. Default: none.
+    pub endpoint: Option<u64>,
+    /// The share of their rate that the links keep, from 0.001 to 1. Their private Ethernet queues and their ECN
     /// thresholds shrink likewise.
     pub factor: f64,
 }
@@ -333,15 +340,24 @@ pub struct Fault {
     pub at: Time,
     /// For `link-down`, `router-down`: when it works again. Default: never.
     pub repair_at: Option<Time>,
-    /// For `link-down`: the two routers that the link joins, as in `[0, 1]` or `["leaf1", "spine2"]`. Give this or `random`. Default:
+    /// For `link-down`: the two routers that the link joins, as in `[0, 1]` or `["leaf1", "spine2"]`. Give this, `endpoint` or `random`. Default:
     /// none.
     pub routers: Option<Vec<NumberOrText>>,
     /// For `link-down`: so many links between routers, drawn at random. Default: none.
     pub random: Option<u64>,
     /// For `router-down`, `duplicate-credit`, `stale-hello`: the router at fault, by its number or its name.
     pub router: Option<NumberOrText>,
-    /// For `duplicate-ack`: the endpoint at fault.
+    /// For `link-down`, `duplicate-ack`: the endpoint whose link fails, or that is at fault. Default: none.
     pub endpoint: Option<u64>,
+    /// For `link-down`: only that endpoint's link into this plane. Default: all.
+    pub plane: Option<u64>,
+    /// For `link-down`: only this one of the parallel links between the `routers`, counting from 0. Default: all.
+    pub cable: Option<u64>,
+    /// For `link-down`, `router-down`: the time from one failure to the next, if it flaps. Each outage is as long as the first.
+    /// Default: it fails once.
+    pub every: Option<Time>,
+    /// For `link-down`, `router-down`: with `every`, how often it fails in all, up to 1000. Default: once.
+    pub times: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]

@@ -1,9 +1,10 @@
-//! `links.slow`: any topology, with the links of some routers at a share of their rate. Its paths stay as they are.
+//! `links.slow`: any topology, with some links at a share of their rate. Its paths stay as they are.
 
 use std::collections::BTreeMap;
 
 use warpsim_model::{Invalid, Random, Warning};
 
+use super::cables;
 use super::shape::Shape;
 use super::wiring::{Previous, Topology, Trip, Wire, wires};
 use crate::ids::{EndpointId, PortId, RouterId};
@@ -11,16 +12,16 @@ use crate::keys::Keys;
 use crate::link::{LinkKind, Links, Tier};
 use crate::names::Names;
 use crate::port_set::PortSet;
+use crate::scenario::Slow;
 
 pub struct Slowed {
     whole: Box<dyn Topology>,
-    /// The links that are slow, by the port that sends on them; and those to endpoints, by the router and what the
-    /// link would otherwise be.
+    /// The links that are slow, by the port that sends on them; and those to endpoints, by both their ends.
     ports: BTreeMap<(RouterId, PortId), LinkKind>,
-    endpoints: BTreeMap<(RouterId, usize), LinkKind>,
+    endpoints: BTreeMap<(RouterId, EndpointId), LinkKind>,
 }
 
-/// A link between two slow routers runs at the lower of their shares.
+/// A link that several entries name runs at the lowest of their shares.
 pub fn apply(
     whole: Box<dyn Topology>,
     names: &Names,
@@ -34,25 +35,70 @@ pub fn apply(
     entries.sort_by(|one, other| other.1.factor.total_cmp(&one.1.factor));
     for (number, given) in entries {
         let path = format!("links.slow.{number}");
-        let router = names.find_router(Keys(&path), "router", Some(&given.router), whole.shape().routers)?;
+        let (cables, attachments) = choose(&given, Keys(&path), &*whole, names)?;
         let share = Keys(&path).within("factor", given.factor, 0.001..=1.0)?;
-        for (port, wire) in wires(&*whole, router) {
+        for (router, port) in cables {
+            let Some(wire) = whole.wire(router, port) else { continue };
             ports.insert((router, port), links.slowed(wire.link, share)?);
             if let Some(back) = whole.wire(wire.router, wire.port) {
                 ports.insert((wire.router, wire.port), links.slowed(back.link, share)?);
             }
         }
-        let first: u32 = (whole.first_of_plane(router).0..router.0)
-            .map(|before| whole.endpoints_at(RouterId(before)))
-            .sum();
-        for position in first..first + whole.endpoints_at(router) {
-            let endpoint =
-                whole.endpoint_numbers().map_or(EndpointId(position), |all| all[position as usize]);
-            let link = whole.endpoint_link(endpoint);
-            endpoints.insert((router, link.index()), links.slowed(link, share)?);
+        for (router, endpoint) in attachments {
+            endpoints.insert((router, endpoint), links.slowed(whole.endpoint_link(endpoint), share)?);
         }
     }
     Ok(Box::new(Slowed { whole, ports, endpoints }))
+}
+
+/// Links between routers, by one end of each; and those to endpoints.
+type Chosen = (Vec<(RouterId, PortId)>, Vec<(RouterId, EndpointId)>);
+
+fn choose(given: &Slow, keys: Keys, whole: &dyn Topology, names: &Names) -> Result<Chosen, Invalid> {
+    keys.only_beside("cable", given.cable, "routers", given.routers.is_some())?;
+    match (&given.router, &given.routers, given.endpoint) {
+        (Some(router), None, None) => {
+            let router = names.find_router(keys, "router", Some(router), whole.shape().routers)?;
+            let cables = wires(whole, router).map(|(port, _)| (router, port));
+            Ok((cables.collect(), attachments(whole, |other| other == router).collect()))
+        }
+        (None, Some(ends), None) => {
+            let (router, ports) = cables::between((ends, given.cable), keys, whole, names)?;
+            Ok((ports.into_iter().map(|port| (router, port)).collect(), Vec::new()))
+        }
+        (None, None, Some(number)) => {
+            let own =
+                Vec::from_iter(attachments(whole, |_| true).filter(|(_, it)| u64::from(it.0) == number));
+            match own.is_empty() {
+                true => Err(keys.invalid(
+                    "endpoint",
+                    format!("there is no endpoint {number}"),
+                    "name one that exists",
+                )),
+                false => Ok((Vec::new(), own)),
+            }
+        }
+        _ => Err(keys.invalid(
+            "router",
+            "it is not clear which links are slow",
+            "give one of `router`, `routers` and `endpoint`",
+        )),
+    }
+}
+
+/// Each router that is wanted, with each of its endpoints.
+fn attachments(
+    whole: &dyn Topology,
+    is_wanted: impl Fn(RouterId) -> bool,
+) -> impl Iterator<Item = (RouterId, EndpointId)> {
+    let mut end = 0;
+    (0..whole.shape().routers).map(RouterId).flat_map(move |router| {
+        let first = if whole.first_of_plane(router) == router { 0 } else { end };
+        end = first + whole.endpoints_at(router);
+        let endpoint =
+            |position| whole.endpoint_numbers().map_or(EndpointId(position), |all| all[position as usize]);
+        (if is_wanted(router) { first..end } else { 0..0 }).map(move |position| (router, endpoint(position)))
+    })
 }
 
 #[deny(clippy::missing_trait_methods)]
@@ -68,7 +114,7 @@ impl Topology for Slowed {
 
     fn endpoint_link_at(&self, router: RouterId, endpoint: EndpointId) -> LinkKind {
         let link = self.whole.endpoint_link(endpoint);
-        self.endpoints.get(&(router, link.index())).copied().unwrap_or(link)
+        self.endpoints.get(&(router, endpoint)).copied().unwrap_or(link)
     }
 
     fn first_of_plane(&self, router: RouterId) -> RouterId {

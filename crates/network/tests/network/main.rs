@@ -2,6 +2,7 @@
 
 mod booksim;
 mod bugs;
+mod cables;
 mod chakra;
 mod chakra_from_pytorch;
 mod chakra_resources;

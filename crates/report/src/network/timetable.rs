@@ -4,6 +4,9 @@ use serde::Serialize;
 use toml::Value;
 use warpsim_model::Time;
 
+/// More marks than this would hide the chart.
+const MARKED_FLAPS: i64 = 50;
+
 #[derive(Serialize)]
 pub struct Timetable {
     faults: Vec<Fault>,
@@ -30,18 +33,22 @@ impl Timetable {
             false => time(scenario, &["output", "measure", edge]),
         };
         Self {
-            faults: faults.filter_map(fault).collect(),
+            faults: faults.filter_map(repeated_fault).flatten().collect(),
             measure_from_ps: edge("from"),
             measure_to_ps: edge("to"),
         }
     }
 }
 
-fn fault(given: &Value) -> Option<Fault> {
+/// A link that flaps has a fault for each outage.
+fn repeated_fault(given: &Value) -> Option<Vec<Fault>> {
     let number = |key| given.get(key).and_then(Value::as_integer);
     let router = |given: &Value| given.as_str().map_or_else(|| given.to_string(), str::to_owned);
     let what = match (given.get("kind")?.as_str()?, given.get("routers")) {
         ("link-down", Some(ends)) => format!("link {}–{} down", router(ends.get(0)?), router(ends.get(1)?)),
+        ("link-down", None) if given.get("endpoint").is_some() => {
+            format!("endpoint {} down", number("endpoint")?)
+        }
         ("link-down", None) => match number("random")? {
             1 => "1 link down".to_owned(),
             count => format!("{count} links down"),
@@ -49,7 +56,12 @@ fn fault(given: &Value) -> Option<Fault> {
         ("router-down", _) => format!("router {} down", router(given.get("router")?)),
         (bug, _) => bug.to_owned(),
     };
-    Some(Fault { what, at_ps: time(given, &["at"])?, repair_ps: time(given, &["repair_at"]) })
+    let (at, repair, every) = (time(given, &["at"])?, time(given, &["repair_at"]), time(given, &["every"]));
+    let nth = |count: i64| {
+        let later = |time: u64| time.saturating_add(every.unwrap_or(0).saturating_mul(count as u64));
+        Fault { what: what.clone(), at_ps: later(at), repair_ps: repair.map(later) }
+    };
+    Some((0..number("times").unwrap_or(1).min(MARKED_FLAPS)).map(nth).collect())
 }
 
 fn time(root: &Value, path: &[&str]) -> Option<u64> {

@@ -56,3 +56,31 @@ fn stale_hello(dice: &mut Dice, topology: &Topology, keys: &Value) -> Option<Val
         .is_object()
         .then(|| json!({ "kind": "stale-hello", "router": dice.index(topology.routers) }))
 }
+
+/// Narrows some of a scenario's slow routers down to one cable, and may add a cable that flaps.
+pub fn narrow(dice: &mut Dice, neighbours: Option<[u64; 2]>, keys: &mut Value, scenario: &Scenario) {
+    let one_cable = |dice: &mut Dice| match neighbours.filter(|_| dice.chance(0.5)) {
+        Some(ends) => json!({ "routers": ends, "cable": dice.maybe(0.5, |_| 0) }),
+        None => json!({ "endpoint": dice.index(scenario.endpoints) }),
+    };
+    for slow in keys["links"]["slow"].as_array_mut().into_iter().flatten() {
+        if dice.chance(0.3) {
+            *slow = merge(one_cable(dice), json!({ "factor": slow["factor"] }));
+        }
+    }
+    let faults = keys["faults"].as_array_mut().expect("it is a list");
+    if faults.iter().any(|fault| fault["kind"] == "router-down") && dice.chance(0.5) {
+        let mut fault = one_cable(dice);
+        fault["plane"] = json!(dice.maybe(0.5, |_| 0).filter(|_| fault["endpoint"].is_u64()));
+        faults.push(merge(
+            fault,
+            json!({
+                "kind": "link-down",
+                "at": dice.time(0..=2000),
+                "repair_at": dice.time(2001..=6000),
+                "every": dice.time(6001..=12_000),
+                "times": dice.number(1..=4),
+            }),
+        ));
+    }
+}

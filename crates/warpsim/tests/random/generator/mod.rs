@@ -138,6 +138,7 @@ pub fn generate(seed: u64) -> Scenario {
     if seed >= CROWDED_SEEDS.start && (seed < MIXED_SEEDS.start || dice("is crowded").chance(0.1)) {
         crowds::add(&mut dice("crowds"), &mut keys, &mut scenario);
     }
+    faults::narrow(&mut dice("cables"), topology.neighbours, &mut keys, &scenario);
     if dice("is probed").chance(0.2) {
         sign_off::add_probes(&mut dice("probes"), topology.neighbours, &mut keys, &scenario);
     }
