@@ -488,7 +488,7 @@ def test_a_design_that_can_deadlock_is_said_to_though_its_run_completed(run, rep
 
 
 def test_a_sweep_draws_its_figure_of_merit_against_what_was_varied_and_against_cost(warpsim, report, tmp_path):
-    flags = ["--vary=topology.parents.1=4,8", "--set=expect=[{figure='accepted_load',at_least=0.5}]"]
+    flags = ["--vary=topology.parents.1=4,8", "--set=expect=[{figure='accepted_load',at_least=0.55}]"]
     warpsim("sweep", ROOT / "examples/sign-off.toml", *flags, "--workers=2", "--out=sweep", status=4)
     page, rows = report(tmp_path / "sweep"), pandas.read_parquet(tmp_path / "sweep/results.parquet")
     verdicts = page.locator("section").first.locator("strong").all_inner_texts()
