@@ -16,9 +16,17 @@ use crate::scenario::Slow;
 
 pub struct Slowed {
     whole: Box<dyn Topology>,
-    /// The links that are slow, by the port that sends on them; and those to endpoints, by both their ends.
+    /// The links between routers that are slow, by the port that sends on them.
     ports: BTreeMap<(RouterId, PortId), LinkKind>,
-    endpoints: BTreeMap<(RouterId, EndpointId), LinkKind>,
+    /// Those to endpoints, each with its place in the order from fastest to slowest.
+    endpoints: BTreeMap<Attachment, (usize, LinkKind)>,
+}
+
+/// Rails decide later which endpoints a router has, so its links to those go by what they would otherwise be.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Attachment {
+    AtRouter(RouterId, usize),
+    OfEndpoint(EndpointId),
 }
 
 /// A link that several entries name runs at the lowest of their shares.
@@ -33,7 +41,7 @@ pub fn apply(
     let (mut ports, mut endpoints) = (BTreeMap::new(), BTreeMap::new());
     let mut entries = Vec::from_iter(links.given.slow.iter().cloned().enumerate());
     entries.sort_by(|one, other| other.1.factor.total_cmp(&one.1.factor));
-    for (number, given) in entries {
+    for (place, (number, given)) in entries.into_iter().enumerate() {
         let path = format!("links.slow.{number}");
         let (cables, attachments) = choose(&given, Keys(&path), &*whole, names)?;
         let share = Keys(&path).within("factor", given.factor, 0.001..=1.0)?;
@@ -44,39 +52,43 @@ pub fn apply(
                 ports.insert((wire.router, wire.port), links.slowed(back.link, share)?);
             }
         }
-        for (router, endpoint) in attachments {
-            endpoints.insert((router, endpoint), links.slowed(whole.endpoint_link(endpoint), share)?);
+        for (attachment, link) in attachments {
+            endpoints.insert(attachment, (place, links.slowed(link, share)?));
         }
     }
     Ok(Box::new(Slowed { whole, ports, endpoints }))
 }
 
 /// Links between routers, by one end of each; and those to endpoints.
-type Chosen = (Vec<(RouterId, PortId)>, Vec<(RouterId, EndpointId)>);
+type Chosen = (Vec<(RouterId, PortId)>, Vec<(Attachment, LinkKind)>);
 
 fn choose(given: &Slow, keys: Keys, whole: &dyn Topology, names: &Names) -> Result<Chosen, Invalid> {
     keys.only_beside("cable", given.cable, "routers", given.routers.is_some())?;
+    let endpoint_at =
+        |position: u32| whole.endpoint_numbers().map_or(EndpointId(position), |all| all[position as usize]);
     match (&given.router, &given.routers, given.endpoint) {
         (Some(router), None, None) => {
             let router = names.find_router(keys, "router", Some(router), whole.shape().routers)?;
             let cables = wires(whole, router).map(|(port, _)| (router, port));
-            Ok((cables.collect(), attachments(whole, |other| other == router).collect()))
+            let before = (whole.first_of_plane(router).0..router.0).map(RouterId);
+            let first: u32 = before.map(|other| whole.endpoints_at(other)).sum();
+            let links =
+                (first..first + whole.endpoints_at(router)).map(|it| whole.endpoint_link(endpoint_at(it)));
+            Ok((
+                cables.collect(),
+                links.map(|link| (Attachment::AtRouter(router, link.index()), link)).collect(),
+            ))
         }
         (None, Some(ends), None) => {
             let (router, ports) = cables::between((ends, given.cable), keys, whole, names)?;
             Ok((ports.into_iter().map(|port| (router, port)).collect(), Vec::new()))
         }
         (None, None, Some(number)) => {
-            let own =
-                Vec::from_iter(attachments(whole, |_| true).filter(|(_, it)| u64::from(it.0) == number));
-            match own.is_empty() {
-                true => Err(keys.invalid(
-                    "endpoint",
-                    format!("there is no endpoint {number}"),
-                    "name one that exists",
-                )),
-                false => Ok((Vec::new(), own)),
-            }
+            let found = (0..whole.shape().endpoints).map(endpoint_at).find(|it| u64::from(it.0) == number);
+            let missing =
+                || keys.invalid("endpoint", format!("there is no endpoint {number}"), "name one that exists");
+            let endpoint = found.ok_or_else(missing)?;
+            Ok((Vec::new(), vec![(Attachment::OfEndpoint(endpoint), whole.endpoint_link(endpoint))]))
         }
         _ => Err(keys.invalid(
             "router",
@@ -84,21 +96,6 @@ fn choose(given: &Slow, keys: Keys, whole: &dyn Topology, names: &Names) -> Resu
             "give one of `router`, `routers` and `endpoint`",
         )),
     }
-}
-
-/// Each router that is wanted, with each of its endpoints.
-fn attachments(
-    whole: &dyn Topology,
-    is_wanted: impl Fn(RouterId) -> bool,
-) -> impl Iterator<Item = (RouterId, EndpointId)> {
-    let mut end = 0;
-    (0..whole.shape().routers).map(RouterId).flat_map(move |router| {
-        let first = if whole.first_of_plane(router) == router { 0 } else { end };
-        end = first + whole.endpoints_at(router);
-        let endpoint =
-            |position| whole.endpoint_numbers().map_or(EndpointId(position), |all| all[position as usize]);
-        (if is_wanted(router) { first..end } else { 0..0 }).map(move |position| (router, endpoint(position)))
-    })
 }
 
 #[deny(clippy::missing_trait_methods)]
@@ -114,7 +111,12 @@ impl Topology for Slowed {
 
     fn endpoint_link_at(&self, router: RouterId, endpoint: EndpointId) -> LinkKind {
         let link = self.whole.endpoint_link(endpoint);
-        self.endpoints.get(&(router, endpoint)).copied().unwrap_or(link)
+        let names = [Attachment::AtRouter(router, link.index()), Attachment::OfEndpoint(endpoint)];
+        names
+            .iter()
+            .filter_map(|name| self.endpoints.get(name))
+            .max_by_key(|slow| slow.0)
+            .map_or(link, |slow| slow.1)
     }
 
     fn first_of_plane(&self, router: RouterId) -> RouterId {

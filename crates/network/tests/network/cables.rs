@@ -55,7 +55,8 @@ fn an_endpoints_link_that_flaps_loses_what_is_sent_in_each_outage() {
 
 #[test]
 fn an_endpoint_can_lose_its_link_into_one_plane() {
-    let study = switch(2).with("topology.planes = 2").with(UNRELIABLE).flow(0, 1, BURST);
+    let study =
+        switch(2).with("topology.planes = 2\nrouting.kind = 'spray'").with(UNRELIABLE).flow(0, 1, BURST);
     let dropped = |plane| {
         study
             .fault(&format!("kind = 'link-down', at = '0us', endpoint = 1 {plane}"))

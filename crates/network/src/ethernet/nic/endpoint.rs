@@ -85,7 +85,7 @@ impl Endpoint {
             Kind::Data if frame.has(Flag::Marked) => cx.observe(Observation::Marked(now)),
             _ => {}
         }
-        let Some(Arrival { handle, connection, reception, mut answer, manifest, completes }) =
+        let Some(Arrival { handle, connection, reception, is_early, mut answer, manifest, completes }) =
             self.receiver.receive(frame, now, network)
         else {
             if frame.kind() == Kind::Data {
@@ -93,6 +93,9 @@ impl Endpoint {
             }
             return Ok(());
         };
+        if is_early && matches!(reception, Reception::New | Reception::OutOfOrder) {
+            cx.observe(Observation::Reordered);
+        }
         if !connection.has_timer {
             set_ack_timer(handle, connection, design, cx);
         }

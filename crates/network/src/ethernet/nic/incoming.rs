@@ -92,6 +92,11 @@ impl Incoming {
         self.received.cumulative == self.packets
     }
 
+    #[inline(always)]
+    pub fn has_gap_before(&self, packet: u32) -> bool {
+        packet > self.received.cumulative
+    }
+
     /// Takes a `packet` from the sender, and gives the answer, if it draws one.
     #[inline]
     pub fn receive(

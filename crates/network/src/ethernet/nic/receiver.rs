@@ -41,6 +41,8 @@ pub struct Arrival<'a> {
     pub handle: Handle,
     pub connection: &'a mut Incoming,
     pub reception: Reception,
+    /// Whether an earlier packet of its connection is missing.
+    pub is_early: bool,
     pub answer: Option<Frame>,
     /// Of its message; and whether that is now whole.
     pub manifest: Manifest,
@@ -79,13 +81,14 @@ impl Receiver {
         let connection = self.connections.get(handle).filter(|_| entry.notes.is_acknowledged.is_none())?;
         let (reception, answer) =
             connection.receive(frame, entry.packet_number(frame.sequence), now, network);
+        let is_early = connection.has_gap_before(entry.packet_number(frame.sequence));
         entry.notes.missing -= u32::from(reception == Reception::New);
         let mut completes = false;
         if reception == Reception::New && entry.notes.missing == 0 {
             entry.notes.delivered = now;
             completes = delivered(entries, siblings(entries, place)) == now;
         }
-        Some(Arrival { handle, connection, reception, answer, manifest, completes })
+        Some(Arrival { handle, connection, reception, is_early, answer, manifest, completes })
     }
 
     /// Forgets a part that its sender has seen acknowledged, or has given up.
