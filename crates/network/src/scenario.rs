@@ -10,7 +10,7 @@ use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::by_tier::ByTier;
 use crate::number_or_text::NumberOrText;
-use crate::probe::design::ProbeKeys;
+use crate::probe::keys::ProbeKeys;
 use crate::registry::{KindChoice, KindTable};
 use crate::report::cost::Costs;
 use crate::report::expectations::ExpectKeys;

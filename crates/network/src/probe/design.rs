@@ -1,32 +1,14 @@
-//! `[[output.probes]]`: what is watched, and how often.
+//! What each probe watches, and how often.
 
-use schemars::JsonSchema;
-use serde::Deserialize;
 use warpsim_model::{Invalid, LpId, Time};
 
+use super::keys::ProbeKeys;
 use crate::ids::{EndpointId, PortId};
 use crate::keys::{Keys, LONGEST_DELAY};
-use crate::number_or_text::NumberOrText;
 use crate::placement::Placement;
 use crate::topology::{Topology, cables};
 
 const DEFAULT_EVERY: Time = Time::from_ns(1000);
-
-#[derive(Clone, Debug, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ProbeKeys {
-    /// Watches the link from the first router to the second, as in `[0, 1]` or `["leaf1", "spine2"]`. Parallel links count
-    /// as one. Default: none.
-    routers: Option<Vec<NumberOrText>>,
-    /// Watches the link that leads to this endpoint, in the first plane. Default: none.
-    endpoint: Option<u64>,
-    /// Under `uet` or `roce`, watches the connections from this endpoint. Default: none.
-    from: Option<u64>,
-    /// The endpoint that those lead to. Default: none.
-    to: Option<u64>,
-    /// The time between samples. Default: `"1us"`.
-    every: Option<Time>,
-}
 
 pub struct Probe {
     /// The router or the endpoint that takes its samples.

@@ -6,9 +6,9 @@ use serde_json::Value;
 
 use super::formats;
 use super::plan::{Plan, SEED};
-use super::status::DONE;
+use super::status::{DONE, UNMET};
 use super::summary::INTERVAL;
-use super::table::{Table, UNMET};
+use super::table::Table;
 use crate::publish::MODEL_VERSION;
 use crate::scenario::DOUBTFUL;
 

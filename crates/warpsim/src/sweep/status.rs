@@ -12,6 +12,8 @@ use crate::failure::Failure;
 use crate::outcome::{Assessment, Warning};
 
 pub(super) const DONE: &str = "done";
+/// The column of the figures that miss their expectations. Only runs that expect something have it.
+pub(super) const UNMET: &str = "unmet";
 const FAILURE: &str = "failure.txt";
 const CLAIM: &str = ".claim";
 

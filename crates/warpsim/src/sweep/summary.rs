@@ -5,8 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use serde_json::{Map, Value, json};
 
 use super::plan::SEED;
-use super::status::DONE;
-use super::table::UNMET;
+use super::status::{DONE, UNMET};
 
 pub(super) type Row = Map<String, Value>;
 

@@ -7,14 +7,11 @@ use warpsim_store::unless_absent;
 
 use super::plan::Plan;
 use super::point::Point;
-use super::status::Status;
+use super::status::{Status, UNMET};
 use super::summary::{Row, summarise};
 use crate::directory;
 use crate::outcome::Warning;
 use crate::publish::MODEL_VERSION;
-
-/// The column of the figures that miss their expectations. Only runs that expect something have it.
-pub(super) const UNMET: &str = "unmet";
 
 pub(super) struct Table {
     /// A row lacks the columns that its run has no value for.
