@@ -33,3 +33,5 @@ so that path would have to go for all runs. It is therefore a table on request, 
 An Ethernet switch that is watched reads all its queues after each event. That is slow, but leaves its own code as it was.
 
 `reordered` is counted where a receiver already deals with a gap. To count it among the messages of a pair on a credit fabric, each endpoint would need a word for every source.
+
+A scenario that uses none of this keeps its digest. By callgrind, the first 20 µs of `corvane-1k.toml` take 1,078 million instructions without the probes' code and 1,084 with it, sequentially in the dev profile.

@@ -12,8 +12,7 @@ use crate::ids::{EndpointId, PortId};
 use crate::packet::Packet;
 use crate::placement::Node;
 use crate::port::Booking;
-use crate::probe::occupancy::Side;
-use crate::probe::sampling::OutputReading;
+use crate::probe::readings::OutputReading;
 use crate::report::tables;
 use crate::report::totals::Tally;
 use crate::router::{Router, express};
@@ -111,13 +110,8 @@ impl AnyDevice for Device {
     }
 
     fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>) {
-        if let Self::Router(router) = self
-            && let Some(occupancy) = router.ports.occupancy.as_ref().filter(|_| network.recording.buffers)
-        {
-            occupancy.record((router.id, Side::Input), end, network, output);
-        }
         match self {
-            Self::Router(router) => tables::finish_router(router, network, output),
+            Self::Router(router) => tables::finish_router(router, end, network, output),
             Self::Endpoint(endpoint) => tables::finish_endpoint(endpoint, network, output),
             Self::MultiQueue(endpoint) => tables::finish_endpoint(endpoint, network, output),
         }

@@ -15,7 +15,7 @@ use crate::event::Event;
 use crate::ids::{EndpointId, EntryId, PortId};
 use crate::placement::Node;
 use crate::port::Booking;
-use crate::probe::sampling::{ConnectionReading, OutputReading};
+use crate::probe::readings::{ConnectionReading, OutputReading};
 use crate::report::Transmission;
 use crate::report::totals::Tally;
 use crate::state::AnyState;

@@ -14,7 +14,7 @@ use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
 use crate::placement::Node;
 use crate::port::Booking;
-use crate::probe::sampling::{ConnectionReading, OutputReading};
+use crate::probe::readings::{ConnectionReading, OutputReading};
 use crate::report::totals::Tally;
 use crate::{Network, report};
 
@@ -70,9 +70,6 @@ impl AnyDevice for Device {
 
     fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>) {
         report::ethernet::finish(self, end, network, output);
-        if let Self::Switch(switch) = self {
-            switch.record_buffers(end, network, output);
-        }
     }
 
     fn read_output(&self, output: PortId, now: Time, network: &Network) -> Option<OutputReading> {

@@ -3,4 +3,5 @@
 pub mod design;
 pub mod keys;
 pub mod occupancy;
+pub mod readings;
 pub mod sampling;

@@ -3,11 +3,10 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Cell, Output, Portable, Time};
+use warpsim_model::{Portable, Time};
 
 use crate::Network;
-use crate::ids::{Channel, PortId, RouterId};
-use crate::report::{node, tables};
+use crate::ids::{Channel, PortId};
 use crate::router::PerChannel;
 
 /// The words of the table's column `side`.
@@ -98,33 +97,15 @@ impl Occupancy {
         self.leaving.iter().filter(move |it| it.gone_at > now).filter_map(|it| Some((it.output?, it.bytes)))
     }
 
-    /// Gives the table `buffers` a row for each that has ever held anything.
-    pub fn record<S>(
-        &self,
-        (router, side): (RouterId, Side),
-        end: Time,
-        network: &Network,
-        output: &mut Output<S>,
-    ) {
-        let (mut last, lp) = (self.clone(), network.placement.router_lp(router));
+    /// Each buffer that has ever held anything, with its peak, and its mean if any of the measuring window is before the `end`.
+    pub fn totals(&self, end: Time, network: &Network) -> Vec<(Lane, u32, Option<f64>)> {
+        let (mut last, window) = (self.clone(), network.recording.window);
         last.catch_up(end, network);
-        for ((port, channel), mut gauge) in last.gauges.iter().map(|(lane, &gauge)| (lane, gauge)) {
-            let Some(far) =
-                network.placement.far_end(lp, port, &*network.topology).filter(|_| gauge.peak > 0)
-            else {
-                continue;
-            };
+        let length = end.min(window.end()).saturating_sub(window.from());
+        let total = |(lane, &(mut gauge)): (Lane, &Gauge)| {
             gauge.set(0, end, network);
-            let window = network.recording.window;
-            let length = end.min(window.end()).saturating_sub(window.from());
-            let mean = (length > Time::ZERO).then(|| gauge.area / length.0 as f64);
-            let ([_, router], [kind, neighbour]) = (node(lp, network), node(far, network));
-            let place =
-                [router, Cell(port.0.into()), Cell(channel.0.into()), Cell(side as u64), kind, neighbour];
-            output.record(
-                tables::of_buffers(network),
-                &[&place[..], &[gauge.peak.into(), mean.into()]].concat(),
-            );
-        }
+            (lane, gauge.peak, (length > Time::ZERO).then(|| gauge.area / length.0 as f64))
+        };
+        last.gauges.iter().filter(|(_, gauge)| gauge.peak > 0).map(total).collect()
     }
 }

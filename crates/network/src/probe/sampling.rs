@@ -1,79 +1,16 @@
 //! Taking a probe's samples. Its timer is a maintenance event that only reads its device, so it changes no figure.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use warpsim_model::{Cell, Output, Packed, Portable, Time};
+use warpsim_model::Packed;
 
 use super::design::Target;
+use super::readings::{ConnectionReading, OutputReading, Quantity, Sample};
 use crate::event::Event;
+use crate::fabric::AnyDevice;
 use crate::keys::HORIZON;
-use crate::link::LinkKind;
-use crate::report::{Observation, tables};
-use crate::{AnyDevice, Context, Network};
-
-#[derive(Clone, Copy, Debug, Portable)]
-pub enum Quantity {
-    Queue,
-    Utilisation,
-    Paused,
-    Window,
-    InFlight,
-    Rate,
-    RoundTrip,
-}
-
-impl Quantity {
-    pub const NAMES: &[&str] = &[
-        "queue_bytes",
-        "utilisation",
-        "paused",
-        "window_bytes",
-        "in_flight_bytes",
-        "rate_bps",
-        "round_trip_ps",
-    ];
-}
-
-/// What a device tells a probe of one of its outputs.
-pub struct OutputReading {
-    pub link: LinkKind,
-    /// All that it has booked, and when that will have left.
-    pub bytes_sent: u64,
-    pub free_at: Time,
-    /// By channel or class: the bytes of the packets that have yet to leave in full.
-    pub queues: BTreeMap<u8, u64>,
-    /// Under PFC, a bit for each class that is paused.
-    pub paused: Option<u8>,
-}
-
-/// Likewise of a connection that is busy.
-pub struct ConnectionReading {
-    pub class: u8,
-    pub in_flight: u64,
-    pub window: Option<u64>,
-    pub rate: Option<u64>,
-    pub round_trip: Option<Time>,
-}
-
-/// A row of the table `probes`.
-#[derive(Clone, Copy, Debug, Portable)]
-pub struct Sample {
-    probe: u32,
-    time: Time,
-    quantity: Quantity,
-    channel: Option<u8>,
-    value: f64,
-}
-
-impl Sample {
-    #[cold]
-    pub fn record<S>(self, network: &Network, output: &mut Output<S>) {
-        let Self { probe, time, quantity, channel, value } = self;
-        let row =
-            [probe.into(), time.0.into(), Cell(quantity as u64), channel.map(u32::from).into(), value.into()];
-        output.record(tables::of_probes(network), &row);
-    }
-}
+use crate::report::Observation;
+use crate::{Context, Network};
 
 /// Sets the timers of the LP that is starting.
 pub fn start(network: &Network, cx: &mut Context<impl AnyDevice>) {

@@ -4,7 +4,7 @@ use warpsim_model::{Cell, Output, Time};
 
 use super::bottleneck::LinkName;
 use super::deadlock::Buffer;
-use super::records::{node, record_message};
+use super::records::{node, record_buffers, record_message};
 use super::tables::{ENDPOINTS, LINKS};
 use super::totals::Tally;
 use super::utilisation;
@@ -16,6 +16,7 @@ use crate::ethernet::port::Port;
 use crate::ethernet::switch::Switch;
 use crate::ids::{Channel, PortId};
 use crate::placement::Node;
+use crate::probe::occupancy::Side;
 use crate::topology::far_end;
 
 pub fn finish(device: &Device, end: Time, network: &Network, output: &mut Output<Tally>) {
@@ -42,6 +43,8 @@ fn measure(
 }
 
 fn finish_switch(switch: &Switch, end: Time, network: &Network, output: &mut Output<Tally>) {
+    let side = if network.ethernet().switch.is_lossless() { Side::Input } else { Side::Output };
+    record_buffers((switch.id, side), switch.occupancy.as_deref(), end, network, output);
     for (number, port, counters) in switch.ports() {
         let ([_, to], link) = (node(port.peer.lp(), network), &network.links[port.link]);
         let measured = measure((Node::Router(switch.id), number), port, network, output);

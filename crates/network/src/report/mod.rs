@@ -28,7 +28,6 @@ use warpsim_model::{Bytes, Invalid, LpId, Portable, Time};
 
 pub use self::deadlock::Buffer;
 use self::quarters::Quarters;
-pub use self::records::node;
 pub use self::stall::{SenderStalls, WindowStall};
 use self::window::Window;
 use crate::event::Manifest;
@@ -36,7 +35,7 @@ use crate::ids::{EndpointId, EntryId, PortId};
 use crate::keys::Keys;
 use crate::link::LinkKind;
 use crate::packet::Leg;
-use crate::probe::sampling::Sample;
+use crate::probe::readings::Sample;
 use crate::scenario::{self, Measure, NamedWindow, Record};
 use crate::traffic::{Activity, AnyPattern};
 

@@ -3,8 +3,10 @@
 use warpsim_model::{Cell, LpId, Output, Statistics, TableId, Time};
 
 use super::{Message, Observation};
-use crate::ids::EntryId;
+use crate::ids::{EntryId, RouterId};
 use crate::placement::Node;
+use crate::probe::occupancy::{Occupancy, Side};
+use crate::probe::readings::Sample;
 use crate::{Network, idle_latency};
 
 /// It follows the tables that every run has.
@@ -91,4 +93,37 @@ pub fn record_activity<S>(observation: Observation, network: &Network, output: &
     let row = [Cell(entry.0.into()), rank.into(), since.0.into(), until.0.into(), Cell(activity as u64)];
     let table = MESSAGES.0 + usize::from(network.recording.messages) + usize::from(network.recording.events);
     record_of(Some(entry), TableId(table), &row, network, output);
+}
+
+/// The table `probes` follows any of messages, events and timelines, and `buffers` follows that.
+fn table_of_probes(Network { recording, traffic, .. }: &Network) -> TableId {
+    let earlier =
+        [recording.messages, recording.events, traffic.iter().any(|pattern| pattern.has_timeline())];
+    TableId(MESSAGES.0 + earlier.into_iter().filter(|&exists| exists).count())
+}
+
+#[cold]
+pub fn record_sample<S>(sample: Sample, network: &Network, output: &mut Output<S>) {
+    let Sample { probe, time, quantity, channel, value } = sample;
+    let row =
+        [probe.into(), time.0.into(), Cell(quantity as u64), channel.map(u32::from).into(), value.into()];
+    output.record(table_of_probes(network), &row);
+}
+
+pub fn record_buffers<S>(
+    (router, side): (RouterId, Side),
+    occupancy: Option<&Occupancy>,
+    end: Time,
+    network: &Network,
+    output: &mut Output<S>,
+) {
+    let Some(occupancy) = occupancy.filter(|_| network.recording.buffers) else { return };
+    let table = TableId(table_of_probes(network).0 + usize::from(!network.probes.is_empty()));
+    let lp = network.placement.router_lp(router);
+    for ((port, channel), peak, mean) in occupancy.totals(end, network) {
+        let Some(far) = network.placement.far_end(lp, port, &*network.topology) else { continue };
+        let ([_, router], [kind, neighbour]) = (node(lp, network), node(far, network));
+        let place = [router, Cell(port.0.into()), Cell(channel.0.into()), Cell(side as u64)];
+        output.record(table, &[place, [kind, neighbour, peak.into(), mean.into()]].concat());
+    }
 }

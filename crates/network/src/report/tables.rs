@@ -4,7 +4,7 @@ use warpsim_model::{Cell, Column, Output, Table, TableId, Time};
 
 use super::arrival;
 use super::bottleneck::LinkName;
-use super::records::{NODES, node, record_message, record_of};
+use super::records::{NODES, node, record_buffers, record_message, record_of};
 use super::series::Sample;
 use super::totals::{Tally, Totals};
 use crate::Network;
@@ -14,8 +14,8 @@ use crate::ids::PortId;
 use crate::link::Tier;
 use crate::placement::Node;
 use crate::port::{Far, Port, PortCounters};
-use crate::probe::occupancy::SIDES;
-use crate::probe::sampling::Quantity;
+use crate::probe::occupancy::{SIDES, Side};
+use crate::probe::readings::Quantity;
 use crate::router::Router;
 use crate::traffic::Activity;
 
@@ -128,17 +128,6 @@ pub fn tables(network: &Network) -> Vec<Table> {
     tables
 }
 
-/// The table `probes`, which follows those that every run has, and any of messages, events and timelines.
-pub fn of_probes(Network { recording, traffic, .. }: &Network) -> TableId {
-    let earlier =
-        [recording.messages, recording.events, traffic.iter().any(|pattern| pattern.has_timeline())];
-    TableId(OUTAGES.0 + 1 + earlier.into_iter().filter(|&exists| exists).count())
-}
-
-pub fn of_buffers(network: &Network) -> TableId {
-    TableId(of_probes(network).0 + usize::from(!network.probes.is_empty()))
-}
-
 /// Notes how busy a sender's port was, and returns the bytes that it sent in the measuring window.
 fn measure(
     (from, number): (Node, PortId),
@@ -163,7 +152,8 @@ fn count_credits(port: &Port, output: &mut Output<Tally>) {
     }
 }
 
-pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
+pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut Output<Tally>) {
+    record_buffers((router.id, Side::Input), router.ports.occupancy.as_deref(), end, network, output);
     for (number, (port, counters)) in
         (0..).zip(router.ports()).filter(|(_, (port, _))| port.far != Far::Nothing)
     {

@@ -157,7 +157,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
         Observation::Duplicate => totals.duplicates += 1,
         Observation::Reordered => totals.reordered += 1,
-        Observation::Probed(sample) => sample.record(network, output),
+        Observation::Probed(sample) => records::record_sample(sample, network, output),
         Observation::ChannelsNeeded(channels) => totals.channels_needed.record(channels),
         Observation::Marked(time) => totals.sample(time, network).marked += 1,
         Observation::Trimmed(time) => totals.sample(time, network).trimmed += 1,

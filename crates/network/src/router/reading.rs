@@ -7,7 +7,7 @@ use warpsim_model::Time;
 use super::Router;
 use crate::Network;
 use crate::ids::{Channel, PortId};
-use crate::probe::sampling::OutputReading;
+use crate::probe::readings::OutputReading;
 
 impl Router {
     pub fn read_output(&self, output: PortId, now: Time, network: &Network) -> OutputReading {

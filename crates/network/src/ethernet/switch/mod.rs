@@ -59,7 +59,7 @@ pub struct Switch {
     hello: HelloState,
     /// What the routing rule remembers.
     routing: AnyState,
-    occupancy: Option<Box<Occupancy>>,
+    pub occupancy: Option<Box<Occupancy>>,
 }
 
 impl Switch {

@@ -1,12 +1,11 @@
 //! What a probe sees of a switch, and how full its buffers are.
 
-use warpsim_model::{Output, Time};
+use warpsim_model::Time;
 
 use super::Switch;
 use crate::Network;
 use crate::ids::{Channel, PortId};
-use crate::probe::occupancy::Side;
-use crate::probe::sampling::OutputReading;
+use crate::probe::readings::OutputReading;
 
 impl Switch {
     pub fn read_output(&self, output: PortId, now: Time, network: &Network) -> OutputReading {
@@ -39,10 +38,5 @@ impl Switch {
                 occupancy.set((port, Channel(class)), bytes, now, network);
             }
         }
-    }
-
-    pub fn record_buffers<S>(&self, end: Time, network: &Network, output: &mut Output<S>) {
-        let side = if network.ethernet().switch.is_lossless() { Side::Input } else { Side::Output };
-        self.occupancy.iter().for_each(|occupancy| occupancy.record((self.id, side), end, network, output));
     }
 }

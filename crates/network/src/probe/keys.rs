@@ -1,0 +1,23 @@
+//! `[[output.probes]]` as it is written.
+
+use schemars::JsonSchema;
+use serde::Deserialize;
+use warpsim_model::Time;
+
+use crate::number_or_text::NumberOrText;
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ProbeKeys {
+    /// Watches the link from the first router to the second, as in `[0, 1]` or `["leaf1", "spine2"]`. Parallel links count
+    /// as one. Default: none.
+    pub routers: Option<Vec<NumberOrText>>,
+    /// Watches the link that leads to this endpoint, in the first plane. Default: none.
+    pub endpoint: Option<u64>,
+    /// Under `uet` or `roce`, watches the connections from this endpoint. Default: none.
+    pub from: Option<u64>,
+    /// The endpoint that those lead to. Default: none.
+    pub to: Option<u64>,
+    /// The time between samples. Default: `"1us"`.
+    pub every: Option<Time>,
+}
