@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Invalid, Portable, Time};
 
 use super::blueprint::{Blueprint, KEYS, Protocol};
-use super::control::{Ack, Allowance, Control, Flow, Needs};
+use super::control::{Ack, Control, Flow, Needs, Window};
 use crate::link::BANDWIDTHS;
 
 pub const ABOUT: &str = "For `roce`: a rate that marks cut, and that recovers by the clock.";
@@ -155,16 +155,20 @@ impl Control for Dcqcn {
         Needs { marks: true, ..Needs::default() }
     }
 
-    fn allowance(&self, rate: &Rate) -> Allowance {
-        Allowance { window: None, rate: Some(rate.current) }
-    }
-
     fn start(&self, now: Time) -> Rate {
         Rate { current: self.line_rate, next_send: now, reaction: None }
     }
 
     fn is_as_new(&self, rate: &Rate) -> bool {
         rate.reaction.is_none()
+    }
+
+    fn window(&self, rate: &Rate) -> Option<Window> {
+        rate.reaction.is_none().then_some(Window::UNLIMITED)
+    }
+
+    fn rate(&self, rate: &Rate) -> Option<Bandwidth> {
+        Some(Bandwidth(rate.current))
     }
 
     fn may_send(&self, rate: &Rate, _: u32, _: &Flow) -> Option<Time> {
