@@ -4,7 +4,7 @@ use warpsim_model::{Cell, Column, Output, Table, TableId, Time};
 
 use super::arrival;
 use super::bottleneck::LinkName;
-use super::records::{NODES, node, record_message, record_of};
+use super::records::{NODES, node, record_buffers, record_message, record_of};
 use super::series::Sample;
 use super::totals::{Tally, Totals};
 use crate::Network;
@@ -14,6 +14,8 @@ use crate::ids::PortId;
 use crate::link::Tier;
 use crate::placement::Node;
 use crate::port::{Far, Port, PortCounters};
+use crate::probe::occupancy::{SIDES, Side};
+use crate::probe::readings::Quantity;
 use crate::router::Router;
 use crate::traffic::Activity;
 
@@ -99,6 +101,22 @@ pub fn tables(network: &Network) -> Vec<Table> {
             [integers(&["traffic", "rank", "from_ps", "to_ps"]), label("activity", Activity::NAMES)];
         tables.push(table("timeline", &columns));
     }
+    if !network.probes.is_empty() {
+        let place = [integers(&["probe", "time_ps"]), label("quantity", Quantity::NAMES)].concat();
+        tables.push(table("probes", &[place, integers(&["channel"]), real("value")]));
+    }
+    if network.recording.buffers {
+        tables.push(table(
+            "buffers",
+            &[
+                integers(&["router", "port", "channel"]),
+                label("side", SIDES),
+                label("neighbour_kind", NODES),
+                integers(&["neighbour", "peak_bytes"]),
+                real("mean_bytes"),
+            ],
+        ));
+    }
     if let words @ [_, ..] = network.placement.names.words() {
         tables.push(table("names", &[label("kind", NODES), integers(&["number"]), label("name", words)]));
     }
@@ -134,7 +152,8 @@ fn count_credits(port: &Port, output: &mut Output<Tally>) {
     }
 }
 
-pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
+pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut Output<Tally>) {
+    record_buffers((router.id, Side::Input), router.ports.occupancy.as_deref(), end, network, output);
     for (number, (port, counters)) in
         (0..).zip(router.ports()).filter(|(_, (port, _))| port.far != Far::Nothing)
     {

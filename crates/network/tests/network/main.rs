@@ -3,6 +3,7 @@
 mod applications;
 mod booksim;
 mod bugs;
+mod cables;
 mod chakra;
 mod chakra_from_pytorch;
 mod chakra_resources;
@@ -31,6 +32,7 @@ mod notices;
 mod outcomes;
 mod physics;
 mod priorities;
+mod probes;
 mod refusals;
 mod routing;
 mod scale_up;
