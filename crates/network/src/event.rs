@@ -126,16 +126,10 @@ impl<P: AnyPacket> fmt::Debug for Event<P> {
 impl<P: AnyPacket> Hash for Event<P> {
     #[inline(always)]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        // The common case needs no word to say what it is.
+        // The common case needs no word to say what it is, and a signal has its own.
         match self {
-            Self::Arrival(packet) => {
-                P::TAGS.inspect(|[tag, _]| tag.hash(hasher));
-                return hasher.write(packet.as_bytes());
-            }
-            Self::Signal(signal) => {
-                P::TAGS.inspect(|[_, tag]| tag.hash(hasher));
-                return signal.hash(hasher);
-            }
+            Self::Arrival(packet) => return hasher.write(packet.as_bytes()),
+            Self::Signal(signal) => return signal.hash(hasher),
             _ => std::mem::discriminant(self).hash(hasher),
         }
         match self {

@@ -13,8 +13,8 @@ use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 use crate::endpoint::HostState;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId, PortId};
+use crate::link_end::Booking;
 use crate::placement::Node;
-use crate::port::Booking;
 use crate::report::Transmission;
 use crate::report::totals::Tally;
 use crate::state::AnyState;
@@ -69,9 +69,6 @@ pub trait AnyPacket:
     Copy + Debug + Send + Portable + Serialize + DeserializeOwned + IntoBytes + TryFromBytes + Immutable + 'static
 {
     type Signal: AnySignal;
-
-    /// What the digest puts before a packet, and before a signal, if anything.
-    const TAGS: Option<[u8; 2]> = None;
 
     /// Its place in [`Event::KINDS`].
     fn event_kind(&self) -> u8;

@@ -7,15 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
 use crate::Network;
-use crate::link::LinkKind;
-
-/// How far a port has booked its link.
-#[derive(Clone, Copy)]
-pub struct Booked {
-    pub link: LinkKind,
-    pub free_at: Time,
-    pub bytes_sent: u64,
-}
+use crate::link_end::LinkEnd;
 
 /// A port's count at the window's end, less that at its start. Each is zero until the link is booked that far,
 /// so the difference wraps round while the window is open.
@@ -36,20 +28,28 @@ pub struct Meter(u64);
 
 impl Meter {
     /// Reads the count at the edges that the port's latest packet, of so many `bytes`, has passed.
+    #[inline(always)]
+    pub fn update(&mut self, port: &mut LinkEnd, was_free_at: Time, bytes: u32, network: &Network) {
+        if port.free_at > network.recording.window.edge(port.edges_passed) {
+            self.read(port, was_free_at, bytes, network);
+        }
+    }
+
     #[cold]
     #[inline(never)]
-    pub fn read(&mut self, port: Booked, was_free_at: Time, bytes: u32, network: &Network) {
+    fn read(&mut self, port: &mut LinkEnd, was_free_at: Time, bytes: u32, network: &Network) {
         let count_at = |edge: Time| {
             let unsent = || network.links[port.link].bytes_in(port.free_at - edge).min(bytes.into());
             if passes(edge, was_free_at, port.free_at) { port.bytes_sent - unsent() } else { 0 }
         };
         let window = network.recording.window;
         self.0 = self.0.wrapping_add(count_at(window.end())).wrapping_sub(count_at(window.from()));
+        port.edges_passed = u8::from(port.free_at > window.edge(0)) + u8::from(port.free_at > window.edge(1));
     }
 
     /// The bytes that `port` sent within the window and before `until`: the window's end, or the time at which
     /// the run was stopped.
-    pub fn measured_bytes(self, port: Booked, until: Time, network: &Network) -> u64 {
+    pub fn measured_bytes(self, port: &LinkEnd, until: Time, network: &Network) -> u64 {
         let window = network.recording.window;
         let is_open = window.from() < port.free_at && port.free_at <= window.end();
         let booked = self.0.wrapping_add(if is_open { port.bytes_sent } else { 0 });

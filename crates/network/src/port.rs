@@ -7,41 +7,18 @@ use std::fmt;
 use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credit, Credits, Impossible, Link, LpId, Moment, PORTS, Portable, Time, impossible};
+use warpsim_model::{Credit, Credits, Impossible, Link, Moment, PORTS, Portable, Time, impossible};
 
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::link::{self, LinkKind, Tier};
+pub use crate::link_end::Far;
+use crate::link_end::{Booking, LinkEnd, extends_link_end};
 use crate::loss::drop_packet;
-use crate::meter::{Booked, Meter};
+use crate::meter::Meter;
 use crate::packet::{Header, Packet};
-use crate::report::DropSite;
 use crate::signal::Signal;
 use crate::{Context, Network, Wires};
-
-/// What is at the other end of a port's link.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    zerocopy::IntoBytes,
-    zerocopy::TryFromBytes,
-    zerocopy::Immutable,
-    Portable,
-)]
-#[repr(u8)]
-pub enum Far {
-    #[default]
-    Nothing,
-    Router,
-    /// An endpoint takes whatever comes at full speed, so it needs no credits.
-    Endpoint,
-}
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
 #[derive(
@@ -60,22 +37,10 @@ pub struct Port {
     /// A packet that waits fewer picoseconds than this for the link sets no record, and can't be lost. It is zero while
     /// any waits for credit.
     uneventful_wait: u32,
-    /// When the last packet that was booked will have left.
-    pub free_at: Time,
-    pub bytes_sent: u64,
-    /// The bytes that want this link and are not yet booked, as far as they can be counted here.
-    pub waiting: u32,
-    pub peer: Link,
-    pub peer_port: PortId,
-    pub link: LinkKind,
-    pub far: Far,
-    /// Whether the link can lose a packet: by corrupting it, or through one of the scenario's faults.
-    pub fragile: bool,
-    /// Whether the hello protocol has given up on it.
-    pub dead: bool,
-    /// How many edges of the measuring window its bookings have passed.
-    edges_passed: u8,
+    end: LinkEnd,
 }
+
+extends_link_end!(Port);
 
 /// How a packet is to leave a device.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
@@ -113,12 +78,6 @@ pub struct Slot {
     pub end: Time,
 }
 
-/// How far ahead the link to some LP's port is booked.
-pub struct Booking {
-    pub far_end: (LpId, PortId),
-    pub until: Time,
-}
-
 /// What a port keeps that few packets touch.
 #[derive(
     Clone,
@@ -146,19 +105,16 @@ const _: () = assert!(size_of::<Port>() == 64);
 
 impl Port {
     pub fn new(network: &Network, far: Far, peer: Link, peer_port: PortId, link: LinkKind) -> Self {
-        let mut port = Self { far, peer, peer_port, link, ..Self::default() };
-        port.refit(network);
-        port
+        Self { end: LinkEnd::new(network, far, peer, peer_port, link), ..Self::default() }
     }
 
-    /// Fits it to a network's faults, and returns how far it is booked. A port that is not wired has no need.
+    /// See [`LinkEnd::refit`].
     pub fn refit(&mut self, network: &Network) -> Option<Booking> {
-        let (lp, port) = (self.far != Far::Nothing).then(|| (self.peer.lp(), self.peer_port))?;
-        self.fragile = network.links.given.loss > 0.0 || network.faults.ever_down(lp, port);
+        let booking = self.end.refit(network);
         if self.fragile {
             self.uneventful_wait = 0;
         }
-        Some(Booking { far_end: (lp, port), until: self.free_at })
+        booking
     }
 
     /// The next free stretch of the link, for a packet that takes so long. Its end may have wrapped round.
@@ -229,7 +185,7 @@ impl Port {
         if !is_uneventful {
             self.update_counters(counters, [cx.now(), was_free_at], hop.bytes, network);
         }
-        if self.fragile && self.loses(start, network, cx) {
+        if self.fragile && self.loses(start, network, |loss| cx.random().chance(loss)) {
             self.lose(*packet, hop, start, network, cx);
         } else {
             let delay = self.flight(slot, network) + link.latency;
@@ -248,18 +204,13 @@ impl Port {
         network: &Network,
     ) {
         self.note_queue(counters, was_free_at.saturating_sub(now), bytes, network);
-        let window = network.recording.window;
-        if self.free_at > window.edge(self.edges_passed) {
-            counters.meter.read(self.booked(), was_free_at, bytes, network);
-            self.edges_passed =
-                u8::from(self.free_at > window.edge(0)) + u8::from(self.free_at > window.edge(1));
-        }
+        counters.meter.update(&mut self.end, was_free_at, bytes, network);
     }
 
     /// Counts the packet that was just booked as lost. Its credit comes back as if it had been forwarded at once.
     #[cold]
     fn lose(&self, packet: Packet, hop: Hop, start: Time, network: &Network, cx: &mut Context) {
-        drop_packet(packet, start, DropSite::Link(self.peer.lp(), self.peer_port), network, cx);
+        drop_packet(packet, start, self.drop_site(), network, cx);
         if self.far == Far::Router {
             let credit =
                 Event::Signal(Signal::Credit { port: hop.output, channel: hop.channel, bytes: hop.bytes });
@@ -268,18 +219,6 @@ impl Port {
                 credit,
             );
         }
-    }
-
-    #[inline(never)]
-    fn loses(&self, start: Time, network: &Network, cx: &mut Context) -> bool {
-        let loss = network.links.given.loss;
-        self.is_down(start, network) || (loss > 0.0 && cx.random().chance(loss))
-    }
-
-    /// Whether the link loses what is sent on it at `time`.
-    #[inline]
-    pub fn is_down(&self, time: Time, network: &Network) -> bool {
-        self.fragile && network.faults.is_down(self.peer.lp(), self.peer_port, time)
     }
 
     /// Keeps [`PortCounters::peak_queue`] up to date, where the link is booked so far `ahead` of a packet of so many `bytes`.
@@ -328,11 +267,6 @@ impl Port {
         !self.dead && self.waiting == 0 && self.credits.is_settled(f)
     }
 
-    #[inline(always)]
-    pub fn booked(&self) -> Booked {
-        Booked { link: self.link, free_at: self.free_at, bytes_sent: self.bytes_sent }
-    }
-
     pub fn tier(&self, network: &Network) -> Tier {
         network.links[self.link].tier
     }
@@ -350,7 +284,7 @@ pub fn excess_credit(owed: u32, bytes: u32, port: PortId, channel: Channel) -> I
 
 impl fmt::Debug for Port {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { free_at, credits, waiting, .. } = self;
+        let Self { end: LinkEnd { free_at, waiting, .. }, credits, .. } = self;
         let dead = if self.dead { "dead, " } else { "" };
         write!(f, "({dead}free at {free_at}, credits owed {credits:?}, {waiting}B waiting)")
     }

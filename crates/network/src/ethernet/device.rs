@@ -12,8 +12,8 @@ use super::{Context, Event};
 use crate::endpoint::HostState;
 use crate::fabric::AnyDevice;
 use crate::ids::EndpointId;
+use crate::link_end::Booking;
 use crate::placement::Node;
-use crate::port::Booking;
 use crate::report::totals::Tally;
 use crate::{Network, report};
 
@@ -37,7 +37,7 @@ impl AnyDevice for Device {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match self {
             Self::Switch(switch) => switch.handle(event, network, cx),
@@ -45,7 +45,7 @@ impl AnyDevice for Device {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn anticipate(&self, event: &Event, network: &Network) {
         match self {
             Self::Switch(switch) => switch.anticipate(event, network),

@@ -1,6 +1,7 @@
 //! What crosses an Ethernet link, and the other events of an Ethernet fabric.
 
 use std::fmt;
+use std::mem::offset_of;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Header, Portable, Time};
@@ -14,6 +15,9 @@ use crate::report::Transmission;
 
 /// A data packet, or a control packet. Every hop copies it, and the digest reads it, as it lies in memory.
 /// Three of its fields mean different things in different kinds, and have a method for each meaning.
+///
+/// Its first 32 bytes are a [`Header`]. The rest, but for its input, is its *extension*: so far only the high byte of `hops`.
+/// While that is all zero the frame travels in the engine's narrow lane, and otherwise in an envelope, which is slower.
 #[derive(Clone, Copy, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable)]
 #[repr(C, packed)]
 pub struct Frame {
@@ -110,10 +114,18 @@ impl Frame {
         (self.payload_or_offset, self.running_total) = (ahead as u16, bytes);
     }
 
-    /// The frame as it crosses its next link. A copy that was changed afterwards would go by way of the stack.
+    /// The frame as it crosses its next link, with so many `hops` more.
+    pub fn on_link(&self, input: PortId, hops: u8) -> Self {
+        Self { input, hops: self.hops.saturating_add(hops.into()), ..*self }
+    }
+
+    /// The same, if that has no extension: its present header, and what is to be done to a copy of it. A header that was
+    /// changed before it was copied would go by way of the stack.
     #[inline(always)]
-    pub fn on_link(&self, input: PortId, hops: u16) -> Self {
-        Self { input, hops, ..*self }
+    pub fn header_on_link(&self, hops: u8) -> Option<(Header, impl FnOnce(&mut Header))> {
+        const HOPS: usize = offset_of!(Frame, hops);
+        let hops = self.as_bytes()[HOPS].checked_add(hops)?;
+        Some((self.to_header()?.1, move |header: &mut Header| header.as_mut_bytes()[HOPS] = hops))
     }
 
     #[inline]
@@ -254,8 +266,6 @@ impl Frame {
 impl AnyPacket for Frame {
     type Signal = Signal;
 
-    const TAGS: Option<[u8; 2]> = Some([10, 11]);
-
     fn event_kind(&self) -> u8 {
         match self.kind() {
             Kind::Data => 0,
@@ -274,12 +284,16 @@ impl AnyPacket for Frame {
 
     #[inline(always)]
     fn to_header(&self) -> Option<(u16, Header)> {
-        None
+        let (header, extension) =
+            Header::read_from_prefix(&self.as_bytes()[..offset_of!(Self, input)]).ok()?;
+        extension.iter().all(|&byte| byte == 0).then_some((self.input.0, header))
     }
 
     #[inline(always)]
-    fn from_header(_: u16, _: &Header) -> Option<Self> {
-        None
+    fn from_header(port: u16, header: &Header) -> Option<Self> {
+        let mut frame = Self { input: PortId(port), ..Self::new_zeroed() };
+        header.write_to_prefix(frame.as_mut_bytes()).ok()?;
+        Some(frame)
     }
 
     fn ends(&self) -> [EndpointId; 2] {

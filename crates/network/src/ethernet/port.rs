@@ -6,53 +6,45 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Link, Portable, Time, ensure};
+use warpsim_model::{Impossible, Link, Portable, Random, Time, ensure};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::frame::{Flag, Frame, Loss, Signal};
 use super::{Context, Event};
+use crate::fabric::AnyPacket;
 use crate::ids::PortId;
 use crate::link::LinkKind;
-use crate::port::{Booking, Far};
+use crate::link_end::{Far, LinkEnd, extends_link_end};
+use crate::meter::Meter;
 use crate::report::{DropSite, Observation, Transmission};
-use crate::router::hello::HelloPort;
 use crate::{Network, loss};
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
 #[derive(Default, Serialize, Deserialize, IntoBytes, TryFromBytes, Immutable, Portable)]
 #[repr(C, align(64))]
 pub struct Port {
-    /// When all that has been booked will have left, and when the last data packet will.
-    pub free_at: Time,
+    end: LinkEnd,
+    /// When the last data packet will have left.
     pub data_gone_at: Time,
-    pub bytes_sent: u64,
-    /// Those of them that are in the measuring window.
-    measured: u64,
-    /// The bytes of data that wait for it, and the most that ever have.
-    pub waiting: u32,
+    meter: Meter,
+    /// The most bytes of data that have ever waited for it.
     pub peak_queue: u32,
-    pub peer: Link,
     /// How many control packets it has sent since the last data packet.
     pub control_run: u32,
-    /// The size of that data packet.
-    pub data_bytes: u32,
-    pub peer_port: PortId,
-    pub link: LinkKind,
-    /// The class of that data packet.
+    /// The size and the class of that data packet.
+    pub data_bytes: u16,
     data_class: u8,
-    pub far: Far,
-    /// Whether the link can lose a packet: by corrupting it, or through one of the scenario's faults.
-    fragile: bool,
-    /// Whether the hello protocol has given up on it.
-    pub dead: bool,
     /// A bit for each class that has data waiting, and for each that the neighbour has paused.
     pub backlogged: u8,
     pub paused: u8,
-    /// Whether a wake-up is on its way.
+    /// Whether a wake-up of its own is on its way, and whether its switch's sweeps serve it.
     pub is_waking: bool,
+    pub is_swept: bool,
     /// What it adds to a frame's count of switches: one at a switch, and none at a NIC.
     hops: u8,
 }
+
+extends_link_end!(Port);
 
 const _: () = assert!(size_of::<Port>() == 64);
 
@@ -72,18 +64,17 @@ pub struct PortCounters {
     paused_at: Time,
 }
 
+/// What is left to chance at a port.
+#[derive(Clone, Copy)]
+pub enum Draw {
+    Loss,
+    Mark,
+    Victim,
+}
+
 impl Port {
     pub fn new(network: &Network, far: Far, peer: Link, peer_port: PortId, link: LinkKind) -> Self {
-        let mut port = Self { far, peer, peer_port, link, ..Self::default() };
-        port.refit(network);
-        port
-    }
-
-    /// Fits it to a network's faults, and returns how far it is booked. A port that is not wired has no need.
-    pub fn refit(&mut self, network: &Network) -> Option<Booking> {
-        let (lp, port) = (self.far != Far::Nothing).then(|| (self.peer.lp(), self.peer_port))?;
-        self.fragile = network.links.given.loss > 0.0 || network.faults.ever_down(lp, port);
-        Some(Booking { far_end: (lp, port), until: self.free_at })
+        Self { end: LinkEnd::new(network, far, peer, peer_port, link), ..Self::default() }
     }
 
     pub fn at_switch(self) -> Self {
@@ -104,7 +95,7 @@ impl Port {
     /// The size of the data packet that is on the wire, or zero.
     #[inline(always)]
     pub fn leaving_bytes(&self, now: Time) -> u32 {
-        if now < self.data_gone_at { self.data_bytes } else { 0 }
+        if now < self.data_gone_at { self.data_bytes.into() } else { 0 }
     }
 
     /// The same, if that packet is of this class.
@@ -119,58 +110,89 @@ impl Port {
         self.free_at.saturating_sub(self.data_gone_at.max(now))
     }
 
+    /// Gives a data packet the next free stretch of the link.
     #[inline(always)]
     pub fn send_data(&mut self, frame: &Frame, network: &Network, cx: &mut Context) {
+        self.send_data_from(self.free_at.max(cx.now()), frame, network, cx);
+    }
+
+    /// Gives it a free stretch from `start` on, which may be as long ago as the packet's [slack](Self::slack).
+    #[inline(always)]
+    pub fn send_data_from(&mut self, start: Time, frame: &Frame, network: &Network, cx: &mut Context) {
         let bytes = frame.payload() + network.transport.header;
-        self.send(frame, bytes, network, cx);
-        (self.data_gone_at, self.data_bytes, self.data_class) = (self.free_at, bytes, frame.class());
+        self.send(start, frame, bytes, network, cx);
+        (self.data_gone_at, self.data_bytes, self.data_class) = (self.free_at, bytes as u16, frame.class());
         self.control_run = 0;
     }
 
     #[inline(always)]
     pub fn send_control(&mut self, frame: &Frame, network: &Network, cx: &mut Context) {
-        self.send(frame, network.ethernet().wire_bytes(frame), network, cx);
+        self.send(self.free_at.max(cx.now()), frame, network.ethernet().wire_bytes(frame), network, cx);
         self.control_run = self.control_run.saturating_add(1);
     }
 
     #[inline(always)]
-    fn send(&mut self, frame: &Frame, bytes: u32, network: &Network, cx: &mut Context) {
-        let start = self.book(bytes, cx.now(), network);
-        if self.fragile && self.loses(start, network, cx) {
-            return drop_frame(frame, start, DropSite::Link(self.peer.lp(), self.peer_port), network, cx);
-        }
-        let mut due = self.free_at + network.links[self.link].latency;
-        if self.far == Far::Router {
-            due += network.router.delay;
-            // Even the fastest link must not send a packet's last bit before it has come.
-            if let Some(fastest) = &network.ethernet().switch.cuts_through_to {
-                due -= fastest.time_for(bytes);
+    fn send(&mut self, start: Time, frame: &Frame, bytes: u32, network: &Network, cx: &mut Context) {
+        // A packet's time and a scenario's delays are far too short to overflow.
+        let delay = u64::from(self.far == Far::Router) * network.router.delay.0;
+        let flight = Time(self.slack(bytes, network).0 + network.links[self.link].latency.0 + delay);
+        self.book(start, bytes, network);
+        let delay = start + flight - cx.now();
+        match frame.header_on_link(self.hops) {
+            Some((header, amend)) if !self.fragile => {
+                cx.send_packet(self.peer, self.peer_port.0, delay, &header, amend)
             }
+            _ => self.send_with_care([start, delay], frame, network, cx),
         }
-        let onward = frame.on_link(self.peer_port, frame.hops.saturating_add(self.hops.into()));
-        cx.send_over(self.peer, cx.within_step_limit(due - cx.now()), || Event::Arrival(onward));
     }
 
-    /// Takes the next free stretch of the link, and returns its start.
-    #[inline(always)]
-    fn book(&mut self, bytes: u32, now: Time, network: &Network) -> Time {
-        let (link, window) = (&network.links[self.link], network.recording.window);
-        let start = self.free_at.max(now);
-        self.free_at = start + link.time_for(bytes);
-        self.bytes_sent += u64::from(bytes);
-        self.measured += if window.from() <= start && self.free_at <= window.end() {
-            bytes.into()
+    /// For a frame that may be lost, or has an extension.
+    #[cold]
+    #[inline(never)]
+    fn send_with_care(&self, [start, delay]: [Time; 2], frame: &Frame, network: &Network, cx: &mut Context) {
+        let onward = frame.on_link(self.peer_port, self.hops);
+        if self.loses(start, network, |loss| self.random(Draw::Loss, start.0, network).chance(loss)) {
+            drop_frame(frame, start, self.drop_site(), network, cx);
+        } else if let Some((port, header)) = onward.to_header() {
+            cx.send_packet(self.peer, port, delay, &header, |_| {});
         } else {
-            link.bytes_in(self.free_at.min(window.end()).saturating_sub(start.max(window.from())))
-        };
-        start
+            cx.send_over(self.peer, cx.within_step_limit(delay), || Event::Arrival(onward));
+        }
+    }
+
+    /// How much of a packet's time on the link the far end waits for. Its event can be sent that long after its first bit
+    /// has left, and still take the link's latency and a switch's delay, as the lookahead needs.
+    #[inline(always)]
+    pub fn slack(&self, bytes: u32, network: &Network) -> Time {
+        let length = network.links[self.link].time_for(bytes);
+        match &network.ethernet().switch.cuts_through_to {
+            // Even the fastest link must not send a packet's last bit before it has come.
+            Some(fastest) if self.far == Far::Router => length - fastest.time_for(bytes),
+            _ => length,
+        }
+    }
+
+    #[inline(always)]
+    fn book(&mut self, start: Time, bytes: u32, network: &Network) {
+        let was_free_at = self.free_at;
+        self.free_at = start + network.links[self.link].time_for(bytes);
+        self.bytes_sent += u64::from(bytes);
+        self.meter.update(&mut self.end, was_free_at, bytes, network);
+    }
+
+    /// Random numbers that depend only on the port, the kind of draw and the `occasion`. So one packet more or less changes
+    /// no other's luck.
+    #[inline]
+    pub fn random(&self, draw: Draw, occasion: u64, network: &Network) -> Random {
+        let port = u64::from(self.peer.lp().0) << 32 | u64::from(self.peer_port.0) << 16;
+        Random::new(network.ethernet().salt ^ port ^ draw as u64, occasion)
     }
 
     /// Tells the neighbour to pause a class, or to resume it. The frame waits only for the data packet on the wire,
     /// and is never lost, which stands for the refreshing and the expiry of real pauses.
     pub fn send_pause(&mut self, class: u8, pauses: bool, network: &Network, cx: &mut Context) {
         let (link, bytes) = (&network.links[self.link], network.ethernet().switch.pause_frame);
-        self.book(bytes, cx.now(), network);
+        self.book(self.free_at.max(cx.now()), bytes, network);
         let delay = self.data_gone_at.saturating_sub(cx.now()) + link.time_for(bytes) + link.latency;
         let delay = if self.far == Far::Router { delay + network.router.delay } else { delay };
         let port = self.peer_port;
@@ -211,8 +233,11 @@ impl Port {
 
     /// The bytes that it sent within the measuring window and before `until`.
     pub fn measured_bytes(&self, until: Time, network: &Network) -> u64 {
-        let ahead = self.free_at.min(network.recording.window.end()).saturating_sub(until);
-        self.measured.saturating_sub(network.links[self.link].bytes_in(ahead))
+        let window = network.recording.window;
+        // A run that is stopped may catch a packet that has begun to leave, and is not booked yet.
+        let unbooked =
+            self.next_class().map_or(Time::ZERO, |_| until.saturating_sub(self.free_at.max(window.from())));
+        self.meter.measured_bytes(self, until, network) + network.links[self.link].bytes_in(unbooked)
     }
 
     /// Drops a frame for which its queue has no room.
@@ -223,26 +248,6 @@ impl Port {
         }
         drop_frame(frame, cx.now(), DropSite::Queue(self.peer.lp(), self.peer_port), network, cx);
     }
-
-    #[inline(never)]
-    fn loses(&self, start: Time, network: &Network, cx: &mut Context) -> bool {
-        let loss = network.links.given.loss;
-        self.is_down(start, network) || (loss > 0.0 && cx.random().chance(loss))
-    }
-}
-
-impl HelloPort for Port {
-    fn neighbour(&self) -> Option<(Link, PortId, LinkKind)> {
-        (self.far == Far::Router).then_some((self.peer, self.peer_port, self.link))
-    }
-
-    fn is_down(&self, time: Time, network: &Network) -> bool {
-        self.fragile && network.faults.is_down(self.peer.lp(), self.peer_port, time)
-    }
-
-    fn dead(&mut self) -> &mut bool {
-        &mut self.dead
-    }
 }
 
 /// Records that a frame is lost at `time`.
@@ -252,7 +257,7 @@ pub fn drop_frame(frame: &Frame, time: Time, site: DropSite, network: &Network, 
     report_loss(frame, cause, network, cx);
     if frame.is_counted() {
         let packet = Transmission { source: frame.source(), sequence: frame.sequence, sent: frame.sent() };
-        cx.observe(Observation::Dropped(time));
+        cx.observe(Observation::Dropped(time.max(cx.now())));
         cx.observe(Observation::Lost { packet, time, site });
     }
 }
@@ -274,7 +279,7 @@ pub fn report_loss(frame: &Frame, cause: Loss, network: &Network, cx: &mut Conte
 
 impl fmt::Debug for Port {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { free_at, waiting, paused, .. } = self;
+        let Self { end: LinkEnd { free_at, waiting, .. }, paused, .. } = self;
         let dead = if self.dead { "dead, " } else { "" };
         write!(f, "({dead}free at {free_at}, {waiting}B waiting, paused classes {paused:#b})")
     }

@@ -118,7 +118,7 @@ fn measure(
     output: &mut Output<Tally>,
 ) -> u64 {
     let window = network.recording.window.so_far(output.stopped_at());
-    let bytes = counters.meter.measured_bytes(port.booked(), window.end(), network);
+    let bytes = counters.meter.measured_bytes(port, window.end(), network);
     let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
     output.statistics.last_sending.record(port.free_at);
     output.statistics.bottleneck.add(name, (port, counters.stalls), bytes, window, network);

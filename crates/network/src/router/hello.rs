@@ -6,18 +6,17 @@
 //! the lookahead, its event is sent a little ahead of that time, with a delay that is so much longer.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{DerefMut, Range};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Link, Portable, Time, ensure, prefetch_one};
+use warpsim_model::{Impossible, Portable, Time, ensure, prefetch_one};
 
 use super::design::Hello;
 use crate::event::{Event, Greeting};
 use crate::ids::{PortId, RouterId};
 use crate::keys::HORIZON;
-use crate::link::LinkKind;
+use crate::link_end::{Far, LinkEnd};
 use crate::placement::Node;
-use crate::port::{Far, Port};
 use crate::topology::far_end;
 use crate::{AnyDevice, Context, Network};
 
@@ -69,32 +68,6 @@ fn slower_direction(router: RouterId, port: PortId, network: &Network) -> Option
     Some(links[out.link].latency.max(links[topology.wire(out.router, out.port)?.link].latency))
 }
 
-/// What the protocol needs of a port, on any kind of router.
-pub trait HelloPort {
-    /// The router that it leads to, if it does, with that router's port and the link there.
-    fn neighbour(&self) -> Option<(Link, PortId, LinkKind)>;
-
-    /// Whether the link loses what is sent on it at `time`.
-    fn is_down(&self, time: Time, network: &Network) -> bool;
-
-    /// Whether the protocol has given up on it.
-    fn dead(&mut self) -> &mut bool;
-}
-
-impl HelloPort for Port {
-    fn neighbour(&self) -> Option<(Link, PortId, LinkKind)> {
-        (self.far == Far::Router).then_some((self.peer, self.peer_port, self.link))
-    }
-
-    fn is_down(&self, time: Time, network: &Network) -> bool {
-        Port::is_down(self, time, network)
-    }
-
-    fn dead(&mut self) -> &mut bool {
-        &mut self.dead
-    }
-}
-
 /// One router's side of the protocol.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct HelloState {
@@ -118,7 +91,7 @@ impl HelloState {
     pub fn on_timer(
         &mut self,
         me: RouterId,
-        ports: &mut [impl HelloPort],
+        ports: &mut [impl DerefMut<Target = LinkEnd>],
         network: &Network,
         cx: &mut Context<impl AnyDevice>,
     ) {
@@ -126,8 +99,8 @@ impl HelloState {
         if cx.now() == hello.every * self.round {
             for ((id, port), &heard) in (0..).map(PortId).zip(ports).zip(&self.heard) {
                 let Some(latency) = slower_direction(me, id, network) else { continue };
-                *port.dead() |= self.round >= hello.verdict_round(heard, latency);
-                self.has_given_up |= *port.dead();
+                port.dead |= self.round >= hello.verdict_round(heard, latency);
+                self.has_given_up |= port.dead;
             }
             return;
         }
@@ -137,7 +110,7 @@ impl HelloState {
         let is_stale = network.faults.has_stale_hello(cx.me(), time - hello.every..time);
         let sequence = if is_stale { 0 } else { self.round };
         for (port, &heard) in ports.iter().zip(&self.heard) {
-            let Some((peer, peer_port, link)) = port.neighbour() else { continue };
+            let LinkEnd { far: Far::Router, peer, peer_port, link, .. } = **port else { continue };
             is_any_silent |= self.round > heard + hello.dead_after;
             if !port.is_down(time, network) {
                 let delay = hello.lead + network.links[link].latency;
@@ -152,12 +125,7 @@ impl HelloState {
         }
     }
 
-    pub fn on_greeting(
-        &mut self,
-        id: PortId,
-        sequence: u64,
-        port: &mut impl HelloPort,
-    ) -> Result<(), Impossible> {
+    pub fn on_greeting(&mut self, id: PortId, sequence: u64, port: &mut LinkEnd) -> Result<(), Impossible> {
         let heard = &mut self.heard[id.index()];
         ensure!(
             sequence > *heard,
@@ -165,7 +133,7 @@ impl HelloState {
         );
         *heard = sequence;
         if self.has_given_up {
-            *port.dead() = false;
+            port.dead = false;
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use super::egress::EgressQueues;
 use super::per_channel::PerChannel;
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
+use crate::link_end::LinkEnd;
 use crate::packet::Packet;
 use crate::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
 use crate::signal::Signal;
@@ -222,7 +223,7 @@ impl Ports {
         network: &Network,
         cx: &mut Context,
     ) {
-        let Port { peer, peer_port, .. } = self[packet.input];
+        let LinkEnd { peer, peer_port, .. } = *self[packet.input];
         let delay = self[packet.input].credit_due(gone_at, network) - cx.now();
         for _ in 0..1 + u8::from(std::mem::take(&mut self.duplicates_next_credit)) {
             cx.send_over(peer, delay, || {

@@ -81,7 +81,7 @@ impl ControlQueues {
 #[inline(always)]
 fn is_turn_of_data(port: &Port, network: &Network) -> bool {
     // Unless a weight is given, headers may take as long as the last data packet did.
-    let even = || (port.data_bytes / network.transport.wire_bytes(0)).max(1);
+    let even = || (u32::from(port.data_bytes) / network.transport.wire_bytes(0)).max(1);
     port.waiting > 0 && port.control_run >= network.ethernet().switch.control_weight.unwrap_or_else(even)
 }
 

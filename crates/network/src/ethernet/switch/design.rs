@@ -93,10 +93,10 @@ impl Marking {
 
     /// Whether to mark the first packet of a queue of so many `bytes`.
     #[inline(always)]
-    pub fn marks(&self, bytes: u32, random: &mut Random) -> bool {
+    pub fn marks(&self, bytes: u32, random: impl FnOnce() -> Random) -> bool {
         bytes > self.min
             && (bytes > self.max
-                || random.fraction() * f64::from(self.max - self.min)
+                || random().fraction() * f64::from(self.max - self.min)
                     < self.chance_at_max * f64::from(bytes - self.min))
     }
 

@@ -24,7 +24,7 @@ use self::design::Buffer;
 use self::pfc::{Ingress, Input};
 use self::queues::Queues;
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
-use super::port::{Port, PortCounters, drop_frame, report_loss};
+use super::port::{Draw, Port, PortCounters, drop_frame, report_loss};
 use super::{Context, Event};
 use crate::Network;
 use crate::event::Greeting;
@@ -215,7 +215,9 @@ impl Switch {
         if !design.is_lossless()
             && let Some(last) =
                 self.queues.last_bytes(output, frame.class()).filter(|last| bytes <= room + last)
-            && cx.random().chance(0.5)
+            && port
+                .random(Draw::Victim, cx.now().0.rotate_left(u16::BITS) ^ u64::from(frame.input.0), network)
+                .chance(0.5)
         {
             victim = self.queues.replace_last(output, frame, bytes);
             port.waiting = port.waiting - last + bytes;
@@ -240,7 +242,8 @@ impl Switch {
             let (mut frame, bytes) = self.queues.pop(output, class);
             port.waiting -= bytes;
             port.backlogged &= !(u8::from(queued == bytes) << class);
-            if design.limits(port.link).marking.marks(queued, cx.random()) {
+            if design.limits(port.link).marking.marks(queued, || port.random(Draw::Mark, cx.now().0, network))
+            {
                 frame.set(Flag::Marked, true);
                 counters(&mut self.counters, output).marked += 1;
             }
