@@ -1,7 +1,10 @@
 //! Division by a number that is fixed for the run, done as one multiplication.
 
+use serde::{Deserialize, Serialize};
+use warpsim_model::Portable;
+
 /// A divisor and its reciprocal, with which a division takes one multiplication.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 pub struct Divisor {
     value: u32,
     reciprocal: u64,

@@ -23,8 +23,8 @@ pub struct Fabric {
     pub nic: NicDesign,
     header: u32,
     pub ack_bytes: u32,
-    /// Whether the routing is a plain hash among the shortest paths, and what goes into every hash.
-    pub is_ecmp: bool,
+    /// Whether the routing is a plain hash among the shortest paths, of a flow or of a packet; and what goes into every hash.
+    pub is_hashed: bool,
     pub salt: u64,
     paths: Paths,
     /// `transport.retransmit_after`.
@@ -84,7 +84,7 @@ impl Fabric {
             nic,
             header: transport.header,
             ack_bytes,
-            is_ecmp: matches!(parts.routing.name, "minimal" | "ecmp"),
+            is_hashed: matches!(parts.routing.name, "minimal" | "ecmp" | "spray"),
             salt: mix(given.seed),
             paths,
             timeout: timeout.transpose()?,

@@ -371,6 +371,8 @@ pub enum Signal {
     Pause { port: PortId, class: u8 },
     /// It has room again.
     Resume { port: PortId, class: u8 },
+    /// A switch must send the packets that have begun to leave it.
+    Sweep,
     /// A connection's oldest unanswered packet may be overdue.
     Timeout(Handle),
     /// A connection's congestion control lets its next packet go.
@@ -391,7 +393,7 @@ impl warpsim_model::Event for Signal {}
 impl AnySignal for Signal {
     fn event_kind(&self) -> u8 {
         match self {
-            Self::Pace { .. } | Self::NextGrant { .. } | Self::AckDue { .. } => 3,
+            Self::Sweep | Self::Pace { .. } | Self::NextGrant { .. } | Self::AckDue { .. } => 3,
             Self::Timeout { .. } => 6,
             Self::Lost { .. } => 10,
             Self::Pause { .. } => 15,

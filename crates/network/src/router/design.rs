@@ -57,18 +57,17 @@ impl RouterDesign {
     /// The least time that any event takes from one device to another, where routers add the `overhead` between them;
     /// and the same but for those from a router to an endpoint.
     pub fn least_delays(&self, links: &Links, smallest_packet: u32, overhead: Time) -> [Time; 2] {
-        if self.kind == RouterKind::Ethernet {
-            let over =
-                |link: &Link| link.latency + if link.tier == Tier::Endpoint { Time::ZERO } else { overhead };
-            return [links.kinds().iter().map(over).min().unwrap_or_default(); 2];
-        }
-        let least = |to_endpoint: Time| {
+        let over_links = |to_endpoint: Time| {
             let over =
                 |link: &Link| link.latency + if link.tier == Tier::Endpoint { to_endpoint } else { overhead };
-            // An out-of-band event between two endpoints of one router takes only that router's delay.
-            links.kinds().iter().map(over).fold(self.delay, Time::min)
+            links.kinds().iter().map(over).min().unwrap_or_default()
         };
-        [least(least_time_on_wire(links, smallest_packet)), least(self.delay)]
+        let least = match self.kind {
+            RouterKind::Credit => over_links(least_time_on_wire(links, smallest_packet)).min(self.delay),
+            RouterKind::Ethernet => over_links(Time::ZERO),
+        };
+        // An out-of-band event between two endpoints of one router takes only that router's delay, or the least of all.
+        [least, over_links(self.delay).min(self.delay.max(least))]
     }
 }
 

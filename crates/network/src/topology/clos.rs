@@ -12,12 +12,13 @@ use serde::Deserialize;
 use warpsim_model::Invalid;
 
 use super::blueprint::{Blueprint, KEYS};
+use super::fork::Fork;
 use super::shape::{Shape, Size, largest};
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
 use crate::link::{LinkKind, Tier};
-use crate::port_set::{PortSet, share_of};
+use crate::port_set::PortSet;
 
 pub const ABOUT: &str = "Any folded Clos network, tier by tier. Its leaves are numbered first.";
 
@@ -135,17 +136,17 @@ impl Clos {
         (tier, group, place)
     }
 
-    /// The ports towards a leaf: down if it is below the switch, and otherwise up.
-    #[inline]
-    fn ports_towards(&self, at: RouterId, leaf: RouterId) -> Range<u32> {
-        let (tier, group, _) = self.locate(at);
+    #[inline(always)]
+    fn fork_at(&self, router: RouterId) -> Fork {
+        let (tier, group, _) = self.locate(router);
         let level = &self.levels[tier];
-        let (goal, within) = level.span.split(leaf.0);
-        if goal != group || tier == 0 {
-            return 0..level.ports_up;
+        Fork {
+            first_leaf: group * level.span.get(),
+            leaves: if tier == 0 { 0 } else { level.span.get() },
+            leaves_of_child: self.levels[tier.saturating_sub(1)].span,
+            ports_up: level.ports_up,
+            ports_to_child: level.cables.get(),
         }
-        let first = level.ports_up + self.levels[tier - 1].span.split(within).0 * level.cables.get();
-        first..first + level.cables.get()
     }
 }
 
@@ -238,17 +239,16 @@ impl Topology for Clos {
     }
 
     fn next_hops(&self, trip: Trip) -> PortSet {
-        PortSet::range(self.ports_towards(trip.at, trip.to))
+        PortSet::range(self.fork_at(trip.at).ports_towards(trip.to))
     }
 
     fn sole_hop(&self, at: RouterId, to: RouterId, _: Previous) -> Option<(PortId, u8)> {
-        let ports = self.ports_towards(at, to);
+        let ports = self.fork_at(at).ports_towards(to);
         (ports.len() == 1).then_some((PortId(ports.start as u16), 0))
     }
 
-    fn hashed_hop(&self, trip: Trip, hash: u64) -> Option<PortId> {
-        let ports = self.ports_towards(trip.at, trip.to);
-        Some(PortId((ports.start + share_of(ports.len() as u32, hash)) as u16))
+    fn fork(&self, router: RouterId) -> Option<Fork> {
+        Some(self.fork_at(router))
     }
 
     /// Half of the uplinks of each tier that has more than one group.

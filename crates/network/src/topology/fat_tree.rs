@@ -9,12 +9,13 @@ use serde::Deserialize;
 use warpsim_model::{Invalid, Warning};
 
 use super::blueprint::{Blueprint, KEYS};
+use super::fork::Fork;
 use super::shape::{Shape, Size};
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
 use crate::link::{LinkKind, Tier};
-use crate::port_set::{PortSet, share_of};
+use crate::port_set::PortSet;
 
 pub const ABOUT: &str = "A folded Clos network. Its leaves are numbered first.";
 
@@ -177,8 +178,23 @@ impl Topology for FatTree {
         Some((self.way_down(at, to)?, 0))
     }
 
-    fn hashed_hop(&self, trip: Trip, hash: u64) -> Option<PortId> {
-        Some(self.way_down(trip.at, trip.to).unwrap_or(PortId(share_of(self.half.get(), hash) as u16)))
+    fn fork(&self, router: RouterId) -> Option<Fork> {
+        let half = self.half.get();
+        let leaf = Fork {
+            first_leaf: 0,
+            leaves: 0,
+            leaves_of_child: Divisor::new(1),
+            ports_up: half,
+            ports_to_child: 1,
+        };
+        let leaves_of_pod = if self.middles > 0 { self.half } else { leaf.leaves_of_child };
+        Some(match self.switch(router) {
+            Switch::Leaf { .. } => leaf,
+            Switch::Middle { pod, .. } => Fork { first_leaf: pod * half, leaves: half, ..leaf },
+            Switch::Top(_) => {
+                Fork { leaves: self.leaves, leaves_of_child: leaves_of_pod, ports_up: 0, ..leaf }
+            }
+        })
     }
 
     fn distance_bound(&self, from: RouterId, to: RouterId) -> u32 {

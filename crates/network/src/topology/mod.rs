@@ -10,6 +10,7 @@ pub(crate) mod compass;
 pub(crate) mod dragonfly;
 pub(crate) mod dragonfly_plus;
 pub(crate) mod fat_tree;
+pub(crate) mod fork;
 mod global_links;
 pub(crate) mod graph;
 pub(crate) mod grid;

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use warpsim_model::{Invalid, Warning};
 
 use super::blueprint::KEYS;
+use super::fork::Fork;
 use super::shape::{Shape, Size};
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::divisor::Divisor;
@@ -122,6 +123,10 @@ impl Topology for Planes {
 
     fn compass(&self) -> Option<super::compass::Compass<'_>> {
         None
+    }
+
+    fn fork(&self, router: RouterId) -> Option<Fork> {
+        self.one.fork(self.twin(router))
     }
 
     fn hashed_hop(&self, trip: Trip, hash: u64) -> Option<PortId> {

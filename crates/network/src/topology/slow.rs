@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use warpsim_model::{Invalid, Warning};
 
+use super::fork::Fork;
 use super::shape::Shape;
 use super::wiring::{Previous, Topology, Trip, Wire, wires};
 use crate::ids::{EndpointId, PortId, RouterId};
@@ -113,6 +114,10 @@ impl Topology for Slowed {
 
     fn compass(&self) -> Option<super::compass::Compass<'_>> {
         None
+    }
+
+    fn fork(&self, router: RouterId) -> Option<Fork> {
+        self.whole.fork(router)
     }
 
     fn hashed_hop(&self, trip: Trip, hash: u64) -> Option<PortId> {

@@ -3,6 +3,7 @@
 use warpsim_model::Warning;
 
 use super::compass::Compass;
+use super::fork::Fork;
 use super::shape::Shape;
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::link::{LinkKind, Tier};
@@ -73,6 +74,12 @@ pub trait Topology: Send + Sync {
     /// For speed only: a dragonfly's next hop is so cheap to find that a call would double its cost.
     #[doc(hidden)]
     fn compass(&self) -> Option<Compass<'_>> {
+        None
+    }
+
+    /// For speed only: a router's place in a tree, which gives its [`Self::next_hops`] without a call.
+    #[doc(hidden)]
+    fn fork(&self, _router: RouterId) -> Option<Fork> {
         None
     }
 

@@ -7,9 +7,10 @@
 //!  Pause, Resume ◀──────────────────┴───────────┘                       ▲── Pause, Resume
 //! ```
 //!
-//! A data packet that finds its port idle leaves at once. Any other costs one more event, a wake-up.
+//! A data packet that finds its port idle leaves at once. Any other is sent by [`departures`].
 
 mod control;
+mod departures;
 pub mod design;
 pub mod features;
 mod pfc;
@@ -20,7 +21,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, prefetch_one};
 
 use self::control::ControlQueues;
-use self::design::Buffer;
+use self::departures::Sweeps;
+use self::design::{Buffer, Pfc};
 use self::pfc::{Ingress, Input};
 use self::queues::Queues;
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
@@ -33,16 +35,24 @@ use crate::port::Far;
 use crate::report::{DropSite, Observation};
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
+use crate::topology::fork::Fork;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Switch {
     pub id: RouterId,
+    /// The router that has its place in the first plane.
+    twin: RouterId,
     first_endpoint_port: u16,
     plane: u8,
+    /// Under PFC: how many classes it has paused, at all its neighbours together.
+    paused_inputs: u32,
     #[serde(with = "warpsim_model::in_bulk")]
     ports: Vec<Port>,
+    /// If it is in a tree.
+    fork: Option<Fork>,
     queues: Queues,
+    sweeps: Sweeps,
     control: ControlQueues,
     /// The bytes that its queues share, if they do.
     pool: u64,
@@ -81,6 +91,10 @@ impl Switch {
             id,
             first_endpoint_port,
             plane,
+            twin: placement.twin(id),
+            paused_inputs: 0,
+            fork: topology.fork(id),
+            sweeps: Sweeps::default(),
             queues: Queues::new(ports.len(), design.classes),
             control: ControlQueues::default(),
             ports,
@@ -93,20 +107,36 @@ impl Switch {
         }
     }
 
-    #[inline(never)]
+    #[inline(always)]
     pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        match event {
+            Event::Arrival(frame) => self.on_frame(frame, network, cx),
+            _ => self.handle_other(event, network, cx),
+        }
+    }
+
+    #[inline(never)]
+    fn handle_other(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match *event {
-            Event::Arrival(ref frame) => return self.on_frame(frame, network, cx),
+            Event::Signal(Signal::Sweep) => self.on_sweep(network, cx),
             Event::Wake(output) => {
                 self.ports[output.index()].is_waking = false;
-                self.serve(output, network, cx);
+                self.catch_up(output, network, cx);
+                self.plan_departure(output, network, cx);
             }
             Event::Signal(Signal::Pause { port, class }) => {
+                self.catch_up(port, network, cx);
                 self.ports[port.index()].pause(class, counters(&mut self.counters, port), cx)?;
+                self.plan_departure(port, network, cx);
             }
-            Event::Signal(Signal::Resume { port, class }) => {
-                self.ports[port.index()].resume(class, counters(&mut self.counters, port), cx.now())?;
-                self.serve(port, network, cx);
+            Event::Signal(Signal::Resume { port: output, class }) => {
+                self.catch_up(output, network, cx);
+                let port = &mut self.ports[output.index()];
+                port.resume(class, counters(&mut self.counters, output), cx.now())?;
+                if let Some(class) = port.next_class().filter(|_| port.free_at <= cx.now()) {
+                    self.depart(output, class, cx.now(), network, cx);
+                }
+                self.plan_departure(output, network, cx);
             }
             Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports, network, cx),
             Event::Greeting(Greeting { port, sequence }) => {
@@ -144,10 +174,11 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
+        self.catch_up(output, network, cx);
         let port = &mut self.ports[output.index()];
         if frame.kind() != Kind::Data {
             self.control.send(frame, output, port, network, cx);
-        } else if port.free_at <= cx.now() && port.next_class().is_none() && !port.is_paused(frame.class()) {
+        } else if port.free_at <= cx.now() && !port.is_paused(frame.class()) {
             port.send_data(frame, network, cx);
         } else {
             self.admit(frame, output, network, cx)?;
@@ -156,7 +187,7 @@ impl Switch {
     }
 
     /// Takes a data packet that must wait.
-    #[inline(always)]
+    #[inline(never)]
     fn admit(
         &mut self,
         frame: &Frame,
@@ -167,22 +198,23 @@ impl Switch {
         let (design, class) = (&network.ethernet().switch, frame.class());
         let bytes = frame.payload() + network.transport.header;
         let (port, queued) = (&self.ports[output.index()], self.queues.bytes(output, class));
-        let unused = self.pool.saturating_sub(self.queues.total_bytes());
         let room = match &design.buffer {
             Buffer::Private => {
                 design.limits(port.link).queue.saturating_sub(queued + port.leaving_bytes_of(class, cx.now()))
             }
-            Buffer::Shared if u64::from(queued) < design.threshold(unused) => unused as u32,
-            Buffer::Shared => 0,
-            Buffer::Lossless(pfc) => {
-                let threshold = design.threshold(unused.saturating_sub(bytes.into()));
-                let input = Input { port: &mut self.ports[frame.input.index()], class, threshold };
-                let ingress = &mut self.ingress[design.ingress_of(frame)];
-                if ingress.charge(bytes, input, pfc, network, cx)? { bytes } else { 0 }
+            Buffer::Shared => {
+                let room =
+                    |unused| if u64::from(queued) < design.threshold(unused) { unused as u32 } else { 0 };
+                if bytes > room(self.unused()) {
+                    self.sweep(network, cx);
+                }
+                room(self.unused())
             }
+            Buffer::Lossless(pfc) => bytes * u32::from(self.charge(frame, bytes, pfc, network, cx)?),
         };
         if bytes > room {
             self.overflow(frame, output, [bytes, room], network, cx);
+            self.plan_departure(output, network, cx);
             return Ok(());
         }
         self.queues.push(output, frame, bytes);
@@ -193,9 +225,45 @@ impl Switch {
         port.waiting += bytes;
         port.peak_queue = port.peak_queue.max(port.waiting);
         let waiting = port.waiting;
-        wake(port, output, cx);
+        if queued == 0 {
+            self.plan_departure(output, network, cx);
+        }
         self.report_queue(waiting, network, cx);
         Ok(())
+    }
+
+    /// Charges a packet of so many `bytes` to its input, if that has room for it.
+    #[inline(always)]
+    fn charge(
+        &mut self,
+        frame: &Frame,
+        bytes: u32,
+        pfc: &Pfc,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<bool, Impossible> {
+        let design = &network.ethernet().switch;
+        let ingress = design.ingress_of(frame);
+        let threshold = |switch: &Self| design.threshold(switch.unused().saturating_sub(bytes.into()));
+        let pauses = |switch: &Self| switch.ingress[ingress].would_pause(bytes, threshold(switch), pfc);
+        if pauses(self) {
+            // The sweep gives each port its own wake-up, and may show that there is room after all.
+            self.paused_inputs += 1;
+            self.sweep(network, cx);
+            self.paused_inputs -= u32::from(!pauses(self));
+        }
+        let input = Input {
+            threshold: threshold(self),
+            port: &mut self.ports[frame.input.index()],
+            class: frame.class(),
+        };
+        self.ingress[ingress].charge(bytes, input, pfc, network, cx)
+    }
+
+    /// The bytes of the pool that no packet has.
+    #[inline(always)]
+    fn unused(&self) -> u64 {
+        self.pool.saturating_sub(self.queues.total_bytes())
     }
 
     /// Drops or trims a packet of so many `bytes`, for which there is only so much `room`.
@@ -231,31 +299,6 @@ impl Switch {
         victim.set(Flag::TrimmedAtLastHop, port.far == Far::Endpoint);
         counters(&mut self.counters, output).trimmed += 1;
         self.control.send(&victim, output, port, network, cx);
-    }
-
-    /// Sends an output's next data packet if its link is free, and arranges to be called for the one after.
-    #[inline]
-    fn serve(&mut self, output: PortId, network: &Network, cx: &mut Context) {
-        let (design, port) = (&network.ethernet().switch, &mut self.ports[output.index()]);
-        if let Some(class) = port.next_class().filter(|_| port.free_at <= cx.now()) {
-            let queued = self.queues.bytes(output, class);
-            let (mut frame, bytes) = self.queues.pop(output, class);
-            port.waiting -= bytes;
-            port.backlogged &= !(u8::from(queued == bytes) << class);
-            if design.limits(port.link).marking.marks(queued, || port.random(Draw::Mark, cx.now().0, network))
-            {
-                frame.set(Flag::Marked, true);
-                counters(&mut self.counters, output).marked += 1;
-            }
-            port.send_data(&frame, network, cx);
-            self.control.after_data(output, port, network, cx);
-            if let Buffer::Lossless(pfc) = &design.buffer {
-                let threshold = design.threshold(self.pool.saturating_sub(self.queues.total_bytes()));
-                let input = Input { port: &mut self.ports[frame.input.index()], class, threshold };
-                self.ingress[design.ingress_of(&frame)].release(bytes, input, pfc, network, cx);
-            }
-        }
-        wake(&mut self.ports[output.index()], output, cx);
     }
 
     /// Tells the time series of a queue that is this switch's longest in the present interval.
@@ -301,15 +344,6 @@ impl Switch {
     /// Each packet that waits, with its output.
     pub fn queued(&self) -> impl Iterator<Item = (PortId, &Frame)> {
         self.queues.iter()
-    }
-}
-
-/// Has a port woken when its link is free, if it has data to send then.
-#[inline(always)]
-fn wake(port: &mut Port, id: PortId, cx: &mut Context) {
-    if !port.is_waking && port.next_class().is_some() {
-        port.is_waking = true;
-        cx.schedule(port.free_at.saturating_sub(cx.now()), Event::Wake(id));
     }
 }
 

@@ -27,6 +27,12 @@ pub struct Input<'a> {
 }
 
 impl Ingress {
+    /// Whether so many `bytes` more would make it pause its neighbour.
+    #[inline(always)]
+    pub fn would_pause(&self, bytes: u32, threshold: u64, pfc: &Pfc) -> bool {
+        self.limit == 0 && u64::from(self.charge + bytes) > pfc.guaranteed + threshold
+    }
+
     /// Takes a packet of so many `bytes` in, if there is room for it.
     #[inline]
     pub fn charge(
@@ -38,7 +44,7 @@ impl Ingress {
         cx: &mut Context,
     ) -> Result<bool, Impossible> {
         let (charge, headroom) = (self.charge + bytes, pfc.headroom[port.link.index()]);
-        if self.limit == 0 && u64::from(charge) > pfc.guaranteed + threshold {
+        if self.would_pause(bytes, threshold, pfc) {
             self.limit = charge + headroom.given;
             port.send_pause(class, true, network, cx);
         } else if self.limit != 0 && charge > self.limit {
@@ -54,14 +60,24 @@ impl Ingress {
         Ok(true)
     }
 
-    /// Takes a packet that has begun to leave off the charge, and resumes the neighbour if there is room again.
+    /// Takes a packet that has begun to leave off the charge, and resumes the neighbour if there is room again. It says
+    /// whether it did.
     #[inline]
-    pub fn release(&mut self, bytes: u32, input: Input, pfc: &Pfc, network: &Network, cx: &mut Context) {
+    pub fn release(
+        &mut self,
+        bytes: u32,
+        input: Input,
+        pfc: &Pfc,
+        network: &Network,
+        cx: &mut Context,
+    ) -> bool {
         self.charge -= bytes;
         let has_room = u64::from(self.charge) + pfc.resume_offset <= pfc.guaranteed + input.threshold;
-        if self.limit != 0 && (has_room || self.charge == 0) {
+        let resumes = self.limit != 0 && (has_room || self.charge == 0);
+        if resumes {
             self.limit = 0;
             input.port.send_pause(input.class, false, network, cx);
         }
+        resumes
     }
 }

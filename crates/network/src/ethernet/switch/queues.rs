@@ -105,6 +105,12 @@ impl Queues {
         (frame, bytes)
     }
 
+    /// The size of the first packet of a queue that has one.
+    #[inline(always)]
+    pub fn first_bytes(&self, output: PortId, class: u8) -> u32 {
+        self.cells[self.queues[self.place(output, class)].head as usize].bytes.into()
+    }
+
     /// The size of a queue's last packet, if it has any.
     pub fn last_bytes(&self, output: PortId, class: u8) -> Option<u32> {
         let queue = &self.queues[self.place(output, class)];

@@ -8,24 +8,39 @@ use crate::ethernet::frame::Frame;
 use crate::ethernet::port::Port;
 use crate::ids::PortId;
 use crate::packet::{Leg, Packet};
+use crate::port_set::share_of;
 use crate::topology::Trip;
 use crate::{Network, routing};
 
 impl Switch {
     /// The port by which a frame goes on, live or not, where that takes no routing rule: at its last switch, and
-    /// under ECMP.
+    /// where a hash picks it.
     #[inline(always)]
     pub(super) fn plain_output(&self, frame: &Frame, network: &Network) -> Option<PortId> {
-        let (goal, place) = network.placement.home_in(self.plane, frame.destination());
-        if goal == self.id {
+        let (leaf, place) = network.placement.home(frame.destination());
+        if leaf == self.twin {
             return Some(PortId(self.first_endpoint_port + place as u16));
         }
-        let fabric = network.ethernet();
-        if !fabric.is_ecmp || frame.leg() != Leg::Direct {
+        if !network.ethernet().is_hashed || frame.leg() != Leg::Direct {
             return None;
         }
-        let salt = mix(fabric.salt ^ frame.path_label());
-        network.topology.hashed_hop(Trip { at: self.id, to: goal, salt }, mix(salt ^ u64::from(self.id.0)))
+        let hash = |salt| mix(salt ^ u64::from(self.id.0));
+        let Some(fork) = &self.fork else {
+            let trip = self.trip(frame, network);
+            return network.topology.hashed_hop(trip, hash(trip.salt));
+        };
+        let ports = fork.ports_towards(leaf);
+        let nth = match ports.end - ports.start {
+            1 => 0,
+            count => share_of(count, hash(salt(frame, network))),
+        };
+        Some(PortId((ports.start + nth) as u16))
+    }
+
+    #[inline(always)]
+    fn trip(&self, frame: &Frame, network: &Network) -> Trip {
+        let (to, _) = network.placement.home_in(self.plane, frame.destination());
+        Trip { at: self.id, to, salt: salt(frame, network) }
     }
 
     /// The port that the routing rule picks, if there is any path. The rule may begin a new leg.
@@ -35,15 +50,10 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) -> Option<PortId> {
-        let (goal, _) = network.placement.home_in(self.plane, frame.destination());
         let mut packet = Packet::new(frame.source(), frame.destination(), frame.sent(), frame.sequence, 0);
         packet.begin(frame.leg(), frame.waypoint());
         packet.input = frame.input;
-        let mut salt = mix(network.ethernet().salt ^ frame.path_label());
-        if !network.routing.keeps_flows_together() {
-            salt = mix(salt ^ frame.sent().0 ^ u64::from(frame.sequence) << 32);
-        }
-        let (view, trip) = (&mut RouteView { ports: &self.ports, cx }, Trip { at: self.id, to: goal, salt });
+        let (view, trip) = (&mut RouteView { ports: &self.ports, cx }, self.trip(frame, network));
         let from_router = frame.input.0 < self.first_endpoint_port;
         let way = network.routing.route_without_channels(
             &*network.topology,
@@ -55,6 +65,16 @@ impl Switch {
         )?;
         frame.begin(way.leg, way.waypoint);
         Some(way.output)
+    }
+}
+
+/// What breaks ties between paths: the same for all of a flow's frames with one entropy, or drawn anew for each.
+#[inline(always)]
+fn salt(frame: &Frame, network: &Network) -> u64 {
+    let of_flow = mix(network.ethernet().salt ^ frame.path_label());
+    match network.routing.keeps_flows_together() {
+        true => of_flow,
+        false => mix(of_flow ^ frame.sent().0 ^ u64::from(frame.sequence) << 32),
     }
 }
 

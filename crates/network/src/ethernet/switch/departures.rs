@@ -1,0 +1,128 @@
+//! Sending the data that waits, with few events. `journal/ethernet-sweeps.md` has the reasons.
+//!
+//! Which packet leaves next, and whether it is marked, depend only on what has come to its port by then. So that can be worked
+//! out afterwards, as long as the port *catches up* before anything else happens to it, and before the packet's
+//! [slack](crate::ethernet::port::Port::slack) runs out. One *sweep* catches up all of a switch's ports, just before the first
+//! of those deadlines.
+//!
+//! A port with no slack has a wake-up of its own for each packet. That is so under cut-through, and while any input is
+//! paused, since a departure may then have to resume it at once.
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Portable, Time};
+
+use super::design::Buffer;
+use super::pfc::Input;
+use super::{Switch, counters};
+use crate::Network;
+use crate::ethernet::frame::{Flag, Signal};
+use crate::ethernet::port::Draw;
+use crate::ethernet::{Context, Event};
+use crate::ids::PortId;
+
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+pub struct Sweeps {
+    /// The ports that the next one serves.
+    ports: Vec<PortId>,
+    /// When those that are scheduled are due, the earliest last.
+    due: Vec<Time>,
+}
+
+impl Sweeps {
+    #[inline(always)]
+    fn require_by(&mut self, deadline: Time, cx: &mut Context) {
+        if deadline < self.due.last().copied().unwrap_or(Time::MAX) {
+            self.due.push(deadline);
+            cx.schedule(deadline - cx.now(), Event::Signal(Signal::Sweep));
+        }
+    }
+}
+
+impl Switch {
+    pub(super) fn on_sweep(&mut self, network: &Network, cx: &mut Context) {
+        self.sweeps.due.pop();
+        self.sweep(network, cx);
+    }
+
+    /// Afterwards the bytes in the pool, and those that each input is charged, are exact. Otherwise they may be too high.
+    #[inline(never)]
+    pub(super) fn sweep(&mut self, network: &Network, cx: &mut Context) {
+        let (mut outputs, mut next) = (std::mem::take(&mut self.sweeps.ports), Time::MAX);
+        outputs.retain(|&output| {
+            self.catch_up(output, network, cx);
+            let deadline = self.deadline_or_wake(output, network, cx);
+            next = next.min(deadline.unwrap_or(Time::MAX));
+            self.ports[output.index()].is_swept = deadline.is_some();
+            deadline.is_some()
+        });
+        self.sweeps.ports = outputs;
+        self.sweeps.require_by(next, cx);
+    }
+
+    /// Sends the packets that have begun to leave by now.
+    #[inline(always)]
+    pub(super) fn catch_up(&mut self, output: PortId, network: &Network, cx: &mut Context) {
+        while let port = &self.ports[output.index()]
+            && let Some(class) = port.next_class()
+            && port.free_at <= cx.now()
+        {
+            self.depart(output, class, port.free_at, network, cx);
+        }
+    }
+
+    /// Sees to it that a port is served in time. It must be called whenever another packet has become the next to leave,
+    /// other than by a departure.
+    #[inline]
+    pub(super) fn plan_departure(&mut self, output: PortId, network: &Network, cx: &mut Context) {
+        let Some(deadline) = self.deadline_or_wake(output, network, cx) else { return };
+        if !std::mem::replace(&mut self.ports[output.index()].is_swept, true) {
+            self.sweeps.ports.push(output);
+        }
+        self.sweeps.require_by(deadline, cx);
+    }
+
+    /// By when a port must be swept, unless it has nothing to send or is woken by itself.
+    #[inline(always)]
+    fn deadline_or_wake(&mut self, output: PortId, network: &Network, cx: &mut Context) -> Option<Time> {
+        let port = &mut self.ports[output.index()];
+        let class = port.next_class().filter(|_| !port.is_waking)?;
+        if self.paused_inputs == 0 {
+            let slack = port.slack(self.queues.first_bytes(output, class), network);
+            if slack > Time::ZERO {
+                return Some(port.free_at + slack);
+            }
+        }
+        port.is_waking = true;
+        cx.schedule(port.free_at - cx.now(), Event::Wake(output));
+        None
+    }
+
+    /// Sends the first packet of a class, from `start` on.
+    #[inline(never)]
+    pub(super) fn depart(
+        &mut self,
+        output: PortId,
+        class: u8,
+        start: Time,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let (design, port) = (&network.ethernet().switch, &mut self.ports[output.index()]);
+        let queued = self.queues.bytes(output, class);
+        let (mut frame, bytes) = self.queues.pop(output, class);
+        port.waiting -= bytes;
+        port.backlogged &= !(u8::from(queued == bytes) << class);
+        if design.limits(port.link).marking.marks(queued, || port.random(Draw::Mark, start.0, network)) {
+            frame.set(Flag::Marked, true);
+            counters(&mut self.counters, output).marked += 1;
+        }
+        port.send_data_from(start, &frame, network, cx);
+        self.control.after_data(output, port, network, cx);
+        if let Buffer::Lossless(pfc) = &design.buffer {
+            let threshold = design.threshold(self.unused());
+            let input = Input { port: &mut self.ports[frame.input.index()], class, threshold };
+            let is_resumed = self.ingress[design.ingress_of(&frame)].release(bytes, input, pfc, network, cx);
+            self.paused_inputs -= u32::from(is_resumed);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! A switch's place in a tree, from which its shortest ways follow in a few instructions.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::Portable;
+
+use crate::divisor::Divisor;
+use crate::ids::RouterId;
+
+/// Its first ports lead up. The rest lead down to its children in turn, each of which has a run of the leaves below it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+pub struct Fork {
+    /// The leaves below it, by their numbers in the first plane. A leaf has none.
+    pub(super) first_leaf: u32,
+    pub(super) leaves: u32,
+    pub(super) leaves_of_child: Divisor,
+    pub(super) ports_up: u32,
+    pub(super) ports_to_child: u32,
+}
+
+impl Fork {
+    /// The ports towards another leaf: down if it is below the switch, and otherwise up.
+    #[inline(always)]
+    pub(crate) fn ports_towards(&self, leaf: RouterId) -> Range<u32> {
+        let within = leaf.0.wrapping_sub(self.first_leaf);
+        if within >= self.leaves {
+            return 0..self.ports_up;
+        }
+        let first = self.ports_up + self.leaves_of_child.split(within).0 * self.ports_to_child;
+        first..first + self.ports_to_child
+    }
+}
