@@ -37,6 +37,10 @@ impl Spread {
         }
         Self(hosts.min(COPIES), machines.len().min(COPIES), racks.len().min(2))
     }
+
+    pub(crate) fn has_several_racks(self) -> bool {
+        self.2 > 1
+    }
 }
 
 impl HostsFile {
@@ -109,13 +113,10 @@ impl Config {
         (!self.needs_majority() || self.is_majority(hosts.len())) && self.has_room_for_copies(hosts)
     }
 
-    /// Whether it is the hosts' own records that keep a commit from being taken back.
+    /// Whether the hosts' own records must keep a commit from being taken back. They do under a launcher too, whose disk
+    /// may come back old like any other.
     pub(crate) fn needs_majority(&self) -> bool {
-        match self.authority {
-            AuthorityKind::Hosts(_) | AuthorityKind::Disk => true,
-            AuthorityKind::Launcher(_) => !(self.has_launcher_caught_up || self.takes_over),
-            AuthorityKind::Etcd | AuthorityKind::Store => false,
-        }
+        !matches!(self.authority, AuthorityKind::Etcd | AuthorityKind::Store)
     }
 
     /// Whether several hosts print the run's lines. A launcher prints them all, and drops any that comes late.
