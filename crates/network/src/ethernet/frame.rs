@@ -16,16 +16,14 @@ use crate::report::Transmission;
 /// A data packet, or a control packet. Every hop copies it, and the digest reads it, as it lies in memory.
 /// Three of its fields mean different things in different kinds, and have a method for each meaning.
 ///
-/// Its first 32 bytes are a [`Header`]. The rest, but for its input, is its *extension*: so far only the high byte of `hops`.
-/// While that is all zero the frame travels in the engine's narrow lane, and otherwise in an envelope, which is slower.
+/// Its first 32 bytes are a [`Header`]. What follows its input is its *extension*. While that is all zero the frame travels
+/// in the engine's narrow lane, and otherwise in an envelope, which is slower.
 #[derive(Clone, Copy, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable)]
-#[repr(C, packed)]
+#[repr(C, packed(4))]
 pub struct Frame {
-    source: [u8; 3],
-    /// From the lowest bit up: its kind, its priority class and its leg.
-    kind_class_leg: u8,
-    destination: [u8; 3],
-    flags: u8,
+    /// Above the 24 bits of the source are its kind, its priority class and its leg.
+    source_and_kind: u32,
+    destination_and_flags: u32,
     /// The data packet that it is or that it answers, by its place among all the packets of its sender.
     pub sequence: u32,
     /// A time of sending, or a selective acknowledgement's map.
@@ -36,16 +34,28 @@ pub struct Frame {
     pub entropy: u16,
     /// A payload, or the distance from that packet to an acknowledgement's cumulative number, on their connection.
     payload_or_offset: u16,
-    waypoint: [u8; 3],
-    /// How many switches it has crossed.
-    pub hops: u16,
+    /// Above the waypoint is the low byte of its [hops](Self::hops).
+    waypoint_and_hops: u32,
     /// The port by which it enters the device that it is sent to.
     pub input: PortId,
+    extension: Extension,
 }
 
-const KIND_MASK: u8 = 0b111;
-const CLASS_SHIFT: u8 = 3;
-const LEG_SHIFT: u8 = 6;
+#[derive(
+    Clone, Copy, Default, PartialEq, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable,
+)]
+#[repr(C)]
+struct Extension {
+    /// The hops that the header has no room for.
+    hops: u16,
+}
+
+/// An endpoint's number or a router's takes so many bits.
+const ID_BITS: u32 = 24;
+const ID_MASK: u32 = (1 << ID_BITS) - 1;
+const KIND_MASK: u32 = 0b111 << ID_BITS;
+const CLASS_SHIFT: u32 = ID_BITS + 3;
+const LEG_SHIFT: u32 = ID_BITS + 6;
 
 /// All kinds but `Data` are control packets, which go ahead of data and are never paused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,20 +87,26 @@ pub enum Flag {
 
 impl Frame {
     /// Endpoints' numbers must be below this.
-    pub const ENDPOINTS: u32 = 1 << 24;
+    pub const ENDPOINTS: u32 = 1 << ID_BITS;
     /// How many priority classes there can be.
     pub const CLASSES: u8 = 8;
 
     #[inline]
     pub fn new(kind: Kind, [source, destination]: [EndpointId; 2], sequence: u32, entropy: u16) -> Self {
-        let (source, destination) = (narrow(source.0), narrow(destination.0));
-        Self { source, kind_class_leg: kind as u8, destination, sequence, entropy, ..Self::new_zeroed() }
+        let source_and_kind = source.0 | (kind as u32) << ID_BITS;
+        Self {
+            source_and_kind,
+            destination_and_flags: destination.0,
+            sequence,
+            entropy,
+            ..Self::new_zeroed()
+        }
     }
 
     /// Fills in a data packet's `class`, its `payload`, and when its first bit is `sent`.
     #[inline]
     pub fn set_data(&mut self, class: u8, payload: u32, sent: Time) {
-        self.kind_class_leg |= class << CLASS_SHIFT;
+        self.source_and_kind |= u32::from(class) << CLASS_SHIFT;
         (self.payload_or_offset, self.time_or_map) = (payload as u16, sent.0);
     }
 
@@ -103,7 +119,8 @@ impl Frame {
     #[inline]
     pub fn answer(&self, kind: Kind) -> Self {
         let back = Self::new(kind, [self.destination(), self.source()], self.sequence, self.entropy);
-        Self { flags: self.flags, time_or_map: self.time_or_map, ..back }
+        let destination_and_flags = self.source().0 | self.destination_and_flags & !ID_MASK;
+        Self { destination_and_flags, time_or_map: self.time_or_map, ..back }
     }
 
     /// Fills in the answer to a `packet`: all packets before `cumulative` have come, and so many `bytes` in all.
@@ -114,28 +131,43 @@ impl Frame {
         (self.payload_or_offset, self.running_total) = (ahead as u16, bytes);
     }
 
+    /// How many switches it has crossed.
+    #[inline(always)]
+    pub fn hops(&self) -> u16 {
+        self.extension.hops | (self.waypoint_and_hops >> ID_BITS) as u16
+    }
+
     /// The frame as it crosses its next link, with so many `hops` more.
     pub fn on_link(&self, input: PortId, hops: u8) -> Self {
-        Self { input, hops: self.hops.saturating_add(hops.into()), ..*self }
+        let hops = self.hops().saturating_add(hops.into());
+        let waypoint_and_hops = self.waypoint().0 | u32::from(hops) << ID_BITS;
+        Self { input, waypoint_and_hops, extension: Extension { hops: hops & !0xff }, ..*self }
     }
 
     /// The same, if that has no extension: its present header, and what is to be done to a copy of it. A header that was
     /// changed before it was copied would go by way of the stack.
     #[inline(always)]
-    pub fn header_on_link(&self, hops: u8) -> Option<(Header, impl FnOnce(&mut Header))> {
-        const HOPS: usize = offset_of!(Frame, hops);
-        let hops = self.as_bytes()[HOPS].checked_add(hops)?;
-        Some((self.to_header()?.1, move |header: &mut Header| header.as_mut_bytes()[HOPS] = hops))
+    pub fn header_on_link(&self, hops: u8) -> Option<(&Header, impl FnOnce(&mut Header))> {
+        const WORD: usize = offset_of!(Frame, waypoint_and_hops) / size_of::<u32>();
+        let word = self.waypoint_and_hops.checked_add(u32::from(hops) << ID_BITS)?;
+        Some((self.header()?, move |header: &mut Header| header[WORD] = word))
+    }
+
+    /// It is `None` if the frame has an extension.
+    #[inline(always)]
+    fn header(&self) -> Option<&Header> {
+        let (header, _) = Header::ref_from_prefix(self.as_bytes()).ok()?;
+        (self.extension == Extension::default()).then_some(header)
     }
 
     #[inline]
     pub fn trim(&mut self) {
-        self.kind_class_leg = self.kind_class_leg & !KIND_MASK | Kind::Trimmed as u8;
+        self.source_and_kind = self.source_and_kind & !KIND_MASK | (Kind::Trimmed as u32) << ID_BITS;
     }
 
     #[inline(always)]
     pub fn kind(&self) -> Kind {
-        match self.kind_class_leg & KIND_MASK {
+        match (self.source_and_kind & KIND_MASK) >> ID_BITS {
             0 => Kind::Data,
             1 => Kind::Trimmed,
             2 => Kind::Request,
@@ -165,12 +197,12 @@ impl Frame {
 
     #[inline(always)]
     pub fn source(&self) -> EndpointId {
-        EndpointId(widen(self.source))
+        EndpointId(self.source_and_kind & ID_MASK)
     }
 
     #[inline(always)]
     pub fn destination(&self) -> EndpointId {
-        EndpointId(widen(self.destination))
+        EndpointId(self.destination_and_flags & ID_MASK)
     }
 
     /// The same for all the packets that are to keep to one path.
@@ -181,17 +213,17 @@ impl Frame {
 
     #[inline(always)]
     pub fn class(&self) -> u8 {
-        (self.kind_class_leg >> CLASS_SHIFT) % Self::CLASSES
+        (self.source_and_kind >> CLASS_SHIFT) as u8 % Self::CLASSES
     }
 
     #[inline(always)]
     pub fn has(&self, flag: Flag) -> bool {
-        self.flags & flag as u8 != 0
+        self.destination_and_flags & (flag as u32) << ID_BITS != 0
     }
 
     #[inline(always)]
     pub fn set(&mut self, flag: Flag, is_set: bool) {
-        self.flags |= flag as u8 * u8::from(is_set);
+        self.destination_and_flags |= (flag as u32 * u32::from(is_set)) << ID_BITS;
     }
 
     /// Of a data packet.
@@ -250,16 +282,21 @@ impl Frame {
 
     #[inline(always)]
     pub fn leg(&self) -> Leg {
-        [Leg::Direct, Leg::Outbound, Leg::Inbound, Leg::Detour][usize::from(self.kind_class_leg >> LEG_SHIFT)]
+        match self.source_and_kind >> LEG_SHIFT {
+            0 => Leg::Direct,
+            1 => Leg::Outbound,
+            2 => Leg::Inbound,
+            _ => Leg::Detour,
+        }
     }
 
     pub fn waypoint(&self) -> RouterId {
-        RouterId(widen(self.waypoint))
+        RouterId(self.waypoint_and_hops & ID_MASK)
     }
 
     pub fn begin(&mut self, leg: Leg, waypoint: RouterId) {
-        (self.kind_class_leg, self.waypoint) =
-            ((self.kind_class_leg % (1 << LEG_SHIFT)) | (leg as u8) << LEG_SHIFT, narrow(waypoint.0));
+        self.source_and_kind = (self.source_and_kind % (1 << LEG_SHIFT)) | (leg as u32) << LEG_SHIFT;
+        self.waypoint_and_hops = self.waypoint_and_hops & !ID_MASK | waypoint.0;
     }
 }
 
@@ -284,9 +321,7 @@ impl AnyPacket for Frame {
 
     #[inline(always)]
     fn to_header(&self) -> Option<(u16, Header)> {
-        let (header, extension) =
-            Header::read_from_prefix(&self.as_bytes()[..offset_of!(Self, input)]).ok()?;
-        extension.iter().all(|&byte| byte == 0).then_some((self.input.0, header))
+        Some((self.input.0, *self.header()?))
     }
 
     #[inline(always)]
@@ -310,17 +345,6 @@ impl AnyPacket for Frame {
             input: self.input,
         }
     }
-}
-
-#[inline(always)]
-fn narrow(number: u32) -> [u8; 3] {
-    let [low, middle, high, _] = number.to_le_bytes();
-    [low, middle, high]
-}
-
-#[inline(always)]
-fn widen([low, middle, high]: [u8; 3]) -> u32 {
-    u32::from_le_bytes([low, middle, high, 0])
 }
 
 /// By how much one running total is ahead of another, which is negative if it is behind.

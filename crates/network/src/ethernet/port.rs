@@ -140,19 +140,19 @@ impl Port {
         let delay = start + flight - cx.now();
         match frame.header_on_link(self.hops) {
             Some((header, amend)) if !self.fragile => {
-                cx.send_packet(self.peer, self.peer_port.0, delay, &header, amend)
+                cx.send_packet(self.peer, self.peer_port.0, delay, header, amend)
             }
-            _ => self.send_with_care([start, delay], frame, network, cx),
+            _ => self.send_with_care([start, delay], *frame, network, cx),
         }
     }
 
     /// For a frame that may be lost, or has an extension.
     #[cold]
     #[inline(never)]
-    fn send_with_care(&self, [start, delay]: [Time; 2], frame: &Frame, network: &Network, cx: &mut Context) {
+    fn send_with_care(&self, [start, delay]: [Time; 2], frame: Frame, network: &Network, cx: &mut Context) {
         let onward = frame.on_link(self.peer_port, self.hops);
         if self.loses(start, network, |loss| self.random(Draw::Loss, start.0, network).chance(loss)) {
-            drop_frame(frame, start, self.drop_site(), network, cx);
+            drop_frame(&frame, start, self.drop_site(), network, cx);
         } else if let Some((port, header)) = onward.to_header() {
             cx.send_packet(self.peer, port, delay, &header, |_| {});
         } else {

@@ -30,7 +30,7 @@ impl WindowStall {
 
     /// One of so long a `duration`, that an Ethernet `answer` has ended.
     pub fn of_frame(answer: &Frame, duration: Time, round_trip: Time) -> Self {
-        Self { duration, round_trip, hops: answer.hops, flow: [answer.destination(), answer.source()] }
+        Self { duration, round_trip, hops: answer.hops(), flow: [answer.destination(), answer.source()] }
     }
 }
 

@@ -99,7 +99,7 @@ fn a_sole_hop_is_the_only_next_hop_and_has_its_class() {
 }
 
 #[test]
-fn a_hashed_hop_is_that_share_of_the_way_through_the_next_hops() {
+fn hashed_hops_and_forks_agree_with_the_next_hops() {
     let trees = [
         "kind = 'fat-tree', radix = 6, tiers = 3, planes = 2",
         "kind = 'fat-tree', radix = 300, tiers = 2",
@@ -119,6 +119,11 @@ fn a_hashed_hop_is_that_share_of_the_way_through_the_next_hops() {
                 topology.next_hops(trip).at_share(hash),
                 "{keys}: {trip:?}"
             );
+            if let Some(fork) = topology.fork(trip.at) {
+                let leaf = RouterId(trip.to.0 - topology.first_of_plane(trip.to).0);
+                let ports = Vec::from_iter(topology.next_hops(trip).iter().map(|port| u32::from(port.0)));
+                assert_eq!(Vec::from_iter(fork.ports_towards(leaf)), ports, "{keys}: {trip:?}");
+            }
         }
     }
 }

@@ -15,6 +15,7 @@ mod endings;
 mod ethernet;
 mod ethernet_connections;
 mod ethernet_defaults;
+mod ethernet_departures;
 mod ethernet_figures;
 mod ethernet_nics;
 mod failures;

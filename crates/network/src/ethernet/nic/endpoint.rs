@@ -123,7 +123,7 @@ impl Endpoint {
                     time: now,
                     latency: now - frame.sent(),
                     payload: frame.payload(),
-                    hops: frame.hops,
+                    hops: frame.hops(),
                     link: self.sender.ports[frame.input.index()].link,
                     leg: frame.leg(),
                     measured: network.recording.window.contains(manifest.created),

@@ -80,9 +80,16 @@ impl ControlQueues {
 
 #[inline(always)]
 fn is_turn_of_data(port: &Port, network: &Network) -> bool {
-    // Unless a weight is given, headers may take as long as the last data packet did.
-    let even = || (u32::from(port.data_bytes) / network.transport.wire_bytes(0)).max(1);
-    port.waiting > 0 && port.control_run >= network.ethernet().switch.control_weight.unwrap_or_else(even)
+    port.waiting > 0
+        && match network.ethernet().switch.control_weight {
+            Some(weight) => port.control_run >= weight,
+            // Headers may take as long as the last data packet did.
+            None => {
+                let with_next =
+                    (u64::from(port.control_run) + 1) * u64::from(network.transport.wire_bytes(0));
+                port.control_run > 0 && with_next > port.data_bytes.into()
+            }
+        }
 }
 
 /// Whether an output's control queue has room, if what is `queued` and not yet booked will take so long to send.

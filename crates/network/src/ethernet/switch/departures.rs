@@ -62,11 +62,9 @@ impl Switch {
     /// Sends the packets that have begun to leave by now.
     #[inline(always)]
     pub(super) fn catch_up(&mut self, output: PortId, network: &Network, cx: &mut Context) {
-        while let port = &self.ports[output.index()]
-            && let Some(class) = port.next_class()
-            && port.free_at <= cx.now()
-        {
-            self.depart(output, class, port.free_at, network, cx);
+        let port = &self.ports[output.index()];
+        if port.next_class().is_some() && port.free_at <= cx.now() {
+            self.depart(output, port.free_at, network, cx);
         }
     }
 
@@ -97,32 +95,35 @@ impl Switch {
         None
     }
 
-    /// Sends the first packet of a class, from `start` on.
+    /// Sends a port's packets one after another from `start` on, as far as they begin to leave by now.
     #[inline(never)]
-    pub(super) fn depart(
-        &mut self,
-        output: PortId,
-        class: u8,
-        start: Time,
-        network: &Network,
-        cx: &mut Context,
-    ) {
-        let (design, port) = (&network.ethernet().switch, &mut self.ports[output.index()]);
-        let queued = self.queues.bytes(output, class);
-        let (mut frame, bytes) = self.queues.pop(output, class);
-        port.waiting -= bytes;
-        port.backlogged &= !(u8::from(queued == bytes) << class);
-        if design.limits(port.link).marking.marks(queued, || port.random(Draw::Mark, start.0, network)) {
-            frame.set(Flag::Marked, true);
-            counters(&mut self.counters, output).marked += 1;
+    pub(super) fn depart(&mut self, output: PortId, mut start: Time, network: &Network, cx: &mut Context) {
+        let design = &network.ethernet().switch;
+        while start <= cx.now()
+            && let port = &mut self.ports[output.index()]
+            && let Some(class) = port.next_class()
+        {
+            let (frame, [bytes, queued]) = self.queues.pop(output, class);
+            port.waiting -= bytes;
+            port.backlogged &= !(u8::from(queued == bytes) << class);
+            if design.limits(port.link).marking.marks(queued, || port.random(Draw::Mark, start.0, network)) {
+                frame.set(Flag::Marked, true);
+                counters(&mut self.counters, output).marked += 1;
+            }
+            port.send_data_from(start, frame, network, cx);
+            self.control.after_data(output, port, network, cx);
+            start = port.free_at;
+            if let Buffer::Lossless(pfc) = &design.buffer {
+                let (input, ingress) = (frame.input, design.ingress_of(frame));
+                let input = Input {
+                    threshold: design.threshold(self.unused()),
+                    port: &mut self.ports[input.index()],
+                    class,
+                };
+                self.paused_inputs -=
+                    u32::from(self.ingress[ingress].release(bytes, input, pfc, network, cx));
+            }
         }
-        port.send_data_from(start, &frame, network, cx);
-        self.control.after_data(output, port, network, cx);
-        if let Buffer::Lossless(pfc) = &design.buffer {
-            let threshold = design.threshold(self.unused());
-            let input = Input { port: &mut self.ports[frame.input.index()], class, threshold };
-            let is_resumed = self.ingress[design.ingress_of(&frame)].release(bytes, input, pfc, network, cx);
-            self.paused_inputs -= u32::from(is_resumed);
-        }
+        self.queues.release_spare();
     }
 }

@@ -133,9 +133,8 @@ impl Switch {
                 self.catch_up(output, network, cx);
                 let port = &mut self.ports[output.index()];
                 port.resume(class, counters(&mut self.counters, output), cx.now())?;
-                if let Some(class) = port.next_class().filter(|_| port.free_at <= cx.now()) {
-                    self.depart(output, class, cx.now(), network, cx);
-                }
+                let start = port.free_at.max(cx.now());
+                self.depart(output, start, network, cx);
                 self.plan_departure(output, network, cx);
             }
             Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports, network, cx),

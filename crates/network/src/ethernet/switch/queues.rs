@@ -37,10 +37,10 @@ struct Queue {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable)]
-#[repr(C, packed)]
+#[repr(C)]
 struct Cell {
     frame: Frame,
-    bytes: u16,
+    bytes: u32,
     next: u32,
 }
 
@@ -68,7 +68,7 @@ impl Queues {
     #[inline(always)]
     pub fn push(&mut self, output: PortId, frame: &Frame, bytes: u32) {
         let (place, number) = (self.place(output, frame.class()), self.free);
-        let cell = Cell { frame: *frame, bytes: bytes as u16, next: number };
+        let cell = Cell { frame: *frame, bytes, next: number };
         if let Some(free) = self.cells.get_mut(number as usize) {
             self.free = std::mem::replace(free, cell).next;
         } else {
@@ -86,35 +86,39 @@ impl Queues {
         self.bytes += u64::from(bytes);
     }
 
-    /// Takes the first packet of a queue that has one, and gives its size too.
+    /// Takes the first packet of a queue that has one. It also gives its size, and that of the queue with it.
     #[inline(always)]
-    pub fn pop(&mut self, output: PortId, class: u8) -> (Frame, u32) {
+    pub fn pop(&mut self, output: PortId, class: u8) -> (&mut Frame, [u32; 2]) {
         let place = self.place(output, class);
         let queue = &mut self.queues[place];
-        let cell = &mut self.cells[queue.head as usize];
-        let (frame, bytes) = (cell.frame, u32::from(cell.bytes));
-        let next = cell.next;
-        cell.next = self.free;
-        self.free = std::mem::replace(&mut queue.head, next);
+        let (Queue { head, bytes: queued, .. }, free) = (*queue, self.free);
+        let Cell { bytes, next, .. } = self.cells[head as usize];
         self.cells.get(next as usize).into_iter().for_each(prefetch_one);
-        queue.bytes -= bytes;
+        (self.free, queue.head, queue.bytes) = (head, next, queued - bytes);
         self.bytes -= u64::from(bytes);
+        let cell = &mut self.cells[head as usize];
+        cell.next = free;
+        (&mut cell.frame, [bytes, queued])
+    }
+
+    /// Frees its cells if it is empty and has many.
+    #[inline(always)]
+    pub fn release_spare(&mut self) {
         if self.bytes == 0 && self.cells.len() > SPARE_CELLS {
             (self.cells, self.free) = (Vec::new(), 0);
         }
-        (frame, bytes)
     }
 
     /// The size of the first packet of a queue that has one.
     #[inline(always)]
     pub fn first_bytes(&self, output: PortId, class: u8) -> u32 {
-        self.cells[self.queues[self.place(output, class)].head as usize].bytes.into()
+        self.cells[self.queues[self.place(output, class)].head as usize].bytes
     }
 
     /// The size of a queue's last packet, if it has any.
     pub fn last_bytes(&self, output: PortId, class: u8) -> Option<u32> {
         let queue = &self.queues[self.place(output, class)];
-        (queue.bytes > 0).then(|| self.cells[queue.tail as usize].bytes.into())
+        (queue.bytes > 0).then(|| self.cells[queue.tail as usize].bytes)
     }
 
     /// Puts a packet in the place of the last one of its queue, and returns that one.
@@ -122,9 +126,9 @@ impl Queues {
         let place = self.place(output, frame.class());
         let queue = &mut self.queues[place];
         let cell = &mut self.cells[queue.tail as usize];
-        queue.bytes = queue.bytes - u32::from(cell.bytes) + bytes;
+        queue.bytes = queue.bytes - cell.bytes + bytes;
         self.bytes = self.bytes - u64::from(cell.bytes) + u64::from(bytes);
-        cell.bytes = bytes as u16;
+        cell.bytes = bytes;
         std::mem::replace(&mut cell.frame, *frame)
     }
 
