@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use warpsim_model::{Invalid, Warning};
+use warpsim_model::{Invalid, Random, Warning};
 
 use super::fork::Fork;
 use super::shape::Shape;
@@ -126,6 +126,10 @@ impl Topology for Slowed {
 
     fn waypoints(&self) -> u32 {
         self.whole.waypoints()
+    }
+
+    fn draw_waypoint(&self, at: RouterId, random: &mut Random) -> RouterId {
+        self.whole.draw_waypoint(at, random)
     }
 
     fn entrance(&self, from: RouterId, waypoint: RouterId) -> RouterId {
