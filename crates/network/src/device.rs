@@ -15,7 +15,7 @@ use crate::placement::Node;
 use crate::report::tables;
 use crate::report::totals::Tally;
 use crate::router::{Router, express};
-use crate::{Context, Network, NetworkModel};
+use crate::{Context, CreditModel, Network};
 
 /// The state of one LP.
 #[derive(Serialize, Deserialize, Portable)]
@@ -45,6 +45,7 @@ impl fmt::Debug for Device {
 }
 
 impl AnyDevice for Device {
+    type Model = CreditModel;
     type Packet = Packet;
 
     fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
@@ -86,7 +87,7 @@ impl AnyDevice for Device {
     }
 
     #[inline(always)]
-    fn hop(network: &Network, hops: impl Hops<NetworkModel<Self>>) {
+    fn hop(network: &Network, hops: impl Hops<CreditModel>) {
         express::offer(network, hops);
     }
 

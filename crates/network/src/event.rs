@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Credit, Header, Impossible, Packed, Portable, Time, impossible};
 
-use crate::fabric::{AnyPacket, AnySignal};
+use crate::fabric::{AnyPacket, AnySignal, SIGNAL_FORM};
 use crate::ids::{EndpointId, EntryId, PortId};
 use crate::packet::Packet;
 use crate::scale_up::{Flow, Side, Transfer};
@@ -146,10 +146,9 @@ impl<P: AnyPacket> Hash for Event<P> {
     }
 }
 
-/// The forms of packed events. Those below are packets.
-pub const SIGNAL_FORM: u8 = 4;
-const MANIFEST: u8 = 5;
-const GREETING: u8 = 6;
+/// The forms of the other packed events.
+const MANIFEST: u8 = SIGNAL_FORM + 1;
+const GREETING: u8 = SIGNAL_FORM + 2;
 
 impl<P: AnyPacket> warpsim_model::Event for Event<P> {
     #[inline]

@@ -4,15 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use warpsim_model::{Inputs, Invalid, LpId, Random, Time};
+use warpsim_model::{Context, Inputs, Invalid, LpId, Model, Random, Time};
 
 use crate::event::{Event, Fault};
+use crate::fabric::AnyPacket;
 use crate::ids::{PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
 use crate::placement::Placement;
 use crate::scenario::{self, FaultKind, RouterKind, Scenario, TransportKind};
 use crate::topology::{Topology, far_end, wires};
-use crate::{AnyDevice, Context};
 
 /// The first of the seed's streams from which random links are drawn.
 const STREAMS: u64 = 1 << 32;
@@ -61,7 +61,7 @@ impl Faults {
     }
 
     /// Schedules the faults of the LP that is starting.
-    pub fn plan(&self, cx: &mut Context<impl AnyDevice>) {
+    pub fn plan<P: AnyPacket>(&self, cx: &mut Context<impl Model<Event = Event<P>>>) {
         let mine = (cx.me(), Time::ZERO, Fault::Failure)..(cx.me(), HORIZON, Fault::Failure);
         for &(_, at, fault) in self.events.range(mine) {
             cx.plan(at, Event::Fault(fault));

@@ -16,7 +16,7 @@ use crate::packet::{Header, Packet};
 use crate::placement::Node;
 use crate::report::{DropSite, Observation, Transmission};
 use crate::signal::Signal;
-use crate::{AnyDevice, Context, Network};
+use crate::{AnyNetwork, Context, Network};
 
 impl Network {
     /// Whether a link may have lost a packet by this time, however light the load: it is lossy, or has been down.
@@ -53,12 +53,12 @@ pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network
 }
 
 /// Sends a notice of a loss from this LP, which takes `longer_than` so long.
-pub fn tell<D: AnyDevice>(
+pub fn tell<M: AnyNetwork>(
     endpoint: EndpointId,
-    notice: Event<D::Packet>,
+    notice: Event<M::Packet>,
     longer_than: Time,
     network: &Network,
-    cx: &mut Context<D>,
+    cx: &mut Context<M>,
 ) {
     let placement = &network.placement;
     let here = match placement.node(cx.me()) {

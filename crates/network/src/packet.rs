@@ -8,10 +8,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-use crate::Network;
-use crate::fabric::{AnyPacket, Cargo};
+use crate::fabric::AnyPacket;
 use crate::ids::{Channel, EndpointId, PortId, RouterId};
-use crate::report::Transmission;
 use crate::signal::Signal;
 
 /// A data packet or an acknowledgement, at one of a device's ports.
@@ -158,17 +156,6 @@ impl AnyPacket for Packet {
 
     fn ends(&self) -> [EndpointId; 2] {
         [self.source, self.destination]
-    }
-
-    #[inline]
-    fn cargo(&self, network: &Network) -> Cargo {
-        let Header { source, sequence, transmission: sent, .. } = self.header;
-        Cargo {
-            data: (!self.is_ack()).then_some(Transmission { source, sequence, sent }),
-            is_trimmed: false,
-            bytes: network.transport.wire_bytes(self.payload()),
-            input: self.input,
-        }
     }
 }
 

@@ -3,8 +3,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Credit, Packed, Portable};
 
-use crate::event::SIGNAL_FORM;
-use crate::fabric::AnySignal;
+use crate::fabric::{AnySignal, SIGNAL_FORM};
 use crate::ids::{Channel, EndpointId, PortId};
 
 /// The digest tells these from other [events](crate::event::Event) by their numbers.

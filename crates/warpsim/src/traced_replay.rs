@@ -8,9 +8,9 @@ use warpsim_engine::retrace::OnProgress;
 use warpsim_engine::watching::{self, Original, Watcher};
 use warpsim_engine::worker::Checkpoint;
 use warpsim_model::kernel::Envelope;
-use warpsim_model::{LpId, Model, Time};
+use warpsim_model::{LpId, Time};
 use warpsim_network::explain::{Findings, Note, Tracer};
-use warpsim_network::{AnyDevice, Network, NetworkModel, with_model};
+use warpsim_network::{AnyNetwork, Network, with_model};
 use warpsim_runtime::Job;
 
 use crate::failure::{Failure, While};
@@ -63,14 +63,16 @@ pub(crate) fn latest_checkpoint(
 
 struct Watching<'a>(Tracer<'a>);
 
-type Event<D> = Envelope<<NetworkModel<D> as Model>::Event>;
-type Observation<D> = <NetworkModel<D> as Model>::Observation;
-
-impl<D: AnyDevice> Watcher<NetworkModel<D>> for Watching<'_> {
+impl<M: AnyNetwork> Watcher<M> for Watching<'_> {
     type Note = Note;
 
     #[inline]
-    fn watch(&mut self, event: Option<&Event<D>>, sends: &[Event<D>], seen: &[Observation<D>]) {
+    fn watch(
+        &mut self,
+        event: Option<&Envelope<M::Event>>,
+        sends: &[Envelope<M::Event>],
+        seen: &[M::Observation],
+    ) {
         self.0.watch(event, sends, seen);
     }
 

@@ -14,7 +14,7 @@ use crate::report::{Message, Observation};
 use crate::scale_up::{Side, Transfer};
 use crate::state::AnyState;
 use crate::traffic::{Tally, start_entry};
-use crate::{AnyDevice, Context, Network};
+use crate::{AnyNetwork, Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
@@ -37,10 +37,10 @@ struct Wide(u128);
 
 impl HostState {
     /// Starts its traffic patterns.
-    pub fn start<D: AnyDevice>(
-        nic: &mut impl HostInterface<D>,
+    pub fn start<M: AnyNetwork>(
+        nic: &mut impl HostInterface<M>,
         network: &Network,
-        cx: &mut Context<D>,
+        cx: &mut Context<M>,
     ) -> Self {
         let mut chassis = Chassis::if_needed(network);
         let entries = (0..).map(EntryId).zip(&network.traffic);
@@ -61,12 +61,12 @@ impl HostState {
 
     /// A traffic pattern's timer has gone off.
     #[inline(always)]
-    pub fn on_timer<D: AnyDevice>(
+    pub fn on_timer<M: AnyNetwork>(
         &mut self,
         (entry, tag): (EntryId, u32),
-        nic: &mut impl HostInterface<D>,
+        nic: &mut impl HostInterface<M>,
         network: &Network,
-        cx: &mut Context<D>,
+        cx: &mut Context<M>,
     ) -> Result<(), Impossible> {
         let role = role(&mut self.roles, entry)?;
         let host = &mut HostView { entry, nic, chassis: &mut self.chassis, network, cx };
@@ -75,12 +75,12 @@ impl HostState {
 
     /// Takes the events of its chassis, and refuses any other.
     #[inline(never)]
-    pub fn handle_in_chassis<D: AnyDevice>(
+    pub fn handle_in_chassis<M: AnyNetwork>(
         &mut self,
-        event: &Event<D::Packet>,
-        nic: &mut impl HostInterface<D>,
+        event: &Event<M::Packet>,
+        nic: &mut impl HostInterface<M>,
         network: &Network,
-        cx: &mut Context<D>,
+        cx: &mut Context<M>,
     ) -> Result<(), Impossible> {
         match (*event, &mut self.chassis, network.servers.scale_up) {
             (Event::Handover, Some(chassis), _) => {
@@ -104,12 +104,12 @@ impl HostState {
     }
 
     /// All of a message has come through the scale-up switch, for this endpoint or for its NIC.
-    fn on_transfer<D: AnyDevice>(
+    fn on_transfer<M: AnyNetwork>(
         &mut self,
         Transfer { source, destination, size, created, entry, tag }: Transfer,
-        nic: &mut impl HostInterface<D>,
+        nic: &mut impl HostInterface<M>,
         network: &Network,
-        cx: &mut Context<D>,
+        cx: &mut Context<M>,
     ) -> Result<(), Impossible> {
         if let Some(chassis) = self.chassis.as_mut().filter(|_| destination != nic.id()) {
             cx.observe(Observation::Forwarded);
@@ -131,12 +131,12 @@ impl HostState {
 
     /// All of a message has arrived.
     #[inline(always)]
-    pub fn on_message<D: AnyDevice>(
+    pub fn on_message<M: AnyNetwork>(
         &mut self,
         (sender, manifest): (EndpointId, Manifest),
-        nic: &mut impl HostInterface<D>,
+        nic: &mut impl HostInterface<M>,
         network: &Network,
-        cx: &mut Context<D>,
+        cx: &mut Context<M>,
     ) -> Result<(), Impossible> {
         let Manifest { entry, tag, created, .. } = manifest;
         self.messages_received += 1;
@@ -158,12 +158,12 @@ impl HostState {
 
     /// The packets with these sequence numbers have been acknowledged.
     #[cold]
-    pub fn on_acknowledged<D: AnyDevice>(
+    pub fn on_acknowledged<M: AnyNetwork>(
         &mut self,
         packets: Range<u32>,
-        nic: &mut impl HostInterface<D>,
+        nic: &mut impl HostInterface<M>,
         network: &Network,
-        cx: &mut Context<D>,
+        cx: &mut Context<M>,
     ) -> Result<(), Impossible> {
         for (entry, role) in &mut self.roles {
             let host = &mut HostView { entry: *entry, nic, chassis: &mut self.chassis, network, cx };

@@ -7,15 +7,15 @@ use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
 use super::chassis::Chassis;
 use super::out_of_band;
 use super::submission::Submission;
-use crate::device::Device;
+use crate::CreditModel;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::report::Observation;
 use crate::traffic::{Activity, Host};
-use crate::{AnyDevice, Context, Network};
+use crate::{AnyNetwork, Context, Network};
 
 /// What a host asks of its NIC, in either kind of fabric.
-pub trait HostInterface<D: AnyDevice = Device> {
+pub trait HostInterface<M: AnyNetwork = CreditModel> {
     fn id(&self) -> EndpointId;
 
     /// Of all its links together.
@@ -28,19 +28,19 @@ pub trait HostInterface<D: AnyDevice = Device> {
         &mut self,
         message: Submission,
         network: &Network,
-        cx: &mut Context<D>,
+        cx: &mut Context<M>,
     ) -> Result<(), Impossible>;
 }
 
-pub struct HostView<'a, 'cx, N, D: AnyDevice> {
+pub struct HostView<'a, 'cx, N, M: AnyNetwork> {
     pub entry: EntryId,
     pub nic: &'a mut N,
     pub chassis: &'a mut Option<Box<Chassis>>,
     pub network: &'a Network,
-    pub cx: &'a mut Context<'cx, D>,
+    pub cx: &'a mut Context<'cx, M>,
 }
 
-impl<N: HostInterface<D>, D: AnyDevice> Host for HostView<'_, '_, N, D> {
+impl<N: HostInterface<M>, M: AnyNetwork> Host for HostView<'_, '_, N, M> {
     fn me(&self) -> EndpointId {
         self.nic.id()
     }

@@ -4,17 +4,17 @@ use warpsim_model::Time;
 
 use crate::event::Event;
 use crate::ids::EndpointId;
-use crate::{AnyDevice, Context, Network};
+use crate::{AnyNetwork, Context, Network};
 
 /// Sends an event that must get to another endpoint before any packet that starts now, and need be there no sooner.
 /// Those between two endpoints all take the same time, so they keep their order.
 #[inline(always)]
-pub fn send_ahead<D: AnyDevice>(
+pub fn send_ahead<M: AnyNetwork>(
     from: EndpointId,
     to: EndpointId,
-    event: Event<D::Packet>,
+    event: Event<M::Packet>,
     network: &Network,
-    cx: &mut Context<D>,
+    cx: &mut Context<M>,
 ) {
     cx.send(network.placement.endpoint_lp(to), delay_ahead([from, to], network), event);
 }

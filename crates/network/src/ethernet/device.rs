@@ -15,7 +15,7 @@ use crate::ids::EndpointId;
 use crate::link_end::Booking;
 use crate::placement::Node;
 use crate::report::totals::Tally;
-use crate::{Network, report};
+use crate::{EthernetModel, Network, report};
 
 #[derive(Serialize, Deserialize, Portable)]
 #[allow(
@@ -28,6 +28,7 @@ pub enum Device {
 }
 
 impl AnyDevice for Device {
+    type Model = EthernetModel;
     type Packet = Frame;
 
     fn start(node: Node, network: &Network, cx: &mut Context) -> Self {

@@ -7,11 +7,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Header, Portable, Time};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use crate::Network;
-use crate::fabric::{AnyPacket, AnySignal, Cargo};
+use crate::fabric::{AnyPacket, AnySignal};
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::packet::Leg;
-use crate::report::Transmission;
 
 /// A data packet, or a control packet. Every hop copies it, and the digest reads it, as it lies in memory.
 /// Three of its fields mean different things in different kinds, and have a method for each meaning.
@@ -333,17 +331,6 @@ impl AnyPacket for Frame {
 
     fn ends(&self) -> [EndpointId; 2] {
         [self.source(), self.destination()]
-    }
-
-    #[inline]
-    fn cargo(&self, network: &Network) -> Cargo {
-        let data = Transmission { source: self.source(), sequence: self.sequence, sent: self.sent() };
-        Cargo {
-            data: self.is_counted().then_some(data),
-            is_trimmed: self.kind() == Kind::Trimmed,
-            bytes: network.ethernet().wire_bytes(self),
-            input: self.input,
-        }
     }
 }
 

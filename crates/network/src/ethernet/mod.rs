@@ -15,4 +15,4 @@ pub mod port;
 pub mod switch;
 
 pub type Event = crate::event::Event<frame::Frame>;
-pub type Context<'a> = crate::Context<'a, device::Device>;
+pub type Context<'a> = crate::Context<'a, crate::EthernetModel>;

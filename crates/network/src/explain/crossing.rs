@@ -4,7 +4,7 @@ use warpsim_model::{LpId, Time};
 
 use crate::Network;
 use crate::event::Event;
-use crate::fabric::{AnyPacket, Cargo};
+use crate::fabric::{Cargo, Carrier};
 use crate::ids::{EndpointId, PortId};
 use crate::link::LinkKind;
 use crate::placement::Node;
@@ -48,7 +48,7 @@ impl Wiring {
 
 impl Cargo {
     #[inline]
-    pub(super) fn of(event: &Event<impl AnyPacket>, network: &Network) -> Option<Self> {
+    pub(super) fn of(event: &Event<impl Carrier>, network: &Network) -> Option<Self> {
         if let Event::Arrival(packet) = event { Some(packet.cargo(network)) } else { None }
     }
 }

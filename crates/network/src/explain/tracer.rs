@@ -15,7 +15,7 @@ use super::blame::{Accounts, Charge, Evidence};
 use super::crossing::{LinkId, MessageId};
 use super::flight::{Fate, Flight, Hop, Journey, OpenMessage};
 use crate::event::{Announcement, Event};
-use crate::fabric::{AnyPacket, AnySignal, Cargo};
+use crate::fabric::{AnySignal, Cargo, Carrier};
 use crate::idle_latency::{self, Stage};
 use crate::ids::EndpointId;
 use crate::placement::Node;
@@ -77,7 +77,7 @@ impl<'a> Tracer<'a> {
 
     /// Takes the next event, or none for the start of an LP, with what was sent and observed.
     #[inline]
-    pub fn watch<P: AnyPacket>(
+    pub fn watch<P: Carrier>(
         &mut self,
         event: Option<&Envelope<Event<P>>>,
         sends: &[Envelope<Event<P>>],
@@ -161,7 +161,7 @@ impl<'a> Tracer<'a> {
     }
 
     #[inline]
-    fn on_event<P: AnyPacket>(
+    fn on_event<P: Carrier>(
         &mut self,
         event: &Envelope<Event<P>>,
         sends: &[Envelope<Event<P>>],

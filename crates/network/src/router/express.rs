@@ -9,11 +9,11 @@ use crate::device::Device;
 use crate::ids::{Channel, PortId, RouterId};
 use crate::numbering::Numbering;
 use crate::packet::Header;
-use crate::{Network, NetworkModel, Wires};
+use crate::{CreditModel, Network, Wires};
 
 /// Offers the express hop to the packets at some routers.
 #[inline(always)]
-pub fn offer(network: &Network, hops: impl Hops<NetworkModel<Device>>) {
+pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
     match only_exit_in_dragonfly(network) {
         Some(only_exit) => offer_with(network, hops, only_exit),
         None => offer_with(
@@ -28,7 +28,7 @@ pub fn offer(network: &Network, hops: impl Hops<NetworkModel<Device>>) {
 #[inline(always)]
 fn offer_with(
     network: &Network,
-    hops: impl Hops<NetworkModel<Device>>,
+    hops: impl Hops<CreditModel>,
     only_exit: impl Fn(&Router, PortId, &Header) -> Option<Exit>,
 ) {
     hops.each(

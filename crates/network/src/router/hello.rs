@@ -18,7 +18,7 @@ use crate::keys::HORIZON;
 use crate::link_end::{Far, LinkEnd};
 use crate::placement::Node;
 use crate::topology::far_end;
-use crate::{AnyDevice, Context, Network};
+use crate::{AnyNetwork, Context, Network};
 
 impl Hello {
     /// The round in which a router gives up on a link, if it hears nothing after greeting `heard`.
@@ -80,7 +80,7 @@ pub struct HelloState {
 }
 
 impl HelloState {
-    pub fn start(ports: u16, network: &Network, cx: &mut Context<impl AnyDevice>) -> Self {
+    pub fn start(ports: u16, network: &Network, cx: &mut Context<impl AnyNetwork>) -> Self {
         let Some(hello) = network.hello else { return Self::default() };
         cx.schedule(hello.every - hello.lead, Event::HelloTimer);
         Self { heard: vec![0; ports.into()], ..Self::default() }
@@ -93,7 +93,7 @@ impl HelloState {
         me: RouterId,
         ports: &mut [impl DerefMut<Target = LinkEnd>],
         network: &Network,
-        cx: &mut Context<impl AnyDevice>,
+        cx: &mut Context<impl AnyNetwork>,
     ) {
         let Some(hello) = network.hello else { return };
         if cx.now() == hello.every * self.round {

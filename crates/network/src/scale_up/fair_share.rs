@@ -13,7 +13,7 @@ use super::{Flow, Side, Transfer};
 use crate::capacity::ReleaseSpare;
 use crate::event::Event;
 use crate::ids::EndpointId;
-use crate::{AnyDevice, Context};
+use crate::{AnyNetwork, Context};
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct FairShare {
@@ -90,7 +90,7 @@ impl FairShare {
 
     /// Has the port woken when the next message ends, or at an `other` time if that is sooner. An alarm that rings too early
     /// is left alone, so each message costs no more than two.
-    pub fn set_alarm(&mut self, other: Option<Time>, side: Side, cx: &mut Context<impl AnyDevice>) {
+    pub fn set_alarm(&mut self, other: Option<Time>, side: Side, cx: &mut Context<impl AnyNetwork>) {
         self.alarm.take_if(|alarm| *alarm <= cx.now());
         let next = self.next_end().into_iter().chain(other).min();
         if let Some(next) = next.filter(|&next| self.alarm.is_none_or(|alarm| next < alarm)) {

@@ -10,7 +10,7 @@ use warpsim_model::{Bandwidth, Portable};
 use super::fair_share::FairShare;
 use super::{Flow, Side, Transfer};
 use crate::event::Event;
-use crate::{AnyDevice, Context, Network};
+use crate::{AnyNetwork, Context, Network};
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Receiver {
@@ -29,12 +29,12 @@ struct Unmatched {
 
 impl Receiver {
     /// Takes a head, a tail or its alarm, and returns the messages that have now arrived.
-    pub fn handle<D: AnyDevice>(
+    pub fn handle<M: AnyNetwork>(
         &mut self,
-        event: &Event<D::Packet>,
+        event: &Event<M::Packet>,
         rate: Bandwidth,
         network: &Network,
-        cx: &mut Context<D>,
+        cx: &mut Context<M>,
     ) -> SmallVec<[Transfer; 2]> {
         let mut arrived = SmallVec::new();
         while let Some((flow, message)) = self.port.pop(cx.now(), rate) {

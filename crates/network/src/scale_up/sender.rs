@@ -11,7 +11,7 @@ use crate::capacity::ReleaseSpare;
 use crate::event::Event;
 use crate::ids::EndpointId;
 use crate::server_keys::ScaleUp;
-use crate::{AnyDevice, Context, Network};
+use crate::{AnyNetwork, Context, Network};
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Sender {
@@ -32,7 +32,7 @@ impl Sender {
         ready: Time,
         switch: ScaleUp,
         network: &Network,
-        cx: &mut Context<impl AnyDevice>,
+        cx: &mut Context<impl AnyNetwork>,
     ) {
         self.booked_until =
             self.booked_until.max(ready).saturating_add(switch.bandwidth.time_for(message.size));
@@ -52,7 +52,7 @@ impl Sender {
         me: EndpointId,
         switch: ScaleUp,
         network: &Network,
-        cx: &mut Context<impl AnyDevice>,
+        cx: &mut Context<impl AnyNetwork>,
     ) {
         let tell = |flow: Flow, event, cx: &mut Context<_>| {
             cx.send(network.placement.endpoint_lp(flow.peer), switch.latency, event)

@@ -13,7 +13,7 @@ use super::host::{Activity, Host};
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::state::AnyState;
-use crate::{AnyDevice, Context, Network};
+use crate::{AnyNetwork, Context, Network};
 
 /// An entry's first timers at an endpoint are numbered in so many bits. Any more are scheduled as usual.
 const TIMER_BITS: u32 = 10;
@@ -23,12 +23,12 @@ const TOO_SOON: &str = "a traffic pattern may do nothing before its `start`";
 
 /// The part that an endpoint, whose links have this `bandwidth`, has in an entry. One that begins at time zero is started
 /// `at_once`, with all that the endpoint can do.
-pub fn start_entry<D: AnyDevice>(
+pub fn start_entry<M: AnyNetwork>(
     entry: EntryId,
     (me, bandwidth): (EndpointId, Bandwidth),
     network: &Network,
-    cx: &mut Context<D>,
-    at_once: impl FnOnce(&mut Context<D>) -> Option<AnyState>,
+    cx: &mut Context<M>,
+    at_once: impl FnOnce(&mut Context<M>) -> Option<AnyState>,
 ) -> Option<(EntryId, AnyState)> {
     let Scope { start, seed, .. } = network.traffic_scopes[entry.index()];
     let stream = (u64::from(entry.0) + 1) * STREAMS_OF_ENTRY + u64::from(me.0);
@@ -46,17 +46,17 @@ pub fn start_entry<D: AnyDevice>(
 }
 
 /// An endpoint at time zero, as such an entry sees it.
-struct LateHost<'a, 'cx, D: AnyDevice> {
+struct LateHost<'a, 'cx, M: AnyNetwork> {
     entry: EntryId,
     start: Time,
     me: EndpointId,
     bandwidth: Bandwidth,
     /// How many it has set.
     timers: u32,
-    cx: &'a mut Context<'cx, D>,
+    cx: &'a mut Context<'cx, M>,
 }
 
-impl<D: AnyDevice> Host for LateHost<'_, '_, D> {
+impl<M: AnyNetwork> Host for LateHost<'_, '_, M> {
     fn me(&self) -> EndpointId {
         self.me
     }

@@ -213,7 +213,14 @@ fn pfc_loses_nothing_and_dcqcn_spares_it_most_of_its_pauses() {
         assert_eq!(stalls.map(|[pauses]| pauses).sum::<u64>(), outcome.count("pauses"));
     }
     assert_near(end(&without), INCAST_PS, 0.01);
-    assert!(with.count("packets/marked") > 0 && 2 * with.count("pauses") < without.count("pauses"));
+    assert!(with.count("packets/marked") > 0);
+    // One seed's ratio is anywhere from 0.39 to 0.56.
+    let [with, without] = ["", NO_CONTROL].map(|control| {
+        let pauses =
+            |seed| incast(&lossless.with(control).with(&format!("seed = {seed}"))).run().count("pauses");
+        (0..10).map(pauses).sum::<u64>()
+    });
+    assert!(2 * with < without, "{with} pauses against {without}");
 }
 
 #[test]

@@ -14,9 +14,11 @@ const WAKE: u64 = 3;
 /// On one switch, each of 8 endpoints is sent 50 packets by each of two others.
 fn pairs(router: &str) -> Outcome {
     let study = Study::whole(ETHERNET).with("topology = { kind = 'clos', children = [24], parents = [1] }");
-    let flow =
-        |study: Study, from| study.flow(from, from % 8, "messages = 1, arrivals = 'together', size = '60kB'");
-    (8..24).fold(study.with(router), flow).check()
+    let flows = (8..24).map(|from| {
+        let ends = format!("endpoints = {{ first = {from}, count = 1 }}, to = [{}]", from % 8);
+        format!("{{ kind = 'incast', {ends}, messages = 1, arrivals = 'together', size = '60kB' }}")
+    });
+    study.with(router).with(&format!("traffic = [{}]", Vec::from_iter(flows).join(", "))).check()
 }
 
 #[test]

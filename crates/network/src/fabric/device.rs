@@ -1,0 +1,61 @@
+//! What the model needs of a fabric's routers and endpoints.
+
+use std::fmt::Debug;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use warpsim_model::{Credits, Hops, Impossible, Output, Portable, Time};
+
+use super::cargo::Carrier;
+use crate::endpoint::HostState;
+use crate::event::Event;
+use crate::ids::{EndpointId, EntryId};
+use crate::link_end::Booking;
+use crate::placement::Node;
+use crate::report::totals::Tally;
+use crate::state::AnyState;
+use crate::{Context, Network};
+
+/// The state of one LP in some kind of fabric: a router or an endpoint. Most methods are those of
+/// [`Model`](warpsim_model::Model).
+pub trait AnyDevice: Portable + Debug + Serialize + DeserializeOwned + 'static {
+    type Model: warpsim_model::Model;
+    type Packet: Carrier;
+
+    fn start(node: Node, network: &Network, cx: &mut Context<Self::Model>) -> Self;
+
+    fn handle(
+        &mut self,
+        event: &Event<Self::Packet>,
+        network: &Network,
+        cx: &mut Context<Self::Model>,
+    ) -> Result<(), Impossible>;
+
+    #[inline(always)]
+    fn credits(&mut self, _port: u16) -> Option<&mut Credits> {
+        None
+    }
+
+    #[inline(always)]
+    fn hop(_network: &Network, _hops: impl Hops<Self::Model>) {}
+
+    fn anticipate(&self, event: &Event<Self::Packet>, network: &Network);
+
+    fn warm_up(&self);
+
+    fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>);
+
+    /// The endpoint that it is, if it is one.
+    fn endpoint(&self) -> Option<EndpointId>;
+
+    /// What an endpoint has above its NIC.
+    fn host(&mut self) -> Option<&mut HostState>;
+
+    /// Fits its ports to the faults of another network, and returns how far those that are wired are booked.
+    fn refit_ports(&mut self, network: &Network) -> Vec<Booking>;
+
+    /// Exchanges an endpoint's parts in the traffic entries. A router has none.
+    fn replace_roles(&mut self, roles: Vec<(EntryId, AnyState)>) -> Vec<(EntryId, AnyState)> {
+        self.host().map_or(Vec::new(), |host| std::mem::replace(&mut host.roles, roles.into()).into())
+    }
+}
