@@ -41,6 +41,9 @@ Some things that the entries take for granted:
 - [Lanes, and one hop written once](lanes.md): events of one kind run together, through the model's only handler.
 - [The engine's share of a narrow event](narrow-engine.md): buckets in step with the rounds, cheaper quanta, and a sweep that saved instructions but no time.
 - [A hop in fewer instructions](narrow-hop.md): six layouts of a credit router's hop, and why registers are what is left.
+- [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
+- [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.
+- [Blocks smaller than a leaf](switch-slices.md): a design for a switch in slices, which was not built.
 - [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
