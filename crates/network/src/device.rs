@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credits, Hops, Impossible, Output, Portable, Time};
+use warpsim_model::{Credits, Impossible, Portable};
 
 use crate::endpoint::{Endpoint, HostInterface, HostState, MultiQueueNic};
 use crate::event::Event;
@@ -12,9 +12,7 @@ use crate::ids::EndpointId;
 use crate::link_end::Booking;
 use crate::packet::Packet;
 use crate::placement::Node;
-use crate::report::tables;
-use crate::report::totals::Tally;
-use crate::router::{Router, express};
+use crate::router::Router;
 use crate::{Context, CreditModel, Network};
 
 /// The state of one LP.
@@ -87,11 +85,6 @@ impl AnyDevice for Device {
     }
 
     #[inline(always)]
-    fn hop(network: &Network, hops: impl Hops<CreditModel>) {
-        express::offer(network, hops);
-    }
-
-    #[inline(always)]
     fn anticipate(&self, event: &Event, network: &Network) {
         match self {
             Self::Router(router) => router.anticipate(event, network),
@@ -106,14 +99,6 @@ impl AnyDevice for Device {
             Self::Router(router) => router.warm_up(),
             Self::Endpoint(endpoint) => endpoint.warm_up(),
             Self::MultiQueue(_) => {}
-        }
-    }
-
-    fn finish(&self, _: Time, network: &Network, output: &mut Output<Tally>) {
-        match self {
-            Self::Router(router) => tables::finish_router(router, network, output),
-            Self::Endpoint(endpoint) => tables::finish_endpoint(endpoint, network, output),
-            Self::MultiQueue(endpoint) => tables::finish_endpoint(endpoint, network, output),
         }
     }
 

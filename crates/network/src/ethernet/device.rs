@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Output, Portable, Time};
+use warpsim_model::{Impossible, Portable};
 
 use super::frame::Frame;
 use super::nic::endpoint::Endpoint;
@@ -14,8 +14,7 @@ use crate::fabric::AnyDevice;
 use crate::ids::EndpointId;
 use crate::link_end::Booking;
 use crate::placement::Node;
-use crate::report::totals::Tally;
-use crate::{EthernetModel, Network, report};
+use crate::{EthernetModel, Network};
 
 #[derive(Serialize, Deserialize, Portable)]
 #[allow(
@@ -60,10 +59,6 @@ impl AnyDevice for Device {
             Self::Switch(switch) => switch.warm_up(),
             Self::Endpoint(endpoint) => endpoint.warm_up(),
         }
-    }
-
-    fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>) {
-        report::ethernet::finish(self, end, network, output);
     }
 
     fn endpoint(&self) -> Option<EndpointId> {

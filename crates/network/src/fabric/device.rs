@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use warpsim_model::{Credits, Hops, Impossible, Output, Portable, Time};
+use warpsim_model::{Credits, Impossible, Portable};
 
 use super::cargo::Carrier;
 use crate::endpoint::HostState;
@@ -12,7 +12,6 @@ use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::link_end::Booking;
 use crate::placement::Node;
-use crate::report::totals::Tally;
 use crate::state::AnyState;
 use crate::{Context, Network};
 
@@ -36,14 +35,9 @@ pub trait AnyDevice: Portable + Debug + Serialize + DeserializeOwned + 'static {
         None
     }
 
-    #[inline(always)]
-    fn hop(_network: &Network, _hops: impl Hops<Self::Model>) {}
-
     fn anticipate(&self, event: &Event<Self::Packet>, network: &Network);
 
     fn warm_up(&self);
-
-    fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>);
 
     /// The endpoint that it is, if it is one.
     fn endpoint(&self) -> Option<EndpointId>;

@@ -8,39 +8,20 @@
 //! A port with no slack has a wake-up of its own for each packet. That is so under cut-through, and while any input is
 //! paused, since a departure may then have to resume it at once.
 
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time};
+use warpsim_model::Time;
 
 use super::design::Buffer;
 use super::pfc::Input;
 use super::{Switch, counters};
 use crate::Network;
-use crate::ethernet::frame::{Flag, Signal};
+use crate::ethernet::frame::Flag;
 use crate::ethernet::port::Draw;
 use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
 
-#[derive(Debug, Default, Serialize, Deserialize, Portable)]
-pub struct Sweeps {
-    /// The ports that the next one serves.
-    ports: Vec<PortId>,
-    /// When those that are scheduled are due, the earliest last.
-    due: Vec<Time>,
-}
-
-impl Sweeps {
-    #[inline(always)]
-    fn require_by(&mut self, deadline: Time, cx: &mut Context) {
-        if deadline < self.due.last().copied().unwrap_or(Time::MAX) {
-            self.due.push(deadline);
-            cx.schedule(deadline - cx.now(), Event::Signal(Signal::Sweep));
-        }
-    }
-}
-
 impl Switch {
     pub(super) fn on_sweep(&mut self, network: &Network, cx: &mut Context) {
-        self.sweeps.due.pop();
+        self.sweeps.begin();
         self.sweep(network, cx);
     }
 

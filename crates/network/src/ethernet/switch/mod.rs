@@ -16,15 +16,16 @@ pub mod features;
 mod pfc;
 mod queues;
 mod route;
+mod sweeps;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, prefetch_one};
 
 use self::control::ControlQueues;
-use self::departures::Sweeps;
 use self::design::{Buffer, Pfc};
 use self::pfc::{Ingress, Input};
 use self::queues::Queues;
+use self::sweeps::Sweeps;
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
 use super::port::{Draw, Port, PortCounters, drop_frame, report_loss};
 use super::{Context, Event};
