@@ -107,6 +107,11 @@ impl<E: Copy> Mailbox<E> {
         !self.anti_messages.is_empty()
     }
 
+    /// How many events it has.
+    pub fn len(&self) -> usize {
+        self.events.len() + self.narrow.arrivals.len() + self.narrow.refunds.len()
+    }
+
     /// Brings it into the cache from wherever its sender left it.
     #[inline]
     pub fn touch(&self) {
