@@ -3,15 +3,16 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credits, Impossible, Portable};
+use warpsim_model::{Credits, Impossible, Portable, Time};
 
 use crate::endpoint::{Endpoint, HostInterface, HostState, MultiQueueNic};
 use crate::event::Event;
 use crate::fabric::AnyDevice;
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, PortId};
 use crate::link_end::Booking;
 use crate::packet::Packet;
 use crate::placement::Node;
+use crate::probe::readings::OutputReading;
 use crate::router::Router;
 use crate::{Context, CreditModel, Network};
 
@@ -100,6 +101,10 @@ impl AnyDevice for Device {
             Self::Endpoint(endpoint) => endpoint.warm_up(),
             Self::MultiQueue(_) => {}
         }
+    }
+
+    fn read_output(&self, output: PortId, now: Time, network: &Network) -> Option<OutputReading> {
+        if let Self::Router(router) = self { Some(router.read_output(output, now, network)) } else { None }
     }
 
     fn endpoint(&self) -> Option<EndpointId> {

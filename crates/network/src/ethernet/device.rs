@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable};
+use warpsim_model::{Impossible, Portable, Time};
 
 use super::frame::Frame;
 use super::nic::endpoint::Endpoint;
@@ -11,9 +11,10 @@ use super::switch::Switch;
 use super::{Context, Event};
 use crate::endpoint::HostState;
 use crate::fabric::AnyDevice;
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, PortId};
 use crate::link_end::Booking;
 use crate::placement::Node;
+use crate::probe::readings::{ConnectionReading, OutputReading};
 use crate::{EthernetModel, Network};
 
 #[derive(Serialize, Deserialize, Portable)]
@@ -40,6 +41,7 @@ impl AnyDevice for Device {
     #[inline(always)]
     fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match self {
+            Self::Switch(switch) if network.recording.buffers => switch.handle_and_record(event, network, cx),
             Self::Switch(switch) => switch.handle(event, network, cx),
             Self::Endpoint(endpoint) => endpoint.handle(event, network, cx),
         }
@@ -58,6 +60,18 @@ impl AnyDevice for Device {
         match self {
             Self::Switch(switch) => switch.warm_up(),
             Self::Endpoint(endpoint) => endpoint.warm_up(),
+        }
+    }
+
+    fn read_output(&self, output: PortId, now: Time, network: &Network) -> Option<OutputReading> {
+        if let Self::Switch(switch) = self { Some(switch.read_output(output, now, network)) } else { None }
+    }
+
+    fn read_connections(&self, peer: EndpointId, now: Time, network: &Network) -> Vec<ConnectionReading> {
+        if let Self::Endpoint(endpoint) = self {
+            endpoint.sender.read_connections(peer, now, network)
+        } else {
+            Vec::new()
         }
     }
 

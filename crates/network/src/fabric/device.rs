@@ -4,14 +4,15 @@ use std::fmt::Debug;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use warpsim_model::{Credits, Impossible, Portable};
+use warpsim_model::{Credits, Impossible, Portable, Time};
 
 use super::cargo::Carrier;
 use crate::endpoint::HostState;
 use crate::event::Event;
-use crate::ids::{EndpointId, EntryId};
+use crate::ids::{EndpointId, EntryId, PortId};
 use crate::link_end::Booking;
 use crate::placement::Node;
+use crate::probe::readings::{ConnectionReading, OutputReading};
 use crate::state::AnyState;
 use crate::{Context, Network};
 
@@ -38,6 +39,14 @@ pub trait AnyDevice: Portable + Debug + Serialize + DeserializeOwned + 'static {
     fn anticipate(&self, event: &Event<Self::Packet>, network: &Network);
 
     fn warm_up(&self);
+
+    /// For a probe, if it is a router.
+    fn read_output(&self, output: PortId, now: Time, network: &Network) -> Option<OutputReading>;
+
+    /// For a probe, if it is an endpoint that has connections.
+    fn read_connections(&self, _peer: EndpointId, _now: Time, _network: &Network) -> Vec<ConnectionReading> {
+        Vec::new()
+    }
 
     /// The endpoint that it is, if it is one.
     fn endpoint(&self) -> Option<EndpointId>;

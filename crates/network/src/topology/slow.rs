@@ -1,9 +1,10 @@
-//! `links.slow`: any topology, with the links of some routers at a share of their rate. Its paths stay as they are.
+//! `links.slow`: any topology, with some links at a share of their rate. Its paths stay as they are.
 
 use std::collections::BTreeMap;
 
 use warpsim_model::{Invalid, Random, Warning};
 
+use super::cables;
 use super::fork::Fork;
 use super::shape::Shape;
 use super::wiring::{Previous, Topology, Trip, Wire, wires};
@@ -12,16 +13,24 @@ use crate::keys::Keys;
 use crate::link::{LinkKind, Links, Tier};
 use crate::names::Names;
 use crate::port_set::PortSet;
+use crate::scenario::Slow;
 
 pub struct Slowed {
     whole: Box<dyn Topology>,
-    /// The links that are slow, by the port that sends on them; and those to endpoints, by the router and what the
-    /// link would otherwise be.
+    /// The links between routers that are slow, by the port that sends on them.
     ports: BTreeMap<(RouterId, PortId), LinkKind>,
-    endpoints: BTreeMap<(RouterId, usize), LinkKind>,
+    /// Those to endpoints, each with its place in the order from fastest to slowest.
+    endpoints: BTreeMap<Attachment, (usize, LinkKind)>,
 }
 
-/// A link between two slow routers runs at the lower of their shares.
+/// Rails decide later which endpoints a router has, so its links to those go by what they would otherwise be.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Attachment {
+    AtRouter(RouterId, usize),
+    OfEndpoint(EndpointId),
+}
+
+/// A link that several entries name runs at the lowest of their shares.
 pub fn apply(
     whole: Box<dyn Topology>,
     names: &Names,
@@ -33,27 +42,61 @@ pub fn apply(
     let (mut ports, mut endpoints) = (BTreeMap::new(), BTreeMap::new());
     let mut entries = Vec::from_iter(links.given.slow.iter().cloned().enumerate());
     entries.sort_by(|one, other| other.1.factor.total_cmp(&one.1.factor));
-    for (number, given) in entries {
+    for (place, (number, given)) in entries.into_iter().enumerate() {
         let path = format!("links.slow.{number}");
-        let router = names.find_router(Keys(&path), "router", Some(&given.router), whole.shape().routers)?;
+        let (cables, attachments) = choose(&given, Keys(&path), &*whole, names)?;
         let share = Keys(&path).within("factor", given.factor, 0.001..=1.0)?;
-        for (port, wire) in wires(&*whole, router) {
+        for (router, port) in cables {
+            let Some(wire) = whole.wire(router, port) else { continue };
             ports.insert((router, port), links.slowed(wire.link, share)?);
             if let Some(back) = whole.wire(wire.router, wire.port) {
                 ports.insert((wire.router, wire.port), links.slowed(back.link, share)?);
             }
         }
-        let first: u32 = (whole.first_of_plane(router).0..router.0)
-            .map(|before| whole.endpoints_at(RouterId(before)))
-            .sum();
-        for position in first..first + whole.endpoints_at(router) {
-            let endpoint =
-                whole.endpoint_numbers().map_or(EndpointId(position), |all| all[position as usize]);
-            let link = whole.endpoint_link(endpoint);
-            endpoints.insert((router, link.index()), links.slowed(link, share)?);
+        for (attachment, link) in attachments {
+            endpoints.insert(attachment, (place, links.slowed(link, share)?));
         }
     }
     Ok(Box::new(Slowed { whole, ports, endpoints }))
+}
+
+/// Links between routers, by one end of each; and those to endpoints.
+type Chosen = (Vec<(RouterId, PortId)>, Vec<(Attachment, LinkKind)>);
+
+fn choose(given: &Slow, keys: Keys, whole: &dyn Topology, names: &Names) -> Result<Chosen, Invalid> {
+    keys.only_beside("cable", given.cable, "routers", given.routers.is_some())?;
+    let endpoint_at =
+        |position: u32| whole.endpoint_numbers().map_or(EndpointId(position), |all| all[position as usize]);
+    match (&given.router, &given.routers, given.endpoint) {
+        (Some(router), None, None) => {
+            let router = names.find_router(keys, "router", Some(router), whole.shape().routers)?;
+            let cables = wires(whole, router).map(|(port, _)| (router, port));
+            let before = (whole.first_of_plane(router).0..router.0).map(RouterId);
+            let first: u32 = before.map(|other| whole.endpoints_at(other)).sum();
+            let links =
+                (first..first + whole.endpoints_at(router)).map(|it| whole.endpoint_link(endpoint_at(it)));
+            Ok((
+                cables.collect(),
+                links.map(|link| (Attachment::AtRouter(router, link.index()), link)).collect(),
+            ))
+        }
+        (None, Some(ends), None) => {
+            let (router, ports) = cables::between((ends, given.cable), keys, whole, names)?;
+            Ok((ports.into_iter().map(|port| (router, port)).collect(), Vec::new()))
+        }
+        (None, None, Some(number)) => {
+            let found = (0..whole.shape().endpoints).map(endpoint_at).find(|it| u64::from(it.0) == number);
+            let missing =
+                || keys.invalid("endpoint", format!("there is no endpoint {number}"), "name one that exists");
+            let endpoint = found.ok_or_else(missing)?;
+            Ok((Vec::new(), vec![(Attachment::OfEndpoint(endpoint), whole.endpoint_link(endpoint))]))
+        }
+        _ => Err(keys.invalid(
+            "router",
+            "it is not clear which links are slow",
+            "give one of `router`, `routers` and `endpoint`",
+        )),
+    }
 }
 
 #[deny(clippy::missing_trait_methods)]
@@ -69,7 +112,12 @@ impl Topology for Slowed {
 
     fn endpoint_link_at(&self, router: RouterId, endpoint: EndpointId) -> LinkKind {
         let link = self.whole.endpoint_link(endpoint);
-        self.endpoints.get(&(router, link.index())).copied().unwrap_or(link)
+        let names = [Attachment::AtRouter(router, link.index()), Attachment::OfEndpoint(endpoint)];
+        names
+            .iter()
+            .filter_map(|name| self.endpoints.get(name))
+            .max_by_key(|slow| slow.0)
+            .map_or(link, |slow| slow.1)
     }
 
     fn first_of_plane(&self, router: RouterId) -> RouterId {

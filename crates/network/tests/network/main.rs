@@ -2,6 +2,7 @@
 
 mod booksim;
 mod bugs;
+mod cables;
 mod chakra;
 mod chakra_from_pytorch;
 mod chakra_resources;
@@ -30,6 +31,7 @@ mod notices;
 mod outcomes;
 mod physics;
 mod priorities;
+mod probes;
 mod refusals;
 mod routing;
 mod scale_up;

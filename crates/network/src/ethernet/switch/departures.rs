@@ -45,7 +45,7 @@ impl Switch {
     pub(super) fn catch_up(&mut self, output: PortId, network: &Network, cx: &mut Context) {
         let port = &self.ports[output.index()];
         if port.next_class().is_some() && port.free_at <= cx.now() {
-            self.depart(output, port.free_at, network, cx);
+            self.depart(output, [port.free_at, cx.now()], network, cx);
         }
     }
 
@@ -76,11 +76,17 @@ impl Switch {
         None
     }
 
-    /// Sends a port's packets one after another from `start` on, as far as they begin to leave by now.
+    /// Sends a port's packets one after another from `start` on, as far as they begin to leave by the `last` time.
     #[inline(never)]
-    pub(super) fn depart(&mut self, output: PortId, mut start: Time, network: &Network, cx: &mut Context) {
+    pub(super) fn depart(
+        &mut self,
+        output: PortId,
+        [mut start, last]: [Time; 2],
+        network: &Network,
+        cx: &mut Context,
+    ) {
         let design = &network.ethernet().switch;
-        while start <= cx.now()
+        while start <= last
             && let port = &mut self.ports[output.index()]
             && let Some(class) = port.next_class()
         {

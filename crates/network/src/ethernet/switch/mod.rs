@@ -15,6 +15,7 @@ pub mod design;
 pub mod features;
 mod pfc;
 mod queues;
+mod reading;
 mod route;
 mod sweeps;
 
@@ -33,6 +34,7 @@ use crate::Network;
 use crate::event::Greeting;
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
+use crate::probe::occupancy::Occupancy;
 use crate::report::{DropSite, Observation};
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
@@ -68,6 +70,7 @@ pub struct Switch {
     hello: HelloState,
     /// What the routing rule remembers.
     routing: AnyState,
+    pub occupancy: Option<Box<Occupancy>>,
 }
 
 impl Switch {
@@ -90,6 +93,7 @@ impl Switch {
         let inputs = if design.is_lossless() { ports.len() * usize::from(design.classes) } else { 0 };
         Self {
             id,
+            occupancy: network.recording.buffers.then(|| Occupancy::new(ports.len())),
             first_endpoint_port,
             plane,
             twin: placement.twin(id),
@@ -135,7 +139,7 @@ impl Switch {
                 let port = &mut self.ports[output.index()];
                 port.resume(class, counters(&mut self.counters, output), cx.now())?;
                 let start = port.free_at.max(cx.now());
-                self.depart(output, start, network, cx);
+                self.depart(output, [start, cx.now()], network, cx);
                 self.plan_departure(output, network, cx);
             }
             Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports, network, cx),
@@ -247,10 +251,13 @@ impl Switch {
         let threshold = |switch: &Self| design.threshold(switch.unused().saturating_sub(bytes.into()));
         let pauses = |switch: &Self| switch.ingress[ingress].would_pause(bytes, threshold(switch), pfc);
         if pauses(self) {
-            // The sweep gives each port its own wake-up, and may show that there is room after all.
-            self.paused_inputs += 1;
+            // It may show that there is room after all.
             self.sweep(network, cx);
-            self.paused_inputs -= u32::from(!pauses(self));
+            if pauses(self) {
+                self.paused_inputs += 1;
+                // This one gives each port its own wake-up.
+                self.sweep(network, cx);
+            }
         }
         let input = Input {
             threshold: threshold(self),
