@@ -3,20 +3,18 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credits, Hops, Impossible, Output, Portable, Time};
+use warpsim_model::{Credits, Impossible, Portable, Time};
 
 use crate::endpoint::{Endpoint, HostInterface, HostState, MultiQueueNic};
 use crate::event::Event;
 use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
+use crate::link_end::Booking;
 use crate::packet::Packet;
 use crate::placement::Node;
-use crate::port::Booking;
 use crate::probe::readings::OutputReading;
-use crate::report::tables;
-use crate::report::totals::Tally;
-use crate::router::{Router, express};
-use crate::{Context, Network, NetworkModel};
+use crate::router::Router;
+use crate::{Context, CreditModel, Network};
 
 /// The state of one LP.
 #[derive(Serialize, Deserialize, Portable)]
@@ -46,6 +44,7 @@ impl fmt::Debug for Device {
 }
 
 impl AnyDevice for Device {
+    type Model = CreditModel;
     type Packet = Packet;
 
     fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
@@ -87,11 +86,6 @@ impl AnyDevice for Device {
     }
 
     #[inline(always)]
-    fn hop(network: &Network, hops: impl Hops<NetworkModel<Self>>) {
-        express::offer(network, hops);
-    }
-
-    #[inline(always)]
     fn anticipate(&self, event: &Event, network: &Network) {
         match self {
             Self::Router(router) => router.anticipate(event, network),
@@ -106,14 +100,6 @@ impl AnyDevice for Device {
             Self::Router(router) => router.warm_up(),
             Self::Endpoint(endpoint) => endpoint.warm_up(),
             Self::MultiQueue(_) => {}
-        }
-    }
-
-    fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>) {
-        match self {
-            Self::Router(router) => tables::finish_router(router, end, network, output),
-            Self::Endpoint(endpoint) => tables::finish_endpoint(endpoint, network, output),
-            Self::MultiQueue(endpoint) => tables::finish_endpoint(endpoint, network, output),
         }
     }
 

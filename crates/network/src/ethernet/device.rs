@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Output, Portable, Time};
+use warpsim_model::{Impossible, Portable, Time};
 
 use super::frame::Frame;
 use super::nic::endpoint::Endpoint;
@@ -12,11 +12,10 @@ use super::{Context, Event};
 use crate::endpoint::HostState;
 use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
+use crate::link_end::Booking;
 use crate::placement::Node;
-use crate::port::Booking;
 use crate::probe::readings::{ConnectionReading, OutputReading};
-use crate::report::totals::Tally;
-use crate::{Network, report};
+use crate::{EthernetModel, Network};
 
 #[derive(Serialize, Deserialize, Portable)]
 #[allow(
@@ -29,6 +28,7 @@ pub enum Device {
 }
 
 impl AnyDevice for Device {
+    type Model = EthernetModel;
     type Packet = Frame;
 
     fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
@@ -38,21 +38,16 @@ impl AnyDevice for Device {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match self {
-            Self::Switch(switch) => {
-                switch.handle(event, network, cx)?;
-                if network.recording.buffers {
-                    switch.update_occupancy(cx.now(), network);
-                }
-                Ok(())
-            }
+            Self::Switch(switch) if network.recording.buffers => switch.handle_and_record(event, network, cx),
+            Self::Switch(switch) => switch.handle(event, network, cx),
             Self::Endpoint(endpoint) => endpoint.handle(event, network, cx),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn anticipate(&self, event: &Event, network: &Network) {
         match self {
             Self::Switch(switch) => switch.anticipate(event, network),
@@ -66,10 +61,6 @@ impl AnyDevice for Device {
             Self::Switch(switch) => switch.warm_up(),
             Self::Endpoint(endpoint) => endpoint.warm_up(),
         }
-    }
-
-    fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>) {
-        report::ethernet::finish(self, end, network, output);
     }
 
     fn read_output(&self, output: PortId, now: Time, network: &Network) -> Option<OutputReading> {
