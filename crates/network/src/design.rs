@@ -33,7 +33,7 @@ use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic}
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 27;
+    const VERSION: u32 = 28;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
