@@ -25,6 +25,7 @@ Some things that the entries take for granted:
 - [What suspension saves](suspension.md): no time, but it lets a model check its invariants.
 - [How far to run ahead](window.md): five rules for the window of optimism, and why each fell short.
 - [A window that opens in the tail](window-rule.md): the rule that followed those, and a bound on storms of rollbacks.
+- [Long windows](long-windows.md): snapshots of whole blocks in place of a round for each lookahead, and a default that seldom loses.
 - [Verdicts that depend on the scenario alone](verdicts.md): a limit of the machine is never reported as a bug of the design.
 
 ## Speed on one machine
@@ -41,6 +42,9 @@ Some things that the entries take for granted:
 - [Lanes, and one hop written once](lanes.md): events of one kind run together, through the model's only handler.
 - [The engine's share of a narrow event](narrow-engine.md): buckets in step with the rounds, cheaper quanta, and a sweep that saved instructions but no time.
 - [A hop in fewer instructions](narrow-hop.md): six layouts of a credit router's hop, and why registers are what is left.
+- [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
+- [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.
+- [Blocks smaller than a leaf](switch-slices.md): a design for a switch in slices, which was not built.
 - [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
@@ -83,6 +87,7 @@ Some things that the entries take for granted:
 - [Jobs, servers and planes](jobs.md): one executor for all jobs, and how well real machines can be predicted.
 - [A ring through each NIC](multi-ring.md): the default collectives among servers.
 - [Choosing a collective's algorithm](choosing-algorithms.md): by an estimate of its time.
+- [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
 - [Sharing a scale-up port](scale-up-switch.md): exact fair shares, one event a message in a ring, forwarding, and slower manifests.
 - [Replaying traces](traces.md): one graph for all formats, and an account of any schedule that can't finish.
 - [Reading Chakra traces](chakra.md): every field of the schema, and one order for a group's collectives.

@@ -3,19 +3,18 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credits, Hops, Impossible, Output, Portable, Time};
+use warpsim_model::{Credits, Impossible, Portable, Time};
 
 use crate::endpoint::{Endpoint, HostInterface, HostState, MultiQueueNic};
 use crate::event::Event;
 use crate::fabric::AnyDevice;
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, PortId};
+use crate::link_end::Booking;
 use crate::packet::Packet;
 use crate::placement::Node;
-use crate::port::Booking;
-use crate::report::tables;
-use crate::report::totals::Tally;
-use crate::router::{Router, express};
-use crate::{Context, Network, NetworkModel};
+use crate::probe::readings::OutputReading;
+use crate::router::Router;
+use crate::{Context, CreditModel, Network};
 
 /// The state of one LP.
 #[derive(Serialize, Deserialize, Portable)]
@@ -45,6 +44,7 @@ impl fmt::Debug for Device {
 }
 
 impl AnyDevice for Device {
+    type Model = CreditModel;
     type Packet = Packet;
 
     fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
@@ -86,11 +86,6 @@ impl AnyDevice for Device {
     }
 
     #[inline(always)]
-    fn hop(network: &Network, hops: impl Hops<NetworkModel<Self>>) {
-        express::offer(network, hops);
-    }
-
-    #[inline(always)]
     fn anticipate(&self, event: &Event, _: &Network) {
         match self {
             Self::Router(router) => router.anticipate(event),
@@ -108,12 +103,8 @@ impl AnyDevice for Device {
         }
     }
 
-    fn finish(&self, _: Time, network: &Network, output: &mut Output<Tally>) {
-        match self {
-            Self::Router(router) => tables::finish_router(router, network, output),
-            Self::Endpoint(endpoint) => tables::finish_endpoint(endpoint, network, output),
-            Self::MultiQueue(endpoint) => tables::finish_endpoint(endpoint, network, output),
-        }
+    fn read_output(&self, output: PortId, now: Time, network: &Network) -> Option<OutputReading> {
+        if let Self::Router(router) = self { Some(router.read_output(output, now, network)) } else { None }
     }
 
     fn endpoint(&self) -> Option<EndpointId> {

@@ -34,6 +34,7 @@ statistics! {
         pub(super) scale_up_bytes: Sum,
         pub(super) forwarded_messages: Sum,
         pub(super) duplicates: Sum,
+        pub(super) reordered: Sum,
         /// Acknowledgements, requests and grants that found a switch's control queue full.
         pub(super) control_dropped: Sum,
         /// Delivered by way of a waypoint, and round dead links.
@@ -180,6 +181,8 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::ControlDropped => totals.control_dropped += 1,
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
         Observation::Duplicate => totals.duplicates += 1,
+        Observation::Reordered => totals.reordered += 1,
+        Observation::Probed(sample) => records::record_sample(sample, network, output),
         Observation::ChannelsNeeded(channels) => totals.channels_needed.record(channels),
         Observation::Marked(time) => totals.sample(time, network).marked += 1,
         Observation::Trimmed(time) => totals.sample(time, network).trimmed += 1,
@@ -224,6 +227,11 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Answered { entry, asked, answered } => {
             if recording.window.contains(asked) {
                 totals.entries.at(entry).response_time.record((answered - asked).0);
+            }
+        }
+        Observation::Waited { entry, distribution, since, until } => {
+            if recording.window.contains(since) {
+                totals.patterns.at(entry).distributions.at(distribution).record((until - since).0);
             }
         }
         Observation::Forwarded => totals.forwarded_messages += 1,

@@ -5,6 +5,7 @@
 
 mod axis;
 mod beginnings;
+mod capacity;
 mod child;
 #[cfg(feature = "network")]
 mod conditions;
@@ -23,6 +24,7 @@ pub(crate) mod remote;
 pub(crate) mod saturate;
 mod scheduler;
 mod status;
+mod study;
 mod summary;
 mod table;
 #[cfg(feature = "network")]

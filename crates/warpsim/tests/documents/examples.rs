@@ -70,6 +70,31 @@ fn on_rails_gradients_stay_in_their_leaves_and_an_iteration_is_shorter() {
 }
 
 #[test]
+fn an_interleaved_pipeline_trains_llama_half_as_fast_again() {
+    let runs = run_commands_in("examples/llama3.toml");
+    let [interleaved, plain] = runs.map(|run| figure(&run, "traffic/0/tokens_per_second"));
+    assert!((1.45..1.55).contains(&(interleaved / plain)), "{interleaved} against {plain}");
+}
+
+#[test]
+fn slower_nics_delay_the_first_token_but_no_later_one() {
+    let [fast, slow] = run_commands_in("examples/inference.toml");
+    let added = |path| (figure(&slow, path) - figure(&fast, path)) / MICROSECOND;
+    assert!(added("traffic/0/time_to_first_token_ps/mean") > 100_000.0);
+    assert!(added("traffic/0/time_per_token_ps/mean").abs() < 100.0);
+}
+
+#[test]
+fn a_taper_slows_the_solver_s_halo_but_not_its_sweep() {
+    let [full, tapered] = run_commands_in("examples/mpi.toml");
+    let slowdown = |path| figure(&tapered, path) / figure(&full, path);
+    assert!(
+        slowdown("traffic/0/exposed_communication_ps") > 2.0
+            && slowdown("traffic/2/iteration_time_ps") < 1.01
+    );
+}
+
+#[test]
 fn each_of_two_jobs_is_slower_than_it_is_alone() {
     let [together, experts, solver] = run_commands_in("examples/two-jobs.toml");
     let slowdown = |job: u32, alone| {

@@ -159,6 +159,11 @@ impl Endpoint {
         };
         let packet = span.packet_number(frame.sequence);
         let (reception, answer) = connection.receive((frame, kind), packet, now, network);
+        if packet > connection.received.cumulative
+            && matches!(reception, Reception::New | Reception::OutOfOrder)
+        {
+            cx.observe(Observation::Reordered);
+        }
         match reception {
             Reception::New => {
                 self.host.bytes_received += u64::from(frame.payload());
@@ -166,7 +171,7 @@ impl Endpoint {
                     time: now,
                     latency: now - frame.sent(),
                     payload: frame.payload(),
-                    hops: frame.hops,
+                    hops: frame.hops(),
                     link: self.sender.ports[frame.input.index()].link,
                     leg: frame.leg(),
                     measured: span.is_measured,
