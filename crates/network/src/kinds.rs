@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use serde_json::Value;
 use warpsim_model::{Invalid, Malformed};
 
-use crate::congestion::{self, AnyControl, Control, dcqcn, fixed, nscc, rccc};
+use crate::congestion::{self, AnyControl, Control, dcqcn, dctcp, fixed, nscc, rccc, swift};
 use crate::key_set::{Both, KeySet};
 use crate::registry::{Given, Registry};
 use crate::routing::rules::{adaptive, minimal, progressive, spray, two_choices, ugal, valiant};
@@ -31,6 +31,7 @@ type BuildRule = dyn Fn(&Given, &routing::Blueprint) -> Result<Box<dyn AnyRule>,
 ///
 /// Each has a name, a sentence for the schema and the reference, and a function that builds it from its
 /// [keys](KeySet). A program adds its own to the [built-in](Self::built_in) ones, and [installs](Self::install) them.
+/// One of its own replaces a built-in kind of the same name.
 pub struct Kinds {
     pub(crate) topologies: Registry<BuildTopology>,
     pub(crate) rules: Registry<BuildRule>,
@@ -81,14 +82,18 @@ impl Kinds {
         .congestion_control("nscc", nscc::ABOUT, nscc::Nscc::new)
         .congestion_control("rccc", rccc::ABOUT, rccc::Rccc::new)
         .congestion_control("dcqcn", dcqcn::ABOUT, dcqcn::Dcqcn::new)
+        .congestion_control("dctcp", dctcp::ABOUT, dctcp::Dctcp::new)
+        .congestion_control("swift", swift::ABOUT, swift::Swift::new)
         .congestion_control("none", fixed::ABOUT, fixed::FixedWindow::new)
         .marked_built_in()
     }
 
-    /// More is known of the paths of these than of a program's own.
+    /// More is known of the paths of these than of a program's own, and they may be replaced.
     fn marked_built_in(mut self) -> Self {
         self.topologies.mark_built_in();
         self.rules.mark_built_in();
+        self.patterns.mark_built_in();
+        self.controls.mark_built_in();
         self
     }
 

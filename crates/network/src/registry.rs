@@ -100,6 +100,7 @@ impl<Build: ?Sized> Registry<Build> {
     }
 
     pub fn add<K: KeySet>(&mut self, name: &'static str, about: &'static str, build: Box<Build>) {
+        self.kinds.retain(|kind| !(kind.is_built_in && kind.name == name));
         assert!(self.kinds.iter().all(|kind| kind.name != name), "two kinds are called `{name}`");
         self.kinds.push(Kind {
             name,

@@ -239,13 +239,16 @@ pub struct Transport {
     /// least 32 × `mtu`; under `uet`, what it can send in 1.5 round trips of the connection's path.
     pub window: Option<Bytes>,
     /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered. Under `reliable`, one that is given doubles at each retry.
-    /// Default: 4ms; under `uet`, 15us or two round trips if that is longer, plus the time to drain a queue for each link of the path.
+    /// Default: 4ms; under `uet`, and selective `roce` without PFC, 15us or two round trips if that is longer,
+    /// plus the time to drain a queue for each link of the path.
     pub retransmit_after: Option<Time>,
     /// For `reliable`, `uet`, `roce`: the retries after which a sender gives a packet up, and its message with it
     /// (under `reliable` and `roce`, from 8 retries on, unless it may be only late or crowded out). Under `uet` and `roce` only timeouts
     /// count, and all of the connection's messages fail.
-    /// Default: 8, or 100 under `uet`.
+    /// Default: 8, or 100 under `uet` and selective `roce`.
     pub max_retries: Option<u64>,
+    /// For `roce`: how a loss is mended. Default: `"go-back-n"`.
+    pub recovery: Option<Recovery>,
     /// For `uet`: a sender gives a message up when its oldest missing packet has been trimmed more often than this.
     /// Default: `1000`.
     pub max_trims: Option<u64>,
@@ -273,6 +276,15 @@ pub struct Transport {
     pub entropies: Option<u64>,
     /// For `uet`, `roce`: after a timeout, REPS keeps to the entropies that it knows for so long. Default: `"10ms"`.
     pub freeze_for: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Recovery {
+    /// A receiver takes packets only in order, and all from the lost one on are sent again.
+    GoBackN,
+    /// As in IRN: only lost packets are sent again, and a connection has 1.5 round trips in flight at most.
+    Selective,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
@@ -310,7 +322,7 @@ pub enum TransportKind {
     None,
     /// Ultra Ethernet: packets are sprayed, may arrive in any order, and are acknowledged selectively.
     Uet,
-    /// RoCE: each packet is acknowledged, and a loss is mended by go-back-N.
+    /// RoCE: each packet is acknowledged, and by default a loss is mended by go-back-N.
     Roce,
 }
 

@@ -13,7 +13,7 @@ pub const KEYS: Keys = Keys("transport.congestion_control");
 pub enum Protocol {
     /// Ultra Ethernet: packets may arrive in any order, and are acknowledged selectively.
     Uet,
-    /// RoCE: packets must arrive in order, each is acknowledged, and recovery is go-back-N.
+    /// RoCE: each packet is acknowledged, and by default recovery is go-back-N.
     Roce,
 }
 

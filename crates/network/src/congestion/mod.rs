@@ -6,9 +6,11 @@
 mod blueprint;
 mod control;
 pub(crate) mod dcqcn;
+pub(crate) mod dctcp;
 pub(crate) mod fixed;
 pub(crate) mod nscc;
 pub(crate) mod rccc;
+pub(crate) mod swift;
 
 pub use self::blueprint::{Blueprint, KEYS, Protocol};
 pub use self::control::{Ack, Control, Flow, Grants, Needs, Window};

@@ -15,8 +15,8 @@ use crate::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::{RouterKind, Scenario, TransportKind};
 
 const LARGEST_FRAME: Bytes = Bytes(u16::MAX as u64);
-/// Ultra Ethernet's timeout is this or two round trips, and the time that a full queue for each link of the path takes to drain.
-const UET_TIMEOUT: Time = Time::from_ns(15_000);
+/// The timeout of a transport that expects losses is this or two round trips, and the time that a full queue for each link of the path takes to drain.
+const SELECTIVE_TIMEOUT: Time = Time::from_ns(15_000);
 
 pub struct Fabric {
     pub switch: SwitchDesign,
@@ -97,10 +97,11 @@ impl Fabric {
     pub fn terms(&self, ends: [EndpointId; 2], at: EndpointId, parts: Parts) -> Terms {
         let (round_trip, queues) =
             self.paths.between(ends, |link| self.switch.limits(link).queue_time, parts);
-        let usual = match self.nic.protocol {
-            Protocol::Uet => UET_TIMEOUT.max(round_trip * 2).saturating_add(queues),
-            Protocol::Roce => LOSSLESS_TIMEOUT.max(round_trip * 2),
-        };
+        let usual =
+            match self.nic.protocol == Protocol::Uet || self.nic.is_selective && !self.switch.is_lossless() {
+                true => SELECTIVE_TIMEOUT.max(round_trip * 2).saturating_add(queues),
+                false => LOSSLESS_TIMEOUT.max(round_trip * 2),
+            };
         Terms {
             round_trip,
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
@@ -141,7 +142,7 @@ impl Fabric {
         inputs: &mut dyn Inputs,
     ) {
         let (needs, name) = (self.nic.needs, self.nic.control_name);
-        let (is_roce, is_lossless) = (self.nic.protocol == Protocol::Roce, self.switch.is_lossless());
+        let (goes_back, is_lossless) = (!self.nic.is_selective, self.switch.is_lossless());
         if given.transport.control_weight.is_some() && is_lossless {
             inputs.ignore("transport.control_weight", "under PFC control always goes first");
         }
@@ -163,20 +164,20 @@ impl Fabric {
                 "set it to true",
             ),
             (
-                is_roce && !is_lossless,
+                goes_back && !is_lossless,
                 "router.pfc",
                 "RoCE needs a lossless fabric, since it sends everything again from a lost packet on"
                     .to_owned(),
-                "set it to true",
+                "set it to true, or `transport.recovery` to \"selective\"",
             ),
             (
-                is_roce && self.nic.is_sprayed(),
+                goes_back && self.nic.is_sprayed(),
                 "transport.load_balancing",
                 reorders.to_owned(),
                 "use \"ecmp\"",
             ),
             (
-                is_roce && !parts.routing.keeps_flows_together(),
+                goes_back && !parts.routing.keeps_flows_together(),
                 "routing.kind",
                 reorders.to_owned(),
                 "use \"ecmp\"",

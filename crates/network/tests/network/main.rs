@@ -17,6 +17,7 @@ mod ethernet_connections;
 mod ethernet_defaults;
 mod ethernet_figures;
 mod ethernet_nics;
+mod ethernet_transports;
 mod failures;
 mod graphs;
 mod idle_network;

@@ -1,7 +1,7 @@
 //! Random scenarios through the real program. A seed decides the scenario and the flags of its runs.
 //!
 //! ```sh
-//! cargo test -p warpsim --test random                            # the first 550 seeds, 100 with classes, 12 crowded, 80 mixed, 48 on rails
+//! cargo test -p warpsim --test random                            # the first 550 seeds, 100 with classes, 12 crowded, 80 mixed, 48 on rails, 50 with other transports
 //! WARPSIM_SEEDS=550..10000 cargo test -p warpsim --test random   # more
 //! WARPSIM_SEEDS=17..18 cargo test -p warpsim --test random       # one that failed
 //! WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --ignored --nocapture
@@ -34,12 +34,13 @@ use std::{env, thread};
 use serde_json::Value;
 use trial::Trial;
 
-const DEFAULT_SEEDS: [Range<u64>; 5] = [
+const DEFAULT_SEEDS: [Range<u64>; 6] = [
     0..generator::ETHERNET_SEEDS.end,
     generator::PRIORITY_SEEDS,
     generator::CROWDED_SEEDS,
     generator::MIXED_SEEDS,
     generator::RAIL_SEEDS,
+    generator::TRANSPORT_SEEDS,
 ];
 /// No more seeds are begun after this many have failed.
 const MAX_FAILURES: usize = 10;

@@ -5,14 +5,14 @@ use warpsim_model::{Impossible, Portable, Random, Time, ensure, mix};
 
 use super::design::{NicDesign, ProfileId};
 use super::entropy::Entropies;
-use super::feedback::Progress;
+use super::feedback::{Feedback, Progress};
 use super::go_back_n::GoBackN;
 use super::idle::IdleConnections;
 use super::part::{Lane, Part};
 use super::scoreboard::Scoreboard;
 use super::send_queue::SendQueue;
 use crate::Network;
-use crate::congestion::{self, Ack, AnyControl, ControlState, Protocol, Window};
+use crate::congestion::{self, Ack, AnyControl, ControlState, Window};
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind, Loss, serial_difference};
 use crate::ids::EndpointId;
@@ -50,6 +50,8 @@ pub struct Connection {
     window: Option<Window>,
     /// The new packets before this one are [routine](Self::is_next_routine). All but a plain acknowledgement sets it back.
     routine_until: u32,
+    /// That of its profile.
+    span: u32,
     recovery: Recovery,
     pub queue: SendQueue,
     congestion: Congestion,
@@ -171,10 +173,11 @@ impl Connection {
             queue: SendQueue::default(),
             progress: Progress::default(),
             routine_until: 0,
+            span: design.profile(terms.profile).span,
             window: control.window(&congestion.control),
-            recovery: match design.protocol {
-                Protocol::Uet => Recovery::Selective(Scoreboard::default()),
-                Protocol::Roce => Recovery::GoBackN(GoBackN::default()),
+            recovery: match design.is_selective {
+                true => Recovery::Selective(Scoreboard::default()),
+                false => Recovery::GoBackN(GoBackN::default()),
             },
             congestion,
         }
@@ -245,7 +248,7 @@ impl Connection {
     #[inline(always)]
     pub fn may_send(&mut self, nic: NicContext) -> Option<Time> {
         let Progress { unacknowledged, next, .. } = self.progress;
-        if !self.has_backlog() || next - unacknowledged >= nic.design.span {
+        if !self.has_backlog() || next - unacknowledged >= self.span {
             return None;
         }
         let bytes = self.queue.packet(next).bytes;
@@ -258,19 +261,19 @@ impl Connection {
     /// Whether its next packet is *routine*, as nearly all are. Such a packet is new and full, asks for nothing, needs no
     /// more memory and no timer, and leaves room for another. So sending it takes no decisions.
     #[inline(always)]
-    pub fn is_next_routine(&mut self, design: &NicDesign) -> bool {
-        self.progress.next < self.routine_until || self.count_routine_packets(design) > 0
+    pub fn is_next_routine(&mut self) -> bool {
+        self.progress.next < self.routine_until || self.count_routine_packets() > 0
     }
 
     #[inline(never)]
-    fn count_routine_packets(&mut self, design: &NicDesign) -> u32 {
+    fn count_routine_packets(&mut self) -> u32 {
         let Progress { unacknowledged, next, .. } = self.progress;
         let Some(window) = self.window.filter(|_| self.has_timer && !self.is_retransmitting()) else {
             return 0;
         };
         let most_outstanding = match &self.recovery {
-            Recovery::Selective(board) => board.capacity().min(design.span - 1),
-            Recovery::GoBackN(_) => design.span - 1,
+            Recovery::Selective(board) => board.capacity().min(self.span - 1),
+            Recovery::GoBackN(_) => self.span - 1,
         };
         let count = window
             .spare_packets(self.progress.in_flight(), self.queue.full_bytes())
@@ -292,7 +295,7 @@ impl Connection {
         let Progress { next: number, unacknowledged, .. } = self.progress;
         let packet = if IS_ROUTINE { self.queue.inner_packet(number) } else { self.queue.packet(number) };
         let is_new = IS_ROUTINE || !self.is_retransmitting();
-        let is_at_limit = !IS_ROUTINE && (packet.is_last || number + 1 - unacknowledged >= nic.design.span);
+        let is_at_limit = !IS_ROUTINE && (packet.is_last || number + 1 - unacknowledged >= self.span);
         let is_watched = match &mut self.recovery {
             Recovery::Selective(board) if IS_ROUTINE => {
                 board.send_new(&mut self.progress, start);
@@ -369,6 +372,10 @@ impl Connection {
         };
         self.recycle_entropy(ack);
         self.round_trip = feedback.round_trip.unwrap_or(self.round_trip);
+        if packet > self.progress.unacknowledged && nic.design.takes_gaps_for_losses && !ack.has(Flag::Probe)
+        {
+            self.on_gap(packet, nic);
+        }
         let (is_marked, view) = (ack.has(Flag::Marked), self.view(nic));
         let ack = Ack { bytes: feedback.bytes, is_marked, round_trip: feedback.round_trip };
         let window = self.control(nic).on_ack(&mut self.congestion.control, ack, &view);
@@ -376,6 +383,23 @@ impl Connection {
             (self.window, self.routine_until) = (window, 0);
         }
         Ok(())
+    }
+
+    /// A `packet` has overtaken others on a path that keeps their order.
+    #[cold]
+    fn on_gap(&mut self, packet: u32, nic: NicContext) {
+        while let Recovery::Selective(board) = &mut self.recovery
+            && let Some(feedback) = board.lose_one_before(packet, &mut self.progress, &mut self.queue)
+        {
+            self.tell_control_of_loss(feedback, nic);
+        }
+    }
+
+    fn tell_control_of_loss(&mut self, Feedback { bytes, round_trip }: Feedback, nic: NicContext) {
+        let view = self.view(nic);
+        self.window =
+            self.control(nic).on_nack(&mut self.congestion.control, bytes as u32, round_trip, &view);
+        self.routine_until = 0;
     }
 
     /// Takes the negative acknowledgement of a `packet`.
@@ -388,10 +412,8 @@ impl Connection {
             Recovery::Selective(board) => board.on_nack((nack, packet), progress, queue, now),
             Recovery::GoBackN(_) => GoBackN::on_nack(nack.cumulative(packet), progress, queue),
         };
-        let (Some(feedback), view) = (feedback, self.view(nic)) else { return };
-        let (control, state) = (self.control(nic), &mut self.congestion.control);
-        self.window = control.on_nack(state, feedback.bytes as u32, feedback.round_trip, &view);
-        self.routine_until = 0;
+        let Some(feedback) = feedback else { return };
+        self.tell_control_of_loss(feedback, nic);
         // A trim at the last hop would have happened on any path.
         if nack.has(Flag::TrimmedAtLastHop) {
             self.recycle_entropy(nack);
@@ -512,7 +534,7 @@ impl Connection {
         if overdue.timeouts.max(self.probes) > design.max_retries {
             return Ok(Expiry::GiveUp);
         }
-        if design.protocol == Protocol::Roce || self.may_send(nic).is_some() {
+        if !design.is_selective || self.may_send(nic).is_some() {
             return Ok(Expiry::Nothing);
         }
         Ok(Expiry::Request(self.request(overdue.bytes > 0, Insistence::Growing, plane, random, nic)))

@@ -14,7 +14,7 @@ use crate::keys::Keys;
 use crate::kinds::Kinds;
 use crate::link::{LinkKind, Tier};
 use crate::registry::KindChoice;
-use crate::scenario::{self, Connections, LoadBalancing, TransportKind};
+use crate::scenario::{self, Connections, LoadBalancing, Recovery, TransportKind};
 
 const KEYS: Keys = Keys("transport");
 /// Running totals wrap round, so no two that are compared may be much further apart than this.
@@ -33,6 +33,9 @@ const STEP_BITS: u32 = 4;
 
 pub struct NicDesign {
     pub protocol: Protocol,
+    /// Whether only lost packets are sent again; and if so, whether one counts as lost once a later one has arrived.
+    pub is_selective: bool,
+    pub takes_gaps_for_losses: bool,
     pub shape: Shape,
     profiles: Vec<Profile>,
     /// By kind of link: those of a NIC that has it.
@@ -55,7 +58,7 @@ pub struct NicDesign {
     pub max_trims: u32,
     /// While both wait, so many control packets go for each data packet.
     pub control_weight: u32,
-    /// How far a connection may get past its first unacknowledged packet, so that no count of bytes wraps round.
+    /// How far any connection may get past its first unacknowledged packet, so that no count of bytes wraps round.
     pub span: u32,
 }
 
@@ -65,6 +68,8 @@ pub struct Profile {
     pub grants: Option<Grants>,
     /// A receiver acknowledges what it has once a connection has been silent for so long.
     pub ack_delay: Time,
+    /// How many packets a connection may get past its first unacknowledged one.
+    pub span: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
@@ -99,6 +104,7 @@ impl NicDesign {
     ) -> Result<Self, Invalid> {
         let is_uet = given.kind == TransportKind::Uet;
         let protocol = if is_uet { Protocol::Uet } else { Protocol::Roce };
+        let is_selective = is_uet || given.recovery == Some(Recovery::Selective);
         let default_balancing = if is_uet { LoadBalancing::Reps } else { LoadBalancing::Ecmp };
         let load_balancing = given.load_balancing.unwrap_or(default_balancing);
         let (packet, is_sprayed) = (parts.transport.largest_packet(), load_balancing != LoadBalancing::Ecmp);
@@ -144,7 +150,10 @@ impl NicDesign {
                         let blueprint = blueprint(rate, round_trip, queue_delay);
                         let (control, ack_delay) =
                             ((kind.build)(&keys, &blueprint)?, blueprint.queue_delay * 2);
-                        profiles.push(Profile { grants: control.needs().grants, control, ack_delay });
+                        let span = if is_selective && !is_uet { blueprint.window } else { LARGEST_WINDOW }.0
+                            as u32
+                            / packet;
+                        profiles.push(Profile { grants: control.needs().grants, control, ack_delay, span });
                     }
                     ladder
                 }
@@ -164,7 +173,7 @@ impl NicDesign {
         if entropies > 1 && given.entropies.is_some() && !is_sprayed {
             inputs.ignore("transport.entropies", "under \"ecmp\" a connection has only one");
         }
-        let max_retries = given.max_retries.unwrap_or(if is_uet { 100 } else { DEFAULT_RETRIES });
+        let max_retries = given.max_retries.unwrap_or(if is_selective { 100 } else { DEFAULT_RETRIES });
         let max_retries = KEYS.within("max_retries", max_retries, 0..=u64::from(u16::MAX) - 1)? as u16;
         let connections = match given.connections.unwrap_or(Connections::Count(1)) {
             Connections::Count(count) => {
@@ -174,9 +183,14 @@ impl NicDesign {
         };
         let max_trims = given.max_trims.unwrap_or(DEFAULT_MAX_TRIMS);
         let control_weight = given.control_weight.unwrap_or(DEFAULT_CONTROL_WEIGHT);
-        let ack_every = given.ack_every.unwrap_or(DEFAULT_ACK_EVERY);
+        let ack_every = if is_uet { given.ack_every.unwrap_or(DEFAULT_ACK_EVERY) } else { Bytes(1) };
         Ok(Self {
             protocol,
+            is_selective,
+            takes_gaps_for_losses: is_selective
+                && !is_uet
+                && !is_sprayed
+                && parts.routing.keeps_flows_together(),
             shape: Shape {
                 planes: parts.planes,
                 classes: parts.classes.iter().max().map_or(1, |most| most + 1),

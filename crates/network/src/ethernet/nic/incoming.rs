@@ -8,7 +8,6 @@ use super::pacer::ConnectionId;
 use super::packet_set::PacketSet;
 use super::part::{Lane, Part};
 use crate::Network;
-use crate::congestion::Protocol;
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind};
 use crate::ids::{EndpointId, PortId};
@@ -107,9 +106,7 @@ impl Incoming {
     ) -> (Reception, Option<Kind>) {
         let design = &network.ethernet().nic;
         let reception = match kind {
-            Kind::Data if packet > self.received.cumulative && design.protocol == Protocol::Roce => {
-                Reception::OutOfOrder
-            }
+            Kind::Data if packet > self.received.cumulative && !design.is_selective => Reception::OutOfOrder,
             Kind::Data if self.received.insert(packet) => Reception::New,
             Kind::Data => Reception::Copy,
             _ => Reception::Header,
@@ -123,21 +120,17 @@ impl Incoming {
         }
         let is_missing =
             reception == Reception::OutOfOrder || kind == Kind::Trimmed && !self.received.contains(packet);
-        let answer = match design.protocol {
-            Protocol::Uet if is_missing => Some(Kind::Nack),
-            Protocol::Uet if kind != Kind::Data && frame.asks_only_for_grants() && !self.is_complete() => {
-                None
-            }
-            Protocol::Uet if self.is_ack_due(frame, reception, design) => Some(Kind::Ack),
-            Protocol::Uet => {
+        let answer = match design.is_selective {
+            true if is_missing => Some(Kind::Nack),
+            true if kind != Kind::Data && frame.asks_only_for_grants() && !self.is_complete() => None,
+            true if self.is_ack_due(frame, reception, design) => Some(Kind::Ack),
+            true => {
                 let (sequence, entropy, plane) = (frame.sequence, frame.entropy, frame.input);
                 self.held = HeldAck { sequence, packet, entropy, plane, latest: now, ..self.held };
                 None
             }
-            Protocol::Roce if is_missing => {
-                (!std::mem::replace(&mut self.has_noted_gap, true)).then_some(Kind::Nack)
-            }
-            Protocol::Roce => {
+            false if is_missing => (!std::mem::replace(&mut self.has_noted_gap, true)).then_some(Kind::Nack),
+            false => {
                 self.has_noted_gap &= reception != Reception::New;
                 Some(Kind::Ack)
             }
@@ -152,7 +145,7 @@ impl Incoming {
         answer.set_acknowledged(packet, self.received.cumulative, self.bytes);
         if kind == Kind::Ack {
             self.unacknowledged = 0;
-            if design.protocol == Protocol::Uet {
+            if design.is_selective {
                 let map = self.received.has_gaps().then(|| self.received.map(answer.map_start(packet)));
                 answer.set_map(map.unwrap_or(0));
             }

@@ -8,7 +8,6 @@ use super::connection::{Connection, NicContext, WaitsFor};
 use super::ready::Shape;
 use super::sender::{Sender, set_timer};
 use crate::Network;
-use crate::congestion::Protocol;
 use crate::ethernet::frame::{Frame, Handle, Signal};
 use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
@@ -135,8 +134,7 @@ impl Sender {
     fn send_data(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context) {
         let Some((handle, queue)) = self.next_turn(plane, shape) else { return };
         let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
-        let Some(connection) =
-            self.connections.get(handle).and_then(|it| it.is_next_routine(nic.design).then_some(it))
+        let Some(connection) = self.connections.get(handle).and_then(|it| it.is_next_routine().then_some(it))
         else {
             return self.send_any_data(plane, network, cx);
         };
@@ -190,7 +188,7 @@ impl Sender {
         if shape.planes > 1 {
             let design = &network.ethernet().nic;
             // Packets that left together would arrive together, and go-back-N would drop whichever won the tie.
-            if design.protocol == Protocol::Roce && design.is_sprayed() {
+            if !design.is_selective && design.is_sprayed() {
                 self.earliest_start = self.earliest_start.max(start + Time(1));
             }
             self.next_plane = if plane + 1 == usize::from(shape.planes) { 0 } else { plane as u16 + 1 };

@@ -227,12 +227,28 @@ impl Scoreboard {
 
     /// The packet whose copy has been unanswered for longest, and when that left.
     pub fn oldest(&mut self, progress: &Progress, now: Time) -> Option<(u32, Time)> {
+        let both = self.oldest_new(progress).into_iter().chain(self.oldest_resent());
+        both.map(|(packet, record)| (packet, record.sent(now))).min_by_key(|&(_, sent)| sent)
+    }
+
+    /// Marks for retransmission the first packet before one that is outstanding for the first time.
+    pub fn lose_one_before(
+        &mut self,
+        later: u32,
+        progress: &mut Progress,
+        queue: &mut SendQueue,
+    ) -> Option<Feedback> {
+        let (packet, _) = self.oldest_new(progress).filter(|&(packet, _)| packet < later)?;
+        Some(Feedback { bytes: self.lose(packet, progress, queue), round_trip: None })
+    }
+
+    /// The first packet that is outstanding for the first time.
+    fn oldest_new(&mut self, progress: &Progress) -> Option<(u32, Record)> {
         let mut packets = self.oldest_new.max(progress.unacknowledged)..progress.unsent;
         let new = packets
             .find_map(|packet| Some((packet, self.outstanding(packet).filter(|it| it.copies() == 1)?)));
         self.oldest_new = new.map_or(progress.unsent, |(packet, _)| packet);
-        let both = new.into_iter().chain(self.oldest_resent());
-        both.map(|(packet, record)| (packet, record.sent(now))).min_by_key(|&(_, sent)| sent)
+        new
     }
 
     /// The first copy that has been sent again and is outstanding. It forgets those before.

@@ -53,6 +53,16 @@ pub fn vary_defaults(dice: &mut Dice, keys: &mut Value) {
     keys["transport"]["connections"] = json!(dice.maybe(0.6, |dice| dice.pick(&choices)));
 }
 
+/// Varies RoCE's recovery, and sometimes takes a congestion control that suits both transports.
+pub fn vary_transport(dice: &mut Dice, transport: &mut Value) {
+    if transport["kind"] == "roce" {
+        transport["recovery"] = json!(dice.pick(&["go-back-n", "selective", "selective"]));
+    }
+    if dice.chance(0.6) {
+        transport["congestion_control"] = control(dice, &[dctcp, swift]);
+    }
+}
+
 /// Varies the limits that end a flood of trimmed headers, or prevent it.
 pub fn vary_flood_limits(dice: &mut Dice, keys: &mut Value) {
     if keys["router"]["pfc"] != true {
@@ -165,6 +175,21 @@ fn nscc(dice: &mut Dice) -> Value {
         "adjust_after": dice.number(0..=8),
         "quick_adapt_delay": dice.pick(&[0.0, 4.0]),
         "quick_adapt_share": dice.pick(&[0.125, 1.0]),
+    })
+}
+
+fn dctcp(dice: &mut Dice) -> Value {
+    json!({ "kind": "dctcp", "gain": dice.pick(&[0.0, 0.0625, 1.0]) })
+}
+
+fn swift(dice: &mut Dice) -> Value {
+    json!({
+        "kind": "swift",
+        "base_target": dice.time(500..=5000),
+        "flow_scaling": dice.time(5000..=50_000),
+        "increase": dice.pick(&[0.25, 4.0]),
+        "beta": dice.pick(&[0.1, 1.0]),
+        "max_cut": dice.pick(&[0.1, 0.9]),
     })
 }
 

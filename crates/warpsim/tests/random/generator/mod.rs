@@ -41,6 +41,9 @@ pub const MIXED_SEEDS: Range<u64> = 3_300_360..3_300_440;
 /// These seeds have servers on [`rails`]. Half of them are Ethernet's.
 pub const RAIL_SEEDS: Range<u64> = 9_900_376..9_900_424;
 
+/// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
+pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
+
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
 pub struct Scenario {
@@ -122,6 +125,9 @@ pub fn generate(seed: u64) -> Scenario {
         ethernet::convert(&mut dice("ethernet"), &mut keys, &mut scenario);
         ethernet::vary_flood_limits(&mut dice("flood limits"), &mut keys);
         ethernet::vary_defaults(&mut dice("defaults"), &mut keys);
+        if seed >= TRANSPORT_SEEDS.start {
+            ethernet::vary_transport(&mut dice("transport"), &mut keys["transport"]);
+        }
     }
     keys["topology"] = topology.keys;
     fabric::vary_router(&mut dice("variants"), &mut keys);
