@@ -24,7 +24,7 @@ trait Erased: Any + Debug + Portable + Send {
 }
 
 /// Most states are saved without an allocation.
-type Encoded = smallvec::SmallVec<[u8; 64]>;
+type Encoded = smallvec::SmallVec<[u8; 128]>;
 
 impl<T: State> Erased for T {
     fn encode(&self, bytes: &mut Encoded) -> postcard::Result<()> {
