@@ -60,3 +60,8 @@ On Ethernet the same would give 2.1 µs within a pod of the scaled step and 3.85
 order with the manifests, and a receiver that hears of it later answers copies that it would have dropped. That changed packets in 12 of about the first 70 random Ethernet scenarios. So it was left off at first, and came in with [the flat NIC](flat-nic.md).
 
 The notifications of GOAL and of connection matrices start operations, so their delays are part of the result, and stay.
+
+## The whole steps
+
+In the first 30 ms of `step-16k`, all 57,344 messages are sent whole, 75 µs ahead, and arrive at 476 distinct times. In the first 9 ms of `step-131k` it is 114,688 at 98. So nothing is left to take out there.
+Where the default algorithm is `direct`, as for the small vectors of a scaled-down step, ports are shared, and a message takes 2.6 events with a delay of 0.7 µs.

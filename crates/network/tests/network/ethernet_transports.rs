@@ -41,7 +41,6 @@ fn dctcp(flows: u32, threshold: u32, gain: f64) -> [f64; 2] {
     steady_state(&incast(flows, &keys).with(EACH_ACKNOWLEDGED).run())
 }
 
-/// Equation 10 of its paper.
 #[test]
 fn under_dctcp_the_longest_queue_is_the_threshold_and_a_packet_for_each_flow() {
     for (flows, threshold) in [(2, 40), (10, 40), (4, 80)] {
@@ -51,7 +50,7 @@ fn under_dctcp_the_longest_queue_is_the_threshold_and_a_packet_for_each_flow() {
     }
 }
 
-/// Equation 13. With no gain alpha stays at 1, which is TCP's halving.
+/// Its paper needs a threshold of over a seventh. With no gain alpha stays at 1, which is TCP's halving.
 #[test]
 fn dctcp_fills_a_link_with_a_threshold_of_a_fifth_of_a_round_trip_where_halving_does_not() {
     assert_near(dctcp(2, 20, 0.0625)[0], 1.0, 0.001);
