@@ -12,7 +12,7 @@ use super::send_queue::SendQueue;
 use crate::ethernet::frame::{Flag, Frame, serial_difference};
 
 /// The least room for records, once there is one.
-const FIRST_RECORDS: usize = 8;
+const FIRST_RECORDS: usize = 4;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 #[repr(C)]

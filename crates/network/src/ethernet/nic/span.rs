@@ -9,6 +9,8 @@ use crate::ethernet::frame::Handle;
 use crate::ids::EndpointId;
 
 const MOST_PLACES: usize = 4096;
+/// A shorter part has too few frames to repay a place.
+const LEAST_PACKETS: u32 = 8;
 
 /// The packets of a [part](super::part) of a message.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
@@ -56,6 +58,9 @@ impl SpanCache {
     /// Notes a peer's part, in a directory that hashes so many `peers`.
     #[inline]
     pub fn put(&mut self, peer: EndpointId, span: Span, peers: usize) {
+        if span.packets < LEAST_PACKETS {
+            return;
+        }
         if self.0.len() < MOST_PLACES.min(2 * peers) {
             self.0 =
                 vec![(peer, Span::default()); (2 * peers + 2).next_power_of_two().min(MOST_PLACES)].into();
