@@ -46,6 +46,9 @@ pub const RAIL_SEEDS: Range<u64> = 9_900_376..9_900_424;
 /// These seeds have an [application](applications). Half of them are Ethernet's.
 pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
 
+/// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
+pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
+
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
 pub struct Scenario {
@@ -127,6 +130,9 @@ pub fn generate(seed: u64) -> Scenario {
         ethernet::convert(&mut dice("ethernet"), &mut keys, &mut scenario);
         ethernet::vary_flood_limits(&mut dice("flood limits"), &mut keys);
         ethernet::vary_defaults(&mut dice("defaults"), &mut keys);
+        if seed >= TRANSPORT_SEEDS.start {
+            ethernet::vary_transport(&mut dice("transport"), &mut keys["transport"]);
+        }
     }
     keys["topology"] = topology.keys;
     fabric::vary_router(&mut dice("variants"), &mut keys);
