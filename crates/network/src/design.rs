@@ -17,6 +17,7 @@ use crate::link::{BANDWIDTHS, Links, Tier};
 use crate::names::Names;
 use crate::placement::Placement;
 use crate::priority::Priorities;
+use crate::probe::design::Probe;
 use crate::report::cost::Costs;
 use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
@@ -25,13 +26,14 @@ use crate::routing::{Deadlock, Detours, Routing};
 use crate::scale_up::Contention;
 use crate::scenario::FaultKind;
 use crate::servers::Servers;
+use crate::topology::lattice::LatticeKeys;
 use crate::topology::{PlaneKeys, Planes};
 use crate::traffic::{EntryKeys, Fabric, Volume};
 use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 27;
+    const VERSION: u32 = 28;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -97,6 +99,7 @@ impl FromScenario for Network {
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
+            probes: Probe::all(&given.output.probes, is_ethernet, &*topology, &placement)?,
             expectations: Vec::new(),
             costs: given.cost.map(Costs::checked).transpose()?,
             least_delay,
@@ -226,11 +229,14 @@ impl Network {
         let kinds = kinds.collect::<Result<Vec<_>, _>>()?;
         let common = kinds.iter().map(|(_, keys)| keys.parse()).collect::<Result<Vec<_>, _>>()?;
         let numbering = &self.placement.numbering;
-        let rpcs = kinds.iter().enumerate().filter(|(_, (kind, _))| kind.name == "rpc");
-        let servers = rpcs.map(|(number, (_, keys))| Ok((number, keys.parse()?)));
+        let serving =
+            kinds.iter().enumerate().filter(|(_, (kind, _))| ["rpc", "inference"].contains(&kind.name));
+        let servers = serving.map(|(number, (_, keys))| Ok((number, keys.parse()?)));
         let servers = servers.collect::<Result<Vec<_>, Invalid>>()?;
         let (entries, mut pool) =
             traffic::settle(&common, &servers, self.seed, (numbering, self.servers.size), inputs)?;
+        let (_, shape) = Kinds::installed().topologies.select(&given.topology, topology::KEYS)?;
+        let lattice = shape.parse::<LatticeKeys>().ok().map(|it| it.dimensions);
         let (mut has_job, mut needs_flops) = (false, false);
         for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
             let fabric = Fabric {
@@ -241,6 +247,7 @@ impl Network {
                 bandwidth: self.injection_bandwidth,
                 servers: &self.servers,
                 host: &self.host,
+                lattice: lattice.as_deref(),
                 router_delay: self.router.delay,
                 mtu: self.transport.mtu,
                 header: self.transport.header,
@@ -248,7 +255,10 @@ impl Network {
             };
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);
-            self.traffic.push((kind.build)(&keys, &mut blueprint)?);
+            let pattern = (kind.build)(&keys, &mut blueprint)?;
+            blueprint.check_shared_endpoints()?;
+            blueprint.check_after(pattern.sequencing(), |earlier| self.traffic[earlier].sequencing())?;
+            self.traffic.push(pattern);
             has_job |= blueprint.is_job.get();
             needs_flops |= blueprint.needs_flops;
             let scope = blueprint.scope;

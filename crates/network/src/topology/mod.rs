@@ -5,17 +5,19 @@
 //! `every_design` in the tests too, which try its wiring, its paths, its clusters and its freedom from deadlock.
 
 mod blueprint;
+pub(crate) mod cables;
 pub(crate) mod clos;
 pub(crate) mod compass;
 pub(crate) mod dragonfly;
 pub(crate) mod dragonfly_plus;
 pub(crate) mod fat_tree;
+pub(crate) mod fork;
 mod global_links;
 pub(crate) mod graph;
 pub(crate) mod grid;
 pub(crate) mod hyperx;
 mod import;
-mod lattice;
+pub(crate) mod lattice;
 mod path_table;
 mod planes;
 mod shape;

@@ -4,6 +4,7 @@
 //! that file's `KINDS`. Kinds of routing, router and transport are in `fabric.rs` and `ethernet.rs`. A test fails for as
 //! long as the schema has a key or a kind that is never generated.
 
+mod applications;
 mod crowds;
 mod ethernet;
 mod fabric;
@@ -17,6 +18,7 @@ mod sign_off;
 mod topology;
 mod traces;
 mod traffic;
+mod transformers;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -43,6 +45,9 @@ pub const RAIL_SEEDS: Range<u64> = 9_900_376..9_900_424;
 
 /// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
 pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
+
+/// These seeds have an [application](applications). Half of them are Ethernet's.
+pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
 
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
@@ -135,6 +140,10 @@ pub fn generate(seed: u64) -> Scenario {
     if !servers.is_null() {
         rails::add(&mut dice("rings"), servers, &mut keys, &mut scenario);
     }
+    if APPLICATION_SEEDS.contains(&seed) {
+        applications::add(&mut dice("applications"), &mut keys, &mut scenario);
+    }
+    transformers::vary(&mut dice("transformers"), &mut keys);
     if seed >= PRIORITY_SEEDS.start && keys["router"]["kind"] != "ethernet" {
         fabric::add_classes(&mut dice("classes"), &mut keys, &mut scenario);
     }
@@ -143,6 +152,10 @@ pub fn generate(seed: u64) -> Scenario {
     }
     if seed >= CROWDED_SEEDS.start && (seed < MIXED_SEEDS.start || dice("is crowded").chance(0.1)) {
         crowds::add(&mut dice("crowds"), &mut keys, &mut scenario);
+    }
+    faults::narrow(&mut dice("cables"), topology.neighbours, &mut keys, &scenario);
+    if dice("is probed").chance(0.2) {
+        sign_off::add_probes(&mut dice("probes"), topology.neighbours, &mut keys, &scenario);
     }
     sign_off::add(&mut dice("sign-off"), &mut keys, &scenario);
     scenario.renumber_routers(&mut keys["faults"]);
