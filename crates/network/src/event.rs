@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Credit, Header, Impossible, Packed, Portable, Time, impossible};
 
-use crate::fabric::{AnyPacket, AnySignal};
+use crate::fabric::{AnyPacket, AnySignal, SIGNAL_FORM};
 use crate::ids::{EndpointId, EntryId, PortId};
 use crate::packet::Packet;
 use crate::scale_up::{Flow, Side, Transfer};
@@ -44,6 +44,11 @@ pub enum Event<P: AnyPacket = Packet> {
     ScaleUpWhole(Transfer),
     /// A scale-up port may have finished with a message, or may have one to begin.
     ScaleUpAlarm(Side),
+    /// A probe is due to take a sample. It carries the bytes that its link had sent at the last.
+    Probe {
+        probe: u32,
+        sent: [u32; 2],
+    } = 32,
 }
 
 const _: () = assert!(size_of::<Event>() == 36);
@@ -73,6 +78,7 @@ impl Event {
         "scale-up-head",
         "scale-up-tail",
         "scale-up-alarm",
+        "probe",
     ];
 }
 
@@ -96,6 +102,7 @@ impl<P: AnyPacket> Event<P> {
             Self::ScaleUpHead(_) => 19,
             Self::ScaleUpTail(_) | Self::ScaleUpWhole(_) => 20,
             Self::ScaleUpAlarm(_) => 21,
+            Self::Probe { .. } => 22,
         }
     }
 }
@@ -106,6 +113,7 @@ impl<P: AnyPacket> fmt::Debug for Event<P> {
         let (name, content): (_, &dyn fmt::Debug) = match self {
             Self::Signal(signal) => return signal.fmt(f),
             Self::Traffic { entry, tag } => return write!(f, "Traffic {{ entry: {entry:?}, tag: {tag} }}"),
+            Self::Probe { probe, .. } => ("Probe", probe),
             Self::HelloTimer => return f.write_str("HelloTimer"),
             Self::Handover => return f.write_str("Handover"),
             Self::Arrival(it) => ("Arrival", it),
@@ -126,16 +134,10 @@ impl<P: AnyPacket> fmt::Debug for Event<P> {
 impl<P: AnyPacket> Hash for Event<P> {
     #[inline(always)]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        // The common case needs no word to say what it is.
+        // The common case needs no word to say what it is, and a signal has its own.
         match self {
-            Self::Arrival(packet) => {
-                P::TAGS.inspect(|[tag, _]| tag.hash(hasher));
-                return hasher.write(packet.as_bytes());
-            }
-            Self::Signal(signal) => {
-                P::TAGS.inspect(|[_, tag]| tag.hash(hasher));
-                return signal.hash(hasher);
-            }
+            Self::Arrival(packet) => return hasher.write(packet.as_bytes()),
+            Self::Signal(signal) => return signal.hash(hasher),
             _ => std::mem::discriminant(self).hash(hasher),
         }
         match self {
@@ -148,21 +150,21 @@ impl<P: AnyPacket> Hash for Event<P> {
             Self::Arrival(_) | Self::Signal(_) | Self::HelloTimer | Self::Handover => {}
             Self::Greeting(greeting) => greeting.hash(hasher),
             Self::Fault(fault) => fault.hash(hasher),
+            Self::Probe { probe, sent } => (probe, sent[0], sent[1]).hash(hasher),
         }
     }
 }
 
-/// The forms of packed events. Those below are packets.
-pub const SIGNAL_FORM: u8 = 4;
-const MANIFEST: u8 = 5;
-const GREETING: u8 = 6;
+/// The forms of the other packed events.
+const MANIFEST: u8 = SIGNAL_FORM + 1;
+const GREETING: u8 = SIGNAL_FORM + 2;
 
 impl<P: AnyPacket> warpsim_model::Event for Event<P> {
     #[inline]
     fn is_maintenance(&self) -> bool {
         match self {
             Self::Signal(signal) => signal.is_maintenance(),
-            _ => matches!(self, Self::HelloTimer | Self::Greeting(_) | Self::Fault(_)),
+            _ => matches!(self, Self::HelloTimer | Self::Greeting(_) | Self::Fault(_) | Self::Probe { .. }),
         }
     }
 

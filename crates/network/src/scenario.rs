@@ -10,6 +10,7 @@ use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::by_tier::ByTier;
 use crate::number_or_text::NumberOrText;
+use crate::probe::keys::ProbeKeys;
 use crate::registry::{KindChoice, KindTable};
 use crate::report::cost::Costs;
 use crate::report::expectations::ExpectKeys;
@@ -73,7 +74,7 @@ pub struct Links {
     /// The chance, from 0 to 1, that a link corrupts a packet, which is then dropped. Default: `0`.
     #[serde(default)]
     pub loss: f64,
-    /// Routers whose links all run slowly, both ways. Routing is not told.
+    /// Links that run slowly, both ways. Routing is not told.
     #[serde(default)]
     pub slow: Vec<Slow>,
 }
@@ -81,9 +82,16 @@ pub struct Links {
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Slow {
-    /// The router's number, or its name in `topology.file`.
-    pub router: NumberOrText,
-    /// The share of their rate that its links keep, from 0.001 to 1. Their private Ethernet queues and their ECN
+    /// All the links of this router, by its number or its name in `topology.file`. Give this, `routers` or `endpoint`.
+    /// Default: none.
+    pub router: Option<NumberOrText>,
+    /// The links that join these two routers, as in `[0, 1]`. Default: none.
+    pub routers: Option<Vec<NumberOrText>>,
+    /// Only this one of those, counting from 0. Default: all.
+    pub cable: Option<u64>,
+    /// This endpoint's link, in each plane. Default: none.
+    pub endpoint: Option<u64>,
+    /// The share of their rate that the links keep, from 0.001 to 1. Their private Ethernet queues and their ECN
     /// thresholds shrink likewise.
     pub factor: f64,
 }
@@ -238,14 +246,19 @@ pub struct Transport {
     /// each connection's first and largest window, in bytes on the wire. Default: what an endpoint can send in 15us, and at
     /// least 32 × `mtu`; under `uet`, what it can send in 1.5 round trips of the connection's path.
     pub window: Option<Bytes>,
-    /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered. Under `reliable`, one that is given doubles at each retry.
-    /// Default: 4ms; under `uet`, 15us or two round trips if that is longer, plus the time to drain a queue for each link of the path.
+    /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered.
+    /// Default: 4ms; under `uet`, and selective `roce` without PFC, 15us or two round trips if that is longer,
+    /// plus the time to drain a queue for each link of the path.
     pub retransmit_after: Option<Time>,
+    /// For `reliable`: whether that time doubles at each retry. Default: `true` if `retransmit_after` is given.
+    pub backoff: Option<bool>,
     /// For `reliable`, `uet`, `roce`: the retries after which a sender gives a packet up, and its message with it
     /// (under `reliable` and `roce`, from 8 retries on, unless it may be only late or crowded out). Under `uet` and `roce` only timeouts
     /// count, and all of the connection's messages fail.
-    /// Default: 8, or 100 under `uet`.
+    /// Default: 8, or 100 under `uet` and selective `roce`.
     pub max_retries: Option<u64>,
+    /// For `roce`: how a loss is mended. Default: `"go-back-n"`.
+    pub recovery: Option<Recovery>,
     /// For `uet`: a sender gives a message up when its oldest missing packet has been trimmed more often than this.
     /// Default: `1000`.
     pub max_trims: Option<u64>,
@@ -273,6 +286,15 @@ pub struct Transport {
     pub entropies: Option<u64>,
     /// For `uet`, `roce`: after a timeout, REPS keeps to the entropies that it knows for so long. Default: `"10ms"`.
     pub freeze_for: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Recovery {
+    /// A receiver takes packets only in order, and all from the lost one on are sent again.
+    GoBackN,
+    /// As in IRN: only lost packets are sent again, and a connection has 1.5 round trips in flight at most.
+    Selective,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
@@ -310,7 +332,7 @@ pub enum TransportKind {
     None,
     /// Ultra Ethernet: packets are sprayed, may arrive in any order, and are acknowledged selectively.
     Uet,
-    /// RoCE: each packet is acknowledged, and a loss is mended by go-back-N.
+    /// RoCE: each packet is acknowledged, and by default a loss is mended by go-back-N.
     Roce,
 }
 
@@ -332,15 +354,24 @@ pub struct Fault {
     pub at: Time,
     /// For `link-down`, `router-down`: when it works again. Default: never.
     pub repair_at: Option<Time>,
-    /// For `link-down`: the two routers that the link joins, as in `[0, 1]` or `["leaf1", "spine2"]`. Give this or `random`. Default:
+    /// For `link-down`: the two routers that the link joins, as in `[0, 1]` or `["leaf1", "spine2"]`. Give this, `endpoint` or `random`. Default:
     /// none.
     pub routers: Option<Vec<NumberOrText>>,
     /// For `link-down`: so many links between routers, drawn at random. Default: none.
     pub random: Option<u64>,
     /// For `router-down`, `duplicate-credit`, `stale-hello`: the router at fault, by its number or its name.
     pub router: Option<NumberOrText>,
-    /// For `duplicate-ack`: the endpoint at fault.
+    /// For `link-down`, `duplicate-ack`: the endpoint whose link fails, or that is at fault. Default: none.
     pub endpoint: Option<u64>,
+    /// For `link-down`: only that endpoint's link into this plane. Default: all.
+    pub plane: Option<u64>,
+    /// For `link-down`: only this one of the parallel links between the `routers`, counting from 0. Default: all.
+    pub cable: Option<u64>,
+    /// For `link-down`, `router-down`: the time from one failure to the next, if it flaps. Each outage is as long as the first.
+    /// Default: it fails once.
+    pub every: Option<Time>,
+    /// For `link-down`, `router-down`: with `every`, how often it fails in all, up to 1000. Default: once.
+    pub times: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
@@ -374,6 +405,8 @@ pub struct Output {
     // job's tables take 332 MiB. Ask for them when the summaries are not enough. See journal/rows.md.
     /// Tables to write besides the usual ones. They can be large. Default: `[]`.
     pub records: Vec<Record>,
+    /// Links and connections to sample, into the table `probes`. They change no figure.
+    pub probes: Vec<ProbeKeys>,
 }
 
 /// The measuring window: `"steady"`, or `{ from, to }`.
@@ -415,4 +448,6 @@ pub enum Record {
     Messages,
     /// A row for each committed event.
     Events,
+    /// A row for each buffer of each router, with its peak and its mean occupancy.
+    Buffers,
 }

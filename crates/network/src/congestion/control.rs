@@ -66,6 +66,11 @@ pub trait Control: Send + Sync {
 
     /// With [grants](Needs::grants): the receiver has granted so many more `bytes`, which may be none.
     fn on_grant(&self, _state: &mut Self::State, _bytes: u32, _flow: &Flow) {}
+
+    /// For probes only: the flow's rate, if the control sets one.
+    fn rate(&self, _state: &Self::State) -> Option<Bandwidth> {
+        None
+    }
 }
 
 /// How many bytes a flow may have in flight.
@@ -84,6 +89,10 @@ impl Window {
     #[inline]
     pub fn new(size: u32, largest: u32, packet: u32) -> Self {
         Self { size, nearly_largest: largest.saturating_sub(packet) }
+    }
+
+    pub(crate) fn limit(self) -> Option<u64> {
+        (self.size < Self::UNLIMITED.size).then_some(self.size.into())
     }
 
     #[inline(always)]
@@ -175,6 +184,7 @@ fn window_of<C: Control>(control: &C, state: &C::State) -> Option<Window> {
 
 /// A [`Control`] with any type of state. Whatever may change its [window](Control::window) returns that.
 pub trait AnyControl: Send + Sync {
+    fn rate(&self, state: &ControlState) -> Option<Bandwidth>;
     fn needs(&self) -> Needs;
     fn start(&self, now: Time) -> ControlState;
     fn is_as_new(&self, state: &ControlState) -> bool;
@@ -196,6 +206,10 @@ pub trait AnyControl: Send + Sync {
 }
 
 impl<C: Control> AnyControl for C {
+    fn rate(&self, state: &ControlState) -> Option<Bandwidth> {
+        Control::rate(self, state.get())
+    }
+
     fn needs(&self) -> Needs {
         Control::needs(self)
     }

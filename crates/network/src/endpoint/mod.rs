@@ -52,11 +52,15 @@ impl Endpoint {
     pub fn anticipate(&self, event: &Event) {
         let in_flight = &self.nic.queue.in_flight;
         match *event {
-            Event::Arrival(ref ack) if ack.is_ack() => in_flight.prefetch_oldest(),
-            Event::Arrival(ref packet) => self.inbox.prefetch(packet.source),
+            // A wrong guess at whether it is an acknowledgement would cost more than fetching for both.
+            Event::Arrival(ref packet) => {
+                in_flight.prefetch_attempt(packet.sequence);
+                self.inbox.prefetch(packet.source);
+            }
             Event::Manifest(Announcement { source, .. }) => self.inbox.prefetch(source),
             _ => {
                 in_flight.prefetch_newest();
+                self.nic.queue.outbox.prefetch();
                 if matches!(event, Event::Traffic { .. }) {
                     prefetch(&self.host.roles);
                 }
@@ -143,6 +147,9 @@ impl<N: AnyNic> Endpoint<N> {
             cx.observe(Observation::Duplicate);
             return Ok(());
         };
+        if progress.is_early {
+            cx.observe(Observation::Reordered);
+        }
         self.host.bytes_received += u64::from(packet.payload());
         let port = self.nic.ports().nth({ packet.input }.index());
         cx.observe(Observation::Delivered(Delivery {

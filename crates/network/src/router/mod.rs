@@ -13,6 +13,7 @@ pub mod express;
 pub mod hello;
 mod per_channel;
 mod ports;
+mod reading;
 mod route_view;
 pub mod timings;
 mod voq;
@@ -20,10 +21,11 @@ mod voq;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, prefetch_one, touch};
+use warpsim_model::{Impossible, Portable, Time, prefetch_at, touch};
 
 use self::crossbar::Crossbar;
 use self::hello::HelloState;
+pub use self::per_channel::PerChannel;
 pub use self::ports::Ports;
 use self::route_view::RouteView;
 use self::voq::OutputQueues;
@@ -32,6 +34,7 @@ use crate::ids::{Channel, PortId, RouterId};
 use crate::loss::drop_packet;
 use crate::packet::{Header, Leg, Packet};
 use crate::port::{Buffered, Far, Hop, Port, PortCounters};
+use crate::probe::occupancy::Occupancy;
 use crate::report::{DropSite, Observation};
 use crate::routing::Origin;
 use crate::signal::Signal;
@@ -110,7 +113,9 @@ impl Router {
             let (lp, link) = (placement.endpoint_lp(endpoint), topology.endpoint_link_at(id, endpoint));
             Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link)
         });
-        let ports = Ports::new(to_routers.chain(to_endpoints).collect()).with_egress_queues(network);
+        let mut ports = Ports::new(to_routers.chain(to_endpoints).collect()).with_egress_queues(network);
+        let is_watched = network.recording.buffers || network.probes.iter().any(|probe| probe.lp == cx.me());
+        ports.occupancy = is_watched.then(|| Occupancy::new(ports.all.len()));
         let queues = match network.router.speedup {
             None => Queues::Voq(OutputQueues::new(ports.all.len())),
             Some(_) => Queues::Crossbar(Crossbar::new(ports.all.len(), network)),
@@ -122,6 +127,7 @@ impl Router {
             is_express: ports.fit_wires(network)
                 && network.router.speedup.is_none()
                 && !has_mixed_links
+                && !is_watched
                 && !network.priorities.are_several(),
             has_mixed_links,
             plane,
@@ -279,6 +285,15 @@ impl Router {
     ) -> Result<(), Impossible> {
         let mut hop = exit.hop(packet, network);
         if !self.is_express {
+            // A packet that has lagged comes again from the router itself.
+            if let Some(occupancy) = self.ports.occupancy.as_mut().filter(|_| !cx.is_own()) {
+                occupancy.enter(
+                    (packet.input, packet.channel),
+                    hop.bytes,
+                    cx.now() - network.router.delay,
+                    network,
+                );
+            }
             if self.has_mixed_links {
                 let lag = self.ports.lag(arrived.input, hop.output, hop.bytes, network, cx);
                 if lag > Time::ZERO {
@@ -305,33 +320,25 @@ impl Router {
         drop_packet(*packet, cx.now(), DropSite::NoPath, network, cx);
         let bytes = network.transport.wire_bytes(packet.payload());
         let gone_at = cx.now() + network.links[self.ports[packet.input].link].time_for(bytes);
+        if let Some(occupancy) = self.ports.occupancy.as_mut().filter(|_| cx.is_own()) {
+            occupancy.leave((packet.input, packet.channel), None, bytes, gone_at);
+        }
         self.ports.return_unusual_credit(packet, bytes, gone_at, network, cx);
     }
 
-    /// Prefetches the ports that an event will probably use.
-    #[inline(never)]
-    pub fn anticipate(&self, event: &Event, network: &Network) {
-        let fetch = |port: u16| self.ports.all.get(usize::from(port)).map_or((), prefetch_one);
+    #[inline(always)]
+    fn fetch_port(&self, port: PortId) {
+        prefetch_at(self.ports.all.as_ptr().wrapping_add(port.index()));
+    }
+
+    /// Prefetches what an event will probably use. The [express] hop does so for packets.
+    #[inline(always)]
+    pub fn anticipate(&self, event: &Event) {
         match *event {
             Event::Signal(Signal::Credit { port, channel, .. }) => {
-                fetch(port.0);
+                self.fetch_port(port);
                 if let Queues::Voq(queues) = &self.queues {
                     queues.anticipate_credit(port, channel);
-                }
-            }
-            Event::Arrival(packet) => {
-                fetch(packet.input.0);
-                match network.placement.home_in(self.plane, packet.destination) {
-                    (goal, place) if goal == self.id => fetch(self.first_endpoint_port + place as u16),
-                    (goal, _) => {
-                        let to = if packet.leg == Leg::Outbound { packet.waypoint() } else { goal };
-                        let previous = Previous { input: packet.input, class: packet.class };
-                        if to != self.id
-                            && let Some((port, _)) = network.topology.sole_hop(self.id, to, previous)
-                        {
-                            fetch(port.0);
-                        }
-                    }
                 }
             }
             Event::Greeting(Greeting { port, .. }) => self.hello.anticipate_greeting(port),

@@ -44,6 +44,9 @@ pub trait Host {
     /// at least a picosecond.
     fn tell(&mut self, to: EndpointId, tag: u32);
 
+    /// Starts the entries that come `after` this one. It is called once, when the pattern [has finished here](super::Workload::finishes_at).
+    fn start_followers(&mut self);
+
     /// Whether so many events in a row have taken no time that the next must take some.
     fn must_let_time_pass(&self) -> bool {
         false
@@ -54,6 +57,9 @@ pub trait Host {
 
     /// Records that the request which was created at `asked` has just had its response.
     fn record_response(&mut self, asked: Time);
+
+    /// Records the time `since` then in one of the [tally](super::Tally)'s distributions, if that was in the measuring window.
+    fn record_wait(&mut self, distribution: u8, since: Time);
 }
 
 /// What a job's rank spends its time on. It may do several things at once.

@@ -1,7 +1,9 @@
 //! The network model's behaviour, on the sequential engine.
 
+mod applications;
 mod booksim;
 mod bugs;
+mod cables;
 mod chakra;
 mod chakra_from_pytorch;
 mod chakra_resources;
@@ -15,12 +17,15 @@ mod endings;
 mod ethernet;
 mod ethernet_connections;
 mod ethernet_defaults;
+mod ethernet_departures;
 mod ethernet_figures;
 mod ethernet_nics;
+mod ethernet_transports;
 mod failures;
 mod graphs;
 mod idle_network;
 mod ignored_keys;
+mod inference;
 mod instants;
 mod measuring;
 mod memory;
@@ -29,6 +34,7 @@ mod notices;
 mod outcomes;
 mod physics;
 mod priorities;
+mod probes;
 mod refusals;
 mod routing;
 mod scale_up;

@@ -8,16 +8,20 @@ use warpsim_model::{Bytes, Impossible, Portable, Time, ensure, impossible};
 use super::account::Account;
 use super::collective::Step;
 use super::groups::Groups;
-use super::program::{Bookings, Program, Resource, Task};
+use super::program::{Bookings, Planned, Program, Resource, Task};
 use super::rings::Seat;
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
 use crate::traffic::host::{Activity, Host};
 use crate::traffic::members::Members;
+use crate::traffic::slots::{LOCAL, Slots};
 
 /// After so many tasks in one event, even a computation that takes no time sets a timer, so that the event stays short.
 const MOST_AT_ONCE: u64 = 1 << 21;
+
+/// The tags of its timers are below this.
+pub const TIMER_TAGS: u32 = 1 << 31;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Rank<Progress> {
@@ -102,8 +106,12 @@ impl<Progress> Rank<Progress> {
         &self.progress
     }
 
-    fn new_key(&mut self) -> u32 {
-        self.next_key = self.next_key.wrapping_add(1);
+    pub fn progress_mut(&mut self) -> &mut Progress {
+        &mut self.progress
+    }
+
+    fn new_key(&mut self, slots: Slots) -> u32 {
+        self.next_key = slots.wrap(self.next_key + 1) % TIMER_TAGS;
         self.next_key
     }
 
@@ -131,6 +139,8 @@ impl<P: Program> Turn<'_, P> {
         if std::mem::replace(&mut self.rank.has_begun, true) {
             let running = self.running(key)?;
             self.proceed(running)?;
+        } else {
+            self.rank.account.began = Some(self.host.now());
         }
         self.start_ready_tasks()
     }
@@ -155,11 +165,18 @@ impl<P: Program> Turn<'_, P> {
         self.rank.tasks.get(key).copied().ok_or_else(|| impossible!("its job has no task {key} under way"))
     }
 
-    fn start_ready_tasks(&mut self) -> Result<(), Impossible> {
+    pub fn start_ready_tasks(&mut self) -> Result<(), Impossible> {
         let (now, mut started) = (self.host.now(), 0_u64);
         while let Some((id, task)) = self.program.next(self.rank.number, &mut self.rank.progress) {
             started += 1;
-            let mut running = Running { key: self.rank.new_key(), id, task, since: now, step: 0, ring: None };
+            let mut running = Running {
+                key: self.rank.new_key(self.members.slots()),
+                id,
+                task,
+                since: now,
+                step: 0,
+                ring: None,
+            };
             let goes_on = match task {
                 Task::Compute(time) | Task::Occupy(_, time) => {
                     running.since = self.rank.bookings.book(task.resource(), now, time);
@@ -207,7 +224,7 @@ impl<P: Program> Turn<'_, P> {
         self.rank.tasks.remove(whole.key);
         self.rank.open_rings.entry(whole.id, || of);
         let start = |(number, seat)| Running {
-            key: self.rank.new_key(),
+            key: self.rank.new_key(self.members.slots()),
             ring: Some(Ring { number, of, seat }),
             ..whole
         };
@@ -222,13 +239,15 @@ impl<P: Program> Turn<'_, P> {
 
     /// Takes a task's next step, or finishes it if it has none. It says whether it can go straight on.
     fn take_step(&mut self, running: &mut Running) -> Result<bool, Impossible> {
-        let (Task::Collective { group, .. }, Some((step, tag))) = (running.task, running.step()) else {
+        let (Task::Collective { group, place, .. }, Some((step, tag))) = (running.task, running.step())
+        else {
             self.finish(*running);
             return Ok(false);
         };
         for peer in step.peers() {
             let peer = running.ring.map_or(peer, |ring| ring.seat.successor);
-            let size = self.program.message_size(step.size, self.host.random());
+            let planned = Planned { task: running.id, places: [place, peer], size: step.size };
+            let size = self.program.message_size(planned, &self.rank.progress, self.host.random());
             self.send(self.program.member(group, peer), size, tag)?;
         }
         Ok(self.receive(tag, step.receives(), *running)? && self.end_step(running))
@@ -250,6 +269,7 @@ impl<P: Program> Turn<'_, P> {
 
     /// Takes so many messages if they are there, and otherwise has the task wait for them.
     fn receive(&mut self, tag: u32, count: u32, running: Running) -> Result<bool, Impossible> {
+        let tag = self.members.slots().wrap(tag);
         let mailbox = self.rank.mailboxes.entry(tag, Mailbox::default);
         ensure!(mailbox.arrived <= count, "too many messages have come with the tag {tag}");
         let are_there = mailbox.arrived == count;
@@ -271,11 +291,20 @@ impl<P: Program> Turn<'_, P> {
 
     fn work_for(&mut self, time: Time, running: Running) {
         *self.rank.tasks.entry(running.key, || running) = running;
-        self.host.set_timer(time, running.key);
+        self.host.set_timer(time, self.tag_for(self.rank.number, running.key));
     }
 
     fn send(&mut self, to: u32, size: Bytes, tag: u32) -> Result<(), Impossible> {
-        self.host.send(self.members.at(to), size.max(Bytes(1)), tag).map(drop)
+        let (endpoint, tag) = (self.members.at(to), self.tag_for(to, tag));
+        if self.members.slots().are_several() && endpoint == self.host.me() {
+            self.host.set_timer(self.costs.between_ranks(size), LOCAL | tag);
+            return Ok(());
+        }
+        self.host.send(endpoint, size.max(Bytes(1)), tag).map(drop)
+    }
+
+    fn tag_for(&self, rank: u32, tag: u32) -> u32 {
+        self.members.slots().join(tag, self.members.slot_of(rank))
     }
 
     fn finish(&mut self, Running { key, id, task, since, ring, .. }: Running) {
