@@ -81,6 +81,8 @@ struct Supervisor {
     epoch: Option<EpochTask>,
     /// What the scenario's rounds are expected to hold, until work has begun.
     scaling: Option<Scaling>,
+    /// The last that the node was told of.
+    round_trip: Option<Duration>,
     collector: Collector,
     is_publishing: bool,
     ending: Option<Ending>,
@@ -199,6 +201,7 @@ impl Host {
             context,
             disk_queue,
             epoch: None,
+            round_trip: None,
             collector: Collector::default(),
         })
     }
@@ -260,6 +263,7 @@ impl Supervisor {
         let Context { settings, config, network, .. } = &*self.context;
         if let Some(scaling) = &self.scaling
             && let Some(round_trip) = network.as_ref().and_then(|network| network.round_trip())
+            && self.round_trip.replace(round_trip) != Some(round_trip)
         {
             self.node.handle(
                 clock,

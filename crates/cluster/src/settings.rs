@@ -19,6 +19,9 @@ use crate::{Completion, build_hash};
 /// wrong.
 const USED_UNMEASURED: usize = 8;
 
+/// A model of this many pieces has too little work in each to gain from cutting them, which shortens every round.
+const MANY_PIECES: usize = 128;
+
 /// Whoever asks for several workers on one core is testing how they interact, so this many run at once in any case.
 const FEWEST_SEATS: usize = 2;
 
@@ -134,13 +137,13 @@ impl Settings {
         }
     }
 
-    /// How many hosts get work at first: all if the workers were asked for, or else those of the machines that are
+    /// How many hosts get work at first: all that the model has pieces for if the workers were asked for, or else those of the machines that are
     /// expected to be useful on a network with this `round_trip`.
     pub(crate) fn useful_hosts(&self, config: &Config, scaling: &Scaling, round_trip: Duration) -> usize {
         let hosts = config.locations.len();
         let machines = BTreeSet::from_iter(config.locations.iter().map(|at| at.machine)).len();
         if self.workers.is_some() {
-            return hosts;
+            return if scaling.pieces >= MANY_PIECES { hosts.min(scaling.pieces) } else { hosts };
         }
         let useful = scaling.useful_hosts(machines, config.workers as usize * hosts / machines, round_trip);
         hosts.min(useful.max(if config.may_resize { 1 } else { USED_UNMEASURED }) * hosts / machines)

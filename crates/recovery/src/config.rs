@@ -34,6 +34,9 @@ impl Spread {
             hosts += 1;
             machines.insert(machine);
             racks.insert(rack);
+            if machines.len() >= COPIES && racks.len() > 1 {
+                break;
+            }
         }
         Self(hosts.min(COPIES), machines.len().min(COPIES), racks.len().min(2))
     }

@@ -5,7 +5,7 @@
 //!
 //! Each message echoes what its receiver's clock read when the sender last heard from it, and so is later than that.
 //! A follower's lease runs from the echo in its leader's heartbeat. A leader's runs from those of most hosts, for as
-//! long as they would wait for it. This is the real clock, which goes on while a host is paused. No two clocks are
+//! long as each of them says. This is the real clock, which goes on while a host is paused. No two clocks are
 //! compared. A leader also needs the lease of the site's etcd and of the store, if the run has them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,8 +29,8 @@ pub(crate) struct LeaseTimes {
 #[derive(Default)]
 pub(crate) struct Lease {
     pub clock: Duration,
-    /// How long this host now waits for a silent leader.
-    pub suspicion: Duration,
+    /// How long a lease from this host now lasts.
+    pub length: Duration,
     /// The round trip to other hosts, as it was measured before work began.
     pub round_trip: Duration,
     /// Each host's last message: when it came, from which incarnation, and its times.
@@ -94,11 +94,7 @@ impl Lease {
     /// The times for a message. They grant a lease if it is to this host's leader.
     pub fn times(&mut self, to: HostId, is_to_leader: bool) -> LeaseTimes {
         let (heard, incarnation, theirs) = self.heard.get(&to).copied().unwrap_or_default();
-        let length = if is_to_leader {
-            self.suspicion.min(timeouts::LONGEST_LEASE) + self.round_trip
-        } else {
-            Duration::ZERO
-        };
+        let length = if is_to_leader { self.length + self.round_trip } else { Duration::ZERO };
         if is_to_leader {
             let end = self.granted.entry((to, incarnation)).or_default();
             *end = (heard + length).max(*end);

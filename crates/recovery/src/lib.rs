@@ -23,9 +23,11 @@ mod outbox;
 mod participant;
 mod parts;
 mod plan;
+mod relay;
 mod replicas;
 mod shutdown;
 mod sickness;
+mod silence;
 pub mod timeouts;
 
 pub use announcement::{Announcement, Ending, Move, Pids};

@@ -13,7 +13,8 @@ use crate::authority::{Knowledge, Latest};
 use crate::lease::LeaseTimes;
 use crate::parts::{Part, Receipt};
 use crate::plan::History;
-use crate::sickness::eviction::Evictions;
+use crate::relay::Relayed;
+use crate::sickness::eviction::{Evictions, Penalty};
 use crate::sickness::failure_policy::FailureCounts;
 use crate::sickness::lapses::Interruptions;
 use crate::{Ending, Failure, HostId, Pids};
@@ -43,6 +44,18 @@ pub(crate) enum Body {
     Goodbye,
     /// The sender hears the receiver's heartbeats, though it does not follow it.
     Heard,
+    Signal(Signal),
+    Relayed(EpochId, Relayed),
+}
+
+/// What it takes to [find a silent host](crate::silence). None has a bearing on leases.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Signal {
+    Alive,
+    /// The receiver is to say at once that it is alive.
+    Probe,
+    /// The receiver is to probe this host.
+    Silent(HostId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,9 +65,11 @@ pub(crate) struct Heartbeat {
     pub participation: Participation,
     /// How much of the receiver's [`Report`] has come.
     pub report: Receipt,
-    /// The plan and the roster are large, so they go only to members that lack them.
+    /// These four grow with the number of hosts, so they go only to those that lack them.
     pub plan: Option<Part>,
     pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
+    pub to_record: Option<CommitDelta>,
+    pub evictions: Option<Evictions>,
     /// What the epoch's last recorded checkpoint has made obsolete.
     pub retention: Option<Retention>,
 }
@@ -74,15 +89,24 @@ pub(crate) struct Orders {
     pub reach: Reach,
     /// Whether etcd does not answer the leader, so that its followers are to try.
     pub probe_etcd: bool,
-    pub evictions: Evictions,
+    /// The [digest](Evictions::digest) of the evictions, and the leader's own penalty.
+    pub evictions: u64,
+    pub penalty: Option<Penalty>,
     pub failure_counts: FailureCounts,
     pub epoch: EpochId,
     pub stage: Stage,
+    /// Whether hosts that have the plan may begin.
+    pub may_begin: bool,
+    /// Whether the plan or the roster is left to [relays](crate::relay) for now.
+    pub is_relayed: bool,
     /// What the authority held, once the epoch is sure not to begin before an announced commit.
     pub latest: Option<Latest>,
     /// Whether it is, and the leader has its own leases.
     pub may_print: bool,
-    pub to_record: Option<CommitDelta>,
+    /// How often in a row the leader has had a line to print and no lease. Followers answer at once, with a longer one each time.
+    pub lease_requests: u32,
+    pub to_record: Option<CheckpointId>,
+    /// It comes without its pieces.
     pub to_announce: Option<CommitDelta>,
 }
 
@@ -141,6 +165,8 @@ pub(crate) struct Status {
     pub without_epoch: Duration,
     /// The last [`Input::Used`](crate::Input::Used).
     pub used: Duration,
+    /// The digest of the evictions that it has.
+    pub evictions: u64,
     pub interruptions: Interruptions,
     pub measurements: Measurements,
 }
@@ -186,6 +212,8 @@ pub(crate) struct Work {
     pub is_bound: bool,
     /// How often it has had a line to print and no lease. The leader answers each time at once.
     pub lease_requests: u32,
+    /// The last [`Orders::lease_requests`].
+    pub leaders_requests: u32,
     /// Its parts of the checkpoints that are not yet recorded.
     pub stored: BTreeMap<Time, Stored>,
     pub recorded: Option<CheckpointId>,

@@ -9,17 +9,20 @@ use warpsim_catalog::EpochId;
 use crate::authority::Knowledge;
 use crate::context::Context;
 use crate::leader::Leader;
-use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Reach, Stage};
+use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Reach, Signal, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
 use crate::shutdown::Shutdown;
+use crate::sickness::eviction::Penalty;
 use crate::sickness::reach::Candidate;
+use crate::silence::SilenceDetector;
 use crate::{Action, Config, Ending, HostId, Input, Message, Plan, timeouts};
 
 /// One host's part in the protocol.
 pub struct Node {
     config: Config,
     participant: Participant,
+    silence: SilenceDetector,
     role: Role,
     leaders: BTreeMap<HostId, Candidate>,
     /// The hosts that claimed to lead when this host's leader was quarantined, with its claim, and until when they are
@@ -31,6 +34,8 @@ pub struct Node {
     now: Duration,
     clock: Duration,
     next_heartbeat: Duration,
+    /// Until then, a leader only takes note of its inputs.
+    next_step: Duration,
     /// The number of the last message from each incarnation of each host.
     last_messages: BTreeMap<(HostId, u64), u64>,
     /// The processor time that each of those has used, if it has followed this host.
@@ -75,6 +80,8 @@ impl Node {
             role,
             leaders,
             passed_over: BTreeMap::new(),
+            silence: SilenceDetector::default(),
+            next_step: now,
             now,
             clock: now,
             next_heartbeat: now,
@@ -135,16 +142,17 @@ impl Node {
     /// Takes an input, at this reading of a monotonic clock.
     pub fn handle(&mut self, clock: Duration, input: Input) {
         let heartbeat = timeouts::heartbeat(self.config.host_count());
-        self.now += (clock - self.clock).min(heartbeat);
+        self.now += (clock - self.clock).min(timeouts::QUICK_HEARTBEAT);
         self.out.age = self.out.age.saturating_add(clock - self.clock);
         (self.clock, self.participant.interruptions.paused) = (clock, clock - self.now);
-        (self.out.lease.clock, self.out.lease.suspicion) = (clock, self.participant.suspicion(&self.config));
+        self.out.lease.clock = clock;
         if let Input::Gone(host) = input {
             self.out.lease.note_gone(host);
         }
+        let is_tick = matches!(input, Input::Tick);
         match (input, &mut self.role) {
             (Input::PrepareToStop, _) => {
-                self.config.checkpoint_every = Some(heartbeat);
+                self.config.checkpoint_every = Some(timeouts::QUICK_HEARTBEAT);
                 self.participant.stopping_since.get_or_insert(self.now);
             }
             (Input::NetworkMeasured(round_trip, hosts), _) => {
@@ -153,12 +161,7 @@ impl Node {
             }
             (Input::LauncherCaughtUp(has), _) => self.config.has_launcher_caught_up = has,
             (Input::Message(from, message), _) => self.receive(from, message),
-            (Input::Gone(host), Role::Leading(leading)) => _ = leading.0.followers.remove(&host),
-            (Input::Gone(host), Role::Finished(shutdown)) => _ = shutdown.awaited.remove(&host),
-            // Host 0 may only be a moment later in starting.
-            (Input::Gone(host), _) => {
-                _ = self.leaders.extract_if(host..=host, |_, its| !its.heard.is_zero()).count()
-            }
+            (Input::Gone(host), _) => self.give_up_on(host),
             (Input::Published(bytes), _) => self.finish(Ending::Published(bytes)),
             (Input::FetchFailed, Role::Fetching(..)) => self.role = Role::Waiting(self.now),
             (
@@ -170,7 +173,11 @@ impl Node {
             }
             (input, _) => self.participant.handle(self.now, input, &self.config, &mut self.out),
         }
+        let Self { now, participant, config, out, silence, .. } = self;
+        let silent = silence.advance(&mut Context { now: *now, me: participant, config, out });
+        silent.into_iter().for_each(|host| self.give_up_on(host));
         self.choose_leader();
+        self.out.lease.length = self.participant.lease_length(&self.config);
         let is_beat = self.now >= self.next_heartbeat;
         if is_beat {
             self.next_heartbeat = self.now + heartbeat;
@@ -183,7 +190,11 @@ impl Node {
                     self.out.send(*leader, Body::Status(Box::new(status)));
                 }
             }
-            Role::Leading(_) => self.lead(is_beat),
+            // A step takes time for each host, so among many it is not made at every message.
+            Role::Leading(_) if is_beat || self.now >= self.next_step || is_tick => {
+                self.next_step = self.now + (heartbeat - timeouts::QUICK_HEARTBEAT) / 100;
+                self.lead(is_beat)
+            }
             Role::Fetching(..) if self.participant.disk_silence >= timeouts::TABLE_CHUNK => {
                 let why =
                     "the run is over, and other hosts have its files, but this host's disk does not answer";
@@ -202,14 +213,27 @@ impl Node {
         }
     }
 
+    fn give_up_on(&mut self, host: HostId) {
+        match &mut self.role {
+            Role::Leading(leading) => _ = leading.0.followers.remove(&host),
+            Role::Finished(shutdown) => _ = shutdown.awaited.remove(&host),
+            // Host 0 may only be a moment later in starting.
+            _ => _ = self.leaders.extract_if(host..=host, |_, its| !its.heard.is_zero()).count(),
+        }
+    }
+
     fn receive(&mut self, from: HostId, Message { incarnation, number, age, times, body }: Message) {
         self.out.age = self.out.age.max(age);
         let last = self.last_messages.entry((from, incarnation)).or_default();
         if std::mem::replace(last, number.max(*last)) >= number {
             return;
         }
-        self.out.lease.note_message(from, incarnation, times);
+        self.silence.note_message(self.now, from);
+        if !matches!(body, Body::Signal(_) | Body::Relayed(..)) {
+            self.out.lease.note_message(from, incarnation, times);
+        }
         match (body, &mut self.role) {
+            (Body::Signal(Signal::Probe), _) => self.out.send(from, Body::Signal(Signal::Alive)),
             (_, Role::Exited | Role::Fetching(..)) => {}
             (body, Role::Finished(shutdown)) => shutdown.receive(self.now, from, body, &mut self.out),
             (Body::Finished(Ending::Published(bytes)), _) if self.sources_tried.insert(incarnation) => {
@@ -242,8 +266,14 @@ impl Node {
                     self.out.send(from, Body::Heartbeat(Box::new(leader.heartbeat(orders.clone(), from))));
                 }
             }
+            (Body::Relayed(epoch, thing), _) => self.participant.take_relayed(epoch, thing, &mut self.out),
             (Body::Heard, Role::Leading(leading)) => leading.0.answers.note(self.now, from),
-            (Body::Status(_) | Body::Heard | Body::Fetching | Body::Goodbye, _) => {}
+            (Body::Signal(Signal::Silent(host)), _)
+                if host != self.config.me && host.index() < self.config.host_count() =>
+            {
+                self.silence.probe(self.now, host)
+            }
+            (Body::Status(_) | Body::Signal(_) | Body::Heard | Body::Fetching | Body::Goodbye, _) => {}
         }
     }
 
@@ -259,14 +289,14 @@ impl Node {
             self.participant.has_lease = self.out.lease.is_granted_by_leader(from, &self.config);
             self.participant.obey(self.now, heartbeat, &self.config, &mut self.out);
             self.participant.voter.probe_etcd(self.now, orders, &mut self.out);
-            if orders.evictions.is_quarantined(from) && orders.stage == Stage::ViewChange {
+            if orders.penalty == Some(Penalty::Quarantined) && orders.stage == Stage::ViewChange {
                 let until = self.now + self.participant.suspicion(&self.config) * timeouts::LINK_FACTOR * 2;
                 self.passed_over.extend(self.leaders.keys().map(|&host| (host, (orders.claim, until))));
             }
         } else {
             self.out.send(from, Body::Heard);
         }
-        if orders.evictions.contains(from) && orders.stage == Stage::ViewChange {
+        if orders.penalty.is_some() && orders.stage == Stage::ViewChange {
             self.leaders.remove(&from);
         }
     }
@@ -275,7 +305,8 @@ impl Node {
     /// [reaches](crate::sickness::reach) too few hosts may be passed over.
     fn choose_leader(&mut self) {
         let (now, me, suspicion) = (self.now, self.config.me, self.participant.suspicion(&self.config));
-        self.leaders.retain(|_, its| now.saturating_sub(its.heard) < suspicion);
+        self.leaders
+            .retain(|&host, its| !self.participant.is_silent(host, now, its.heard.min(now), suspicion));
         let own_reach =
             if let Role::Leading(leading) = &self.role { leading.0.answers.reach } else { Reach::Unsettled };
         let has_any_enough =
@@ -331,7 +362,9 @@ impl Node {
 
     /// Lets the leader and this host's own participant answer each other, until neither has anything new.
     fn lead(&mut self, mut is_beat: bool) {
-        let Self { role: Role::Leading(leading), participant, config, out, now, .. } = self else { return };
+        let Self { role: Role::Leading(leading), participant, config, out, now, silence, .. } = self else {
+            return;
+        };
         let (leader, sent) = &mut **leading;
         loop {
             let status = participant.status(*now, config);
@@ -339,8 +372,12 @@ impl Node {
             leader.note_status(*now, config.me, config.incarnation, status, config);
             let step = leader.advance(&mut Context { now: *now, me: participant, config, out });
             participant.has_lease = leader.has_lease(&out.lease, config);
+            leader.overdue.drain(..).for_each(|host| silence.probe(*now, host));
             let mut orders = leader.orders(*now, config);
             orders.may_print &= participant.has_lease;
+            if !leader.awaits_lines() {
+                sent.may_print = orders.may_print;
+            }
             let is_news = std::mem::replace(sent, orders) != *sent;
             // Hosts that don't follow yet hear only the regular heartbeats.
             let asking = std::mem::take(&mut leader.lease_requests);

@@ -11,11 +11,12 @@ use crate::leader::slowdown::Reading;
 use crate::message::{Activity, Heartbeat, Measurements, Participation, Report, Stage, Status, Work};
 use crate::outbox::Outbox;
 use crate::parts::{Assembly, Encoded, Receipt};
+use crate::relay::Relayed;
 use crate::sickness::eviction::Evictions;
 use crate::sickness::failure_policy::FailureCounts;
 use crate::sickness::lapses::Interruptions;
 use crate::timeouts::MOST_STRETCH;
-use crate::{Action, Announcement, Config, Failure, Input, Plan, timeouts};
+use crate::{Action, Announcement, Config, Failure, HostId, Input, Pids, Plan, timeouts};
 
 /// Timeouts stretch by one more times their length for each view change beyond this many, up to [`MOST_STRETCH`] times.
 const TOLERATED_VIEW_CHANGES: u32 = 2;
@@ -38,6 +39,7 @@ pub(crate) struct Participant {
     /// The evictions and the counts of failures in the last heartbeat, so that this host has them if it becomes the
     /// leader.
     pub evictions: Evictions,
+    evictions_digest: u64,
     pub failure_counts: FailureCounts,
     pub interruptions: Interruptions,
     pub disk_silence: Duration,
@@ -121,6 +123,7 @@ impl Participant {
             floor: self.floor,
             machine_id: config.machine_id,
             disk_silence: self.disk_silence.max((now - task_since) / patience),
+            evictions: self.evictions_digest,
             interruptions: self.interruptions,
             is_listing: !self.listings.is_empty(),
             listing_time: self.listing_time,
@@ -134,6 +137,29 @@ impl Participant {
     /// epoch before its first commit.
     pub fn suspicion(&self, config: &Config) -> Duration {
         timeouts::suspicion(config.host_count()) * self.stretch()
+    }
+
+    /// Whether a host has been unheard for too long. Work gets on only while every working host runs, so those then have longer.
+    pub fn is_silent(&self, host: HostId, now: Duration, heard: Duration, patience: Duration) -> bool {
+        let works =
+            || self.running_plan().and_then(|plan| plan.member(host)).is_some_and(|it| it.workers > 0);
+        let is_seen_to_run = || self.progress.is_some_and(|(at, _)| now - at < patience) && works();
+        now - heard >= patience && (now - heard >= patience * timeouts::LINK_FACTOR || !is_seen_to_run())
+    }
+
+    /// The length of the leases that it grants its leader. They do not grow with the number of hosts.
+    pub fn lease_length(&self, config: &Config) -> Duration {
+        let requests =
+            if let Activity::Working(_, work) = &self.activity { work.leaders_requests } else { 0 };
+        let wanted = (timeouts::ANSWER * 2).saturating_mul(self.stretch().max(requests));
+        wanted.min(self.suspicion(config)).min(timeouts::LONGEST_LEASE)
+    }
+
+    /// Its epoch's plan, once all members have begun.
+    pub fn running_plan(&self) -> Option<&Plan> {
+        self.plan
+            .as_deref()
+            .filter(|_| matches!(&self.activity, Activity::Working(_, work) if work.has_roster))
     }
 
     /// How many times as long as usual timeouts are.
@@ -164,7 +190,9 @@ impl Participant {
     pub fn obey(&mut self, now: Duration, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
         let orders = &heartbeat.orders;
         self.voter.obey(orders, config, out);
-        self.evictions.clone_from(&orders.evictions);
+        if let Some(evictions) = &heartbeat.evictions {
+            (self.evictions, self.evictions_digest) = (evictions.clone(), orders.evictions);
+        }
         self.failure_counts.clone_from(&orders.failure_counts);
         if orders.stage != Stage::ViewChange {
             self.epoch_seen_at = now;
@@ -181,7 +209,11 @@ impl Participant {
                 self.follow_epoch(now, heartbeat, config, out)
             }
             Activity::Listed(epoch, ..) if *epoch == orders.epoch => {
+                let had_plan = self.next_plan.value().is_some();
                 heartbeat.plan.iter().for_each(|part| self.next_plan.add(part));
+                if let Some(plan) = self.next_plan.value().filter(|_| !had_plan && orders.is_relayed) {
+                    plan.relay(config.me, || plan.encoded().parts().map(Relayed::Plan).collect(), out);
+                }
                 let report = self.report.part_after(heartbeat.report);
                 self.activity = Activity::Listed(orders.epoch, report, self.next_plan.receipt());
                 // A message to this host's last incarnation may have been long on its way.
@@ -190,7 +222,10 @@ impl Participant {
                         || heartbeat.participation == Participation::Invited && !plan.needs(config.me)
                 };
                 let is_usable = |plan: &&Arc<Plan>| {
-                    plan.epoch == orders.epoch && is_for_me(plan) && plan.is_well_formed(config)
+                    orders.may_begin
+                        && plan.epoch == orders.epoch
+                        && is_for_me(plan)
+                        && plan.is_well_formed(config)
                 };
                 if let Some(plan) = self.next_plan.value().filter(is_usable).cloned() {
                     self.start(&plan, config, out);
@@ -214,6 +249,24 @@ impl Participant {
         }
     }
 
+    pub fn take_relayed(&mut self, of: EpochId, thing: Relayed, out: &mut Outbox) {
+        match (thing, &mut self.activity, &self.plan) {
+            (Relayed::Plan(part), Activity::Listed(epoch, _, receipt), _) if *epoch == of => {
+                self.next_plan.add(&part);
+                // The leader is not told of each part.
+                if self.next_plan.value().is_some() {
+                    *receipt = self.next_plan.receipt();
+                }
+            }
+            (Relayed::Roster(roster), Activity::Working(epoch, work), Some(plan))
+                if *epoch == of && !work.has_roster =>
+            {
+                announce_start(work, plan, roster, out)
+            }
+            _ => {}
+        }
+    }
+
     fn start(&mut self, plan: &Arc<Plan>, config: &Config, out: &mut Outbox) {
         out.act(Action::Start(plan.clone(), self.suspicion(config) * timeouts::LINK_FACTOR));
         out.lease.note_plan(plan);
@@ -230,7 +283,8 @@ impl Participant {
     fn follow_epoch(&mut self, now: Duration, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
         let (Activity::Working(_, work), Some(plan)) = (&mut self.activity, &self.plan) else { return };
         let orders = &heartbeat.orders;
-        if let Some(commit) = &orders.to_record
+        work.leaders_requests = orders.lease_requests;
+        if let Some(commit) = &heartbeat.to_record
             && self.recording.replace(commit.checkpoint) != self.recording
         {
             (self.floor, self.recording_since) = (self.floor.max(commit.time()), now);
@@ -256,8 +310,10 @@ impl Participant {
         }
         work.is_bound = out.lease.is_held_outside(plan, config);
         if let Some(roster) = heartbeat.roster.clone().filter(|_| !work.has_roster) {
-            work.has_roster = true;
-            out.announce(Announcement::Started { leader: plan.leader, roster, last_commit: plan.floor });
+            if orders.is_relayed {
+                plan.relay(config.me, || vec![Relayed::Roster(roster.clone())], out);
+            }
+            announce_start(work, plan, roster, out);
         }
         if !counts {
             self.pass_over_lines(plan.stop(config.until));
@@ -448,4 +504,9 @@ impl Participant {
             _ => {}
         }
     }
+}
+
+fn announce_start(work: &mut Work, plan: &Plan, roster: Arc<Vec<(HostId, Pids)>>, out: &mut Outbox) {
+    work.has_roster = true;
+    out.announce(Announcement::Started { leader: plan.leader, roster, last_commit: plan.floor });
 }

@@ -53,6 +53,10 @@ impl Encoded {
         self.received(receipt) + PART_BYTES >= self.bytes.len()
     }
 
+    pub fn parts(&self) -> impl Iterator<Item = Part> {
+        (0..self.bytes.len()).step_by(PART_BYTES).map(|bytes| self.part_after(Receipt { id: self.id, bytes }))
+    }
+
     /// The part that a receiver needs next. It is empty if that has them all.
     pub fn part_after(&self, receipt: Receipt) -> Part {
         let start = self.received(receipt);

@@ -8,12 +8,17 @@ const fn millis(count: u64) -> Duration {
 
 /// The time between heartbeats. It grows so that a leader sends at most 500 a second.
 pub fn heartbeat(hosts: usize) -> Duration {
-    millis(100).max(millis(2) * hosts as u32)
+    QUICK_HEARTBEAT.max(millis(2) * hosts as u32)
 }
 
 /// A host that is silent for this long is suspected. It grows while epochs end without a commit.
 pub fn suspicion(hosts: usize) -> Duration {
     millis(200) + heartbeat(hosts) * 3
+}
+
+/// Whether these are so many that heartbeats alone would be slow to show a silent one, or to renew a lease.
+pub(crate) fn are_many(hosts: usize) -> bool {
+    suspicion(hosts) > ANSWER * 2
 }
 
 /// The time that a leader allows for this many bytes to reach it, on a slow network.
@@ -26,6 +31,12 @@ pub fn for_file(bytes: u64) -> Duration {
     millis(30_000) + Duration::from_micros(bytes)
 }
 
+/// The time between the heartbeats of a few hosts, or of two neighbours among many.
+pub(crate) const QUICK_HEARTBEAT: Duration = millis(100);
+/// Among many hosts, one that is silent to a neighbour for this long is probed, and then has as long again to answer.
+pub(crate) const ANSWER: Duration = millis(500);
+/// How long a leader leaves a plan or a roster to relays.
+pub(crate) const RELAY: Duration = millis(1_000);
 /// How many times its usual length a wait may stretch to.
 pub(crate) const MOST_STRETCH: u32 = 12;
 /// A link that is silent for this many times the [`suspicion`] timeout is broken.
@@ -79,6 +90,8 @@ pub const NEW_LEADERS_FACTOR: u32 = 3;
 /// A new host is admitted once it has waited this long, times the number of working hosts. By then the work that it
 /// could have done is worth a new epoch.
 pub const ADMISSION: Duration = millis(400);
+/// It waits no longer than this, or than so many times what its epoch took to start.
+pub(crate) const LONGEST_ADMISSION: (Duration, u32) = (millis(5_000), 5);
 /// The least and the most time between checkpoints, unless the user sets it.
 pub const CHECKPOINT_INTERVAL: [Duration; 2] = [millis(500), millis(60_000)];
 /// The longest that an epoch works before a checkpoint that is overdue, or whose cost is not yet known.

@@ -27,10 +27,13 @@ pub(crate) struct Epoch {
     pub plan: Arc<Plan>,
     /// The plan, as it is sent to the members.
     encoded_plan: Encoded,
-    /// Whether its last part may be sent. A member that began while others had long to wait for theirs would take them
-    /// for lost, and the leader has its own at once.
-    may_begin: bool,
+    /// Whether all have nearly all of it. A member that began while others had long to wait for theirs would take them for lost.
+    pub may_begin: bool,
+    /// Until when the plan, or later the roster, is left to relays.
+    relayed_until: Option<Duration>,
     pub began: Duration,
+    /// How long its members took to begin.
+    pub start_time: Duration,
     pub attendance: Attendance,
     pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
     /// Whether its checkpoints get all their copies, and their records reach enough hosts.
@@ -43,6 +46,8 @@ pub(crate) struct Epoch {
     pub awaits_leases: bool,
     /// The time by which those that the leader knows of have lost their leases.
     leases_end: Duration,
+    /// See [`Orders::lease_requests`](crate::message::Orders). With the time before which there is no other.
+    pub lease_requests: (u32, Duration),
     host_count: usize,
     /// Whether it may print nothing until the site's etcd has been asked again.
     pub lacks_etcd_lease: bool,
@@ -124,6 +129,7 @@ impl Epoch {
         };
         Self {
             began: now,
+            start_time: Duration::ZERO,
             recorded_at: now,
             lacked_line: now,
             floor: plan.floor,
@@ -134,6 +140,7 @@ impl Epoch {
             printed: Printed::Nothing,
             awaits_leases: true,
             leases_end: now,
+            lease_requests: (0, now),
             host_count: config.host_count(),
             lacks_etcd_lease: config.authority == AuthorityKind::Etcd,
             lacks_store_lease: config.shared_store,
@@ -142,7 +149,8 @@ impl Epoch {
             balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
             has_advised: false,
             failure: None,
-            encoded_plan: Encoded::new(plan.epoch.0, &plan),
+            encoded_plan: plan.encoded(),
+            relayed_until: timeouts::are_many(plan.members.len()).then_some(now + timeouts::RELAY),
             may_begin: false,
             plan: Arc::new(plan),
             roster,
@@ -179,10 +187,13 @@ impl Epoch {
         self.may_begin = self.may_begin || self.attendance.hosts().all(is_ready);
     }
 
-    /// The part of the plan that a member is to be sent now.
-    pub fn part_after(&self, receipt: Receipt) -> Option<Part> {
-        (self.may_begin || !self.encoded_plan.is_nearly_received(receipt))
-            .then(|| self.encoded_plan.part_after(receipt))
+    pub fn is_relayed(&self, now: Duration) -> bool {
+        Some(now) < self.relayed_until
+    }
+
+    /// The part of the plan that a member is to be sent next.
+    pub fn part_after(&self, receipt: Receipt) -> Part {
+        self.encoded_plan.part_after(receipt)
     }
 
     /// The members that have reported a failure.
@@ -224,8 +235,14 @@ impl Epoch {
         if self.roster.is_none() {
             let pids = works.iter().map(|(host, work)| Some((*host, work.pids.clone()?)));
             self.roster = pids.collect::<Option<_>>().map(Arc::new);
+            self.start_time = now - self.began;
+            self.relayed_until
+                .iter_mut()
+                .filter(|_| self.roster.is_some())
+                .for_each(|end| *end = now + timeouts::RELAY);
             return Ok(false);
         }
+        self.relayed_until.take_if(|_| works.iter().all(|(_, work)| work.has_roster));
         let Some(commit) =
             self.recording.clone().filter(|commit| Some(commit.time()) != self.recorded_time())
         else {
@@ -293,6 +310,23 @@ impl Epoch {
 
     pub fn have_all_printed(&self) -> bool {
         self.printed == Printed::All
+    }
+
+    pub fn awaits_lines(&self) -> bool {
+        self.standing.latest().is_some() && !self.have_all_printed()
+    }
+
+    /// Among many hosts, the regular heartbeats are too far apart to keep up the leader's lease.
+    pub fn request_lease(&mut self, cx: &Context) {
+        let (count, next) = self.lease_requests;
+        if !self.awaits_lines() {
+            self.lease_requests = (0, cx.now);
+        } else if timeouts::are_many(self.host_count)
+            && cx.now >= next
+            && !cx.out.lease.is_granted_by_most(self.attendance.hosts(), cx.config)
+        {
+            self.lease_requests = (count + 1, cx.now + timeouts::ANSWER * 2);
+        }
     }
 
     /// Makes no commit before this time, when some other epoch's leases end.

@@ -86,15 +86,16 @@ impl Epoch {
                     penalty == Penalty::Evicted && !counts && is_wanted
                 }
             });
-        let waited: Duration = waiting.clone().map(|(_, host)| cx.now - host.arrived.max(self.began)).sum();
+        let waits = waiting.clone().map(|(_, host)| cx.now - host.arrived.max(self.began));
         let price =
             timeouts::ADMISSION * if self.is_durable { self.plan.working().count() as u32 } else { 1 };
-        if waited >= price
-            && waiting.any(|(host, _)| self.plan.evicted.contains(host) && !evictions.contains(*host))
-        {
+        let (longest, starts) = timeouts::LONGEST_ADMISSION;
+        let is_due = waits.clone().sum::<Duration>() >= price
+            || waits.max() >= Some(longest.max(self.start_time * starts));
+        if is_due && waiting.any(|(host, _)| self.plan.evicted.contains(host) && !evictions.contains(*host)) {
             cx.out.announce(Announcement::Moving(Move::Retry));
         }
-        waited >= price
+        is_due
     }
 }
 

@@ -14,6 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_balance::Sharing;
+use warpsim_catalog::CommitDelta;
+use warpsim_engine::Scaling;
 
 use crate::authority::{HoldupNotice, Session, Step};
 use crate::context::Context;
@@ -47,6 +49,8 @@ pub(crate) struct Leader {
     term: Option<Term>,
     /// The followers that have asked for a lease since the last heartbeat.
     pub lease_requests: BTreeSet<HostId>,
+    /// Those that it has been waiting for, and that are to be [probed](crate::silence).
+    pub overdue: Vec<HostId>,
     policy: FailurePolicy,
     /// How the next epoch is to share the work, unless it is the first.
     sharing: Option<Arc<Sharing>>,
@@ -75,6 +79,7 @@ impl Leader {
             authority: Session::new(cx),
             term: None,
             lease_requests: BTreeSet::new(),
+            overdue: Vec::new(),
             holdup_notice: HoldupNotice::default(),
             policy: FailurePolicy::new(cx.me.failure_counts.clone()),
             sharing: cx.me.plan.as_ref().map(|plan| plan.sharing.clone()),
@@ -93,6 +98,11 @@ impl Leader {
         matches!(&self.phase, Phase::Epoch(epoch) if lease.is_granted_by_most(epoch.attendance.hosts(), config))
     }
 
+    /// Whether any host has a line to print.
+    pub fn awaits_lines(&self) -> bool {
+        matches!(&self.phase, Phase::Epoch(epoch) if epoch.awaits_lines())
+    }
+
     pub fn claim(&self, config: &Config) -> Claim {
         let granted =
             self.authority.etcd.state.as_ref().filter(|state| state.members.first() == Some(&config.me));
@@ -108,7 +118,8 @@ impl Leader {
             claim: self.claim(config),
             reach: self.answers.reach,
             probe_etcd: self.authority.etcd.has_long_failed(now),
-            evictions: self.evictions.clone(),
+            evictions: self.evictions.digest(),
+            penalty: self.evictions.penalty(config.me),
             failure_counts: self.policy.failure_counts.clone(),
             ..Orders::default()
         };
@@ -117,12 +128,18 @@ impl Leader {
             Phase::Epoch(epoch) => Orders {
                 epoch: epoch.plan.epoch,
                 stage: if epoch.roster.is_some() { Stage::Running } else { Stage::Starting },
+                may_begin: epoch.may_begin,
+                is_relayed: epoch.is_relayed(now),
                 latest: epoch.standing.latest(),
                 may_print: epoch.standing.latest().is_some()
                     && !epoch.lacks_etcd_lease
                     && !epoch.lacks_store_lease,
-                to_record: epoch.recording.clone(),
-                to_announce: epoch.committed.clone(),
+                lease_requests: epoch.lease_requests.0,
+                to_record: epoch.recording.as_ref().map(|commit| commit.checkpoint),
+                to_announce: epoch
+                    .committed
+                    .as_ref()
+                    .map(|commit| CommitDelta { pieces: Vec::new(), ..*commit }),
                 ..common
             },
         }
@@ -131,8 +148,13 @@ impl Leader {
     pub fn heartbeat(&self, orders: Orders, to: HostId) -> Heartbeat {
         let report = self.followers.get(&to).map(|follower| follower.report.receipt()).unwrap_or_default();
         let hears_receiver = self.answers.contains(to);
+        let lacks_evictions =
+            self.followers.get(&to).is_some_and(|it| it.status.evictions != orders.evictions);
+        let evictions = (lacks_evictions || self.evictions.are_few()).then(|| self.evictions.clone());
         let mut heartbeat = Heartbeat {
             orders,
+            evictions,
+            to_record: None,
             hears_receiver,
             participation: Participation::None,
             report,
@@ -143,11 +165,16 @@ impl Leader {
         if let (Phase::Epoch(epoch), Some(follower)) = (&self.phase, self.followers.get(&to)) {
             (heartbeat.retention, heartbeat.participation) =
                 (epoch.retention, epoch.attendance.participation(to));
+            let is_relayed = heartbeat.orders.is_relayed && epoch.plan.has_relay_for(to);
             match &follower.status.activity {
                 Activity::Listed(.., receipt) if heartbeat.participation != Participation::None => {
-                    heartbeat.plan = epoch.part_after(*receipt)
+                    heartbeat.plan = (!is_relayed).then(|| epoch.part_after(*receipt))
                 }
-                Activity::Working(_, work) if !work.has_roster => heartbeat.roster = epoch.roster.clone(),
+                Activity::Working(_, work) => {
+                    heartbeat.roster = epoch.roster.clone().filter(|_| !work.has_roster && !is_relayed);
+                    heartbeat.to_record =
+                        epoch.recording.as_ref().filter(|it| work.recorded != Some(it.checkpoint)).cloned();
+                }
                 _ => {}
             }
         }
@@ -205,13 +232,14 @@ impl Leader {
         // Such a host follows no leader that lacks experience, so two that lacked it would never agree.
         self.is_experienced |= cx.me.is_most_stretched();
         let suspicion = cx.me.suspicion(cx.config);
-        self.followers.retain(|_, follower| cx.now - follower.heard < suspicion);
+        self.followers.retain(|&host, its| !cx.me.is_silent(host, cx.now, its.heard, suspicion));
         self.evictions.expire(cx.out.age, |host| Some(self.followers.get(&host)?.incarnation));
         self.leave_out_hung_disks(cx);
         // A review takes time for each host, so it is not made at every message.
         let is_review = cx.now >= self.next_review;
         if is_review {
-            self.next_review = cx.now + timeouts::heartbeat(cx.config.host_count()) / 2;
+            self.next_review =
+                cx.now + timeouts::QUICK_HEARTBEAT.min(timeouts::heartbeat(cx.config.host_count()) / 2);
             self.review(cx);
         }
         let Phase::ViewChange(view) = &mut self.phase else { return self.supervise(is_review, cx) };
@@ -259,7 +287,14 @@ impl Leader {
             Phase::ViewChange(view) => view.wait(&self.followers, me),
             Phase::Epoch(epoch) => epoch.wait(&self.followers, cx),
         };
-        self.wait_notice.update(wait, cx);
+        let overdue = self.wait_notice.update(wait, cx);
+        // If most hosts are slow to answer, they are busy, or this one is.
+        if timeouts::are_many(cx.config.host_count()) && overdue.len() * 2 < self.followers.len() {
+            let is_quiet = |host: &HostId| {
+                self.followers.get(host).is_some_and(|it| cx.now - it.heard >= timeouts::ANSWER)
+            };
+            self.overdue = overdue.into_iter().filter(is_quiet).collect();
+        }
         if let Phase::Epoch(epoch) = &self.phase {
             let leases =
                 || epoch.awaits_leases.then(|| "the leases of the hosts that are absent have run out".into());
@@ -350,6 +385,9 @@ impl Leader {
         if cx.me.plan.is_none() && plan.spares().next().is_some() {
             let (why, advice) = match uncontended < cx.config.most_working {
                 true => ("the others lose a tenth of their processor time or more to other VMs", ""),
+                false if plan.working().count() == Scaling::new(&cx.config.layout, None).pieces => {
+                    ("the scenario has no more parts that are worth a host", "")
+                }
                 false => (
                     "more would make this scenario slower on this network",
                     ". Give --workers to use all of them",
@@ -437,6 +475,7 @@ impl Leader {
             if is_review {
                 epoch.consider_migration(&self.followers, &mut self.evictions, cx);
             }
+            epoch.request_lease(cx);
             epoch.request_checkpoint(cx);
         }
         self.consider_leaving(cx)

@@ -175,7 +175,7 @@ impl ViewChange {
         let (waited, wait) = match (history(reports), present * 2 > all) {
             _ if present == all => return Ok(true),
             (Some(last), true) if present + 1 >= last.members => return Ok(true),
-            (Some(_), true) => (quiet, timeouts::heartbeat(all) * 2),
+            (Some(_), true) => (quiet, timeouts::ANSWER.min(timeouts::heartbeat(all) * 2)),
             (None, true) => (quiet, timeouts::START),
             (Some(_), false) => (quiet.min(earlier.max(now - self.began)), timeouts::MINORITY),
             (None, false)

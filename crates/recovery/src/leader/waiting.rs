@@ -29,22 +29,25 @@ struct Step {
     task: &'static str,
 }
 
-/// The step that is being waited for, and since when, unless the user has been told of it.
+/// The step that is being waited for, since when, and whether the user has been told of it.
 #[derive(Default)]
-pub(crate) struct WaitNotice(Option<(Step, Option<Duration>)>);
+pub(crate) struct WaitNotice(Option<(Step, Duration, bool)>);
 
 impl WaitNotice {
-    pub fn update(&mut self, wait: Option<Wait>, cx: &mut Context) {
+    /// Returns the hosts that have had time to answer.
+    pub fn update(&mut self, wait: Option<Wait>, cx: &mut Context) -> Vec<HostId> {
         let Some(Wait { step, hosts }) = wait.filter(|wait| !wait.hosts.is_empty()) else {
-            return self.0 = None;
+            self.0 = None;
+            return Vec::new();
         };
-        self.0.take_if(|(last, _)| *last != step);
-        let (_, since) = self.0.get_or_insert((step, Some(cx.now)));
-        if since.take_if(|since| cx.now - *since >= timeouts::WAIT_NOTICE).is_some() {
+        self.0.take_if(|(last, ..)| *last != step);
+        let (_, since, is_told) = self.0.get_or_insert((step, cx.now, false));
+        if cx.now - *since >= timeouts::WAIT_NOTICE && !std::mem::replace(is_told, true) {
             let mut names = Vec::from_iter(hosts.iter().take(NAMED).map(HostId::to_string));
             names.extend((hosts.len() > NAMED).then(|| format!("and {} more", hosts.len() - NAMED)));
             cx.out.notice(format!("waiting for {} to {}", names.join(", "), step.task));
         }
+        if cx.now - *since >= timeouts::ANSWER { hosts } else { Vec::new() }
     }
 }
 
@@ -73,12 +76,12 @@ impl Epoch {
             let step = Step { epoch: self.plan.epoch, after: self.recorded_time(), task };
             Wait { step, hosts: hosts.collect() }
         };
-        let is_printing = self.standing.latest().is_some() && !self.have_all_printed();
+        let is_printing = self.awaits_lines();
         if self.roster.is_none() {
             Some(lacking("load the checkpoint and start the workers", &|work, _| work.pids.is_some()))
         } else if let Some(commit) = self.recording.as_ref().filter(|_| self.recording != self.recorded) {
             Some(lacking("record a checkpoint", &|work, _| work.recorded == Some(commit.checkpoint)))
-        } else if !cx.me.has_lease {
+        } else if is_printing && !cx.me.has_lease {
             let hosts =
                 self.attendance.hosts().filter(|&host| !cx.out.lease.is_granted_by_follower(host, cx.config));
             let step = Step { epoch: self.plan.epoch, after: None, task: "answer soon enough for a lease" };

@@ -1,6 +1,7 @@
 //! Which hosts the run is better off without: those that are slow, keep pausing, or make epochs fail.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,17 @@ pub(crate) fn max_outliers(hosts: usize) -> usize {
 impl Evictions {
     pub fn penalty(&self, host: HostId) -> Option<Penalty> {
         self.0.get(&host)?.penalty
+    }
+
+    /// Tells these from any others.
+    pub fn digest(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default()
+            .hash_one(postcard::to_stdvec(self).expect("it is plain data"))
+    }
+
+    /// Whether they are too few to be worth leaving out of any heartbeat.
+    pub fn are_few(&self) -> bool {
+        self.0.len() <= 16
     }
 
     /// Whether no host has offended lately.

@@ -16,6 +16,7 @@ mod launcher;
 mod leftovers;
 mod long_runs;
 mod machine;
+mod many_hosts;
 mod moves;
 mod old_disks;
 mod one_way;

@@ -36,7 +36,7 @@ pub struct Promises {
 
 /// Each rank has one event and rank 0 has the rest, so the sum is right only if all are counted once.
 pub fn totals(time: Time, rank: u32, of: u32) -> Totals {
-    Totals { real: if rank == 0 { time.0 + 100 - u64::from(of - 1) } else { 1 }, ..Totals::default() }
+    Totals { real: if rank == 0 { time.0 + 1000 - u64::from(of - 1) } else { 1 }, ..Totals::default() }
 }
 
 impl Promises {

@@ -73,12 +73,15 @@ impl World {
         let Some(plan) = self.process(host).unwrap().epoch.as_ref().map(|task| task.plan.clone()) else {
             return;
         };
-        if plan.working().all(|member| member.host != host) {
+        if plan.member(host).is_none_or(|member| member.workers == 0) {
             return;
         }
         self.measure(host, &plan);
         self.store_file(host, &plan);
-        let mut members = plan.members.iter().filter(|member| member.is_needed).map(|member| member.host);
+        // No host has links to more than a hundred, but the work waits for all.
+        let links = if host == plan.leader { usize::MAX } else { 100 };
+        let mut members =
+            plan.members.iter().filter(|member| member.is_needed).take(links).map(|member| member.host);
         let away = members.find(|&peer| {
             !self.gets_answers(host, peer) || self.machines[peer.index()].task_in(plan.epoch).is_none()
         });

@@ -118,6 +118,8 @@ pub struct World {
     pub has_tables: bool,
     /// The bytes in the largest message so far, in a run that has tables.
     pub largest_message: usize,
+    /// How many messages each host has sent in such a run, and their bytes.
+    pub sent: BTreeMap<HostId, (usize, usize)>,
     /// How long a host takes to fetch the published files, unless it never gets them.
     pub fetch_time: Option<Duration>,
     pub runaway: Option<Runaway>,
@@ -158,6 +160,7 @@ impl World {
             checkpoint_cost: Duration::ZERO,
             has_tables: false,
             largest_message: 0,
+            sent: BTreeMap::new(),
             fetch_time: Some(Duration::ZERO),
             runaway: None,
             progress: BTreeMap::new(),
@@ -473,8 +476,10 @@ impl World {
             Action::Send(to, _) if self.process(to).is_none() => self.tell(host, Input::Gone(to)),
             Action::Send(to, message) => {
                 if self.has_tables {
-                    self.largest_message =
-                        self.largest_message.max(postcard::to_stdvec(&message).unwrap().len());
+                    let (bytes, sent) =
+                        (postcard::to_stdvec(&message).unwrap().len(), self.sent.entry(host).or_default());
+                    (self.largest_message, *sent) =
+                        (self.largest_message.max(bytes), (sent.0 + 1, sent.1 + bytes));
                 }
                 self.in_flight.push((arrival, to, Event::Input(Input::Message(host, message))))
             }
