@@ -19,7 +19,6 @@ impl World {
         let (began, reached) = (self.now, self.promises.records.keys().last().unwrap().time);
         hosts.into_iter().for_each(|host| self.pause(HostId(host), 1000 * SECOND));
         assert!(self.run_until(20 * SECOND, |world| world.promises.announced > reached));
-        println!("{:?}", self.now - began);
         self.now - began
     }
 }
@@ -47,9 +46,7 @@ fn a_host_that_comes_to_a_thousand_has_work_within_ten_seconds() {
     (0..999).for_each(|host| world.boot(HostId(host)));
     assert!(world.commits_within(10 * SECOND));
     world.boot_all();
-    let began = world.now;
     assert!(world.run_until(10 * SECOND, |world| world.process(HostId(999)).unwrap().epoch.is_some()));
-    println!("{:?}", world.now - began);
     assert_eq!(world.working().len(), 1000);
 }
 
@@ -76,12 +73,11 @@ fn a_host_whose_heartbeats_are_held_up_is_not_given_up_while_the_work_gets_on() 
 }
 
 #[test]
-fn what_a_leader_sends_to_each_host_does_not_grow_with_their_number() {
+fn four_times_the_hosts_do_not_double_what_a_leader_sends_to_each_in_a_recovery() {
     let [few, many] = [200, 800].map(|hosts| {
         let mut world = under_way(Setup { checkpoint_every: Some(2 * SECOND), ..in_racks(hosts) });
         world.has_tables = true;
         world.time_to_commit_without(hosts * 4 / 5..hosts);
-        println!("{:?}", world.sent[&HostId(0)]);
         world.sent[&HostId(0)].1 / hosts as usize
     });
     assert!(many < few * 2, "{few} and {many} bytes");

@@ -27,6 +27,8 @@ pub struct Promises {
     pub has_stopped: bool,
     /// The checkpoints that etcd has accepted, each with its manifest.
     accepted: BTreeMap<CheckpointId, Vec<Vec<HostId>>>,
+    /// Those whose copies have been checked, as the first host announced them.
+    checked: BTreeSet<CheckpointId>,
     by_host: BTreeMap<HostId, Time>,
     /// The latest commit that was announced in each epoch.
     by_epoch: BTreeMap<EpochId, Time>,
@@ -114,10 +116,13 @@ impl Promises {
             .unwrap_or_default()
     }
 
-    pub fn check_commit(&self, commit: &CommitDelta, has_etcd: bool) {
+    pub fn check_commit(&mut self, commit: &CommitDelta, has_etcd: bool) {
         let (id, time) = (commit.checkpoint, commit.time());
         assert_eq!(commit.totals, totals(time, 0, 1), "wrong totals at {time}");
         assert!(!has_etcd || self.accepted.contains_key(&id), "etcd never took {time}");
+        if !self.checked.insert(id) {
+            return;
+        }
         let plan = self.plan_of(id.epoch);
         for rank in 0..plan.working().count() {
             let holders = self.files.get(&(id, rank as u32));
