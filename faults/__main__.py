@@ -19,6 +19,7 @@ CAMPAIGNS = {
     "alone": (plan.alone, "lose one host of two before any checkpoint"),
     "rows": (plan.losing_rows, "damage or lose the stored rows of tables"),
     "racks": (plan.with_racks, "lose one rack of three, with its disks"),
+    "churn": (plan.churning, "have machines join and leave, and take runs over"),
     "sick": (plan.with_a_sick_host, "keep one host, mostly the leader, from doing its part"),
     "sick-late": (plan.sick_among_many_pieces, "likewise, once it holds many pieces of rows"),
     "old-disks": (plan.with_old_disks, "bring old disks back after a power cut"),

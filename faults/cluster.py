@@ -15,6 +15,7 @@ from .record import VERDICTS, partial_in, published_in
 from .services import SITE_ETCD, Services
 
 PARENT = "parent"  # The folder, within the scratch folder, from which a what-if starts.
+GUEST = 1_000_000  # The seat of a host that joins.
 # Runs a command on the machine of an address, which has a disk of its own where the launcher has its folder.
 SSH = """machine=$((${{1##*.}} - 1)); shift
 exec nsenter --net=/run/netns/host$machine unshare --mount \\
@@ -55,6 +56,7 @@ class Cluster:
         self.down = Counter()  # How many faults keep each seat from starting.
         self.excuses = []  # Patterns for what a process may say as it gives up.
         self.cold = True  # Nothing is running that a new process could join.
+        self.takes_over = False
         self.seen_in = {}
         self.lasting_faults = []  # Tasks that keep machines away until the run is over.
         self.leash = scratch / "leash"
@@ -97,6 +99,7 @@ class Cluster:
         start += ["--leash", self.leash] if self.plan.leash else []
         start += [f"--until={self.until_ps}ps"] if self.until_ps else []
         start += ["--etcd", SITE_ETCD] if self.plan.site_etcd else []
+        start += ["--take-over"] * self.takes_over
         start += ["--from", self.scratch / PARENT] if self.plan.parent else []
         out = out or self.services.as_mounted(self.out(seat))
         workers = ["--workers", self.workers] if self.plan.workers else []
@@ -109,7 +112,7 @@ class Cluster:
             streams = {"stdin": subprocess.DEVNULL, "stdout": stdout, "stderr": stderr}
             return subprocess.Popen(map(str, command), env=environment, start_new_session=True, **streams)
 
-    def launch(self, seat, excuses=None):
+    def launch(self, seat, excuses=None, command=None):
         """With excuses, this is a second launch beside the seat's own."""
         self.launches += 1
         name = f"{self.launches}-{'run' if seat == LAUNCHER else f'host{seat}'}"
@@ -117,11 +120,16 @@ class Cluster:
         self.read_streams()
         copies = 1 if self.plan.store else min(COPIES, len(set(self.machines)) or self.hosts)
         shape = {"seat": seat, "copies": copies, "hosts": self.hosts, "store": self.plan.store, "racks": self.plan.racks}
-        shape["needs_majority"] = not (self.plan.site_etcd or self.plan.store or self.plan.mode == "launch")
+        shape["needs_majority"] = not (self.plan.site_etcd or self.plan.store)
         self.record.add("launched", stream=name, cold=self.cold and not excuses, **shape)
-        process = self.spawn(self.command(seat), log)
+        process = self.spawn(command or self.command(seat), log)
         stream = Stream(name, None if excuses else seat, process, log, self.out(seat), self.until_ps, excuses or [])
         self.running[process.pid] = stream
+
+    def launch_guest(self, contact: int, excuses: list[str]) -> None:
+        """Starts a host that no file lists, beside one that was started by hand."""
+        start = [self.program, "host", *self.plan.arguments, "--join", network.address(contact)]
+        self.launch(GUEST, excuses, [*network.enter(contact), *start, "--out", self.out(GUEST), "--json"])
 
     def start_what_is_missing(self):
         present = {stream.seat for stream in self.running.values()} | self.finished

@@ -290,6 +290,16 @@ def with_stolen_time(seed):
     return Plan(seed, mode, hosts, hosts + 1, random.choice(DRAWN_LOADS), steps, random.random() < 0.1, robbed=robbed)
 
 
+def churning(seed: int) -> Plan:
+    """Machines join and leave, perhaps after a take-over, and other faults strike as they do. The run owes commits."""
+    random = Random(f"churn/{seed}")
+    mode, hosts = NETWORKED[seed % 2], random.choice([5, 6, 7])
+    changes = ["shrink-and-grow" if mode == "launch" else "join", "leave"]
+    steps = [("take-over", "at-work")] * (seed % 3 == 0) + [(it, "mid-checkpoint") for it in random.sample(changes, 2)]
+    steps += [(random.choice(["kill-worker", "pause-machine", "cut-off"]), "mid-recovery")] * random.randint(0, 1)
+    return Plan(seed, mode, hosts, hosts + 1, random.choice(DRAWN_LOADS), tuple(steps), leash=0.1, once_founded=True)
+
+
 def resizing(seed):
     """With no `--workers`, a run with thin rounds gives up hosts by itself. Faults strike as it does."""
     random, spent = Random(f"resizing/{seed}"), set()
@@ -376,4 +386,6 @@ SHORT_SET = [
     fixed(18, "launch", 4, "training", "syncs-hang at-work"),
     fixed(19, "single", 1, "roce", "blackout mid-checkpoint", "kill-worker mid-recovery"),
     fixed(20, "launch", 3, "uneven", "preempt-every-process under-way"),
+    churning(21),
+    churning(22),
 ]

@@ -141,23 +141,31 @@ def no_rack_holds_all_copies(record, _):
 
 @check
 def a_commits_record_is_synced_before_it_is_announced(record, _):
-    """By every host of its epoch; to the store, or by three hosts at least; and by most, if they are the authority."""
+    """By every host of its epoch; to the store, or by three hosts at least; and by most, without a store or an etcd.
+
+    Once a fault has struck, the epoch may have dropped a host that has no workers.
+    """
     if not record.of("watching-disks"):
         return
-    launches, members, holders = {}, {}, defaultdict(set)
+    launches, members, holders, role = {}, {}, defaultdict(set), "hosts"
     stops = {end["until_ps"] for end in record.of("exited")}
     for entry in record.entries:
         if entry["kind"] == "launched":
             launches[entry["stream"]] = entry
         elif entry["kind"] == "started":
-            members[entry["stream"]] = {f"hosts/{host['host']}" for host in entry["hosts"]}
+            members[entry["stream"]] = entry
+        elif entry["kind"] == "fault":
+            role = "workers"
+        elif entry["kind"] == "lines-removed":
+            launches = {stream: launch | {"hosts": entry["hosts"]} for stream, launch in launches.items()}
         elif entry["kind"] == "synced" and (file := COMMIT_RECORD.search(entry["path"])):
             holders[int(file["time"])].add(file["disk"])
         elif entry["kind"] == "commit":
             launch, disks = launches[entry["stream"]], holders[entry["time_ps"]]
             needed = max(launch["copies"], launch["hosts"] // 2 + 1 if launch["needs_majority"] else 0)
             # A host prints the commit at `--until` even if it had no part in that epoch.
-            lacking = entry["time_ps"] not in stops and members.get(entry["stream"], set()) - disks
+            owing = {f"hosts/{host['host']}" for host in members.get(entry["stream"], {}).get(role, [])}
+            lacking = entry["time_ps"] not in stops and owing - disks
             if lacking or len(disks - {"store"}) < needed or (launch["store"] and "store" not in disks):
                 yield f"{entry['time_ps']} ps was announced by {launch['hosts']} hosts with records on {sorted(disks)}"
 
@@ -348,7 +356,7 @@ def a_warning_is_heeded(record, _):
 def a_move_says_why_and_relieves_few(record, _):
     for move in record.of("moving"):
         hosts = max((entry.get("hosts", 0) for entry in record.of("launched")), default=0)
-        if move["reason"] not in ("slow", "retry", "uneven", "resize"):
+        if move["reason"] not in ("slow", "retry", "uneven", "resize", "leave"):
             yield f"{move['stream']} moved work for the reason {move['reason']!r}"
         elif move["reason"] == "slow" and hosts and not 1 <= len(move["hosts"]) <= max(1, hosts // 4):
             yield f"{move['stream']} relieved {move['hosts']} of {hosts} hosts"

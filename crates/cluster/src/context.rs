@@ -14,7 +14,7 @@ use warpsim_catalog::EpochId;
 use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, Plan, timeouts};
 use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::{SharedStore, Store};
-use warpsim_transport::{Network, PendingLinks};
+use warpsim_transport::{Hosts, Network, PendingLinks};
 
 use crate::authority::MemoryFile;
 use crate::keepers::Keepers;
@@ -67,6 +67,8 @@ pub(crate) enum Event {
     PublishingHangs(Failure),
     /// The run is over in this host's folder, whose files have been changed since.
     OverAndChanged,
+    /// All hosts that the launcher has ever listed, and those that it has removed.
+    HostsChanged(Hosts, BTreeSet<HostId>),
     Show(Status),
     Fatal(Error),
 }
@@ -184,7 +186,8 @@ impl Context {
     pub fn current_config(&self) -> Config {
         let mut config = self.config.clone();
         for member in self.scrub.plan.borrow().iter().flat_map(|plan| &plan.members) {
-            if config.locations[member.host.index()] != member.location {
+            let known = *config.locations.entry(member.host).or_insert(member.location);
+            if known != member.location && config.locations.contains_key(&member.location.machine) {
                 config.join_machines([member.host, member.location.machine]);
             }
         }

@@ -205,7 +205,7 @@ impl Work {
         PoolConfig {
             job: settings.job.clone(),
             workers: settings
-                .workers_of(*me, config.locations.len(), &Vec::from_iter(plan.spares()))
+                .workers_of(*me, config.host_count(), &Vec::from_iter(plan.spares()))
                 .unwrap_or(0)
                 .max(host_plan.workers()),
             plan: host_plan,

@@ -1,5 +1,6 @@
 //! The protocol's thread: it feeds the node, and hands each action to whoever carries it out.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -7,9 +8,10 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
-use warpsim_recovery::{Action, Announcement, Ending, Input, Node, timeouts};
+use warpsim_recovery::{Action, Announcement, Ending, HostId, Input, Node, timeouts};
 use warpsim_runtime::{Simulation, has_given_way, start_threads};
 use warpsim_store::held;
+use warpsim_transport::Hosts;
 
 use crate::authority::{Etcd, MemoryFile, note_copied};
 use crate::context::{ConfirmClaim, Context, Event, THREADS, named};
@@ -57,6 +59,16 @@ impl StopHandle {
     /// Says that the run will soon be stopped. From now on, if this host leads, it takes one checkpoint after another.
     pub fn prepare_to_stop(&self) {
         _ = self.0.send(Event::Input(Input::PrepareToStop));
+    }
+
+    /// Has the host hand its work and its files over, and end.
+    pub fn leave(&self) {
+        _ = self.0.send(Event::Input(Input::Leave));
+    }
+
+    /// Tells the host of all that its launcher has ever listed, and of those that it has `removed`.
+    pub fn change_hosts(&self, hosts: Hosts, removed: BTreeSet<HostId>) {
+        _ = self.0.send(Event::HostsChanged(hosts, removed));
     }
 
     /// Says whether the launcher is sure that its record is not an old one.
@@ -280,6 +292,12 @@ impl Supervisor {
             }
             Event::Fatal(error) => return Err(error),
             Event::OverAndChanged => {}
+            Event::HostsChanged(hosts, removed) => {
+                return Ok(self
+                    .peers
+                    .as_ref()
+                    .map_or(Input::Tick, |peers| Input::HostsChanged(peers.change_hosts(hosts, removed))));
+            }
             Event::Show(status) => self.show(status),
             Event::HostResult(epoch, host, result) => self.collector.add(&self.context, epoch, host, *result),
             // The outcome is complete, so it is published even if the epoch fails from now on.
@@ -320,6 +338,7 @@ impl Supervisor {
             }
             Action::Start(plan, timeout) => {
                 self.scaling = None;
+                self.peers.iter().for_each(|peers| peers.add_guests(&plan));
                 _ = self.disk_queue.send((Action::Start(plan.clone(), timeout), false));
                 self.collector.begin_epoch(&plan);
                 self.epoch = Some(EpochTask::start(self.context.clone(), plan, timeout));
@@ -374,9 +393,8 @@ impl Supervisor {
     }
 
     fn source(&self) -> Source {
-        let all = self.context.config.locations.len();
-        match self.node.follower_count() {
-            Some(count) if count * 2 <= all => Source::MinorityLeader,
+        match self.node.leads_most_hosts() {
+            Some(false) => Source::MinorityLeader,
             None if !self.leads_epoch() => Source::Follower,
             _ => Source::Leader,
         }

@@ -1,32 +1,40 @@
 //! A host's dealings with other hosts. A lone host has none of this.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
+use tokio::sync::watch;
 use warpsim_model::Time;
-use warpsim_recovery::{HostId, Input, Message, timeouts};
-use warpsim_transport::{BindError, Channel, Credentials, Delivery, DialError, Messenger, Network, Port};
+use warpsim_recovery::{HostId, HostList, Input, Message, Plan, timeouts};
+use warpsim_transport::{
+    BindError, Channel, Credentials, Delivery, DialError, Guest, Hosts, Messenger, Network, Port,
+};
 
 use crate::context::{Context, Event};
+use crate::joining::Welcome;
+use crate::settings::host_list;
 use crate::{Error, Place, Settings, authority, bulk_server};
 
 pub(crate) struct Peers {
     messenger: Arc<Messenger<Message>>,
+    network: Arc<Network>,
+    welcome: watch::Sender<Welcome>,
 }
 
 /// [`Peers`], before there is a [`Context`] to serve.
 pub(crate) struct Listener {
     pub network: Arc<Network>,
     port: Port,
+    welcome: Welcome,
 }
 
 impl Listener {
     pub fn open(
         settings: &Settings,
-        Place { me, cluster, launch, .. }: &Place,
+        Place { me, cluster, launch, removed, guest, .. }: &Place,
         folder: &Path,
         inbox: &mpsc::Receiver<Event>,
         notify: impl Fn(String),
@@ -35,25 +43,34 @@ impl Listener {
             return Ok(None);
         };
         let (credentials, identity) =
-            (Credentials::derive(secret), settings.identity(hosts).map_err(Error::other)?);
+            (Credentials::derive(secret), settings.identity(hosts, *launch).map_err(Error::other)?);
         let has_run =
             folder.join(authority::FILE).exists() || launch.is_some_and(|launch| launch.floor > Time::ZERO);
-        let make = || Network::new(*me, hosts.clone(), &credentials, identity.clone());
-        let problem = format!("{me} can't use the address {}", hosts[*me].name);
+        let make = || match guest {
+            Some(guest) => guest.network(hosts.clone(), &credentials, identity.clone()),
+            None => Network::new(*me, hosts.clone(), &credentials, identity.clone()),
+        };
+        let line = guest.as_ref().map_or_else(|| hosts[*me].clone(), Guest::line);
+        let problem = format!("{me} can't use the address {}", line.name);
         let network = wait_for_name(make, has_run, &problem, inbox, &notify)?;
         network.interface().warning.iter().cloned().for_each(&notify);
         let port = wait_for_port(&network, inbox, &notify)?;
-        if let (Some(named), Some(spare)) = (hosts[*me].named_port(), network.spare_port_in_use()) {
-            let named = hosts[*me].name.with_port(named);
+        if let (Some(named), Some(spare)) = (line.named_port(), network.spare_port_in_use()) {
+            let named = line.name.with_port(named);
             notify(format!(
                 "{named} is in use by another program or run, so {me} listens on port {spare} until it is free"
             ));
         }
-        Ok(Some(Self { network, port }))
+        Ok(Some(Self {
+            network,
+            port,
+            welcome: Welcome { hosts: hosts.clone(), removed: removed.clone(), launch: *launch },
+        }))
     }
 
     pub fn serve(self, context: &Arc<Context>) -> Peers {
-        let Self { network, port } = self;
+        let Self { network, port, welcome } = self;
+        let (welcome, latest_welcome) = watch::channel(welcome);
         let (inbox, strangers) = (context.clone(), Mutex::new(HashSet::new()));
         let idle_timeout = timeouts::suspicion(context.config.locations.len()) * timeouts::LINK_FACTOR;
         let messenger = Messenger::new(network.clone(), idle_timeout, move |peer, delivery| match delivery {
@@ -69,13 +86,17 @@ impl Listener {
             Delivery::Undeliverable(_) => {}
         });
         let (messages, context) = (messenger.clone(), context.clone());
-        tokio::spawn(network.serve(port, move |from, channel, link| match channel {
+        tokio::spawn(network.clone().serve(port, move |from, channel, link| match channel {
             Channel::Control => messages.accept(from, link),
             Channel::Events(epoch) => context.pending_links.accept(epoch, from, link),
             Channel::Bulk => _ = tokio::spawn(bulk_server::serve(context.clone(), from, link)),
+            Channel::Join => {
+                let (mut link, context, welcome) = (link, context.clone(), latest_welcome.borrow().clone());
+                tokio::spawn(async move { link.send_value(&(&context.settings, welcome)).await });
+            }
             Channel::CallBack => unreachable!("the network answers it"),
         }));
-        Peers { messenger }
+        Peers { messenger, network, welcome }
     }
 }
 
@@ -131,6 +152,23 @@ fn wait_for_name(
 impl Peers {
     pub fn send(&self, to: HostId, message: Message) {
         self.messenger.send(to, message);
+    }
+
+    /// Takes note of the launcher's hosts file as it is now, and returns what the protocol is to know of it.
+    pub fn change_hosts(&self, hosts: Hosts, removed: BTreeSet<HostId>) -> HostList {
+        (0..).zip(&hosts.0).for_each(|(host, line)| self.network.add_peer(HostId(host), line));
+        let list = host_list(&hosts.0, &hosts.machines(), &removed);
+        self.welcome.send_modify(|welcome| (welcome.hosts, welcome.removed) = (hosts, removed));
+        list
+    }
+
+    pub fn add_guests(&self, plan: &Plan) {
+        for (&id, name) in &plan.guests {
+            name.clone()
+                .try_into()
+                .into_iter()
+                .for_each(|name| self.network.add_peer(id, &Guest { id, name }.line()));
+        }
     }
 
     /// Gives the last messages a moment to leave.

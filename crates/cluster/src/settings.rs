@@ -9,9 +9,9 @@ use warpsim_catalog::RunId;
 use warpsim_engine::Scaling;
 use warpsim_engine::worker::Options;
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, Config, HostId, HostsFile, Location};
+use warpsim_recovery::{AuthorityKind, Config, HostId, HostList, HostsFile, Location};
 use warpsim_runtime::{Job, PausePoint, Simulation, WatchdogLimits};
-use warpsim_transport::{Hosts, Identity, Secret};
+use warpsim_transport::{Guest, Host, Hosts, Identity, Secret};
 
 use crate::{Completion, build_hash};
 
@@ -69,6 +69,10 @@ pub struct Place {
     pub completion: Option<Completion>,
     /// What its launcher has told it. A host that is started by hand has none.
     pub launch: Option<Launch>,
+    /// The hosts whose lines that has removed from its hosts file.
+    pub removed: BTreeSet<HostId>,
+    /// Who this host is, if no file lists it.
+    pub guest: Option<Guest>,
 }
 
 /// What a launcher tells its hosts of the run's past.
@@ -80,12 +84,21 @@ pub struct Launch {
     pub run: Option<RunId>,
     /// The id that the folder came with, if it is a copy.
     pub copy_of: Option<RunId>,
+    /// Tells this launch from one with other flags, or that began with another hosts file.
+    pub name: u64,
 }
 
 impl Place {
     /// That of the only host.
     pub fn alone() -> Self {
-        Self { me: HostId(0), cluster: None, completion: None, launch: None }
+        Self {
+            me: HostId(0),
+            cluster: None,
+            completion: None,
+            launch: None,
+            removed: BTreeSet::new(),
+            guest: None,
+        }
     }
 }
 
@@ -93,27 +106,35 @@ impl Settings {
     /// The protocol's settings for one host, short of what its disk remembers.
     pub(crate) fn config(
         &self,
-        Place { me, cluster, launch, .. }: &Place,
+        Place { me, cluster, launch, removed, guest, .. }: &Place,
         simulation: &dyn Simulation,
     ) -> Config {
         let hosts = cluster.as_ref().map(|(hosts, _)| hosts);
         let machines = hosts.map_or(vec![*me], Hosts::machines);
-        let rack_of = |host: HostId| {
-            hosts.and_then(|hosts| hosts.0.iter().position(|other| other.rack == hosts[host].rack))
-        };
-        let locate = |&machine| Location { machine, rack: HostId(rack_of(machine).unwrap_or(0) as u32) };
-        let (locations, lines) = (Vec::from_iter(machines.iter().map(locate)), hash_lines(hosts));
-        let Launch { floor, run, copy_of } = launch.unwrap_or_default();
+        let HostList { mut locations, voters, lines } =
+            host_list(hosts.map_or(&[], |hosts| &hosts.0), &machines, removed);
+        let Launch { floor, run, copy_of, .. } = launch.unwrap_or_default();
         let authority = match run {
             _ if !self.etcd.is_empty() => AuthorityKind::Etcd,
             _ if self.store.is_some() => AuthorityKind::Store,
             Some(run) => AuthorityKind::Launcher(run),
             None if launch.is_some() || locations.len() == 1 => AuthorityKind::Disk,
-            None => AuthorityKind::Hosts(HostsFile::new(lines, &locations)),
+            None => AuthorityKind::Hosts(HostsFile::new(lines, &Vec::from_iter(locations.values().copied()))),
         };
+        if let Some((guest, Hosts(hosts))) = guest.as_ref().zip(hosts) {
+            let like = |test: &dyn Fn(&Host) -> bool| {
+                hosts.iter().position(test).map(|host| locations[&HostId(host as u32)])
+            };
+            let rack = like(&|host| host.rack.is_none()).map_or(HostId(u32::MAX), |at| at.rack);
+            let location = like(&|host| host.name == guest.name).unwrap_or(Location { machine: *me, rack });
+            locations.insert(*me, location);
+        }
         Config {
             me: *me,
             locations,
+            size: voters.len(),
+            voters,
+            guests: guest.iter().map(|guest| (guest.id, guest.name.to_string())).collect(),
             machine_id: None,
             incarnation: warpsim_transport::random(),
             workers: self.seats_of(*me, &machines) as u32,
@@ -140,8 +161,9 @@ impl Settings {
     /// How many hosts get work at first: all that the model has pieces for if the workers were asked for, or else those of the machines that are
     /// expected to be useful on a network with this `round_trip`.
     pub(crate) fn useful_hosts(&self, config: &Config, scaling: &Scaling, round_trip: Duration) -> usize {
-        let hosts = config.locations.len();
-        let machines = BTreeSet::from_iter(config.locations.iter().map(|at| at.machine)).len();
+        let hosts = config.host_count();
+        let machines =
+            BTreeSet::from_iter(config.voters.iter().map(|host| config.locations[host].machine)).len();
         if self.workers.is_some() {
             return if scaling.pieces >= MANY_PIECES { hosts.min(scaling.pieces) } else { hosts };
         }
@@ -152,7 +174,7 @@ impl Settings {
     /// This host's share of the workers that were asked for, if any were. It is one at least, and `spares` have none.
     pub(crate) fn workers_of(&self, me: HostId, hosts: usize, spares: &[HostId]) -> Option<usize> {
         let place = me.index() - spares.iter().filter(|&&spare| spare < me).count();
-        self.workers.map(|workers| share(workers, hosts - spares.len(), place))
+        self.workers.map(|workers| share(workers, hosts.saturating_sub(spares.len()).max(1), place))
     }
 
     /// How many of this host's workers run at once: no more than its share of its machine's cores. The work is divided
@@ -161,7 +183,9 @@ impl Settings {
         let neighbours = |hosts: &[HostId]| hosts.iter().filter(|&&at| at == machines[me.index()]).count();
         let cores = self.cores.get(me.index()).copied().unwrap_or_else(|| {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            share(cores, neighbours(machines), neighbours(&machines[..me.index()]))
+            machines
+                .get(..me.index())
+                .map_or(cores, |earlier| share(cores, neighbours(machines), neighbours(earlier)))
         });
         self.workers_of(me, machines.len(), &[])
             .map_or(cores, |workers| workers.min(cores.max(FEWEST_SEATS)))
@@ -169,24 +193,45 @@ impl Settings {
     }
 
     /// What all hosts of a run must have in common. A host that differs in any of it is refused.
-    pub(crate) fn identity(&self, hosts: &Hosts) -> std::io::Result<Identity> {
+    pub(crate) fn identity(&self, hosts: &Hosts, launch: Option<Launch>) -> std::io::Result<Identity> {
+        // A launcher may change its hosts file.
+        let hosts = launch.map_or_else(
+            || ("hosts file", blake3::hash(format!("{hosts:?}").as_bytes()).to_string()),
+            |launch| ("launcher, or other flags", launch.name.to_string()),
+        );
         let parts = [
-            ("build of warpsim", build_hash()?.to_owned()),
-            ("scenario", self.job.fingerprint()),
-            ("hosts file", blake3::hash(format!("{hosts:?}").as_bytes()).to_string()),
+            hosts,
             ("--until", format!("{:?}", self.options.until)),
             ("--keep-checkpoints", format!("{:?}", (self.keeps_checkpoints, &self.options.cut_at))),
             ("--store", format!("{:?}", self.store)),
             ("--etcd", format!("{:?}", self.etcd)),
             ("--run-name", self.etcd_key.clone()),
         ];
-        Ok(parts.map(|(what, value)| (what.into(), value)).into())
+        Ok([identity_of(&self.job)?, parts.map(|(what, value)| (what.into(), value)).into()].concat())
+    }
+}
+
+/// What a host must have in common with a run that it is to join. It takes all else from the run.
+pub(crate) fn identity_of(job: &Job) -> std::io::Result<Identity> {
+    Ok(vec![("build of warpsim".into(), build_hash()?.to_owned()), ("scenario".into(), job.fingerprint())])
+}
+
+/// `machines` has each host's first neighbour. A lone host has no line.
+pub(crate) fn host_list(lines: &[Host], machines: &[HostId], removed: &BTreeSet<HostId>) -> HostList {
+    let rack_of = |host: HostId| lines.iter().position(|other| other.rack == lines[host.index()].rack);
+    let locate = |&machine| Location { machine, rack: HostId(rack_of(machine).unwrap_or(0) as u32) };
+    let voters =
+        BTreeSet::from_iter((0..machines.len() as u32).map(HostId).filter(|host| !removed.contains(host)));
+    HostList {
+        locations: (0..).map(HostId).zip(machines.iter().map(locate)).collect(),
+        lines: hash_lines(voters.iter().filter_map(|host| lines.get(host.index()))),
+        voters,
     }
 }
 
 /// Ports are left out, since a launcher may draw others each time.
-fn hash_lines(hosts: Option<&Hosts>) -> u64 {
-    let lines = Vec::from_iter(hosts.iter().flat_map(|hosts| &hosts.0).map(|host| (&host.name, &host.rack)));
+fn hash_lines<'h>(hosts: impl Iterator<Item = &'h Host>) -> u64 {
+    let lines = Vec::from_iter(hosts.map(|host| (&host.name, &host.rack)));
     let hash = blake3::hash(&postcard::to_stdvec(&lines).expect("it is plain data"));
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -57,6 +57,8 @@ pub enum Move {
     Uneven,
     /// This many hosts would be quicker, for this reason.
     Resize(usize, String),
+    /// These hosts are to leave the run.
+    Leave(Vec<HostId>),
 }
 
 /// How a run ended.
@@ -70,4 +72,8 @@ pub enum Ending {
     Failed(String),
     /// It can't do what was asked, for this reason, and trying again won't help.
     Refused(String),
+    /// It goes on, but this host has left it. The flag says whether it has handed over.
+    Left(bool),
+    /// All its hosts were to leave, so it has stopped: at a commit of this time, if they could make one.
+    Preempted(Option<Time>),
 }

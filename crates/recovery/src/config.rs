@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_catalog::RunId;
 use warpsim_model::{Segment, Time};
 
-use crate::{AuthorityKind, HostId, HostsFile, Memory};
+use crate::{AuthorityKind, HostId, HostsFile, Memory, Plan};
 
 /// On how many machines each file of a commit is kept.
 pub(crate) const COPIES: usize = 3;
@@ -54,13 +54,30 @@ impl HostsFile {
     }
 }
 
+/// A hosts file, which a launcher may change while its hosts run.
+#[derive(Clone, Debug)]
+pub struct HostList {
+    /// Where each host is that it has ever listed.
+    pub locations: BTreeMap<HostId, Location>,
+    /// See [`Config::voters`].
+    pub voters: BTreeSet<HostId>,
+    /// See [`Config::lines`].
+    pub lines: u64,
+}
+
 /// One host's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// This host.
     pub me: HostId,
     /// Where each host is.
-    pub locations: Vec<Location>,
+    pub locations: BTreeMap<HostId, Location>,
+    /// The hosts that the hosts file lists now. Only they vote, or begin to lead.
+    pub voters: BTreeSet<HostId>,
+    /// The addresses of the *guests*: the hosts that have joined, though no file has ever listed them.
+    pub guests: BTreeMap<HostId, String>,
+    /// How many hosts the leader has to keep in touch with. Timeouts go by this.
+    pub size: usize,
     /// What this host's machine calls itself. Hosts that give the same are on one machine, whatever their addresses.
     pub machine_id: Option<u64>,
     /// A random number, drawn anew each time the host starts.
@@ -102,18 +119,33 @@ pub struct Config {
 }
 
 impl Config {
-    pub(crate) fn host_count(&self) -> usize {
-        self.locations.len()
+    /// How many hosts are listed.
+    pub fn host_count(&self) -> usize {
+        self.voters.len()
     }
 
-    pub(crate) fn hosts(&self) -> impl Iterator<Item = HostId> + Clone + use<> {
-        (0..self.host_count() as u32).map(HostId)
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = HostId> + Clone {
+        self.voters.iter().copied()
+    }
+
+    pub(crate) fn is_voter(&self, host: HostId) -> bool {
+        self.voters.contains(&host)
+    }
+
+    pub(crate) fn votes(&self, hosts: impl IntoIterator<Item = HostId>) -> usize {
+        hosts.into_iter().filter(|&host| self.is_voter(host)).count()
+    }
+
+    /// Whether a host may be running that has no part in this plan.
+    pub(crate) fn may_have_outsiders(&self, plan: &Plan) -> bool {
+        self.votes(plan.members.iter().map(|member| member.host)) < self.size
     }
 
     /// Whether an epoch of these hosts may commit.
     pub(crate) fn can_commit(&self, hosts: impl Iterator<Item = HostId>) -> bool {
         let hosts = Vec::from_iter(hosts);
-        (!self.needs_majority() || self.is_majority(hosts.len())) && self.has_room_for_copies(hosts)
+        (!self.needs_majority() || self.is_majority(self.votes(hosts.iter().copied())))
+            && self.has_room_for_copies(hosts)
     }
 
     /// Whether the hosts' own records must keep a commit from being taken back. They do under a launcher too, whose disk
@@ -124,12 +156,12 @@ impl Config {
 
     /// Whether several hosts print the run's lines. A launcher prints them all, and drops any that comes late.
     pub(crate) fn needs_leases(&self) -> bool {
-        !self.is_launched && self.host_count() > 1
+        !self.is_launched && self.locations.len() > 1
     }
 
     /// Whether a leader needs a lease even so: other hosts may go on without it, and without its launcher.
     pub(crate) fn leader_needs_lease(&self) -> bool {
-        self.host_count() > 1 || self.authority == AuthorityKind::Etcd || self.shared_store
+        self.locations.len() > 1 || self.authority == AuthorityKind::Etcd || self.shared_store
     }
 
     pub(crate) fn is_majority(&self, hosts: usize) -> bool {
@@ -139,7 +171,7 @@ impl Config {
     /// How many hosts lose their records, at most, if this many machines lose their disks.
     pub(crate) fn most_hosts_on(&self, machines: usize) -> usize {
         let mut hosts = BTreeMap::<_, usize>::new();
-        self.locations.iter().for_each(|at| *hosts.entry(at.machine).or_default() += 1);
+        self.hosts().for_each(|host| *hosts.entry(self.locations[&host].machine).or_default() += 1);
         let mut hosts = Vec::from_iter(hosts.into_values());
         hosts.sort_unstable();
         hosts.iter().rev().take(machines).sum()
@@ -153,23 +185,24 @@ impl Config {
 
     /// Whether copies on these hosts are as far apart as the run's hosts allow.
     pub fn is_spread_out(&self, hosts: impl IntoIterator<Item = HostId>) -> bool {
-        self.spread(hosts) == self.spread(self.hosts())
+        let (found, wanted) = (self.spread(hosts), self.spread(self.hosts()));
+        found.0 >= wanted.0 && found.1 >= wanted.1 && found.2 >= wanted.2
     }
 
     /// Takes note that two hosts are on one machine. Returns whether that is news.
     pub fn join_machines(&mut self, hosts: [HostId; 2]) -> bool {
-        let mut both = hosts.map(|host| self.locations[host.index()]);
+        let mut both = hosts.map(|host| self.locations[&host]);
         both.sort_by_key(|at| at.machine);
         let [first, second] = both;
         if first.machine == second.machine {
             return false;
         }
-        self.locations.iter_mut().filter(|at| at.machine == second.machine).for_each(|at| *at = first);
+        self.locations.values_mut().filter(|at| at.machine == second.machine).for_each(|at| *at = first);
         true
     }
 
     /// How far apart copies on these hosts are.
     pub fn spread(&self, hosts: impl IntoIterator<Item = HostId>) -> Spread {
-        Spread::of(hosts.into_iter().map(|host| self.locations[host.index()]))
+        Spread::of(hosts.into_iter().filter_map(|host| self.locations.get(&host).copied()))
     }
 }

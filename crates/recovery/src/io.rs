@@ -8,7 +8,8 @@ use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, Retention, RunId
 use warpsim_engine::Load;
 
 use crate::{
-    Announcement, Ending, Failure, HostId, Mark, Marks, Message, Note, Pids, Plan, Proposal, RunState, Stored,
+    Announcement, Ending, Failure, HostId, HostList, Mark, Marks, Message, Note, Pids, Plan, Proposal,
+    RunState, Stored,
 };
 
 /// Something that happened. One that names a past epoch is ignored.
@@ -18,6 +19,10 @@ pub enum Input {
     Tick,
     /// The run is about to be stopped, so checkpoints are wanted without delay.
     PrepareToStop,
+    /// This host is to hand its work and its files over to the others, and leave.
+    Leave,
+    /// The launcher has read its hosts file again.
+    HostsChanged(HostList),
     /// The round trip to other hosts so far, and the [`Config::most_working`](crate::Config::most_working) that suits it.
     NetworkMeasured(Duration, usize),
     /// A message from another host.

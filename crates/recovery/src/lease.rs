@@ -124,8 +124,8 @@ impl Lease {
 
     /// Whether most hosts grant it, or else all of these, if they are too few for that.
     pub fn is_granted_by_most(&self, hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> bool {
-        let granting = hosts.clone().filter(|&host| self.is_granted_by_follower(host, config)).count();
-        granting == hosts.count() || config.is_majority(granting)
+        let granting = hosts.clone().filter(|&host| self.is_granted_by_follower(host, config));
+        granting.clone().count() == hosts.count() || config.is_majority(config.votes(granting))
     }
 
     /// For how much longer a follower of this host that has no part in the plan may print.
@@ -141,7 +141,7 @@ impl Lease {
         let mut others = self.granted.iter().filter(|(holder, _)| Some(**holder) != leader);
         config.needs_leases()
             && config.needs_majority()
-            && plan.members.len() < config.host_count()
+            && config.may_have_outsiders(plan)
             && (!self.has_seen_commit && may_print(timeouts::LONGEST_LEASE + self.round_trip)
                 || others.any(|(_, &end)| may_print(end)))
     }

@@ -32,7 +32,7 @@ pub mod timeouts;
 
 pub use announcement::{Announcement, Ending, Move, Pids};
 pub use authority::{AuthorityKind, HostsFile, Mark, Marks, Memory, Note, Proposal, RunState};
-pub use config::{Config, Location, Spread};
+pub use config::{Config, HostList, Location, Spread};
 pub use io::{Action, Input};
 pub use message::{Message, Stored};
 pub use node::Node;

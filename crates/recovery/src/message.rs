@@ -17,7 +17,7 @@ use crate::relay::Relayed;
 use crate::sickness::eviction::{Evictions, Penalty};
 use crate::sickness::failure_policy::FailureCounts;
 use crate::sickness::lapses::Interruptions;
-use crate::{Ending, Failure, HostId, Pids};
+use crate::{Ending, Failure, HostId, Location, Pids};
 
 /// A message between hosts, numbered so that one that was overtaken can be dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub struct Message {
     /// The sender's [`Node::age`](crate::Node::age).
     pub(crate) age: Duration,
     pub(crate) times: LeaseTimes,
+    /// The sender's location and address, if it is a guest.
+    pub(crate) guest: Option<(Location, String)>,
     pub(crate) body: Body,
 }
 
@@ -61,6 +63,8 @@ pub(crate) enum Signal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub orders: Orders,
+    /// The leader's [`Config::size`](crate::Config::size).
+    pub size: usize,
     pub hears_receiver: bool,
     pub participation: Participation,
     /// How much of the receiver's [`Report`] has come.

@@ -16,7 +16,7 @@ use crate::shutdown::Shutdown;
 use crate::sickness::eviction::Penalty;
 use crate::sickness::reach::Candidate;
 use crate::silence::SilenceDetector;
-use crate::{Action, Config, Ending, HostId, Input, Message, Plan, timeouts};
+use crate::{Action, Config, Ending, HostId, HostList, Input, Message, Plan, timeouts};
 
 /// One host's part in the protocol.
 pub struct Node {
@@ -36,6 +36,8 @@ pub struct Node {
     next_heartbeat: Duration,
     /// Until then, a leader only takes note of its inputs.
     next_step: Duration,
+    /// When it was told to leave.
+    leaving_since: Option<Duration>,
     /// The number of the last message from each incarnation of each host.
     last_messages: BTreeMap<(HostId, u64), u64>,
     /// The processor time that each of those has used, if it has followed this host.
@@ -66,12 +68,16 @@ enum Role {
 impl Node {
     /// A host that has just started. Its clock reads zero.
     pub fn new(config: Config) -> Self {
-        let mut out = Outbox { incarnation: config.incarnation, ..Outbox::default() };
+        let guest =
+            config.guests.get(&config.me).map(|address| (config.locations[&config.me], address.clone()));
+        let mut out = Outbox { incarnation: config.incarnation, guest, ..Outbox::default() };
         let (mut participant, now) = (Participant::new(&config), Duration::ZERO);
         participant.list_disk(now, EpochId::default(), &mut out);
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
-        let leaders =
-            (config.me != HostId(0)).then_some((HostId(0), Candidate::default())).into_iter().collect();
+        let leaders = (config.me != HostId(0) && config.is_voter(config.me))
+            .then_some((HostId(0), Candidate::default()))
+            .into_iter()
+            .collect();
         let (role, last_messages, sources_tried) = (Role::Waiting(now), BTreeMap::new(), BTreeSet::new());
         Self {
             machines: config.machine_id.map(|id| (id, config.me)).into_iter().collect(),
@@ -82,6 +88,7 @@ impl Node {
             passed_over: BTreeMap::new(),
             silence: SilenceDetector::default(),
             next_step: now,
+            leaving_since: None,
             now,
             clock: now,
             next_heartbeat: now,
@@ -95,7 +102,7 @@ impl Node {
 
     /// A host that has started on a finished run. It stays a moment, for others who don't know.
     pub fn finished(config: Config, published: Vec<u8>) -> Self {
-        let stay = timeouts::suspicion(config.host_count()) * 2 * u32::from(config.host_count() > 1);
+        let stay = timeouts::suspicion(config.size) * 2 * u32::from(config.host_count() > 1);
         Self { role: Role::Finished(Shutdown::new(Ending::Published(published), stay)), ..Self::new(config) }
     }
 
@@ -105,9 +112,10 @@ impl Node {
         self.out.age
     }
 
-    /// How many hosts follow this one, itself included, if it leads.
-    pub fn follower_count(&self) -> Option<usize> {
-        if let Role::Leading(leading) = &self.role { Some(leading.0.followers.len()) } else { None }
+    /// Whether most of the listed hosts follow this one, if it leads.
+    pub fn leads_most_hosts(&self) -> Option<bool> {
+        let Role::Leading(leading) = &self.role else { return None };
+        Some(self.config.is_majority(self.config.votes(leading.0.followers.keys().copied())))
     }
 
     /// The hosts that follow this one and have no work in the plan, each with whether it is left out as slow or sick.
@@ -141,7 +149,7 @@ impl Node {
 
     /// Takes an input, at this reading of a monotonic clock.
     pub fn handle(&mut self, clock: Duration, input: Input) {
-        let heartbeat = timeouts::heartbeat(self.config.host_count());
+        let heartbeat = timeouts::heartbeat(self.config.size);
         self.now += (clock - self.clock).min(timeouts::QUICK_HEARTBEAT);
         self.out.age = self.out.age.saturating_add(clock - self.clock);
         (self.clock, self.participant.interruptions.paused) = (clock, clock - self.now);
@@ -158,6 +166,18 @@ impl Node {
             (Input::NetworkMeasured(round_trip, hosts), _) => {
                 self.out.lease.round_trip = round_trip;
                 (self.participant.round_trip, self.config.most_working) = (round_trip, hosts)
+            }
+            (Input::Leave, _) => {
+                self.leaving_since.get_or_insert(self.now);
+                self.participant.voter.knowledge.is_leaving = true;
+            }
+            (Input::HostsChanged(HostList { locations, voters, lines }), role) => {
+                let Self { now, participant, config, out, .. } = self;
+                locations.into_iter().for_each(|(host, at)| _ = config.locations.entry(host).or_insert(at));
+                (config.size, config.voters, config.lines) = (config.size.max(voters.len()), voters, lines);
+                if let Role::Leading(leading) = role {
+                    leading.0.note_hosts_changed(&mut Context { now: *now, me: participant, config, out });
+                }
             }
             (Input::LauncherCaughtUp(has), _) => self.config.has_launcher_caught_up = has,
             (Input::Message(from, message), _) => self.receive(from, message),
@@ -177,6 +197,13 @@ impl Node {
         let silent = silence.advance(&mut Context { now: *now, me: participant, config, out });
         silent.into_iter().for_each(|host| self.give_up_on(host));
         self.choose_leader();
+        // A host that has never had a part has nothing to hand over.
+        if self
+            .leaving_since
+            .is_some_and(|since| self.participant.plan.is_none() || self.now - since >= timeouts::HAND_OVER)
+        {
+            self.finish(Ending::Left(self.participant.plan.is_none()));
+        }
         self.out.lease.length = self.participant.lease_length(&self.config);
         let is_beat = self.now >= self.next_heartbeat;
         if is_beat {
@@ -204,6 +231,18 @@ impl Node {
             Role::Fetching(source, _) if is_beat && !self.participant.has_hung_disk() => {
                 self.out.send(*source, Body::Fetching)
             }
+            Role::Waiting(since)
+                if !self.config.is_voter(self.config.me) && self.now - *since >= timeouts::GIVE_UP =>
+            {
+                self.finish(Ending::Failed(format!(
+                    "no host of the run has answered for {} s",
+                    timeouts::GIVE_UP.as_secs()
+                )))
+            }
+            // No leader calls a host that is not listed, until it has heard of it.
+            Role::Waiting(_) if !self.config.is_voter(self.config.me) && is_beat => {
+                self.config.hosts().for_each(|host| self.out.send(host, Body::Heard))
+            }
             Role::Finished(shutdown) if is_beat => shutdown.repeat(&mut self.out),
             _ => {}
         }
@@ -222,7 +261,13 @@ impl Node {
         }
     }
 
-    fn receive(&mut self, from: HostId, Message { incarnation, number, age, times, body }: Message) {
+    fn receive(&mut self, from: HostId, Message { incarnation, number, age, times, guest, body }: Message) {
+        if let Some((location, address)) = guest {
+            self.config.locations.entry(from).or_insert(location);
+            self.config.guests.insert(from, address);
+        } else if !self.config.locations.contains_key(&from) {
+            return;
+        }
         self.out.age = self.out.age.max(age);
         let last = self.last_messages.entry((from, incarnation)).or_default();
         if std::mem::replace(last, number.max(*last)) >= number {
@@ -248,6 +293,9 @@ impl Node {
                 self.out.send(from, Body::Goodbye);
                 if matches!(ending, Ending::Reached(_))
                     || matches!(ending, Ending::Failed(_) | Ending::Refused(_)) && is_from_leader
+                    || matches!(ending, Ending::Left(true) | Ending::Preempted(_))
+                        && is_from_leader
+                        && (self.leaving_since.is_some() || matches!(ending, Ending::Preempted(_)))
                 {
                     self.finish(ending);
                 }
@@ -263,13 +311,16 @@ impl Node {
                     self.out.notice(format!("{first} and {from} are on one machine, which counts once"));
                 }
                 if leader.note_status(self.now, from, incarnation, *status, &self.config) {
-                    self.out.send(from, Body::Heartbeat(Box::new(leader.heartbeat(orders.clone(), from))));
+                    self.out.send(
+                        from,
+                        Body::Heartbeat(Box::new(leader.heartbeat(orders.clone(), from, &self.config))),
+                    );
                 }
             }
             (Body::Relayed(epoch, thing), _) => self.participant.take_relayed(epoch, thing, &mut self.out),
             (Body::Heard, Role::Leading(leading)) => leading.0.answers.note(self.now, from),
             (Body::Signal(Signal::Silent(host)), _)
-                if host != self.config.me && host.index() < self.config.host_count() =>
+                if host != self.config.me && self.config.locations.contains_key(&host) =>
             {
                 self.silence.probe(self.now, host)
             }
@@ -286,6 +337,7 @@ impl Node {
             leading.0.followers.remove(&from);
         }
         if matches!(self.role, Role::Following(leader, _) if leader == from) {
+            self.config.size = heartbeat.size;
             self.participant.has_lease = self.out.lease.is_granted_by_leader(from, &self.config);
             self.participant.obey(self.now, heartbeat, &self.config, &mut self.out);
             self.participant.voter.probe_etcd(self.now, orders, &mut self.out);
@@ -331,7 +383,11 @@ impl Node {
             }
             (Role::Following(leader, _), Some((_, Reverse(best)))) if *leader == best => return,
             (_, Some((_, Reverse(best)))) => Role::Following(best, None),
-            (Role::Waiting(since), None) if now - *since < self.succession_wait() => return,
+            (Role::Waiting(since), None)
+                if !self.config.is_voter(me) || now - *since < self.succession_wait() =>
+            {
+                return;
+            }
             (Role::Waiting(_), None) => {
                 let mut cx = Context { now, me: &self.participant, config: &self.config, out: &mut self.out };
                 Role::Leading(Box::new((Leader::new(&mut cx), Orders::default())))
@@ -349,8 +405,7 @@ impl Node {
     fn succession_wait(&self) -> Duration {
         let (Config { me, locations, .. }, mut seen) = (&self.config, BTreeMap::new());
         let mut order = Vec::from_iter(self.config.hosts().map(|host| {
-            let before =
-                seen.entry(locations[host.index()].rack).and_modify(|count| *count += 1).or_insert(0);
+            let before = seen.entry(locations[&host].rack).and_modify(|count| *count += 1).or_insert(0);
             (self.participant.evictions.leadership_penalty(host), *before, host)
         }));
         order.sort();
@@ -370,6 +425,7 @@ impl Node {
             let status = participant.status(*now, config);
             let told = (status.activity.clone(), status.knowledge.synced);
             leader.note_status(*now, config.me, config.incarnation, status, config);
+            config.size = leader.size(config);
             let step = leader.advance(&mut Context { now: *now, me: participant, config, out });
             participant.has_lease = leader.has_lease(&out.lease, config);
             leader.overdue.drain(..).for_each(|host| silence.probe(*now, host));
@@ -384,10 +440,11 @@ impl Node {
             let is_due = |host: &HostId| {
                 is_beat || is_news && leader.followers.contains_key(host) || asking.contains(host)
             };
-            for host in config.hosts().filter(|host| *host != config.me).filter(is_due) {
-                out.send(host, Body::Heartbeat(Box::new(leader.heartbeat(sent.clone(), host))));
+            let unlisted = leader.answers.hosts().filter(|&host| !config.is_voter(host));
+            for host in config.hosts().chain(unlisted).filter(|host| *host != config.me).filter(is_due) {
+                out.send(host, Body::Heartbeat(Box::new(leader.heartbeat(sent.clone(), host, config))));
             }
-            participant.obey(*now, &leader.heartbeat(sent.clone(), config.me), config, out);
+            participant.obey(*now, &leader.heartbeat(sent.clone(), config.me, config), config, out);
             if let Err(ending) = step {
                 return self.finish(ending);
             } else if leader.has_resigned(config) {
@@ -419,7 +476,9 @@ impl Node {
             _ => {}
         }
         let mut shutdown = Shutdown::new(ending.clone(), self.now);
-        self.followers().into_iter().for_each(|host| shutdown.tell(self.now, host, &mut self.out));
+        if !matches!(ending, Ending::Left(_)) {
+            self.followers().into_iter().for_each(|host| shutdown.tell(self.now, host, &mut self.out));
+        }
         if let Ending::Reached(commit) = &ending {
             self.participant.announce_last_commit(commit, &mut self.out);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::lease::Lease;
 use crate::message::Body;
-use crate::{Action, Announcement, HostId, Message};
+use crate::{Action, Announcement, HostId, Location, Message};
 
 /// Collects a node's actions, and numbers its messages.
 #[derive(Default)]
@@ -14,6 +14,7 @@ pub(crate) struct Outbox {
     pub count: u64,
     pub age: Duration,
     pub lease: Lease,
+    pub guest: Option<(Location, String)>,
     pub actions: VecDeque<Action>,
 }
 
@@ -26,7 +27,10 @@ impl Outbox {
         self.count += 1;
         let Self { incarnation, count: number, age, .. } = *self;
         let times = self.lease.times(to, matches!(body, Body::Status(_)));
-        self.act(Action::Send(to, Message { incarnation, number, age, times, body }));
+        self.act(Action::Send(
+            to,
+            Message { incarnation, number, age, times, guest: self.guest.clone(), body },
+        ));
     }
 
     pub fn announce(&mut self, announcement: Announcement) {

@@ -136,7 +136,7 @@ impl Participant {
     /// How long to wait for a silent host. If machines are merely overloaded, a fixed wait would end every
     /// epoch before its first commit.
     pub fn suspicion(&self, config: &Config) -> Duration {
-        timeouts::suspicion(config.host_count()) * self.stretch()
+        timeouts::suspicion(config.size) * self.stretch()
     }
 
     /// Whether a host has been unheard for too long. Work gets on only while every working host runs, so those then have longer.
@@ -388,7 +388,7 @@ impl Participant {
     fn print(&mut self, line: Announcement, config: &Config, out: &mut Outbox) {
         if !self.needs_lease(config) {
             // A launcher shows only the leader's lines, and a spare's epoch may have gone on without it.
-            let may_be_late = config.host_count() > 1 && matches!(line, Announcement::Resumed(_));
+            let may_be_late = config.locations.len() > 1 && matches!(line, Announcement::Resumed(_));
             return if !may_be_late {
                 out.announce(line)
             };
@@ -436,7 +436,7 @@ impl Participant {
         let had_hung = self.has_hung_disk();
         self.disk_silence = silence;
         if self.has_hung_disk() != had_hung {
-            let owner = if config.host_count() > 1 { format!(" of {}", config.me) } else { String::new() };
+            let owner = if config.locations.len() > 1 { format!(" of {}", config.me) } else { String::new() };
             let or_store = if config.shared_store { " or the shared store" } else { "" };
             let state = if had_hung { "answers again" } else { "does not answer" };
             out.notice(format!("the disk{owner}{or_store} {state}"));

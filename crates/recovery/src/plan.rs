@@ -28,6 +28,8 @@ pub struct Plan {
     pub leader: HostId,
     /// Who takes part, in the order of the hosts file.
     pub members: Vec<Member>,
+    /// The addresses of the guests that take part or hold files.
+    pub guests: BTreeMap<HostId, String>,
     /// The checkpoint to load. With none, work begins at zero.
     pub origin: Option<Origin>,
     /// The latest commit whose record can be read.
@@ -226,12 +228,14 @@ impl Plan {
         let file_holders = self.origin.iter().flat_map(|origin| &origin.files).flat_map(|(_, hosts)| hosts);
         let row_holders = self.inherited_rows().iter().flat_map(|rows| &rows.holders);
         let others = replicas.chain(file_holders).chain(row_holders).copied();
-        let others = others.chain(self.members.iter().map(|member| member.location.machine));
+
         members.clone().is_sorted_by(|a, b| a < b)
-            && members.chain(others).all(|host| host.index() < config.host_count())
+            && members
+                .chain(others)
+                .all(|host| config.locations.contains_key(&host) || self.guests.contains_key(&host))
             && self.working().any(|member| member.host == self.leader)
-            && self
-                .member(config.me)
-                .is_none_or(|me| me.workers as usize <= (config.workers as usize + 1) * config.host_count())
+            && self.member(config.me).is_none_or(|me| {
+                me.workers as usize <= (config.workers as usize + 1) * self.members.len().max(config.size)
+            })
     }
 }

@@ -37,7 +37,7 @@ impl SilenceDetector {
     /// Sends what is due. Returns the hosts that have not answered their probes.
     pub fn advance(&mut self, Context { now, me, config, out }: &mut Context) -> Vec<HostId> {
         let (now, patience) = (*now, timeouts::ANSWER * me.stretch() + me.round_trip);
-        if now < self.next_beat || !timeouts::are_many(config.host_count()) {
+        if now < self.next_beat || !timeouts::are_many(config.size) {
             return Vec::new();
         }
         self.next_beat = now + timeouts::QUICK_HEARTBEAT;
@@ -47,14 +47,17 @@ impl SilenceDetector {
             self.neighbours = neighbours.map(|host| (host, (now, None))).collect();
         }
         for (&host, (heard, reported)) in &mut self.neighbours {
-            if reported.is_some_and(|at| now - at < timeouts::heartbeat(config.host_count())) {
+            if reported.is_some_and(|at| now - at < timeouts::heartbeat(config.size)) {
                 continue;
             }
             out.send(host, Body::Signal(Signal::Alive));
             let Some(plan) = plan.filter(|_| me.is_silent(host, now, *heard, patience)) else { continue };
             *reported = Some(now);
-            for dependant in
-                config.hosts().filter(|&other| other != host && [other, host].contains(&plan.leader))
+            for dependant in plan
+                .members
+                .iter()
+                .map(|member| member.host)
+                .filter(|&other| other != host && [other, host].contains(&plan.leader))
             {
                 match dependant == config.me {
                     true => _ = self.probed.entry(host).or_insert(now),

@@ -31,7 +31,7 @@ impl Network {
 
     /// Fails if a host that is listed under another name runs on this machine at this address.
     pub(crate) fn mark_address(&self) -> Result<Option<UnixDatagram>, BindError> {
-        let (address, name) = (self.interface().address.to_canonical(), &self.hosts[self.me].name);
+        let (address, name) = (self.interface().address.to_canonical(), &self.line.name);
         // With such addresses, one machine stands in for several on purpose.
         if address.is_loopback() {
             return Ok(None);

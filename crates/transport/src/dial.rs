@@ -73,7 +73,10 @@ impl Network {
         channel: Channel,
         limit: Duration,
     ) -> Result<Link, DialError> {
-        let (location, ports) = (&self.locations[peer.index()], &self.hosts[peer].ports);
+        let location = self
+            .known_peer(peer)
+            .ok_or_else(|| DialError::Unreachable(io::Error::other("its address is unknown")))?;
+        let ports = &location.line.ports;
         let failed_scan = || location.failed_scan.lock().expect("nothing panics with the lock");
         let was_scanned = |interval| failed_scan().is_some_and(|at| at.elapsed() < interval);
         let attempt = |port| self.dial_port(peer, port, channel, limit);
@@ -154,7 +157,7 @@ impl Network {
         channel: Channel,
         limit: Duration,
     ) -> Result<Link, DialError> {
-        let is_expected = port == self.locations[peer.index()].port.load(Relaxed);
+        let is_expected = port == self.peer(peer).port.load(Relaxed);
         let stream =
             self.connect(peer, port, limit, is_expected).await.map_err(|error| match error.kind() {
                 io::ErrorKind::ConnectionRefused => DialError::NotRunning,
@@ -167,12 +170,12 @@ impl Network {
         let handshake = timeout(limit * 2, self.handshake(stream, self.hello(peer, port, channel)));
         let verdict = handshake.await.map_err(io::Error::from)??;
         match verdict {
-            Ok(_) => self.locations[peer.index()].port.store(port, Relaxed),
-            Err(Mismatch::Port(real)) => self.locations[peer.index()].port.store(real, Relaxed),
+            Ok(_) => self.peer(peer).port.store(port, Relaxed),
+            Err(Mismatch::Port(real)) => self.peer(peer).port.store(real, Relaxed),
             Err(_) => {}
         }
         verdict.map_err(|mismatch| DialError::Stranger {
-            address: self.hosts[peer].name.with_port(port),
+            address: self.peer(peer).line.name.with_port(port),
             mismatch,
         })
     }
@@ -188,7 +191,7 @@ impl Network {
         // Each loopback host dials from its own address, so that a firewall can tell them apart.
         let own = self.interface().address;
         let is_alias = own.is_loopback() && own != IpAddr::from([127, 0, 0, 1]);
-        let known = &self.locations[peer.index()].address;
+        let known = &self.peer(peer).address;
         // The first look-up does not count against the limit.
         known.get().await?;
         let knock = || async move {

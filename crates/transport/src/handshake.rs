@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_engine::HostId;
 
-use crate::Secret;
+use crate::{HostName, Secret};
 
 /// What a link is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub enum Channel {
     Bulk,
     /// Nothing but a request to dial the caller, who is on a spare port. It is closed once that has been tried.
     CallBack,
+    /// A machine that knows nothing of the run's hosts asks what it needs to [join](crate::Guest).
+    Join,
 }
 
 /// What the hosts of a run have in common: the name of each such thing, and its fingerprint.
@@ -32,6 +34,8 @@ pub(crate) struct Hello {
     pub port: u16,
     /// Where it takes the receiver to listen.
     pub to_port: u16,
+    /// The sender's address, if it is a guest.
+    pub guest: Option<HostName>,
 }
 
 /// How the program at an address differs from the host that was looked for.
@@ -64,7 +68,7 @@ impl Hello {
         if let Some((what, _)) = self.identity.iter().find(|part| !theirs.identity.contains(part)) {
             return Err(Mismatch::Identity(what.clone()));
         }
-        if (theirs.from, theirs.to) != (self.to, self.from) {
+        if self.channel != Channel::Join && (theirs.from, theirs.to) != (self.to, self.from) {
             return Err(Mismatch::Index(theirs.from));
         }
         if (theirs.port, theirs.to_port) != (self.to_port, self.port) {

@@ -76,7 +76,7 @@ pub fn may_pass(failure: &impl ToString) -> bool {
 }
 
 /// Asks the routing table. Connecting a UDP socket sends nothing.
-fn source_address_towards(remote: IpAddr) -> io::Result<IpAddr> {
+pub(crate) fn source_address_towards(remote: IpAddr) -> io::Result<IpAddr> {
     let socket = UdpSocket::bind(if remote.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
     socket.connect((remote, 9))?;
     Ok(socket.local_addr()?.ip())

@@ -15,7 +15,7 @@ use warpsim_engine::HostId;
 
 use crate::gate::{Admitted, HANDSHAKE_TIMEOUT, QUEUE_LENGTH};
 use crate::handshake::Hello;
-use crate::{Channel, Link, Network, Secret, round_trip};
+use crate::{Channel, Guest, Link, Network, Secret, round_trip};
 
 /// How long the holder of a port gets to say who it is.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -63,7 +63,7 @@ impl Deref for Port {
 impl Network {
     /// Listens on the first of this host's ports that is free, or else on a spare one.
     pub async fn bind(&self) -> Result<Port, BindError> {
-        let (host, mut held, mut free) = (&self.hosts[self.me], Vec::new(), None);
+        let (host, mut held, mut free) = (&self.line, Vec::new(), None);
         let (mark, address_mark) = (self.mark_as_running()?, self.mark_address()?);
         for port in host.ports.iter().copied().chain(self.spare_ports(self.me)) {
             let address = host.name.with_port(port);
@@ -93,7 +93,7 @@ impl Network {
         {
             return Err(BindError::Duplicate(host.name.with_port(port)));
         }
-        self.locations[self.me.index()].port.store(port, Relaxed);
+        self.peer(self.me).port.store(port, Relaxed);
         Ok(Port { listener, mark, address_mark })
     }
 
@@ -135,15 +135,19 @@ impl Network {
         let theirs: Hello = link.receive_value().await?;
         self.note_round_trip(theirs.from, round_trip);
         let ours = self.hello(theirs.from, theirs.port, theirs.channel);
-        let is_listed = theirs.from != self.me && theirs.from.index() < self.hosts.0.len();
-        let is_peer = is_listed && ours.check(&theirs).is_ok();
+        let is_of_run =
+            theirs.from != self.me && theirs.channel != Channel::Join && ours.check(&theirs).is_ok();
+        if let Some(name) = theirs.guest.clone().filter(|_| is_of_run) {
+            self.add_peer(theirs.from, &Guest { id: theirs.from, name }.line());
+        }
+        let is_peer = is_of_run && self.known_peer(theirs.from).is_some();
         // This comes before the answer, upon which a peer that calls back says that it has.
         if is_peer {
-            let location = &self.locations[theirs.from.index()];
+            let location = &self.peer(theirs.from);
             location.port.store(theirs.port, Relaxed);
             location.has_called.store(true, Relaxed);
         }
         link.send_value(&ours).await?;
-        Ok(is_peer.then_some((theirs, link)))
+        Ok((is_peer || theirs.channel == Channel::Join).then_some((theirs, link)))
     }
 }

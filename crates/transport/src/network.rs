@@ -1,8 +1,9 @@
 //! What a host needs both to dial (`dial.rs`) and to listen (`listen.rs`).
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
@@ -14,7 +15,7 @@ use crate::gate::{Allowance, Gate};
 use crate::handshake::Hello;
 use crate::link::Counters;
 use crate::peer_address::{LookupTurn, PeerAddress};
-use crate::{Channel, Credentials, Hosts, Identity, Interface, PassKey};
+use crate::{Channel, Credentials, Host, Hosts, Identity, Interface, PassKey};
 
 /// A host needs most of its files for its workers, its checkpoints and its links. All its peers have passes.
 const STRANGERS: Allowance = Allowance { files_one_in: 4, answer_every: Duration::from_millis(50) };
@@ -22,8 +23,11 @@ const STRANGERS: Allowance = Allowance { files_one_in: 4, answer_every: Duration
 /// One host's access to the others.
 pub struct Network {
     pub(crate) me: HostId,
+    pub(crate) line: Host,
+    /// Those that were listed when this one started.
     pub(crate) hosts: Hosts,
-    pub(crate) locations: Vec<PeerLocation>,
+    peers: RwLock<HashMap<HostId, Arc<PeerLocation>>>,
+    lookup_turn: LookupTurn,
     pub(crate) connector: TlsConnector,
     pub(crate) passes: PassKey,
     pub(crate) port_key: [u8; 32],
@@ -39,6 +43,7 @@ pub struct Network {
 
 /// Where a peer was last found.
 pub(crate) struct PeerLocation {
+    pub line: Host,
     pub address: Arc<PeerAddress>,
     pub port: AtomicU16,
     /// Whether its spare ports are being tried now.
@@ -57,19 +62,24 @@ impl Network {
         credentials: &Credentials,
         identity: Identity,
     ) -> io::Result<Arc<Self>> {
-        let (client, server) = credentials.tls();
         let interface = Interface::find(&hosts, me)?;
-        let turn = LookupTurn::default();
-        let locations = Vec::from_iter(hosts.0.iter().map(|host| {
-            let own = (host.name == hosts[me].name).then_some(interface.address);
-            let address = PeerAddress::new(host.name.clone(), own, turn.clone());
-            let (is_searched, has_called, failed_scan) = Default::default();
-            PeerLocation { address, port: host.ports[0].into(), is_searched, has_called, failed_scan }
-        }));
-        Ok(Arc::new(Self {
+        Ok(Self::on((me, hosts[me].clone()), interface, hosts, credentials, identity))
+    }
+
+    pub(crate) fn on(
+        (me, line): (HostId, Host),
+        interface: Interface,
+        hosts: Hosts,
+        credentials: &Credentials,
+        identity: Identity,
+    ) -> Arc<Self> {
+        let (client, server) = credentials.tls();
+        let network = Self {
             me,
+            line,
             hosts,
-            locations,
+            peers: RwLock::default(),
+            lookup_turn: LookupTurn::default(),
             connector: Arc::new(client).into(),
             passes: credentials.passes,
             port_key: credentials.port_key,
@@ -79,7 +89,36 @@ impl Network {
             knockers: Arc::default(),
             interface,
             identity,
-        }))
+        };
+        (0..).zip(&network.hosts.0).for_each(|(host, line)| network.add_peer(HostId(host), line));
+        network.add_peer(me, &network.line);
+        Arc::new(network)
+    }
+
+    /// Takes note of where a host is.
+    pub fn add_peer(&self, host: HostId, line: &Host) {
+        if self.known_peer(host).is_none_or(|known| known.line != *line) {
+            let own = (line.name == self.line.name).then_some(self.interface.address);
+            let address = PeerAddress::new(line.name.clone(), own, self.lookup_turn.clone());
+            let (is_searched, has_called, failed_scan) = Default::default();
+            let peer = PeerLocation {
+                line: line.clone(),
+                address,
+                port: line.ports[0].into(),
+                is_searched,
+                has_called,
+                failed_scan,
+            };
+            self.peers.write().expect("nothing panics with the lock").insert(host, peer.into());
+        }
+    }
+
+    pub(crate) fn known_peer(&self, host: HostId) -> Option<Arc<PeerLocation>> {
+        self.peers.read().expect("nothing panics with the lock").get(&host).cloned()
+    }
+
+    pub(crate) fn peer(&self, host: HostId) -> Arc<PeerLocation> {
+        self.known_peer(host).expect("no peer is ever forgotten")
     }
 
     /// This host.
@@ -112,7 +151,8 @@ impl Network {
     }
 
     pub(crate) fn hello(&self, to: HostId, to_port: u16, channel: Channel) -> Hello {
-        let port = self.locations[self.me.index()].port.load(Relaxed);
-        Hello { identity: self.identity.clone(), from: self.me, to, channel, port, to_port }
+        let port = self.peer(self.me).port.load(Relaxed);
+        let guest = (self.me.index() >= self.hosts.0.len()).then(|| self.line.name.clone());
+        Hello { identity: self.identity.clone(), from: self.me, to, channel, port, to_port, guest }
     }
 }

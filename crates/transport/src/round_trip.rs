@@ -39,7 +39,7 @@ impl Network {
     /// Takes note of the round trip on a link that has just been opened. A peer on the same machine says nothing
     /// about the network, unless all are there.
     pub(crate) fn note_round_trip(&self, peer: HostId, round_trip: Option<Duration>) {
-        let is_here = |host: &Host| host.name == self.hosts[self.me].name;
+        let is_here = |host: &Host| host.name == self.line.name;
         let counts = self
             .hosts
             .0

@@ -59,18 +59,32 @@ impl Secret {
         ))
     }
 
+    fn in_environment() -> Option<Result<Self, String>> {
+        let text = std::env::var_os(Self::VARIABLE).filter(|text| !text.is_empty())?;
+        let secret = Self::from_text(text.to_string_lossy().into_owned());
+        Some(secret.map_err(|why| format!("{} can't be used: {why}", Self::VARIABLE)))
+    }
+
+    fn of_home() -> Option<Self> {
+        let seed = Self::kept_in(&std::env::home_dir()?.join(".warpsim/secret"), Self::generate()).ok()?;
+        Some(seed.derive(b"hosts file"))
+    }
+
+    /// For a host that has no hosts file: the one in the environment, or else the one that follows from the user's home.
+    pub fn for_guest() -> Result<Self, String> {
+        Self::in_environment()
+            .unwrap_or_else(|| Self::of_home().ok_or(format!("set {} to the run's secret", Self::VARIABLE)))
+    }
+
     /// For hosts that are started by hand: the one in the environment, or else in `FILE.secret`.
     /// That file is made on first use from one in the user's home, so hosts agree if they share
     /// either place.
     pub fn for_hosts_file(file: &Path) -> Result<Self, String> {
-        if let Some(text) = std::env::var_os(Self::VARIABLE).filter(|text| !text.is_empty()) {
-            let secret = Self::from_text(text.to_string_lossy().into_owned());
-            return secret.map_err(|why| format!("{} can't be used: {why}", Self::VARIABLE));
+        if let Some(secret) = Self::in_environment() {
+            return secret;
         }
         let beside = PathBuf::from(format!("{}.secret", file.display()));
-        let home = std::env::home_dir().filter(|_| !beside.exists());
-        let seed = home.and_then(|home| Self::kept_in(&home.join(".warpsim/secret"), Self::generate()).ok());
-        let seed = seed.map(|seed| seed.derive(b"hosts file"));
+        let seed = (!beside.exists()).then(Self::of_home).flatten();
         let kept = Self::kept_in(&beside, seed.clone().unwrap_or_else(Self::generate));
         kept.or_else(|error| seed.filter(|_| !beside.exists()).ok_or(error)).map_err(|error| {
             format!(

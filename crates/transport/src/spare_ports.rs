@@ -41,7 +41,8 @@ impl Network {
         let hash = blake3::keyed_hash(&self.port_key, &[host.0.to_le_bytes(), number.to_le_bytes()].concat());
         let (range, bits) = (if number < NEAR_COUNT { NEAR } else { FAR }, hash.as_bytes());
         let port = range.start + u16::from_le_bytes([bits[0], bits[1]]) % range.len() as u16;
-        let mut neighbours = self.hosts.0.iter().filter(|other| other.name == self.hosts[host].name);
+        let peer = self.peer(host);
+        let mut neighbours = self.hosts.0.iter().filter(|other| other.name == peer.line.name);
         neighbours.all(|other| !other.ports.contains(&port)).then_some(port)
     }
 
@@ -52,8 +53,8 @@ impl Network {
 
     /// The port that this host listens on, if that is a spare one.
     pub fn spare_port_in_use(&self) -> Option<u16> {
-        let port = self.locations[self.me.index()].port.load(Relaxed);
-        (!self.hosts[self.me].ports.contains(&port)).then_some(port)
+        let port = self.peer(self.me).port.load(Relaxed);
+        (!self.line.ports.contains(&port)).then_some(port)
     }
 
     /// Keeps out a second copy of this host. Asking the holders of its ports is not enough: the first copy
@@ -62,7 +63,7 @@ impl Network {
     /// that a stranger could take up.
     pub(crate) fn mark_as_running(&self) -> Result<Option<UdpSocket>, BindError> {
         // No other host of the run has the same first port on this machine.
-        let address = self.hosts[self.me].name.with_port(self.hosts[self.me].ports[0]);
+        let address = self.line.name.with_port(self.line.ports[0]);
         let host = format!("{address} {:?}", self.identity);
         let [a, b, c, d, e, ..] = *blake3::keyed_hash(&self.port_key, host.as_bytes()).as_bytes();
         let aim = SocketAddrV4::new([127, a, b, c & 0xfe].into(), u16::from_le_bytes([d, e]).max(1));
@@ -83,11 +84,11 @@ impl Network {
     pub(crate) async fn stay_on_spare_port(self: &Arc<Self>) -> TcpListener {
         let peers = (0..self.hosts.0.len() as u32).map(HostId).filter(|&peer| peer != self.me);
         let _calls = JoinSet::from_iter(peers.map(|peer| self.clone().keep_calling(peer)));
-        let Some(port) = self.hosts[self.me].named_port() else { return std::future::pending().await };
+        let Some(port) = self.line.named_port() else { return std::future::pending().await };
         loop {
             tokio::time::sleep(CALL_PAUSE).await;
             if let Ok(listener) = self.listen(port) {
-                self.locations[self.me.index()].port.store(port, Relaxed);
+                self.peer(self.me).port.store(port, Relaxed);
                 return listener;
             }
         }
@@ -96,7 +97,7 @@ impl Network {
     /// Fails if this host is on a spare port, and the peer can't dial it there. A host that could be heard but not called
     /// would be given work, and would hold the run up until it was left out for a long time.
     pub(crate) async fn require_call_back(&self, peer: HostId, limit: Duration) -> Result<(), DialError> {
-        let location = &self.locations[peer.index()];
+        let location = &self.peer(peer);
         let is_in_reach = || self.spare_port_in_use().is_none() || location.has_called.load(Relaxed);
         if !is_in_reach() {
             let mut request =
@@ -114,7 +115,7 @@ impl Network {
 
     /// Tries a peer's spare ports in their order, until it is found there or elsewhere.
     async fn walk_spare_ports(self: Arc<Self>, peer: HostId) {
-        let known = || self.locations[peer.index()].port.load(Relaxed);
+        let known = || self.peer(peer).port.load(Relaxed);
         let missed = known();
         for ports in Vec::from_iter(self.spare_ports(peer)).chunks(WALKED) {
             let dials = ports.iter().map(|&port| self.dial_port(peer, port, Channel::Control, WALK_TIMEOUT));
@@ -128,7 +129,7 @@ impl Network {
     /// Looks for a peer on some of its spare ports, for the sake of later dials. None waits for it, since a firewall may
     /// keep those ports silent.
     pub(crate) fn search_spare_ports(self: &Arc<Self>, peer: HostId, limit: Duration) {
-        if self.locations[peer.index()].is_searched.swap(true, Relaxed) {
+        if self.peer(peer).is_searched.swap(true, Relaxed) {
             return;
         }
         let network = self.clone();
@@ -138,7 +139,7 @@ impl Network {
             let ports =
                 (0..SEARCHED).chain((0..SEARCHED).map(draw)).filter_map(|at| network.spare_port(peer, at));
             join_all(ports.map(|port| network.dial_port(peer, port, Channel::Control, limit))).await;
-            network.locations[peer.index()].is_searched.store(false, Relaxed);
+            network.peer(peer).is_searched.store(false, Relaxed);
         });
     }
 
@@ -205,7 +206,7 @@ mod tests {
     async fn meet(from: &Arc<Network>, port: u16) {
         let meeting = async {
             while from.dial(HostId(1), Channel::Control, CALL_TIMEOUT).await.is_err()
-                || from.locations[1].port.load(Relaxed) != port
+                || from.peer(HostId(1)).port.load(Relaxed) != port
             {
                 tokio::time::sleep(CALL_PAUSE).await;
             }

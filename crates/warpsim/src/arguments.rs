@@ -128,12 +128,16 @@ pub(crate) struct Host {
 
     /// The file of all hosts, the same on every machine: one name or name:port on each line, which may
     /// end in rack=NAME
-    #[arg(long, value_name = "FILE", help_heading = "Cluster")]
-    pub hosts: PathBuf,
+    #[arg(long, value_name = "FILE", help_heading = "Cluster", required_unless_present = "join")]
+    pub hosts: Option<PathBuf>,
 
     /// Which of them this is, counting from 0
-    #[arg(long, value_name = "I", help_heading = "Cluster")]
-    pub index: u32,
+    #[arg(long, value_name = "I", help_heading = "Cluster", required_unless_present = "join")]
+    pub index: Option<u32>,
+
+    /// Join a run that does not list this machine, through its host at this name or name:port, and take its flags
+    #[arg(long, value_name = "ADDRESS", help_heading = "Cluster", conflicts_with_all = ["hosts", "index"])]
+    pub join: Option<String>,
 }
 
 #[derive(Args)]

@@ -176,6 +176,10 @@ impl Display {
                 json!({ "type": "moving", "reason": "resize", "working": count, "why": why }),
                 format!("moving the work to {count} of the hosts, because {why}"),
             ),
+            Move::Leave(hosts) => (
+                json!({ "type": "moving", "reason": "leave", "hosts": hosts }),
+                format!("moving work off {} of the hosts, so that they can leave", hosts.len()),
+            ),
             Move::Retry => {
                 (json!({ "type": "moving", "reason": "retry" }), "trying a host that was slow again".into())
             }
@@ -256,6 +260,16 @@ impl Display {
             Ending::Published(_) => return self.verdict(out),
             Ending::Failed(why) => return Err(Failure::Other(miette::miette!("{why}"))),
             Ending::Refused(why) => return Err(Failure::BadInput(miette::miette!("{why}"))),
+            Ending::Left(has_handed_over) => {
+                let how = if has_handed_over { "has handed over" } else { "could not hand over" };
+                return Err(Failure::Other(miette::miette!(
+                    "stopped by a signal: this host {how}, and leaves the run to the others"
+                )));
+            }
+            Ending::Preempted(saved) => {
+                self.preempted(saved);
+                return Err(crate::preemption::stopped_by_signal(saved));
+            }
             Ending::Reached(commit) => self.stopped_at(commit.time(), commit.totals),
         }
         Ok(())

@@ -39,17 +39,14 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 pub(crate) const HOST_THREADS: usize = 10;
 
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
-    let (me, common) = (HostId(arguments.index), &arguments.common);
+    let common = &arguments.common;
     let launch = await_turn(&common.out())?;
     let scenario = Scenario::load(&common.source, models)?;
     if let Some(verdict) = show_stored_verdict(&common.out(), &scenario.job, || common.display(&scenario)) {
         return verdict;
     }
-    let hosts = read_hosts(&arguments.hosts, &common.out())?;
-    if me.index() >= hosts.0.len() {
-        let (file, last) = (arguments.hosts.display(), hosts.0.len() - 1);
-        return Err(Failure::BadInput(miette!("there is no {me}: {file} lists hosts 0 to {last}")));
-    }
+    let (settings, mut place) = find_place(arguments, &scenario)?;
+    let (me, hosts) = (place.me, place.cluster.clone().expect("it has a hosts file").0);
     scenario.require_memory(count_machines(&hosts))?;
     await_threads(HOST_THREADS)?;
     let out = common.out();
@@ -57,16 +54,9 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     let claim = Claim::hold(&out, &scenario.job)?;
     let out = claim.out.clone();
     let _lock = claim.lock(false)?;
-    let secret =
-        Secret::for_hosts_file(&arguments.hosts).map_err(|why| Failure::BadInput(miette!("{why}")))?;
 
     let (folder, mut display) = (Folder::open(&out, me)?, common.display(&scenario));
-    let place = Place {
-        me,
-        cluster: Some((hosts.clone(), secret)),
-        completion: folder.completion(&scenario.job),
-        launch: None,
-    };
+    place.completion = folder.completion(&scenario.job);
     drop(starting);
     if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
@@ -79,9 +69,8 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         display.warn(&cannot_hand_on(&out, &why));
         return display.verdict(&out);
     }
-    // A signal to one host must not stop the whole run, so none is caught. The run's default name in etcd is empty,
-    // because each host may have a different folder.
-    let (settings, signals) = (common.settings(&scenario, "")?, StopSignals::default());
+    // A signal to one host must not stop the whole run.
+    let signals = StopSignals::catch_request_to_leave()?;
     explain_interrupt(
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
     )?;
@@ -98,6 +87,29 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         return display.verdict_elsewhere(&completion, &hosts);
     }
     display.ending(&out, ending)
+}
+
+fn find_place(arguments: &arguments::Host, scenario: &Scenario) -> Result<(Settings, Place), Failure> {
+    let (common, bad_input) = (&arguments.common, |why: String| Failure::BadInput(miette!("{why}")));
+    // The run's default name in etcd is empty, because each host may have a different folder.
+    let settings = common.settings(scenario, "")?;
+    let Some((file, me)) = arguments.hosts.as_ref().zip(arguments.index.map(HostId)) else {
+        let contact = arguments.join.as_deref().unwrap_or_default().parse();
+        let contact = contact.map_err(|why| bad_input(format!("can't use --join: {why}")))?;
+        return Ok(warpsim_cluster::join(
+            contact,
+            Secret::for_guest().map_err(bad_input)?,
+            &scenario.job,
+            &settings.out,
+        )?);
+    };
+    let hosts = read_hosts(file, &common.out())?;
+    if me.index() >= hosts.0.len() {
+        let (file, last) = (file.display(), hosts.0.len() - 1);
+        return Err(bad_input(format!("there is no {me}: {file} lists hosts 0 to {last}")));
+    }
+    let secret = Secret::for_hosts_file(file).map_err(bad_input)?;
+    Ok((settings, Place { me, cluster: Some((hosts, secret)), ..Place::alone() }))
 }
 
 pub(crate) fn read_hosts(file: &Path, out: &Path) -> Result<Hosts, Failure> {
@@ -144,6 +156,7 @@ pub(crate) fn supervise(
             if let Some(StatusEvent { status, source }) = event
                 && !preemption.withholds(&status)
                 && is_onward(&status, &mut last_line)
+                && !(place.launch.is_some() && time_of(&status).is_some())
             {
                 match status {
                     Status::Announcement(Announcement::Commit(_)) => {
@@ -157,6 +170,9 @@ pub(crate) fn supervise(
                 }
                 preemption.observe(&status);
                 display.show(status);
+            }
+            if preemption.signals.take_request_to_leave() {
+                stop_handle.leave();
             }
             if may_have_more && preemption.must_catch_up() {
                 return;
@@ -205,14 +221,19 @@ pub(crate) fn supervise(
     Ok(ending)
 }
 
+/// That of a line which must come in order. Where there is a launcher, only that prints them.
+fn time_of(status: &Status) -> Option<Time> {
+    match status {
+        Status::Announcement(Announcement::Commit(commit)) => Some(commit.time()),
+        Status::Announcement(Announcement::Resumed(time)) => Some(*time),
+        _ => None,
+    }
+}
+
 /// Whether a status names no earlier time than the last that did. A host that has been started again knows only what is
 /// on its disk, which may have been lost meanwhile.
 fn is_onward(status: &Status, last_line: &mut Time) -> bool {
-    let time = match status {
-        Status::Announcement(Announcement::Commit(commit)) => commit.time(),
-        Status::Announcement(Announcement::Resumed(time)) => *time,
-        _ => return true,
-    };
+    let Some(time) = time_of(status) else { return true };
     *last_line = time.max(*last_line);
     time == *last_line
 }

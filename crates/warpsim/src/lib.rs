@@ -91,8 +91,10 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
     let is_run = matches!(command, Command::Run(_) | Command::Host(_));
     let outcome = match command {
         Command::Run(arguments) => run::run(&arguments, models),
-        Command::Host(arguments) if launch::has_launched(&arguments) => {
-            launch::run_host(HostId(arguments.index), models)
+        Command::Host(arguments @ arguments::Host { index: Some(index), .. })
+            if launch::has_launched(&arguments) =>
+        {
+            launch::run_host(HostId(index), models)
         }
         Command::Host(arguments) => host::command(&arguments, models),
         Command::Sweep(flags) => sweep::command(&flags, models),

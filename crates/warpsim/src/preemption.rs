@@ -49,6 +49,8 @@ pub(crate) struct StopSignals {
     interrupts: Arc<AtomicU32>,
     /// Whether the `preempted` line has been printed.
     is_answered: Arc<AtomicBool>,
+    /// Whether a host that was started by hand has had a SIGTERM.
+    is_to_leave: Arc<AtomicBool>,
 }
 
 impl StopSignals {
@@ -62,6 +64,17 @@ impl StopSignals {
         let caught = signals.clone();
         warpsim_runtime::stop_waiting_if(move || caught.strongest().is_some());
         Ok(signals)
+    }
+
+    /// Catches SIGTERM, which asks one host to hand over and leave.
+    pub fn catch_request_to_leave() -> Result<Self, Failure> {
+        let signals = Self::default();
+        signal_hook::flag::register(SIGTERM, signals.is_to_leave.clone()).while_("catching signals")?;
+        Ok(signals)
+    }
+
+    pub fn take_request_to_leave(&self) -> bool {
+        self.is_to_leave.swap(false, Relaxed)
     }
 
     /// From now on Ctrl-C asks for a checkpoint, as SIGTERM does. A second one makes the stop
@@ -267,11 +280,16 @@ impl Preemption {
     pub fn conclude(&self, display: &Display) -> Failure {
         let saved = self.last_commit();
         self.signals.answer(display, saved);
-        let place = saved.map_or("with no checkpoint of its latest work".into(), |time| {
-            format!("with a checkpoint at {time}")
-        });
-        Failure::Other(miette!("stopped by a signal, {place}; run again to resume"))
+        stopped_by_signal(saved)
     }
+}
+
+/// What a run exits with at a signal, given the commit that has `saved` its work.
+pub(crate) fn stopped_by_signal(saved: Option<Time>) -> Failure {
+    let place = saved.map_or("with no checkpoint of its latest work".into(), |time| {
+        format!("with a checkpoint at {time}")
+    });
+    Failure::Other(miette!("stopped by a signal, {place}; run again to resume"))
 }
 
 #[cfg(test)]

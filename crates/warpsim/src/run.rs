@@ -39,7 +39,10 @@ fn find_hosts(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>),
         _ if arguments.is_sequential() => None,
         Some(HostsFlag::Count(count)) => Some(Fleet::local(*count)?),
         Some(HostsFlag::File(file)) => {
-            Some(Fleet::remote(host::read_hosts(file, &arguments.common.out())?, &arguments.launch)?)
+            let mut fleet =
+                Fleet::remote(host::read_hosts(file, &arguments.common.out())?, &arguments.launch)?;
+            fleet.file = file.is_file().then(|| file.clone());
+            Some(fleet)
         }
         None => match Allocation::find()? {
             Some(Allocation::Here(cores)) => return Ok((None, vec![cores])),

@@ -40,4 +40,6 @@ pub(crate) struct Knowledge {
     pub takes_over: bool,
     /// Whether etcd has answered it, while it does not answer the leader.
     pub reaches_etcd: bool,
+    /// Whether it is [to leave](crate::Input::Leave).
+    pub is_leaving: bool,
 }

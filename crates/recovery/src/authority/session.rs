@@ -142,7 +142,10 @@ impl Session {
         let others = heard.memory.runs().iter().filter(|it| !matches!(it.authority, AuthorityKind::Hosts(_)));
         found.extend(others.map(|it| it.id));
         let are_enough = synced.hosts.len() == heard.hosts.len()
-            || epoch.attendance.hosts().all(|host| synced.hosts.contains_key(&host))
+            || epoch
+                .attendance
+                .hosts()
+                .all(|host| !cx.config.is_voter(host) || synced.hosts.contains_key(&host))
                 && synced
                     .unless_taken_over(take_over::check(&heard.memory, &synced, &found, cx.config), cx)
                     .is_ok();

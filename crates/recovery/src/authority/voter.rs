@@ -29,9 +29,13 @@ impl Config {
 
 impl Voter {
     pub fn new(config: &Config) -> Self {
-        let machine = config.locations[config.me.index()].machine;
-        let hosts = config.locations.iter().filter(|at| at.machine == machine).count();
-        Self { knowledge: config.knowledge(), machine: Some((machine, hosts)), ..Self::default() }
+        let machine = config.locations[&config.me].machine;
+        let hosts = config.locations.values().filter(|at| at.machine == machine).count();
+        Self {
+            knowledge: config.knowledge(),
+            machine: config.is_voter(config.me).then_some((machine, hosts)),
+            ..Self::default()
+        }
     }
 
     /// Syncs the run's id once the leader has read the authority, and again at the first commit.
@@ -42,7 +46,7 @@ impl Voter {
             return self.note_synced(latest.run);
         }
         let (run, commit) = (latest.run, orders.to_announce.as_ref().map(|commit| commit.time()));
-        let is_due = match (self.noted.filter(|last| last.run == run), commit) {
+        let is_due = match (self.noted.filter(|last| (last.run, last.lines) == (run, config.lines)), commit) {
             (None, _) => true,
             (Some(last), Some(time)) => !last.is_committed || self.knowledge.memory.has_run_before(run, time),
             (Some(_), None) => false,

@@ -26,7 +26,7 @@ struct Word {
     knowledge: Knowledge,
 }
 
-/// Some hosts whose word is good.
+/// Some voters whose word is good.
 #[derive(Default)]
 pub(super) struct Heard<'w> {
     pub hosts: BTreeMap<HostId, &'w Knowledge>,
@@ -52,7 +52,8 @@ impl Witnesses {
         followers: &Followers,
         cx: &Context,
     ) -> Heard<'_> {
-        let mut arrivals = Vec::from_iter(followers.values().map(|follower| follower.arrived));
+        let mut arrivals =
+            Vec::from_iter(cx.config.hosts().filter_map(|host| Some(followers.get(&host)?.arrived)));
         arrivals.sort_unstable();
         let steady_since = arrivals.get(cx.config.host_count() / 2);
         let good = self.0.iter().filter(|(host, word)| {
@@ -65,6 +66,7 @@ impl Witnesses {
         let is_outsider = |host: &HostId| !attendance.counts(*host);
         let counted = good.filter(|(host, _)| outsiders || !is_outsider(host));
         let floors = counted.clone().filter(|(host, _)| is_outsider(host)).map(|(_, word)| word.floor);
+        let counted = counted.filter(|(host, _)| cx.config.is_voter(**host));
         Heard {
             takes_over: outsiders && counted.clone().any(|(_, word)| word.knowledge.takes_over),
             floor: floors.max().unwrap_or_default(),

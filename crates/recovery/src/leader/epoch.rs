@@ -48,7 +48,7 @@ pub(crate) struct Epoch {
     leases_end: Duration,
     /// See [`Orders::lease_requests`](crate::message::Orders). With the time before which there is no other.
     pub lease_requests: (u32, Duration),
-    host_count: usize,
+
     /// Whether it may print nothing until the site's etcd has been asked again.
     pub lacks_etcd_lease: bool,
     /// Likewise for the shared store.
@@ -71,6 +71,8 @@ pub(crate) struct Epoch {
     pub cost: Option<Duration>,
     slowdown: SlowdownMeter,
     pub migration: Option<Migration>,
+    /// Whether that is for the sake of hosts that are to leave.
+    pub is_handing_over: bool,
     /// Its first failure, and until when the leader waits to hear of more.
     pub failure: Option<(HostId, Failure, Duration)>,
     pub slow_hosts: SlowHostDetector,
@@ -141,13 +143,14 @@ impl Epoch {
             awaits_leases: true,
             leases_end: now,
             lease_requests: (0, now),
-            host_count: config.host_count(),
+
             lacks_etcd_lease: config.authority == AuthorityKind::Etcd,
             lacks_store_lease: config.shared_store,
             slowdown: SlowdownMeter::default(),
             slow_hosts: SlowHostDetector::default(),
-            balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
+            balancer: Balancer::new(now, placement, config.size, plan.moves),
             has_advised: false,
+            is_handing_over: false,
             failure: None,
             encoded_plan: plan.encoded(),
             relayed_until: timeouts::are_many(plan.members.len()).then_some(now + timeouts::RELAY),
@@ -167,7 +170,7 @@ impl Epoch {
     /// What `is_durable` and `may_print` are, with these hosts.
     pub fn powers(hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> (bool, bool) {
         let is_durable = config.can_commit(hosts.clone());
-        (is_durable, is_durable || config.is_majority(hosts.count()))
+        (is_durable, is_durable || config.is_majority(config.votes(hosts)))
     }
 
     pub fn has_enough_workers(&self) -> bool {
@@ -218,9 +221,9 @@ impl Epoch {
     /// Takes the next checkpoint one step further. Returns whether all members have just recorded it.
     pub fn advance(
         &mut self,
-        now: Duration,
         works: &[(HostId, &Work)],
         followers: &Followers,
+        &Context { now, config, .. }: &Context,
     ) -> Result<bool, String> {
         let committed = self.committed.as_ref().map(CommitDelta::time);
         self.printed = match works.iter().all(|(_, work)| work.has_resumed) {
@@ -229,8 +232,9 @@ impl Epoch {
             true => Printed::Resumed,
         };
         // Another leader's lease is over once half of the hosts no longer grant it.
-        let free = works.iter().filter(|(_, work)| !work.is_bound).count();
-        let is_sole_leader = free == works.len() || free * 2 >= self.host_count;
+        let free = works.iter().filter(|(_, work)| !work.is_bound).map(|&(host, _)| host);
+        let is_sole_leader =
+            free.clone().count() == works.len() || config.votes(free) * 2 >= config.host_count();
         self.awaits_leases = now < self.leases_end || !is_sole_leader;
         if self.roster.is_none() {
             let pids = works.iter().map(|(host, work)| Some((*host, work.pids.clone()?)));
@@ -321,7 +325,7 @@ impl Epoch {
         let (count, next) = self.lease_requests;
         if !self.awaits_lines() {
             self.lease_requests = (0, cx.now);
-        } else if timeouts::are_many(self.host_count)
+        } else if timeouts::are_many(cx.config.size)
             && cx.now >= next
             && !cx.out.lease.is_granted_by_most(self.attendance.hosts(), cx.config)
         {

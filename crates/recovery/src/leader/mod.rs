@@ -1,6 +1,7 @@
 //! The leader: it keeps track of its followers, and meets every failure with a view change.
 
 pub(crate) mod attendance;
+mod departures;
 pub(crate) mod epoch;
 pub(crate) mod followers;
 mod migration;
@@ -103,6 +104,18 @@ impl Leader {
         matches!(&self.phase, Phase::Epoch(epoch) if epoch.awaits_lines())
     }
 
+    /// What [`Config::size`] is to be. It falls only at a commit, when no host that has gone can still print.
+    pub fn size(&self, config: &Config) -> usize {
+        let size =
+            config.host_count() + self.followers.keys().filter(|&&host| !config.is_voter(host)).count();
+        if matches!(&self.phase, Phase::Epoch(epoch) if epoch.committed.is_some() && epoch.have_all_printed())
+        {
+            size
+        } else {
+            size.max(config.size)
+        }
+    }
+
     pub fn claim(&self, config: &Config) -> Claim {
         let granted =
             self.authority.etcd.state.as_ref().filter(|state| state.members.first() == Some(&config.me));
@@ -145,7 +158,7 @@ impl Leader {
         }
     }
 
-    pub fn heartbeat(&self, orders: Orders, to: HostId) -> Heartbeat {
+    pub fn heartbeat(&self, orders: Orders, to: HostId, config: &Config) -> Heartbeat {
         let report = self.followers.get(&to).map(|follower| follower.report.receipt()).unwrap_or_default();
         let hears_receiver = self.answers.contains(to);
         let lacks_evictions =
@@ -155,6 +168,7 @@ impl Leader {
             orders,
             evictions,
             to_record: None,
+            size: config.size,
             hears_receiver,
             participation: Participation::None,
             report,
@@ -239,9 +253,10 @@ impl Leader {
         let is_review = cx.now >= self.next_review;
         if is_review {
             self.next_review =
-                cx.now + timeouts::QUICK_HEARTBEAT.min(timeouts::heartbeat(cx.config.host_count()) / 2);
+                cx.now + timeouts::QUICK_HEARTBEAT.min(timeouts::heartbeat(cx.config.size) / 2);
             self.review(cx);
         }
+        self.see_hosts_off(is_review, cx);
         let Phase::ViewChange(view) = &mut self.phase else { return self.supervise(is_review, cx) };
         if !self.evictions.contains(cx.config.me)
             && let Some(plan) =
@@ -289,7 +304,7 @@ impl Leader {
         };
         let overdue = self.wait_notice.update(wait, cx);
         // If most hosts are slow to answer, they are busy, or this one is.
-        if timeouts::are_many(cx.config.host_count()) && overdue.len() * 2 < self.followers.len() {
+        if timeouts::are_many(cx.config.size) && overdue.len() * 2 < self.followers.len() {
             let is_quiet = |host: &HostId| {
                 self.followers.get(host).is_some_and(|it| cx.now - it.heard >= timeouts::ANSWER)
             };
@@ -329,7 +344,7 @@ impl Leader {
     fn release_needed_hosts(&mut self, cx: &Context) {
         let has_led_for = self.followers.get(&cx.config.me).map(|me| cx.now - me.arrived);
         if !matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable)
-            || has_led_for < Some(timeouts::suspicion(cx.config.host_count()) * 2)
+            || has_led_for < Some(timeouts::suspicion(cx.config.size) * 2)
         {
             return;
         }
@@ -375,13 +390,16 @@ impl Leader {
         plan.sharing = self
             .sharing
             .get_or_insert_with(|| {
-                Sharing::among(cx.config.most_working.min(uncontended), cx.me.round_trip).into()
+                // A run that has work for all listed hosts has some for any that join.
+                let most = Some(cx.config.most_working.min(uncontended))
+                    .filter(|&most| most < cx.config.host_count());
+                Sharing::among(most.unwrap_or(usize::MAX), cx.me.round_trip).into()
             })
             .clone();
         plan.set_spares_aside(cx.config.may_resize);
         plan.assign_replicas(cx.config.shared_store);
         plan.conservative_until = self.policy.conservative_until(plan.start());
-        let (members, all) = (plan.members.len(), cx.config.host_count());
+        let (members, all) = (cx.config.votes(plan.members.iter().map(|it| it.host)), cx.config.host_count());
         if cx.me.plan.is_none() && plan.spares().next().is_some() {
             let (why, advice) = match uncontended < cx.config.most_working {
                 true => ("the others lose a tenth of their processor time or more to other VMs", ""),
@@ -439,12 +457,11 @@ impl Leader {
                 let links_fail = epoch.began + cx.me.suspicion(cx.config) * timeouts::LINK_FACTOR;
                 let from =
                     if let Failure::Unreachable(_) = failure { links_fail.max(cx.now) } else { cx.now };
-                let due =
-                    if may_be_many { from + timeouts::suspicion(cx.config.host_count()) } else { cx.now };
+                let due = if may_be_many { from + timeouts::suspicion(cx.config.size) } else { cx.now };
                 epoch.failure = Some((host, failure, due));
                 return self.recover(cx);
             }
-            Ok(Some(works)) if epoch.advance(cx.now, &works, &self.followers).map_err(Ending::Failed)? => {
+            Ok(Some(works)) if epoch.advance(&works, &self.followers, cx).map_err(Ending::Failed)? => {
                 self.policy.failure_counts = FailureCounts::default();
                 self.evictions.note_checkpoint();
                 if epoch.is_durable {
@@ -600,6 +617,18 @@ impl Leader {
         } else if let Some(Migration { decided, deadline, sharing }) = &epoch.migration
             && (cx.now >= *deadline || is_settled && (epoch.recorded_at > *decided || is_at_stop))
         {
+            if epoch.is_handing_over && self.are_all_leaving(cx.config) && !cx.config.is_launched {
+                let commit = epoch
+                    .committed
+                    .as_ref()
+                    .map(CommitDelta::time)
+                    .filter(|_| epoch.committed == epoch.recorded);
+                return if commit.is_some() && epoch.awaits_lines() {
+                    Ok(())
+                } else {
+                    Err(Ending::Preempted(commit))
+                };
+            }
             self.sharing = sharing.clone().or(self.sharing.take());
             self.change_view(true, cx);
         }

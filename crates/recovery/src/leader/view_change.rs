@@ -115,8 +115,8 @@ impl ViewChange {
         let plan = self.plan(followers, &reports, evictions, authority, cx);
         // Evicted and slow hosts are waited for only if they are needed, and an absent one may be about to return.
         let is_short = plan.lost().is_some() || !config.can_commit(reports.keys().copied());
-        let may_return = followers.len() < config.host_count()
-            && now - self.began < timeouts::suspicion(config.host_count()) * 2;
+        let may_return =
+            followers.len() < config.size && now - self.began < timeouts::suspicion(config.size) * 2;
         // Slow ones are also waited for if they are too many to evict.
         let slow = self.unlisted.iter().filter(|&&host| !evictions.contains(host)).count();
         let are_many = slow > 0 && !evictions.has_room_for(slow, followers.len());
@@ -140,7 +140,8 @@ impl ViewChange {
         let state = authority.etcd.state.as_ref();
         let in_etcd = state.and_then(|state| state.commit.as_ref()).map(|commit| commit.time());
         let in_store = self.store.as_ref().map(|store| store.recorded);
-        let are_enough = config.is_majority(followers.len()) && config.can_commit(followers.keys().copied());
+        let are_enough = config.is_majority(config.votes(followers.keys().copied()))
+            && config.can_commit(followers.keys().copied());
         match [(in_etcd, "the site's etcd"), (in_store, "--store")].into_iter().max() {
             Some((Some(time), place)) if time > until && !are_enough => {
                 if !std::mem::replace(&mut self.has_doubted, true) {
@@ -165,7 +166,8 @@ impl ViewChange {
         reports: &Reports,
         cx: &mut Context,
     ) -> Result<bool, String> {
-        let (now, present, all) = (cx.now, followers.len(), cx.config.host_count());
+        let (now, present, all) =
+            (cx.now, cx.config.votes(followers.keys().copied()), cx.config.host_count());
         let last_arrival = self.seen.values().map(|seen| seen.first).max().unwrap_or(now);
         let earlier = self.earlier_waits(followers, cx);
         let quiet = (now - last_arrival).max(earlier);
@@ -173,9 +175,9 @@ impl ViewChange {
             inventory.has_joined || !inventory.files.is_empty() || inventory.recorded > Time::ZERO
         };
         let (waited, wait) = match (history(reports), present * 2 > all) {
-            _ if present == all => return Ok(true),
-            (Some(last), true) if present + 1 >= last.members => return Ok(true),
-            (Some(_), true) => (quiet, timeouts::ANSWER.min(timeouts::heartbeat(all) * 2)),
+            _ if present == all && followers.len() >= cx.config.size => return Ok(true),
+            (Some(last), true) if followers.len() + 1 >= last.members => return Ok(true),
+            (Some(_), true) => (quiet, timeouts::ANSWER.min(timeouts::heartbeat(cx.config.size) * 2)),
             (None, true) => (quiet, timeouts::START),
             (Some(_), false) => (quiet.min(earlier.max(now - self.began)), timeouts::MINORITY),
             (None, false)
@@ -205,7 +207,7 @@ impl ViewChange {
     /// A share of the time for which most hosts have been without an epoch. It counts as time waited, since each new
     /// leader begins to wait afresh, and a host that keeps restarting may take the lead each time.
     fn earlier_waits(&self, followers: &Followers, &Context { now, config, .. }: &Context) -> Duration {
-        if now - self.began < timeouts::heartbeat(config.host_count()) * 2 {
+        if now - self.began < timeouts::heartbeat(config.size) * 2 {
             return Duration::ZERO;
         }
         let mut waits = Vec::from_iter(followers.values().map(|it| Reverse(it.status.without_epoch)));
@@ -251,21 +253,28 @@ impl ViewChange {
             });
         let takes_part =
             |host: &HostId| steady_for.map_or(needs_all || is_fit(host), |span| is_steady(host, span));
-        let members = reports.iter().filter(|(host, _)| takes_part(host)).map(|(&host, report)| Member {
-            host,
-            incarnation: followers[&host].incarnation,
-            location: config.locations[host.index()],
-            workers: if is_fit(&host) { report.workers.max(1) } else { 0 },
-            stolen: report.stolen,
-            replicas: Vec::new(),
-            is_needed: true,
-        });
+        let members = reports
+            .iter()
+            .filter(|(host, _)| takes_part(host) && evictions.penalty(**host) != Some(Penalty::Leaving))
+            .map(|(&host, report)| Member {
+                host,
+                incarnation: followers[&host].incarnation,
+                location: config.locations[&host],
+                workers: if is_fit(&host) { report.workers.max(1) } else { 0 },
+                stolen: report.stolen,
+                replicas: Vec::new(),
+                is_needed: true,
+            });
         let last = history(reports);
         let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));
         let mut plan = Plan {
             epoch: self.epoch,
             leader: config.me,
             members: members.collect(),
+            guests: reports
+                .keys()
+                .filter_map(|&host| Some((host, config.guests.get(&host)?.clone())))
+                .collect(),
             origin: Origin::latest_whole(&inventories),
             floor: latest_totals.map_or(recorded, |(time, _)| time.max(recorded)),
             recoveries: last.map_or(latest_totals.is_some().into(), |last| {

@@ -41,6 +41,8 @@ pub(crate) enum Penalty {
     Evicted,
     /// It makes epochs fail, or its disk hangs, so it takes no part at all.
     Quarantined,
+    /// It is to leave, so it only serves its files until others have them.
+    Leaving,
 }
 
 /// A host, and its incarnation.
@@ -147,6 +149,12 @@ impl Evictions {
             _ => _ = self.offend(offender, age),
         }
         None
+    }
+
+    pub fn note_leaving(&mut self, offender: Offender, age: Duration) {
+        if self.penalty(offender.0).is_none_or(|penalty| penalty == Penalty::Evicted) {
+            self.offend(offender, age).punish(Penalty::Leaving, timeouts::HAND_OVER);
+        }
     }
 
     /// Keeps a host out of the run for a while, unless it is out already.

@@ -38,7 +38,7 @@ impl Lapses {
     ) {
         if let Some((known, before)) = self.last_heard.insert(host, (incarnation, its))
             && known == incarnation
-            && its.paused.saturating_sub(before.paused) < timeouts::heartbeat(config.host_count())
+            && its.paused.saturating_sub(before.paused) < timeouts::heartbeat(config.size)
             && (was_suspected || its.changes_of_leader != before.changes_of_leader)
         {
             self.recent.insert(host, (now, self.recent.contains_key(&host)));

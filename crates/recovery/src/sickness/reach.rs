@@ -30,6 +30,10 @@ impl Answers {
         self.heard.contains_key(&host)
     }
 
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.heard.keys().copied()
+    }
+
     pub fn review(&mut self, &Context { now, me, config, .. }: &Context) {
         let suspicion = me.suspicion(config);
         self.heard.retain(|_, heard| now - *heard < suspicion);

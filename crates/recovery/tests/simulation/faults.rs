@@ -162,7 +162,7 @@ impl World {
 
     /// The host's disk is emptied, or goes back to what it held at some earlier commit.
     fn lose_disk(&mut self, host: HostId, losses: &mut Losses) {
-        if losses.count + 1 < self.machines.len().min(3) {
+        if losses.count + 1 < (self.machines.len() - self.guests.len()).min(3) {
             losses.count += 1;
             self.destroy(host);
             if self.random.chance(0.5) && !std::mem::replace(&mut losses.has_old_disk, true) {

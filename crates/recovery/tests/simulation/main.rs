@@ -17,6 +17,7 @@ mod leftovers;
 mod long_runs;
 mod machine;
 mod many_hosts;
+mod membership;
 mod moves;
 mod old_disks;
 mod one_way;

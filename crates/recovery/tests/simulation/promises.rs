@@ -12,6 +12,8 @@ use warpsim_recovery::{Announcement, HostId, Location, Plan, RunState};
 #[derive(Default)]
 pub struct Promises {
     pub locations: Vec<Location>,
+    /// The hosts that the run does not count on for copies.
+    pub unlisted: BTreeSet<HostId>,
     pub has_store: bool,
     /// The latest commit that anyone has announced, and when.
     pub announced: Time,
@@ -145,17 +147,15 @@ impl Promises {
     fn is_durable(&self, holders: Option<&BTreeSet<Option<HostId>>>) -> bool {
         let Some(holders) = holders else { return false };
         let held = Vec::from_iter(holders.iter().flatten().map(|host| self.locations[host.index()]));
+        let listed = (0..).zip(&self.locations).filter(|(host, _)| !self.unlisted.contains(&HostId(*host)));
+        let listed = Vec::from_iter(listed.map(|(_, &at)| at));
         let spans = |part: fn(&Location) -> HostId, least: usize| {
             let count = |locations: &[Location]| BTreeSet::from_iter(locations.iter().map(part)).len();
-            count(&held) >= count(&self.locations).min(least)
+            count(&held) >= count(&listed).min(least)
         };
         match self.has_store {
             true => holders.contains(&None),
-            false => {
-                held.len() >= self.locations.len().min(3)
-                    && spans(|at| at.machine, 3)
-                    && spans(|at| at.rack, 2)
-            }
+            false => held.len() >= listed.len().min(3) && spans(|at| at.machine, 3) && spans(|at| at.rack, 2),
         }
     }
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use warpsim_catalog::{EpochId, RunId};
 use warpsim_model::{Random, Segment, Time};
 use warpsim_recovery::{
-    Action, Announcement, AuthorityKind, Config, Ending, HostId, HostsFile, Input, Location, Marks, Node,
-    Plan, Proposal, RunState,
+    Action, Announcement, AuthorityKind, Config, Ending, HostId, HostList, HostsFile, Input, Location, Marks,
+    Node, Plan, Proposal, RunState,
 };
 
 use crate::launcher::Launcher;
@@ -96,6 +96,9 @@ pub struct World {
     pub lines: Vec<usize>,
     /// Where the hosts file says that the hosts are, if that is not where they are.
     pub listed_locations: Option<Vec<Location>>,
+    /// The machines that no file has listed, and those whose lines the launcher has removed.
+    pub guests: BTreeSet<HostId>,
+    pub removed: BTreeSet<HostId>,
     pub launcher: Launcher,
     pub is_etcd_down: bool,
     /// How long etcd takes over each answer.
@@ -126,6 +129,7 @@ pub struct World {
     pub progress: BTreeMap<EpochId, Progress>,
     /// Why hosts have given up.
     pub failures: Vec<String>,
+    pub departures: Vec<(HostId, Ending)>,
     pub promises: Promises,
     pub trace: bool,
     in_flight: Vec<(Duration, HostId, Event)>,
@@ -148,6 +152,8 @@ impl World {
             site_etcd_name: 0,
             lines: (0..setup.racks.len()).collect(),
             listed_locations: None,
+            guests: BTreeSet::new(),
+            removed: BTreeSet::new(),
             launcher: Launcher::default(),
             is_etcd_down: false,
             cuts: BTreeSet::new(),
@@ -165,6 +171,7 @@ impl World {
             runaway: None,
             progress: BTreeMap::new(),
             failures: Vec::new(),
+            departures: Vec::new(),
             promises,
             trace: std::env::var_os("WARPSIM_TRACE").is_some(),
             in_flight: Vec::new(),
@@ -188,6 +195,17 @@ impl World {
         }
     }
 
+    pub fn host_list(&self) -> HostList {
+        let all = self.hosts().zip(self.listed_locations.clone().unwrap_or(self.promises.locations.clone()));
+        let locations = BTreeMap::from_iter(all.filter(|(host, _)| !self.guests.contains(host)));
+        let voters = locations.keys().copied().filter(|host| !self.removed.contains(host)).collect();
+        HostList {
+            locations,
+            voters,
+            lines: BuildHasherDefault::<DefaultHasher>::default().hash_one(&self.lines),
+        }
+    }
+
     /// Starts the host, unless it is running. If none is, a launcher starts too.
     pub fn boot(&mut self, me: HostId) {
         if self.process(me).is_some() {
@@ -195,8 +213,7 @@ impl World {
         } else if self.machines.iter().all(|machine| machine.process.is_none()) {
             self.relaunch();
         }
-        let locations = self.listed_locations.clone().unwrap_or(self.promises.locations.clone());
-        let lines = BuildHasherDefault::<DefaultHasher>::default().hash_one(&self.lines);
+        let HostList { mut locations, voters, lines } = self.host_list();
         let Machine { disk, stolen, has_launchers_folder, .. } = &self.machines[me.index()];
         let is_launched = self.setup.starter != Starter::Hand;
         let launcher = Some(&self.launcher).filter(|_| is_launched || *has_launchers_folder);
@@ -205,14 +222,18 @@ impl World {
             _ if self.setup.has_store => AuthorityKind::Store,
             _ if is_launched => AuthorityKind::Launcher(self.launcher.run()),
             1 => AuthorityKind::Disk,
-            _ => AuthorityKind::Hosts(HostsFile::new(lines, &locations)),
+            _ => AuthorityKind::Hosts(HostsFile::new(lines, &Vec::from_iter(locations.values().copied()))),
         };
+        locations.entry(me).or_insert(self.promises.locations[me.index()]);
         let mut memory = disk.memory.clone();
         disk.other_folders.values().for_each(|other| memory.merge(other));
         let recorded = disk.inventory().recorded.max(memory.committed());
         let config = Config {
             me,
             locations,
+            size: voters.len(),
+            voters,
+            guests: self.guests.get(&me).map(|&me| (me, String::new())).into_iter().collect(),
             machine_id: Some(self.promises.locations[me.index()].machine.0.into()),
             incarnation: self.random.bits(),
             workers: 1,
@@ -527,6 +548,9 @@ impl World {
                 self.promises.has_stopped = true;
             }
             Action::End(Ending::Failed(why) | Ending::Refused(why)) => self.failures.push(why),
+            Action::End(ending @ (Ending::Left(_) | Ending::Preempted(_))) => {
+                self.departures.push((host, ending))
+            }
             Action::Exit => {
                 self.machines[host.index()].disk_delay = Duration::ZERO;
                 self.machines[host.index()].listing_delay = Duration::ZERO;

@@ -77,6 +77,12 @@ impl Launcher<'_> {
                 }
                 self.display.warn(&format!("{host} has given up: {why}"));
             }
+            Ok(Ending::Left(has_handed_over)) => {
+                supervisor.note_left();
+                let how =
+                    if has_handed_over { "handed over and left" } else { "left, and could not hand over" };
+                self.display.warn(&format!("{host} has {how}"));
+            }
             // Without the files, hosts are started again until one that has them sends them.
             Ok(Ending::Published(_)) if !Publication::is_in(self.out) => {}
             Ok(ending) => {

@@ -24,6 +24,8 @@ const PORTS: Range<u16> = 17_000..32_000;
 /// The hosts of a launch.
 pub(crate) struct Fleet {
     pub hosts: Hosts,
+    /// The file that lists them, if it is to be read again at SIGHUP.
+    pub file: Option<PathBuf>,
     method: LaunchMethod,
     /// Where this program was when the launch began.
     program: PathBuf,
@@ -44,7 +46,7 @@ impl Fleet {
         // The kernel adds this to the path once the program has been installed again.
         let replaced = found.as_os_str().as_bytes().strip_suffix(b" (deleted)").filter(|_| !found.exists());
         let program = replaced.map_or(found.as_os_str(), OsStr::from_bytes).into();
-        Ok(Self { hosts, method, program })
+        Ok(Self { hosts, file: None, method, program })
     }
 
     pub fn local(count: usize) -> Result<Self, Failure> {

@@ -17,11 +17,15 @@ use crate::preemption::{LAST_COMMIT_TIMEOUT, StopSignals};
 /// How long the launcher gets to answer that the whole run is stopping.
 pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// With no such answer in this time, the host begins to hand over.
+const LEAVE_AFTER: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct GracePeriod {
     /// Set once the host runs.
     pub stop_handle: OnceLock<StopHandle>,
     is_extended: AtomicBool,
+    is_leaving: AtomicBool,
 }
 
 impl GracePeriod {
@@ -38,6 +42,11 @@ impl GracePeriod {
         self.is_extended.store(true, Relaxed);
     }
 
+    /// A host that has given up its work gets the time that it takes to hand its files over.
+    pub fn note_epoch_over(&self) {
+        self.is_extended.fetch_or(self.is_leaving.load(Relaxed), Relaxed);
+    }
+
     /// Begins the period when a signal comes, and ends the process when the period is over.
     fn follow(&self, signals: &StopSignals, launchers: &Subscribers) {
         let signal = loop {
@@ -49,7 +58,12 @@ impl GracePeriod {
         // The checkpoint is begun without asking, since the launcher may have been killed already.
         self.stop_handle.get().into_iter().for_each(StopHandle::prepare_to_stop);
         launchers.broadcast(&HostMessage::Signalled(signal));
-        thread::sleep(ANSWER_TIMEOUT);
+        thread::sleep(LEAVE_AFTER);
+        if !self.is_extended.load(Relaxed) {
+            self.is_leaving.store(true, Relaxed);
+            self.stop_handle.get().into_iter().for_each(StopHandle::leave);
+        }
+        thread::sleep(ANSWER_TIMEOUT - LEAVE_AFTER);
         if self.is_extended.load(Relaxed) {
             thread::sleep(LAST_COMMIT_TIMEOUT);
         }

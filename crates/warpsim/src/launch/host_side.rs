@@ -1,6 +1,7 @@
 //! What a launcher's command runs on each machine: a host that takes its configuration and its orders from
 //! standard input. If the host is running already, this process only attaches to it.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead};
 use std::sync::Arc;
 use std::thread;
@@ -94,7 +95,19 @@ fn serve(
     grace_period: &Arc<GracePeriod>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
-    let HostConfig { mut settings, hosts, secret, is_local, compiled, build, age, cpu, .. } = config;
+    let HostConfig {
+        mut settings,
+        hosts,
+        removed,
+        secret,
+        run_secret,
+        is_local,
+        compiled,
+        build,
+        age,
+        cpu,
+        ..
+    } = config;
     settings.job.compiled = CompiledFiles::at(compiled);
     let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
     // The launcher's folder would say that its build made what this one computes.
@@ -128,13 +141,19 @@ fn serve(
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
     let host_count = hosts.0.len() as u32;
-    let place =
-        Place { me, cluster: Some((hosts, secret.clone())), completion: None, launch: Some(config.launch) };
+    let place = Place {
+        me,
+        cluster: Some((hosts, run_secret)),
+        completion: None,
+        removed,
+        guest: None,
+        launch: Some(config.launch),
+    };
     let on_start = |stop_handle: StopHandle| {
         grace_period.stop_handle.get_or_init(|| stop_handle.clone());
         let (grace_period, launchers) = (grace_period.clone(), launchers.clone());
         let handler =
-            RequestHandler { stop_handle, grace_period, launchers, folder_lock: folder.folder_lock() };
+            RequestHandler { me, stop_handle, grace_period, launchers, folder_lock: folder.folder_lock() };
         if let Some(Ok(callers)) = callers {
             let handler = handler.clone();
             thread::spawn(move || callers.for_each(|caller| handler.attach(caller, &secret)));
@@ -149,6 +168,9 @@ fn serve(
         {
             let position = roster.iter().position(|(host, _)| *host == me);
             place_in_epoch = position.map(|position| (position as u32, roster.len() as u32));
+        }
+        if let Some(StatusEvent { status: Status::EpochOver, .. }) = status {
+            grace_period.note_epoch_over();
         }
         if let Some(status) = status.filter(|status| launcher_needs(status, is_local)) {
             launchers.broadcast_status(status, &out);
@@ -212,6 +234,7 @@ fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
 /// Carries out launchers' requests.
 #[derive(Clone)]
 struct RequestHandler {
+    me: HostId,
     stop_handle: StopHandle,
     grace_period: Arc<GracePeriod>,
     launchers: Arc<Subscribers>,
@@ -229,7 +252,15 @@ impl RequestHandler {
                     self.grace_period.extend();
                     self.stop_handle.prepare_to_stop();
                 }
-                _ => return self.stop_handle.stop(),
+                line => {
+                    let Some((hosts, removed)) = protocol::decode::<(_, BTreeSet<_>)>(line) else {
+                        return self.stop_handle.stop();
+                    };
+                    if removed.contains(&self.me) {
+                        self.stop_handle.leave();
+                    }
+                    self.stop_handle.change_hosts(hosts, removed);
+                }
             }
         }
         self.folder_lock.launcher_left();

@@ -6,7 +6,7 @@
 //!
 //! | job | modules |
 //! | --- | --- |
-//! | keeping hosts running | `fleet`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
+//! | keeping hosts running | `fleet`, `hosts_file`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
 //! | showing their lines | `lines`, `recorder`, `backlog`, `link_lag`, `waits` |
 //! | ending the run | `endings`, `download`, `signals`, `shutdown` |
 //! | a host's side | `host_side`, `subscribers`, `control_socket`, `grace_period` |
@@ -20,6 +20,7 @@ mod failures;
 mod fleet;
 mod grace_period;
 mod host_side;
+mod hosts_file;
 mod lines;
 mod link_lag;
 mod outage;
@@ -43,6 +44,7 @@ use backlog::Backlog;
 use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
 pub(crate) use host_side::run_host;
+use hosts_file::HostsFile;
 use outage::OutageTimer;
 pub(crate) use process::Process;
 use process::ProcessEvent;
@@ -75,6 +77,8 @@ struct Launcher<'a> {
     /// One for each host.
     supervisors: Vec<Supervisor>,
     events: mpsc::Receiver<(HostId, ProcessEvent)>,
+    event_sender: mpsc::Sender<(HostId, ProcessEvent)>,
+    hosts_file: Option<HostsFile>,
     /// Keeps a record of each commit here, if the hosts' own records are on other machines.
     recorder: Option<Recorder>,
     quorum_last_heard: Option<Instant>,
@@ -150,6 +154,7 @@ pub(crate) fn run(
         until,
         backlog,
         has_caught_up: found.is_none(),
+        hosts_file: fleet.file.clone().map(|file| HostsFile::watch(file, &config)).transpose()?,
         ..Launcher::new(fleet, claim, display, signals)
     };
     launcher.is_relaunch = is_relaunch && !config.is_local;
@@ -182,20 +187,24 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
             "with --hosts, the full paths of --out and --leash must be valid UTF-8"
         ))
     })?;
-    let secret = secret.derive(flags.finalize().as_bytes());
+
+    let launch_secret = secret.derive(flags.finalize().as_bytes());
+    let name = launch_secret.public_name();
     let compiled = if is_local { settings.job.compiled.locations() } else { Vec::new() };
     let build = warpsim_cluster::build_hash().while_("reading this program")?.to_owned();
     Ok(HostConfig {
         settings,
         hosts: fleet.hosts.clone(),
-        secret,
+        removed: Default::default(),
+        secret: launch_secret,
+        run_secret: secret,
         is_local,
         compiled,
         build,
         age: Duration::ZERO,
         cpu: Usage::own_cpu(),
         only_stop: false,
-        launch: Launch { floor: Time::ZERO, run, copy_of: id.copy_of.filter(|_| !is_local) },
+        launch: Launch { name, floor: Time::ZERO, run, copy_of: id.copy_of.filter(|_| !is_local) },
     })
 }
 
@@ -210,6 +219,8 @@ impl<'a> Launcher<'a> {
             out: &claim.out,
             display,
             events,
+            event_sender: sender,
+            hosts_file: None,
             recorder: None,
             quorum_last_heard: None,
             last_commit: None,
@@ -245,6 +256,7 @@ impl<'a> Launcher<'a> {
             (config.age, config.launch.floor) = (launch.elapsed(), config.launch.floor.max(self.floor()));
             self.is_catching_up();
             self.release_commit(Duration::ZERO);
+            self.follow_hosts_file(config);
             self.restart_hosts(config);
             self.check_for_failure(POLL_INTERVAL)?;
             if let Some(notice) = self.waits.advance(POLL_INTERVAL, &self.supervisors, self.out) {

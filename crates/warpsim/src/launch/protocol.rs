@@ -1,6 +1,7 @@
 //! The messages between a launcher and its hosts. Each is one line of base64 behind a marker, because
 //! `ssh`, `srun` and login scripts add lines and labels of their own.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_cluster::{Error, Launch, Settings, StatusEvent};
-use warpsim_recovery::Ending;
+use warpsim_recovery::{Ending, HostId};
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
@@ -25,7 +26,7 @@ pub(super) const CHECKPOINT_REQUEST: &str = "checkpoint\n";
 pub(super) const WAIT_REQUEST: &str = "wait\n";
 /// The line with which a launcher says that its record is sure not to be an old one.
 pub(super) const CAUGHT_UP: &str = "caught up\n";
-/// Any other line stops the host. The end of input does not, since a remote host outlives its launcher.
+/// A line may also [encode] a new [`HostConfig::hosts`] and `removed`. Any other line stops the host. The end of input does not, since a remote host outlives its launcher.
 pub(super) const STOP_REQUEST: &str = "stop\n";
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const MARK: &str = "warpsim>";
@@ -34,8 +35,12 @@ pub(crate) const MARK: &str = "warpsim>";
 #[derive(Serialize, Deserialize)]
 pub(super) struct HostConfig {
     pub settings: Settings,
+    /// All that the launcher has listed, and those of them whose lines have been removed since.
     pub hosts: Hosts,
+    pub removed: BTreeSet<HostId>,
+    /// That of this launch, and that of the run, with which a guest may join.
     pub secret: Secret,
+    pub run_secret: Secret,
     /// Whether the host is the launcher's child: it then shares its folder, and dies with it.
     pub is_local: bool,
     /// The files that the launcher has compiled, if the host is local and so can use them.

@@ -47,8 +47,12 @@ impl Launcher<'_> {
                         self.display.warn(&format!("{}: {error}", supervisor.host));
                         supervisor.fail_to_start(error);
                     }
-                } else if self.has_caught_up {
-                    supervisor.say_caught_up();
+                } else {
+                    // A host that is attached to has not read the configuration.
+                    self.hosts_file.iter().for_each(|file| supervisor.send(&file.line));
+                    if self.has_caught_up {
+                        supervisor.say_caught_up();
+                    }
                 }
             }
         }
@@ -60,8 +64,8 @@ impl Launcher<'_> {
             return Ok(());
         }
         let errors =
-            Vec::from_iter(self.supervisors.iter().filter_map(|host| host.permanent_error(self.worked_at)));
-        if errors.len() * 2 > self.supervisors.len() {
+            Vec::from_iter(self.listed_hosts().filter_map(|host| host.permanent_error(self.worked_at)));
+        if errors.len() * 2 > self.listed_hosts().count() {
             return Err(errors[0].clone());
         }
         if self.hopeful_hosts().any(|host| host.is_stable() || host.is_short_of_processes) {
@@ -69,6 +73,10 @@ impl Launcher<'_> {
         }
         let gave_up = self.supervisors.iter().find_map(|host| host.gave_up.as_deref());
         self.outage.advance(elapsed, gave_up).map_err(Error::Other)
+    }
+
+    pub(super) fn listed_hosts(&self) -> impl Iterator<Item = &Supervisor> {
+        self.supervisors.iter().filter(|host| !host.is_removed)
     }
 
     /// The hosts that have not given up. One that has is started again, but is no reason to wait, or hosts that

@@ -53,7 +53,7 @@ impl Launcher<'_> {
         let times = Vec::from_iter(self.supervisors.iter().filter_map(|host| Some(host.stop_signal()?.1)));
         let Some(&first) = times.iter().min() else { return false };
         let running = self.supervisors.iter().filter(|host| host.is_running()).count();
-        let is_for_most = times.len() * 2 > running && times.len() * 2 >= self.supervisors.len();
+        let is_for_most = times.len() * 2 > running && times.len() * 2 >= self.listed_hosts().count();
         let mut others = self.supervisors.iter().filter(|host| host.stop_signal().is_none());
         is_for_most || now > first + ANSWER_TIMEOUT / 2 && others.all(|host| host.is_down_since(first))
     }

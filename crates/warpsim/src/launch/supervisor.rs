@@ -27,6 +27,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(5);
 const STABLE_AFTER: Duration = Duration::from_secs(5);
 /// The wait before a host that has given up is started again. By then the others have, if the whole run has failed.
 const DELAY_AFTER_GIVING_UP: Duration = Duration::from_secs(20);
+const DELAY_AFTER_LEAVING: Duration = Duration::from_secs(8);
 /// The longest wait before a restart while the run is stopping.
 const DELAY_WHILE_STOPPING: Duration = Duration::from_secs(1);
 /// A command is killed once it has been silent for this long.
@@ -63,6 +64,8 @@ pub(super) struct Supervisor {
     pub gave_up: Option<String>,
     /// Whether its last start failed because other programs use the places up. That is no failure of its own.
     pub is_short_of_processes: bool,
+    /// Whether its line has been removed from the hosts file. It is then not started again.
+    pub is_removed: bool,
 }
 
 /// What has been heard from the current process.
@@ -98,12 +101,13 @@ impl Supervisor {
             failures: None,
             gave_up: None,
             is_short_of_processes: false,
+            is_removed: false,
         }
     }
 
     /// Whether it is time to start the host.
     pub fn is_due(&self) -> bool {
-        self.process.is_none() && self.restart_at <= Instant::now()
+        self.process.is_none() && !self.is_removed && self.restart_at <= Instant::now()
     }
 
     /// Takes note that a host which has not been heard from may be at work all the same, for an earlier launcher.
@@ -214,7 +218,7 @@ impl Supervisor {
         }
         // A host that exits normally has little left to do, so it is in no hurry.
         self.plan_restart(was_stable, if status.success() { MAX_BACKOFF / 2 } else { Duration::ZERO });
-        (!self.state.has_finished).then_some(warning)
+        (!self.state.has_finished && !self.is_removed).then_some(warning)
     }
 
     fn plan_restart(&mut self, was_stable: bool, least_delay: Duration) {
@@ -305,6 +309,15 @@ impl Supervisor {
 
     pub fn request_last_checkpoint(&self) {
         self.process.iter().for_each(|process| process.send(CHECKPOINT_REQUEST));
+    }
+
+    pub fn send(&self, line: &Arc<str>) {
+        self.process.iter().for_each(|process| process.send(line.clone()));
+    }
+
+    /// Takes note that the host has left at a signal. Its machine may be about to go.
+    pub fn note_left(&mut self) {
+        self.restart_at = Instant::now() + DELAY_AFTER_LEAVING;
     }
 
     pub fn say_caught_up(&self) {

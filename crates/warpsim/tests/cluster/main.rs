@@ -24,6 +24,7 @@ mod keepers;
 mod launch_commands;
 mod launcher;
 mod long_records;
+mod membership;
 mod moves;
 mod neighbours;
 mod one_machine;

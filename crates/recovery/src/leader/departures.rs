@@ -1,0 +1,57 @@
+//! Hosts that are to leave. The epoch ends at its next checkpoint, and in the next one they only serve their files. They are
+//! let go once that has recorded a checkpoint, since all that it lists is then on other disks.
+
+use std::time::Duration;
+
+use super::epoch::Migration;
+use super::{Leader, Phase};
+use crate::context::Context;
+use crate::message::Body;
+use crate::{Announcement, Config, Ending, Move};
+
+impl Leader {
+    /// Whether no host would be left to lead.
+    pub(super) fn are_all_leaving(&self, config: &Config) -> bool {
+        self.followers.iter().all(|(&host, it)| it.status.knowledge.is_leaving || !config.is_voter(host))
+    }
+
+    pub(super) fn see_hosts_off(&mut self, is_review: bool, cx: &mut Context) {
+        let leaving = self.followers.iter().filter(|(_, it)| it.status.knowledge.is_leaving);
+        let leaving = Vec::from_iter(leaving.map(|(&host, it)| (host, it.incarnation)));
+        let are_all = self.are_all_leaving(cx.config);
+        // It is for a launcher to stop its run, or to find it other hosts.
+        if leaving.is_empty() || are_all && cx.config.is_launched {
+            return;
+        } else if !are_all {
+            leaving.iter().for_each(|&host| self.evictions.note_leaving(host, cx.out.age));
+        }
+        let Phase::Epoch(epoch) = &mut self.phase else { return };
+        let (needed, others): (Vec<_>, Vec<_>) =
+            leaving.iter().map(|it| it.0).partition(|&host| epoch.plan.needs(host));
+        if !needed.is_empty() && !std::mem::replace(&mut epoch.is_handing_over, true) {
+            epoch.migration = Some(Migration { decided: cx.now, deadline: Duration::MAX, sharing: None });
+            if !are_all {
+                cx.out.announce(Announcement::Moving(Move::Leave(needed)));
+            }
+        }
+        // Listed hosts that are still to come may make up the copies.
+        let has_all_copies = || {
+            epoch.is_durable
+                || cx
+                    .config
+                    .hosts()
+                    .all(|host| epoch.attendance.counts(host) || self.evictions.contains(host))
+        };
+        if is_review && !are_all && epoch.recorded.is_some() && !epoch.is_recomputing() && has_all_copies() {
+            others.into_iter().for_each(|host| cx.out.send(host, Body::Finished(Ending::Left(true))));
+        }
+    }
+
+    /// Ends an epoch that could not commit, if its hosts are enough for the hosts file as it is now.
+    pub fn note_hosts_changed(&mut self, cx: &mut Context) {
+        if matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable && cx.config.can_commit(epoch.attendance.hosts()))
+        {
+            self.change_view(true, cx);
+        }
+    }
+}

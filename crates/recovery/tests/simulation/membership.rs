@@ -1,0 +1,158 @@
+//! Machines join a running run, and leave it.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use warpsim_model::Time;
+use warpsim_recovery::{Ending, HostId, Input};
+
+use crate::old_disks::take_over;
+use crate::random::{for_each_seed, keep_running};
+use crate::world::{STEP, Setup, Starter, World};
+use crate::{SECOND, under_way};
+
+fn endless(starter: Starter, hosts: usize) -> Setup {
+    Setup { starter, end: Time::MAX, ..Setup::of(hosts) }
+}
+
+/// A run that lists only the first so many machines. No host is running yet.
+fn with_guests(seed: u64, listed: usize, setup: Setup) -> World {
+    let mut world = World::new(seed, setup);
+    world.guests = world.hosts().skip(listed).collect();
+    world.promises.unlisted = world.guests.clone();
+    world
+}
+
+impl World {
+    /// The launcher reads a hosts file that has only these lines.
+    fn list_only(&mut self, listed: Range<u32>) {
+        self.removed = self.hosts().filter(|host| !listed.contains(&host.0)).collect();
+        self.promises.unlisted = self.removed.clone();
+        for host in self.hosts() {
+            self.tell(host, Input::HostsChanged(self.host_list()));
+            if listed.contains(&host.0) { self.boot(host) } else { self.tell(host, Input::Leave) }
+        }
+    }
+
+    fn assert_handed_over(&mut self, hosts: impl Iterator<Item = u32>) {
+        let expected = BTreeSet::from_iter(hosts.map(HostId));
+        assert!(
+            self.run_until(10 * SECOND, |world| world.departures.len() == expected.len()),
+            "{:?}",
+            self.departures
+        );
+        assert!(
+            self.departures
+                .iter()
+                .all(|(host, ending)| expected.contains(host) && *ending == Ending::Left(true))
+        );
+        expected.into_iter().for_each(|host| self.destroy(host));
+        assert!(self.promises.plans.iter().all(|plan| plan.recoveries == 0));
+        self.kill_worker(self.last_plan().leader);
+        assert!(self.commits_within(5 * SECOND) && self.commits_within(5 * SECOND));
+        assert!(self.promises.plans.iter().all(|plan| plan.lost().is_none()));
+    }
+}
+
+#[test]
+fn a_launched_run_moves_to_fewer_machines_or_to_other_ones_and_computes_nothing_again() {
+    for listed in [0..4, 12..16, 16..20] {
+        let mut world = World::new(1, endless(Starter::Launcher, 20));
+        world.list_only(0..16);
+        assert!(world.commits_within(5 * SECOND));
+        world.list_only(listed.clone());
+        world.assert_handed_over((0..16).filter(|host| !listed.contains(host)));
+        assert_eq!(world.working(), Vec::from_iter(listed));
+    }
+}
+
+#[test]
+fn commits_go_on_once_a_launcher_has_removed_the_lines_of_a_lost_majority() {
+    let mut world = under_way(endless(Starter::Launcher, 9));
+    (3..9).for_each(|host| world.destroy(HostId(host)));
+    world.run_for(20 * SECOND);
+    world.list_only(0..3);
+    assert!(world.commits_within(3 * SECOND));
+}
+
+#[test]
+fn a_host_that_is_told_to_leave_hands_over_first_even_if_it_leads() {
+    for (host, most_working, epochs) in [(0, 5, 3), (2, 5, 3), (4, 3, 2)] {
+        let mut world = under_way(Setup { most_working, ..endless(Starter::Hand, 5) });
+        world.tell(HostId(host), Input::Leave);
+        world.assert_handed_over([host].into_iter());
+        assert_eq!(world.promises.plans.len(), epochs);
+    }
+}
+
+#[test]
+fn a_run_whose_hosts_are_all_told_to_leave_stops_at_a_new_commit() {
+    let mut world = under_way(endless(Starter::Hand, 5));
+    let before = world.promises.announced;
+    for host in world.hosts() {
+        world.tell(host, Input::Leave);
+        world.run_for(STEP);
+    }
+    assert!(
+        world.run_until(5 * SECOND, |world| world.departures.len() == 5) && world.promises.announced > before
+    );
+    assert!(
+        world
+            .departures
+            .iter()
+            .all(|(_, ending)| *ending == Ending::Preempted(Some(world.promises.announced)))
+    );
+}
+
+#[test]
+fn guests_get_work_and_outlive_the_leader_but_have_no_vote() {
+    let mut world = with_guests(1, 3, endless(Starter::Hand, 7));
+    (0..3).for_each(|host| world.boot(HostId(host)));
+    assert!(world.commits_within(5 * SECOND));
+    world.boot_all();
+    assert!(
+        world.run_until(5 * SECOND, |world| world.working().len() == 7) && world.commits_within(5 * SECOND)
+    );
+    world.crash(HostId(0));
+    assert!(
+        world.commits_within(5 * SECOND) && world.commits_within(5 * SECOND) && world.working().len() == 6
+    );
+    world.crash(HostId(2));
+    world.run_for(SECOND);
+    assert!(!world.commits_within(30 * SECOND) && world.has_said("commits need most of the hosts"));
+    world.crash(HostId(1));
+    assert!(world.run_until(130 * SECOND, |world| world.failures.len() == 4));
+}
+
+#[test]
+fn the_disks_of_guests_do_not_stand_in_for_a_listed_hosts_after_a_power_cut() {
+    let mut world = with_guests(1, 3, endless(Starter::Hand, 5));
+    (0..3).for_each(|host| world.boot(HostId(host)));
+    world.run_for(20 * SECOND);
+    world.cut_power();
+    world.run_for(STEP * 2);
+    (0..2).for_each(|host| world.destroy(HostId(host)));
+    [0, 1, 3, 4].into_iter().for_each(|host| world.boot(HostId(host)));
+    assert!(!world.commits_within(15 * SECOND));
+}
+
+#[test]
+fn no_faults_take_a_commit_back_while_hosts_join_and_leave_and_take_over() {
+    for_each_seed(|world| {
+        let listed = (world.machines.len() - world.random.below(4) as usize % world.machines.len()).max(2);
+        *world = with_guests(world.random.bits(), listed, world.setup.clone());
+        world.boot_all();
+        for _ in 0..4 {
+            world.suffer(8 * SECOND);
+            for _ in 0..world.random.below(3) {
+                let host = world.pick_host();
+                world.tell(host, Input::Leave);
+            }
+        }
+        world.heal();
+        world.failures.retain(|why| !why.contains("no host of the run has answered"));
+        let before = world.promises.announced;
+        assert!(keep_running(world, |world| world.promises.announced > before), "commits never resume");
+        take_over(world);
+    });
+}

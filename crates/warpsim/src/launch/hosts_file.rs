@@ -1,0 +1,110 @@
+//! Reading the hosts file again at SIGHUP. Hosts keep their numbers, and a new line gets the next one.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::SystemTime;
+
+use signal_hook::consts::SIGHUP;
+use warpsim_recovery::HostId;
+use warpsim_transport::{Host, Hosts};
+
+use super::Launcher;
+use super::protocol::{HostConfig, encode};
+use super::supervisor::Supervisor;
+use crate::failure::{Failure, While};
+
+pub(super) struct HostsFile {
+    path: PathBuf,
+    /// When it had been written, and what it held, at the last look.
+    version: Option<(SystemTime, Vec<u8>)>,
+    has_signal: Arc<AtomicBool>,
+    /// Whether SIGHUP was ignored at the launch, as under `nohup`.
+    outlives_terminal: bool,
+    /// What tells a running host of the hosts.
+    pub line: Arc<str>,
+}
+
+impl HostsFile {
+    pub fn watch(path: PathBuf, config: &HostConfig) -> Result<Self, Failure> {
+        let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let ignored = status
+            .lines()
+            .find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+        let (has_signal, outlives_terminal) =
+            (Arc::<AtomicBool>::default(), ignored.is_some_and(|set| set >> (SIGHUP - 1) & 1 == 1));
+        signal_hook::flag::register(SIGHUP, has_signal.clone()).while_("catching signals")?;
+        Ok(Self { version: version_of(&path), path, has_signal, outlives_terminal, line: line_of(config) })
+    }
+
+    fn read(&self, running: &Hosts) -> Result<Hosts, String> {
+        if running.0.len() == 1 {
+            return Err("a lone host has no port, so start the run again to give it others".into());
+        }
+        crate::scenario::read_text(&self.path).map_err(|error| error.to_string())?.parse()
+    }
+}
+
+fn version_of(file: &Path) -> Option<(SystemTime, Vec<u8>)> {
+    fs::metadata(file).and_then(|found| found.modified()).ok().zip(fs::read(file).ok())
+}
+
+fn line_of(config: &HostConfig) -> Arc<str> {
+    encode(&(&config.hosts, &config.removed)).into()
+}
+
+impl Launcher<'_> {
+    pub(super) fn follow_hosts_file(&mut self, config: &mut HostConfig) {
+        let Some(file) = self.hosts_file.as_mut().filter(|file| file.has_signal.swap(false, Relaxed)) else {
+            return;
+        };
+        // If the file is untouched, the signal has its first meaning: the terminal has closed.
+        if std::mem::replace(&mut file.version, version_of(&file.path)) == file.version
+            && !file.outlives_terminal
+        {
+            _ = signal_hook::low_level::emulate_default_handler(SIGHUP);
+        }
+        let name = file.path.display();
+        let listed = match file.read(&config.hosts) {
+            Ok(listed) => listed,
+            Err(why) => {
+                return self
+                    .display
+                    .warn(&format!("the hosts stay as they are, since {name} can't be used: {why}"));
+            }
+        };
+        self.display.warn(&format!("{name} now lists {} hosts", listed.0.len()));
+        config.removed = add_lines(&mut config.hosts.0, listed.0);
+        (file.line, self.fleet.hosts) = (line_of(config), config.hosts.clone());
+        let added = (self.supervisors.len() as u32..config.hosts.0.len() as u32).map(HostId);
+        self.supervisors
+            .extend(added.map(|host| Supervisor::new(host, self.claim, self.event_sender.clone())));
+        for supervisor in &mut self.supervisors {
+            supervisor.is_removed = config.removed.contains(&supervisor.host);
+            supervisor.send(&file.line);
+        }
+    }
+}
+
+/// Adds those of the `listed` hosts that are not `known`, and returns the known ones that are not listed.
+fn add_lines(known: &mut Vec<Host>, listed: Vec<Host>) -> BTreeSet<HostId> {
+    let mut unlisted = BTreeSet::from_iter((0..known.len() as u32).map(HostId));
+    for mut line in listed {
+        let is_same = |old: &Host| {
+            (&old.name, old.named_port(), &old.rack) == (&line.name, line.named_port(), &line.rack)
+        };
+        if let Some(&host) = unlisted.iter().find(|host| is_same(&known[host.index()])) {
+            unlisted.remove(&host);
+            continue;
+        }
+        // The machine's other hosts have the ports that an earlier file gave them.
+        let taken = known.iter().filter(|old| old.name == line.name && old.named_port().is_none());
+        if let Some(&last) = taken.flat_map(|old| &old.ports).max().filter(|_| line.named_port().is_none()) {
+            line.ports = (last.saturating_add(1)..=u16::MAX).take(Hosts::PORT_CHOICES).collect();
+        }
+        known.push(line);
+    }
+    unlisted
+}
