@@ -8,10 +8,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
 
-use crate::{Bytes, Model, Summary};
+use crate::{Bytes, Design, Summary};
 
 /// A model that the command line can run.
-pub trait FromScenario: Model {
+pub trait FromScenario: Design {
     /// The scenario's `model` value that selects it.
     const NAME: &'static str;
     /// Raise it whenever a scenario's events or saved state change, so that old checkpoints are refused.
@@ -111,6 +111,11 @@ pub trait Inputs {
     /// Whether this very scenario has been found valid elsewhere, so that costly checks can be left out.
     fn was_validated(&self) -> bool {
         false
+    }
+
+    /// In that case, the text of the first warning with this code that was given there.
+    fn earlier_warning(&self, _code: &str) -> Option<&str> {
+        None
     }
 
     /// Whether this copy of the model only repeats the calls of a checked run, and has each call's writes undone. Then a

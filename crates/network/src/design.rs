@@ -10,14 +10,15 @@ use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
-use crate::inventory::Inventory;
+use crate::inventory::{Inventory, describe_cost};
 use crate::keys::Keys;
 use crate::kinds::Kinds;
 use crate::link::{BANDWIDTHS, Links, Tier};
 use crate::names::Names;
 use crate::placement::Placement;
 use crate::priority::Priorities;
-use crate::report::Recording;
+use crate::report::cost::Costs;
+use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Detours, Routing};
@@ -55,8 +56,12 @@ impl FromScenario for Network {
             let buffer = Bytes(router.buffers.smallest().into());
             (routing.build)(&rule_keys, &routing::Blueprint { largest_packet, buffer })
         };
-        let paths = rule(&router)?.traits().paths;
+        let routing::Traits { paths, reconsiders, .. } = rule(&router)?.traits();
         let (kind, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
+        if reconsiders && kind.name != "dragonfly" {
+            let problem = format!("\"{}\" is only for a dragonfly", routing.name);
+            return Err(Invalid::new("routing.kind", problem, "use \"ugal\""));
+        }
         let (planes, host) = (keys.parse::<PlaneKeys>()?.count()?, given.host.checked()?);
         if let Some(Bandwidth(all)) = host.bandwidth {
             links.endpoint_limit = Bandwidth(all / u64::from(planes)).max(*BANDWIDTHS.start());
@@ -64,7 +69,8 @@ impl FromScenario for Network {
         let injection_bandwidth = links.bandwidth(Tier::Endpoint)?.min(links.endpoint_limit) * planes.into();
         transport.fit_window(&given.transport, injection_bandwidth);
         let (names, servers) = (Names::default(), given.servers);
-        let mut blueprint = topology::Blueprint { paths, links: &mut links, inputs, names, servers };
+        let mut blueprint =
+            topology::Blueprint { paths, reconsiders, links: &mut links, inputs, names, servers };
         let topology = Planes::of((kind.build)(&keys, &mut blueprint)?, planes)?;
         let topology::Blueprint { names, servers, .. } = blueprint;
         let topology = topology::slow::apply(topology, &names, &mut links)?;
@@ -91,6 +97,8 @@ impl FromScenario for Network {
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
+            expectations: Vec::new(),
+            costs: given.cost.map(Costs::checked).transpose()?,
             least_delay,
             least_delay_except_downlinks,
             injection_bandwidth,
@@ -135,9 +143,8 @@ impl FromScenario for Network {
         if network.transport.reliable && !inputs.was_validated() {
             round_trip::check(&network, inputs);
         }
-        if !inputs.was_validated() {
-            network.warn_of_deadlock(inputs);
-        }
+        network.judge_deadlock(inputs);
+        network.expectations = summary::expectations(&given.expect, &network)?;
         Ok(network)
     }
 
@@ -158,7 +165,7 @@ impl FromScenario for Network {
             1 => String::new(),
             count => format!(", in each of {count} priority classes"),
         };
-        vec![
+        let lines = [
             format!(
                 "{}: {} routers, {} endpoints, {} links between routers",
                 shape.name, shape.routers, shape.endpoints, shape.links
@@ -175,7 +182,8 @@ impl FromScenario for Network {
                 self.total(|volume| volume.messages),
                 self.total(|volume| volume.packets)
             ),
-        ]
+        ];
+        lines.into_iter().chain(describe_cost(self)).collect()
     }
 
     fn inventory(&self) -> Option<Value> {
@@ -233,6 +241,7 @@ impl Network {
                 bandwidth: self.injection_bandwidth,
                 servers: &self.servers,
                 host: &self.host,
+                router_delay: self.router.delay,
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,

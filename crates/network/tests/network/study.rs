@@ -8,7 +8,7 @@ use toml::Table;
 use warpsim_engine::{Diagnostic, Ledger, Totals, check, sequential};
 use warpsim_model::kernel::Shares;
 use warpsim_model::{FromScenario, Inputs, Invalid, Model, TableId};
-use warpsim_network::Network;
+use warpsim_network::{Network, with_model};
 
 /// A full packet takes 100 ns on any link: 1,250 bytes at 100 Gbps.
 const BASE: &str = r#"
@@ -81,6 +81,11 @@ pub fn every_design() -> Vec<Study> {
         {
             designs.push(Study::new(topology).with(&format!("routing.kind = '{routing}'")).file(&wiring));
         }
+    }
+    // Each of the others under one rule with waypoints, since all pairs would take long.
+    let others = without.iter().zip(by_waypoints.iter().cycle());
+    for (topology, routing) in others.chain(with_waypoints.iter().zip(&["progressive"; 2])) {
+        designs.push(Study::new(topology).with(&format!("routing.kind = '{routing}'")).file(&wiring));
     }
     designs
 }
@@ -155,7 +160,7 @@ impl Study {
 
     pub fn try_run(&self) -> Result<Outcome, Box<Diagnostic>> {
         let network = self.clone().build().unwrap();
-        self.outcome(&network, sequential::simulate(&network)?)
+        with_model!(network, |model| self.outcome(model, sequential::simulate(model)?))
     }
 
     pub fn run(&self) -> Outcome {
@@ -165,15 +170,16 @@ impl Study {
     /// Runs it in the check mode.
     pub fn check(&self) -> Outcome {
         let network = self.clone().build().unwrap();
-        let ledger = check::simulate(&network).unwrap_or_else(|failure| panic!("{failure:#?} in\n{self}"));
-        self.outcome(&network, ledger).unwrap()
+        let fail = |failure| panic!("{failure:#?} in\n{self}");
+        with_model!(network, |model| self.outcome(model, check::simulate(model).unwrap_or_else(fail)))
+            .unwrap()
     }
 
     /// Every run of every test must account for all its packets and credits.
-    fn outcome(
+    fn outcome<M: Model>(
         &self,
-        network: &Network,
-        ledger: Ledger<<Network as Model>::Statistics>,
+        network: &M,
+        ledger: Ledger<M::Statistics>,
     ) -> Result<Outcome, Box<Diagnostic>> {
         let totals = ledger.totals;
         let (mut summary, output) = ledger.conclude(network)?;

@@ -64,7 +64,7 @@ fn on_ethernet_a_flood_hurts_bystanders_far_more_under_pfc() {
 fn on_rails_gradients_stay_in_their_leaves_and_an_iteration_is_shorter() {
     let [rails, plain] = run_commands_in("examples/rail-cluster.toml");
     let [short, long] = [&rails, &plain].map(|run| figure(run, "traffic/0/iteration_time_ps"));
-    assert!((1.25..1.35).contains(&(long / short)), "{long} against {short}");
+    assert!((1.35..1.45).contains(&(long / short)), "{long} against {short}");
     assert!(figure(&rails, "mean_hops") < 1.5 && figure(&plain, "mean_hops") == 3.0);
     assert_eq!(*cell(&rows(&rails, "timeline")[0], "name"), Field::Str("dense".into()));
 }
@@ -119,6 +119,13 @@ fn the_protocol_bug_is_caught_by_a_neighbour() {
     assert!(words.iter().all(|word| bug.stderr.contains(word)), "{}", bug.stderr);
     let sequential = Program::warpsim(&locate("examples/protocol-bug.toml")).run("--sequential");
     assert_eq!(bug.file("diagnostic.json"), sequential.file("diagnostic.json"));
+}
+
+#[test]
+fn the_cheaper_tree_is_not_signed_off() {
+    let [full, thin] = run_commands_in("examples/sign-off.toml");
+    assert_eq!((full.status, thin.status), (Some(0), Some(4)));
+    assert!(figure(&thin, "inventory/price") < figure(&full, "inventory/price"));
 }
 
 #[test]
