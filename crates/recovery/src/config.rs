@@ -141,11 +141,10 @@ impl Config {
         self.votes(plan.members.iter().map(|member| member.host)) < self.size
     }
 
-    /// Whether an epoch of these hosts may commit.
+    /// Whether an epoch of these hosts may commit. Where records must be found again, only those of listed hosts count.
     pub(crate) fn can_commit(&self, hosts: impl Iterator<Item = HostId>) -> bool {
-        let hosts = Vec::from_iter(hosts);
-        (!self.needs_majority() || self.is_majority(self.votes(hosts.iter().copied())))
-            && self.has_room_for_copies(hosts)
+        let hosts = Vec::from_iter(hosts.filter(|&host| self.is_voter(host) || !self.needs_majority()));
+        (!self.needs_majority() || self.is_majority(hosts.len())) && self.has_room_for_copies(hosts)
     }
 
     /// Whether the hosts' own records must keep a commit from being taken back. They do under a launcher too, whose disk

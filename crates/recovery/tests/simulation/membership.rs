@@ -106,8 +106,8 @@ fn a_run_whose_hosts_are_all_told_to_leave_stops_at_a_new_commit() {
 
 #[test]
 fn guests_get_work_and_outlive_the_leader_but_have_no_vote() {
-    let mut world = with_guests(1, 3, endless(Starter::Hand, 7));
-    (0..3).for_each(|host| world.boot(HostId(host)));
+    let mut world = with_guests(1, 4, endless(Starter::Hand, 7));
+    (0..4).for_each(|host| world.boot(HostId(host)));
     assert!(world.commits_within(5 * SECOND));
     world.boot_all();
     assert!(
@@ -121,7 +121,8 @@ fn guests_get_work_and_outlive_the_leader_but_have_no_vote() {
     world.run_for(SECOND);
     assert!(!world.commits_within(30 * SECOND) && world.has_said("commits need most of the hosts"));
     world.crash(HostId(1));
-    assert!(world.run_until(130 * SECOND, |world| world.failures.len() == 4));
+    world.crash(HostId(3));
+    assert!(world.run_until(130 * SECOND, |world| world.failures.len() == 3));
 }
 
 #[test]
@@ -136,19 +137,28 @@ fn the_disks_of_guests_do_not_stand_in_for_a_listed_hosts_after_a_power_cut() {
     assert!(!world.commits_within(15 * SECOND));
 }
 
+/// Two hosts of three are taken to have committed nothing, since they are too few for the copies.
+#[test]
+fn a_guest_does_not_let_two_listed_hosts_of_three_commit() {
+    let mut world = with_guests(1, 3, endless(Starter::Hand, 4));
+    world.boot_all();
+    assert!(world.commits_within(10 * SECOND));
+    world.crash(HostId(2));
+    world.run_for(SECOND);
+    assert!(!world.commits_within(20 * SECOND) && world.working() == [0, 1, 3]);
+}
+
 #[test]
 fn no_faults_take_a_commit_back_while_hosts_join_and_leave_and_take_over() {
     for_each_seed(|world| {
         let listed = (world.machines.len() - world.random.below(4) as usize % world.machines.len()).max(2);
         *world = with_guests(world.random.bits(), listed, world.setup.clone());
         world.boot_all();
-        for _ in 0..4 {
-            world.suffer(8 * SECOND);
-            for _ in 0..world.random.below(3) {
-                let host = world.pick_host();
-                world.tell(host, Input::Leave);
-            }
+        for _ in 0..world.random.below(8) {
+            let (host, delay) = (world.pick_host(), STEP * world.random.below(1500) as u32);
+            world.deliver_after(delay, host, Input::Leave);
         }
+        world.suffer(32 * SECOND);
         world.heal();
         world.failures.retain(|why| !why.contains("no host of the run has answered"));
         let before = world.promises.announced;

@@ -56,15 +56,15 @@ fn a_hosts_file_that_cannot_be_used_at_sighup_is_named_and_changes_nothing() {
 
 #[test]
 fn a_machine_that_no_file_lists_joins_and_takes_over_from_a_leader_that_leaves_at_sigterm() {
-    let mut site = Site::under_way(Wiring::loopback(3));
-    site.survive(4, |site| site.spawn(guest_command(site), site.disk(3)));
+    let mut site = Site::under_way(Wiring::loopback(4));
+    site.survive(5, |site| site.spawn(guest_command(site), site.disk(4)));
     let leader = site.leader();
-    site.survive(3, |site| signal(&site.pid(leader), Signal::TERM));
+    site.survive(4, |site| signal(&site.pid(leader), Signal::TERM));
     assert_eq!(site.await_exit(leader), Some(1));
     assert!(site.stderr().contains("has handed over"), "{}", site.stderr());
     fs::remove_dir_all(site.disk(leader)).unwrap();
     site.finish();
-    assert!(!site.has_recomputed() && site.lines_by(3).iter().any(|line| line["type"] == "commit"));
+    assert!(!site.has_recomputed() && site.lines_by(4).iter().any(|line| line["type"] == "commit"));
 }
 
 #[test]
