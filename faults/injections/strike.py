@@ -2,9 +2,11 @@
 
 import asyncio
 import signal
+from collections.abc import Callable, Sequence
 from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from random import Random
+from typing import TypeVar
 
 from .. import disks
 from ..cluster import Cluster
@@ -14,9 +16,10 @@ from ..processes import LAUNCHER
 MODES = ("single", "local", "launch", "by-hand")
 LAUNCHED, SEVERAL, NETWORKED = MODES[:3], MODES[1:], MODES[2:]
 FAULTS = {}
+F = TypeVar("F")
 
 
-def fault(modes=MODES, limited=None, later=False):
+def fault(modes: Sequence[str] = MODES, limited: str | None = None, later: bool = False) -> Callable[[F], F]:
     """At most one fault of each `limited` family is drawn for a run, and a `later` one from seed 2001: see plan.py."""
 
     def register(function):
