@@ -53,9 +53,7 @@ impl EpochTask {
             let Some(rank) = rank else {
                 scrub::await_head_start(&work.context).await;
                 work.context.tell(Input::Started(epoch, own_pids(Vec::new())));
-                if !work.plan.needs(work.context.me) {
-                    return;
-                }
+
                 let failure = replication::await_lost_files(&work.context).await;
                 return work.context.tell(Input::Failed(epoch, failure));
             };

@@ -83,7 +83,7 @@ mod tests {
         let hosts = format!("127.{}.{b}.2\nlocalhost", a | 1);
         let hosts: crate::Hosts = hosts.parse().unwrap();
         let pair = [0, 1].map(|me| Network::new(HostId(me), hosts.clone(), credentials, Vec::new()).unwrap());
-        pair[0].locations[1].address.state().address = Some([127, a | 1, b, 3].into());
+        pair[0].peer(HostId(1)).address.state().address = Some([127, a | 1, b, 3].into());
         pair
     }
 

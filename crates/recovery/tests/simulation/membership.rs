@@ -127,14 +127,14 @@ fn guests_get_work_and_outlive_the_leader_but_have_no_vote() {
 
 #[test]
 fn the_disks_of_guests_do_not_stand_in_for_a_listed_hosts_after_a_power_cut() {
-    let mut world = with_guests(1, 3, endless(Starter::Hand, 5));
-    (0..3).for_each(|host| world.boot(HostId(host)));
+    let mut world = with_guests(1, 4, endless(Starter::Hand, 6));
+    (0..4).for_each(|host| world.boot(HostId(host)));
     world.run_for(20 * SECOND);
     world.cut_power();
     world.run_for(STEP * 2);
-    (0..2).for_each(|host| world.destroy(HostId(host)));
-    [0, 1, 3, 4].into_iter().for_each(|host| world.boot(HostId(host)));
-    assert!(!world.commits_within(15 * SECOND));
+    (0..3).for_each(|host| world.destroy(HostId(host)));
+    [0, 1, 2, 4, 5].into_iter().for_each(|host| world.boot(HostId(host)));
+    assert!(!world.commits_within(40 * SECOND) && world.has_said("the disks of 4 hosts have been read"));
 }
 
 /// Two hosts of three are taken to have committed nothing, since they are too few for the copies.

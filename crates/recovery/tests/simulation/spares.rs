@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use warpsim_model::Time;
-use warpsim_recovery::{HostId, Input};
+use warpsim_recovery::{HostId, Input, timeouts};
 
 use crate::machine::Sickness;
 use crate::random::{for_each_seed, keep_running};
@@ -99,6 +99,24 @@ fn a_spare_with_an_empty_disk_does_not_take_the_place_of_one_that_has_committed_
     world.cut_off(&hosts([3]));
     world.boot(HostId(4));
     assert!(!world.commits_within(30 * SECOND));
+}
+
+#[test]
+fn the_next_epoch_waits_for_the_lease_of_a_spare_that_came_late_to_the_last() {
+    let mut world = under_way(Setup { checkpoint_every: Some(STEP), ..with_spares(3, 5) });
+    let (leader, spare) = (HostId(0), HostId(4));
+    world.crash(spare);
+    world.kill_worker(leader);
+    world.run_for(5 * SECOND);
+    world.boot(spare);
+    world.run_for(5 * SECOND);
+    assert!(world.last_plan().member(spare).is_none());
+    world.cut_off(&[spare]);
+    world.run_for(STEP);
+    world.kill_worker(leader);
+    world.tell(leader, Input::Gone(spare));
+    world.run_for(STEP);
+    assert!(!world.commits_within(timeouts::LEASE) && world.commits_within(SECOND));
 }
 
 #[test]

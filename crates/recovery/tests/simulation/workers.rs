@@ -45,6 +45,8 @@ impl World {
         let holders = plan.origin.iter().flat_map(|origin| &origin.files).flat_map(|(_, holders)| holders);
         let unreachable = holders.copied().find(|&at| self.is_firewalled(host, at)).map(Failure::Unreachable);
         let has_workers = plan.working().any(|member| member.host == host);
+        // A spare loads nothing, and the origin may be long gone by the time that it comes.
+        let is_late = !plan.needs(host) && self.progress.get(&epoch).is_some_and(|it| it.time > plan.start());
         let machine = &mut self.machines[host.index()];
         machine.disk.has_joined = true;
         let (starved, to_store, awaited) = Default::default();
@@ -58,7 +60,7 @@ impl World {
                 let failed = Input::Failed(epoch, Failure::ShortOfProcesses("no room".into()));
                 return self.deliver_after(timeouts::PROCESS_SHORTAGE, host, failed);
             }
-            _ if is_loaded => Input::Started(epoch, Pids { host: host.0, workers: vec![] }),
+            _ if is_loaded || is_late => Input::Started(epoch, Pids { host: host.0, workers: vec![] }),
             _ => Input::Failed(epoch, unreachable.unwrap_or(Failure::Transient("a file is missing".into()))),
         };
         self.tell(host, input);
