@@ -197,12 +197,9 @@ impl Node {
         let silent = silence.advance(&mut Context { now: *now, me: participant, config, out });
         silent.into_iter().for_each(|host| self.give_up_on(host));
         self.choose_leader();
-        // A host that has never had a part has nothing to hand over.
-        if self
-            .leaving_since
-            .is_some_and(|since| self.participant.plan.is_none() || self.now - since >= timeouts::HAND_OVER)
-        {
-            self.finish(Ending::Left(self.participant.plan.is_none()));
+        let is_new = self.participant.has_nothing_to_hand_over();
+        if self.leaving_since.is_some_and(|since| is_new || self.now - since >= timeouts::HAND_OVER) {
+            self.finish(Ending::Left(is_new));
         }
         self.out.lease.length = self.participant.lease_length(&self.config);
         let is_beat = self.now >= self.next_heartbeat;

@@ -155,6 +155,10 @@ impl Participant {
         wanted.min(self.suspicion(config)).min(timeouts::LONGEST_LEASE)
     }
 
+    pub fn has_nothing_to_hand_over(&self) -> bool {
+        self.plan.is_none() && self.floor == Time::ZERO
+    }
+
     /// Its epoch's plan, once all members have begun.
     pub fn running_plan(&self) -> Option<&Plan> {
         self.plan

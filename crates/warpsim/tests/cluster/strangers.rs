@@ -25,7 +25,7 @@ use crate::wiring::Wiring;
 
 const HOSTS: usize = 3;
 /// What a host answers: a framed greeting.
-const QUESTION: &[u8] = &[6, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0];
+const QUESTION: &[u8] = &[7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0];
 /// The head of a TLS record of 16 KiB.
 const LONG_RECORD: [u8; 5] = [22, 3, 1, 64, 0];
 
