@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_catalog::RunId;
 use warpsim_model::{Segment, Time};
 
-use crate::{AuthorityKind, HostId, HostsFile, Memory, Plan};
+use crate::{AuthorityKind, HostId, HostsFile, Memory};
 
 /// On how many machines each file of a commit is kept.
 pub(crate) const COPIES: usize = 3;
@@ -134,11 +134,6 @@ impl Config {
 
     pub(crate) fn votes(&self, hosts: impl IntoIterator<Item = HostId>) -> usize {
         hosts.into_iter().filter(|&host| self.is_voter(host)).count()
-    }
-
-    /// Whether a host may be running that has no part in this plan.
-    pub(crate) fn may_have_outsiders(&self, plan: &Plan) -> bool {
-        self.votes(plan.members.iter().map(|member| member.host)) < self.size
     }
 
     /// Whether an epoch of these hosts may commit. Where records must be found again, only those of listed hosts count.

@@ -141,7 +141,7 @@ impl Lease {
         let mut others = self.granted.iter().filter(|(holder, _)| Some(**holder) != leader);
         config.needs_leases()
             && config.needs_majority()
-            && config.may_have_outsiders(plan)
+            && plan.may_have_outsiders(config)
             && (!self.has_seen_commit && may_print(timeouts::LONGEST_LEASE + self.round_trip)
                 || others.any(|(_, &end)| may_print(end)))
     }

@@ -13,7 +13,6 @@ use crate::authority::{Knowledge, Latest};
 use crate::lease::LeaseTimes;
 use crate::parts::{Part, Receipt};
 use crate::plan::History;
-use crate::relay::Relayed;
 use crate::sickness::eviction::{Evictions, Penalty};
 use crate::sickness::failure_policy::FailureCounts;
 use crate::sickness::lapses::Interruptions;
@@ -48,6 +47,13 @@ pub(crate) enum Body {
     Heard,
     Signal(Signal),
     Relayed(EpochId, Relayed),
+}
+
+/// What a [relay](crate::relay) passes on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Relayed {
+    Plan(Part),
+    Roster(Arc<Vec<(HostId, Pids)>>),
 }
 
 /// What it takes to [find a silent host](crate::silence). None has a bearing on leases.

@@ -8,10 +8,11 @@ use warpsim_model::Time;
 
 use crate::authority::Voter;
 use crate::leader::slowdown::Reading;
-use crate::message::{Activity, Heartbeat, Measurements, Participation, Report, Stage, Status, Work};
+use crate::message::{
+    Activity, Heartbeat, Measurements, Participation, Relayed, Report, Stage, Status, Work,
+};
 use crate::outbox::Outbox;
 use crate::parts::{Assembly, Encoded, Receipt};
-use crate::relay::Relayed;
 use crate::sickness::eviction::Evictions;
 use crate::sickness::failure_policy::FailureCounts;
 use crate::sickness::lapses::Interruptions;

@@ -217,6 +217,11 @@ impl Plan {
         History { recoveries, moves, leader, members: self.members.len() }
     }
 
+    /// Whether a host may be running that has no part in it.
+    pub(crate) fn may_have_outsiders(&self, config: &Config) -> bool {
+        config.votes(self.members.iter().map(|member| member.host)) < config.size
+    }
+
     /// Whether the epoch ends without this host.
     pub fn needs(&self, host: HostId) -> bool {
         self.member(host).is_some_and(|member| member.is_needed)

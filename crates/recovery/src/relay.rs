@@ -1,21 +1,10 @@
 //! An epoch's plan and its roster grow with the number of hosts, and every host needs them. So among many, the leader sends
 //! them to the first member of each group, which passes them on. It soon sends them itself to any host that still lacks them.
 
-use std::sync::Arc;
-
-use serde::{Deserialize, Serialize};
-
-use crate::message::Body;
+use crate::message::{Body, Relayed};
 use crate::outbox::Outbox;
-use crate::parts::{Encoded, Part};
-use crate::{HostId, Pids, Plan, timeouts};
-
-/// What a relay passes on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Relayed {
-    Plan(Part),
-    Roster(Arc<Vec<(HostId, Pids)>>),
-}
+use crate::parts::Encoded;
+use crate::{HostId, Plan, timeouts};
 
 /// How many groups there are, at most.
 const GROUPS: usize = 32;

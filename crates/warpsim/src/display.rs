@@ -268,7 +268,7 @@ impl Display {
             }
             Ending::Preempted(saved) => {
                 self.preempted(saved);
-                return Err(crate::preemption::stopped_by_signal(saved));
+                return Err(crate::failure::stopped_by_signal(saved));
             }
             Ending::Reached(commit) => self.stopped_at(commit.time(), commit.totals),
         }

@@ -101,3 +101,11 @@ impl<T, E: Display> While<T> for Result<T, E> {
         self.map_err(|error| Failure::Other(miette::miette!("{error}, while {doing}")))
     }
 }
+
+/// What a run exits with at a signal, given the commit that has `saved` its work.
+pub(crate) fn stopped_by_signal(saved: Option<warpsim_model::Time>) -> Failure {
+    let place = saved.map_or("with no checkpoint of its latest work".into(), |time| {
+        format!("with a checkpoint at {time}")
+    });
+    Failure::Other(miette::miette!("stopped by a signal, {place}; run again to resume"))
+}

@@ -18,7 +18,7 @@ use warpsim_store::is_absent;
 
 use crate::directory::JOB;
 use crate::display::{self, Display};
-use crate::failure::{Failure, While};
+use crate::failure::{Failure, While, stopped_by_signal};
 use crate::slurm;
 
 /// How long a run waits for its last commit. There is a limit so that `kill` always works in the end.
@@ -282,14 +282,6 @@ impl Preemption {
         self.signals.answer(display, saved);
         stopped_by_signal(saved)
     }
-}
-
-/// What a run exits with at a signal, given the commit that has `saved` its work.
-pub(crate) fn stopped_by_signal(saved: Option<Time>) -> Failure {
-    let place = saved.map_or("with no checkpoint of its latest work".into(), |time| {
-        format!("with a checkpoint at {time}")
-    });
-    Failure::Other(miette!("stopped by a signal, {place}; run again to resume"))
 }
 
 #[cfg(test)]

@@ -59,7 +59,7 @@ impl Authority for Etcd {
         // shows by a commit that this host has not heard of, or by having shut this epoch out.
         let before = self.granted.replace((*id, state.number));
         let is_news = state.commit.as_ref().is_some_and(|it| Some(it.checkpoint) != cx.me.last_commit);
-        let lacks_hosts = cx.config.may_have_outsiders(&epoch.plan);
+        let lacks_hosts = epoch.plan.may_have_outsiders(cx.config);
         if before != self.granted && (lacks_hosts || is_news || before.is_some_and(|it| it.0 == *id)) {
             epoch.await_leases(self.granted_since.unwrap_or(cx.now) + leases(cx));
         }

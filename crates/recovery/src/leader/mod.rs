@@ -6,6 +6,7 @@ pub(crate) mod epoch;
 pub(crate) mod followers;
 mod migration;
 pub(crate) mod slowdown;
+mod spares;
 mod view_change;
 mod waiting;
 

@@ -11,9 +11,7 @@ use signal_hook::consts::SIGHUP;
 use warpsim_recovery::HostId;
 use warpsim_transport::{Host, Hosts};
 
-use super::Launcher;
 use super::protocol::{HostConfig, encode};
-use super::supervisor::Supervisor;
 use crate::failure::{Failure, While};
 
 pub(super) struct HostsFile {
@@ -39,6 +37,29 @@ impl HostsFile {
         Ok(Self { version: version_of(&path), path, has_signal, outlives_terminal, line: line_of(config) })
     }
 
+    /// Reads the file into `config` if a signal has come. Returns what to tell the user.
+    pub fn follow(&mut self, config: &mut HostConfig) -> Option<String> {
+        if !self.has_signal.swap(false, Relaxed) {
+            return None;
+        }
+        // If the file is untouched, the signal has its first meaning: the terminal has closed.
+        if std::mem::replace(&mut self.version, version_of(&self.path)) == self.version
+            && !self.outlives_terminal
+        {
+            _ = signal_hook::low_level::emulate_default_handler(SIGHUP);
+        }
+        let name = self.path.display();
+        Some(match self.read(&config.hosts) {
+            Ok(listed) => {
+                let notice = format!("{name} now lists {} hosts", listed.0.len());
+                config.removed = add_lines(&mut config.hosts.0, listed.0);
+                self.line = line_of(config);
+                notice
+            }
+            Err(why) => format!("the hosts stay as they are, since {name} can't be used: {why}"),
+        })
+    }
+
     fn read(&self, running: &Hosts) -> Result<Hosts, String> {
         if running.0.len() == 1 {
             return Err("a lone host has no port, so start the run again to give it others".into());
@@ -53,39 +74,6 @@ fn version_of(file: &Path) -> Option<(SystemTime, Vec<u8>)> {
 
 fn line_of(config: &HostConfig) -> Arc<str> {
     encode(&(&config.hosts, &config.removed)).into()
-}
-
-impl Launcher<'_> {
-    pub(super) fn follow_hosts_file(&mut self, config: &mut HostConfig) {
-        let Some(file) = self.hosts_file.as_mut().filter(|file| file.has_signal.swap(false, Relaxed)) else {
-            return;
-        };
-        // If the file is untouched, the signal has its first meaning: the terminal has closed.
-        if std::mem::replace(&mut file.version, version_of(&file.path)) == file.version
-            && !file.outlives_terminal
-        {
-            _ = signal_hook::low_level::emulate_default_handler(SIGHUP);
-        }
-        let name = file.path.display();
-        let listed = match file.read(&config.hosts) {
-            Ok(listed) => listed,
-            Err(why) => {
-                return self
-                    .display
-                    .warn(&format!("the hosts stay as they are, since {name} can't be used: {why}"));
-            }
-        };
-        self.display.warn(&format!("{name} now lists {} hosts", listed.0.len()));
-        config.removed = add_lines(&mut config.hosts.0, listed.0);
-        (file.line, self.fleet.hosts) = (line_of(config), config.hosts.clone());
-        let added = (self.supervisors.len() as u32..config.hosts.0.len() as u32).map(HostId);
-        self.supervisors
-            .extend(added.map(|host| Supervisor::new(host, self.claim, self.event_sender.clone())));
-        for supervisor in &mut self.supervisors {
-            supervisor.is_removed = config.removed.contains(&supervisor.host);
-            supervisor.send(&file.line);
-        }
-    }
 }
 
 /// Adds those of the `listed` hosts that are not `known`, and returns the known ones that are not listed.

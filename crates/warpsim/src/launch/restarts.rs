@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_cluster::Error;
+use warpsim_recovery::HostId;
 use warpsim_runtime::{PROCESS_ADVICE, check_process_limit, note_refusal};
 
 use super::protocol::HostConfig;
@@ -11,6 +12,21 @@ use super::supervisor::{COMMAND_PLACES, Supervisor};
 use super::{Launcher, POLL_INTERVAL};
 
 impl Launcher<'_> {
+    /// Has the hosts join and leave as the hosts file says, if that is to be read again.
+    pub(super) fn follow_hosts_file(&mut self, config: &mut HostConfig) {
+        let Some(file) = &mut self.hosts_file else { return };
+        let Some(notice) = file.follow(config) else { return };
+        self.display.warn(&notice);
+        self.fleet.hosts = config.hosts.clone();
+        let added = (self.supervisors.len() as u32..config.hosts.0.len() as u32).map(HostId);
+        self.supervisors
+            .extend(added.map(|host| Supervisor::new(host, self.claim, self.event_sender.clone())));
+        for supervisor in &mut self.supervisors {
+            supervisor.is_removed = config.removed.contains(&supervisor.host);
+            supervisor.send(&file.line);
+        }
+    }
+
     /// Notes the hosts that have died, and starts those that are due.
     pub(super) fn restart_hosts(&mut self, config: &HostConfig) {
         let mut encoded = None;
