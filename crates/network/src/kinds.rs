@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use serde_json::Value;
 use warpsim_model::{Invalid, Malformed};
 
-use crate::congestion::{self, AnyControl, Control, dcqcn, fixed, nscc, rccc};
+use crate::congestion::{self, AnyControl, Control, dcqcn, dctcp, fixed, nscc, rccc, swift};
 use crate::key_set::{Both, KeySet};
 use crate::registry::{Given, Registry};
 use crate::routing::rules::{adaptive, minimal, progressive, spray, two_choices, ugal, valiant};
@@ -15,8 +15,9 @@ use crate::state::{self, StateType};
 use crate::topology::{
     self, PlaneKeys, Topology, clos, dragonfly, dragonfly_plus, fat_tree, graph, grid, hyperx,
 };
+use crate::traffic::destinations::classic::{self, Classic, Formula};
 use crate::traffic::destinations::{incast, permutation, shift, uniform, zipf};
-use crate::traffic::job::{repeated, training};
+use crate::traffic::job::{inference, repeated, stencil, training};
 use crate::traffic::{self, AnyPattern, EntryKeys, Pattern, Stream, imported, rpc};
 
 type BuildControl =
@@ -31,6 +32,7 @@ type BuildRule = dyn Fn(&Given, &routing::Blueprint) -> Result<Box<dyn AnyRule>,
 ///
 /// Each has a name, a sentence for the schema and the reference, and a function that builds it from its
 /// [keys](KeySet). A program adds its own to the [built-in](Self::built_in) ones, and [installs](Self::install) them.
+/// One of its own replaces a built-in kind of the same name.
 pub struct Kinds {
     pub(crate) topologies: Registry<BuildTopology>,
     pub(crate) rules: Registry<BuildRule>,
@@ -72,24 +74,40 @@ impl Kinds {
         .traffic("shift", shift::ABOUT, Stream::<shift::Shift>::new)
         .traffic("zipf", zipf::ABOUT, Stream::<zipf::HotSpots>::new)
         .traffic("incast", incast::ABOUT, Stream::<incast::Incast>::new)
+        .classic::<classic::Transpose>("transpose")
+        .classic::<classic::BitComplement>("bit-complement")
+        .classic::<classic::BitReverse>("bit-reverse")
+        .classic::<classic::PerfectShuffle>("shuffle")
+        .classic::<classic::Tornado>("tornado")
         .traffic("rpc", rpc::ABOUT, rpc::Rpc::new)
         .traffic("allreduce", repeated::ABOUT_ALLREDUCE, repeated::allreduce)
         .traffic("alltoall", repeated::ABOUT_ALLTOALL, repeated::alltoall)
         .traffic("collective", repeated::ABOUT, repeated::collective)
-        .traffic("training", training::ABOUT, training::Training::job)
+        .traffic("halo", stencil::ABOUT_HALO, stencil::halo)
+        .traffic("sweep", stencil::ABOUT_SWEEP, stencil::sweep)
+        .traffic("training", training::ABOUT, training::keys::job)
+        .traffic("inference", inference::ABOUT, inference::Inference::new)
         .traces()
         .congestion_control("nscc", nscc::ABOUT, nscc::Nscc::new)
         .congestion_control("rccc", rccc::ABOUT, rccc::Rccc::new)
         .congestion_control("dcqcn", dcqcn::ABOUT, dcqcn::Dcqcn::new)
+        .congestion_control("dctcp", dctcp::ABOUT, dctcp::Dctcp::new)
+        .congestion_control("swift", swift::ABOUT, swift::Swift::new)
         .congestion_control("none", fixed::ABOUT, fixed::FixedWindow::new)
         .marked_built_in()
     }
 
-    /// More is known of the paths of these than of a program's own.
+    /// More is known of the paths of these than of a program's own, and they may be replaced.
     fn marked_built_in(mut self) -> Self {
         self.topologies.mark_built_in();
         self.rules.mark_built_in();
+        self.patterns.mark_built_in();
+        self.controls.mark_built_in();
         self
+    }
+
+    fn classic<F: Formula + 'static>(self, name: &'static str) -> Self {
+        self.traffic(name, F::ABOUT, Classic::<F>::new)
     }
 
     /// Adds the kind `trace`, whose file decides which pattern it is.

@@ -8,10 +8,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-use crate::Network;
-use crate::fabric::{AnyPacket, Cargo};
+use crate::fabric::AnyPacket;
 use crate::ids::{Channel, EndpointId, PortId, RouterId};
-use crate::report::Transmission;
 use crate::signal::Signal;
 
 /// A data packet or an acknowledgement, at one of a device's ports.
@@ -32,7 +30,7 @@ pub struct Header {
     /// When its first bit left the source. No two of a source's packets leave together, so this also
     /// names the transmission, and an acknowledgement carries the one that it answers.
     pub transmission: Time,
-    /// Its place among all the packets of its source. A retry repeats it.
+    /// Its place among all the packets of its source. A retry repeats it, and so does an acknowledgement.
     pub sequence: u32,
     /// Its top bit is [`WATCHED`].
     payload: u32,
@@ -96,8 +94,8 @@ impl Packet {
     /// The answer to this packet.
     #[inline]
     pub fn acknowledgement(&self) -> Self {
-        let sequence = if self.is_watched() { self.sequence } else { 0 };
-        Self::new(self.destination, self.source, self.transmission, sequence, 0).watched_if(self.is_watched())
+        Self::new(self.destination, self.source, self.transmission, self.sequence, 0)
+            .watched_if(self.is_watched())
     }
 
     #[inline]
@@ -158,17 +156,6 @@ impl AnyPacket for Packet {
 
     fn ends(&self) -> [EndpointId; 2] {
         [self.source, self.destination]
-    }
-
-    #[inline]
-    fn cargo(&self, network: &Network) -> Cargo {
-        let Header { source, sequence, transmission: sent, .. } = self.header;
-        Cargo {
-            data: (!self.is_ack()).then_some(Transmission { source, sequence, sent }),
-            is_trimmed: false,
-            bytes: network.transport.wire_bytes(self.payload()),
-            input: self.input,
-        }
     }
 }
 

@@ -154,6 +154,15 @@ def test_each_job_has_its_iteration_time_and_a_timeline_under_its_name(run, repo
     assert len(traces(page, "Timeline of solver")[0]["z"]) == 32
 
 
+def test_an_inference_job_has_its_times_to_tokens_and_a_timeline(run, report):
+    folder = run("inference", "traffic.0.requests=3", scenario=ROOT / "examples/inference.toml")
+    page, job = report(folder), network(folder)["traffic"][0]
+    cells = card(page, "Inference").locator("td").all_text_contents()
+    assert cells[:3] == ["chat (inference)", "6", "3"]
+    assert cells[4] == f"{job['time_to_first_token_ps']['mean'] / 1e9:.3g} ms"
+    assert len(traces(page, "Timeline of chat")[0]["z"]) == 6
+
+
 def test_hot_spots_begin_with_the_worst_link_and_the_slowest_endpoint(folder, report):
     page, links = report(folder), table(folder, "links")
     worst = links.loc[links["peak_queue_bytes"].idxmax()]
@@ -488,7 +497,7 @@ def test_a_design_that_can_deadlock_is_said_to_though_its_run_completed(run, rep
 
 
 def test_a_sweep_draws_its_figure_of_merit_against_what_was_varied_and_against_cost(warpsim, report, tmp_path):
-    flags = ["--vary=topology.parents.1=4,8", "--set=expect=[{figure='accepted_load',at_least=0.5}]"]
+    flags = ["--vary=topology.parents.1=4,8", "--set=expect=[{figure='accepted_load',at_least=0.55}]"]
     warpsim("sweep", ROOT / "examples/sign-off.toml", *flags, "--workers=2", "--out=sweep", status=4)
     page, rows = report(tmp_path / "sweep"), pandas.read_parquet(tmp_path / "sweep/results.parquet")
     verdicts = page.locator("section").first.locator("strong").all_inner_texts()
@@ -498,3 +507,14 @@ def test_a_sweep_draws_its_figure_of_merit_against_what_was_varied_and_against_c
     dots = [(*dot["x"], *dot["y"]) for dot in traces(page, "What it costs")]
     assert dots == list(zip(rows["network.inventory.price"], rows["network.accepted_load"]))
     press_every_button(page)
+
+
+def test_probes_are_drawn_with_the_values_of_their_table(run, report):
+    folder = run("out", scenario=ROOT / "examples/probes.toml")
+    page, rows = report(folder), table(folder, "probes")
+    [queue] = traces(page, "The link to endpoint 0: queue")
+    assert max(queue["y"]) * 1024 == rows[rows["quantity"] == "queue_bytes"]["value"].max() > 0
+    assert [line["name"] for line in traces(page, "Endpoint 1 to endpoint 0: window")] == [
+        "window, class 0",
+        "in flight, class 0",
+    ]

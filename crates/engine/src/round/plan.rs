@@ -4,6 +4,7 @@ use crossbeam_utils::CachePadded;
 use warpsim_model::kernel::Key;
 use warpsim_model::{Model, Time};
 
+use super::long_window::{OpenWindow, Verdict};
 use super::mail::Mailbox;
 use super::routes::Routes;
 use super::scheduler::{Outputs, Reset};
@@ -21,6 +22,12 @@ pub(crate) struct RoundPlan {
     pub horizon: Key,
     /// Whether that is later than in the round before. If not, most turns only read their mail.
     pub has_advanced: bool,
+    /// The long window that the round belongs to.
+    pub long_window: Option<OpenWindow>,
+    /// That on the window which closed with the round before.
+    pub verdict: Option<Verdict>,
+    /// Whether frames of the next round of GVT must wait until this one has ended, since either may be a long window.
+    pub holds_frames: bool,
     /// Events below this key may run on speculation.
     pub limit: Key,
     /// Whether those are all certain to happen, and have a history only so that a cut can undo them.
@@ -33,7 +40,8 @@ pub(crate) struct RoundPlan {
     pub is_storm: bool,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,
-    /// Whether parcels may leave before the round ends, as they may unless they could overtake an anti-message.
+    /// Whether parcels may leave before the round ends, as they may unless they could overtake an anti-message, or
+    /// a report that begins or ends a long window.
     pub may_send_early: bool,
     /// The workers that sent mail in the round before.
     pub senders: Vec<usize>,
@@ -45,6 +53,12 @@ pub(crate) struct RoundPlan {
 }
 
 impl RoundPlan {
+    /// The horizon that holds even if a long window is undone.
+    #[inline]
+    pub fn safe_horizon(&self) -> Key {
+        self.long_window.as_ref().map_or(self.horizon, |window| window.safe_horizon)
+    }
+
     /// What a task was sent in the round that gave these outputs.
     #[inline]
     pub fn mail_for<'a, M: Model>(
@@ -62,6 +76,9 @@ pub(crate) struct RoundOutput<M: Model> {
     /// Its counts are of this round alone.
     pub report: Report,
     pub has_mail: bool,
+    /// The earliest event that blocks have put in the mail, and the earliest that has come from another host.
+    pub first_mailed: Key,
+    pub first_imported: Key,
     /// Whether any of that is an anti-message for another host.
     pub has_remote_anti_messages: bool,
     /// By task. Every worker reads where this is, so that is kept apart from what changes in each round.
@@ -75,6 +92,8 @@ impl<M: Model> Default for RoundOutput<M> {
         Self {
             report: Report::EMPTY,
             has_mail: false,
+            first_mailed: Key::MAX,
+            first_imported: Key::MAX,
             has_remote_anti_messages: false,
             mail: CachePadded::default(),
             received: Vec::new(),
@@ -84,7 +103,7 @@ impl<M: Model> Default for RoundOutput<M> {
 
 impl<M: Model> Reset for RoundOutput<M> {
     fn reset(&mut self) {
-        self.report = Report::EMPTY;
+        (self.report, self.first_mailed, self.first_imported) = (Report::EMPTY, Key::MAX, Key::MAX);
         if std::mem::take(&mut self.has_mail) {
             self.mail.iter_mut().for_each(Mailbox::clear);
         }

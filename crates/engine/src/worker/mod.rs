@@ -11,14 +11,19 @@
 //! | who runs which, and what a round is given and gives back | the module `round` |
 //! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
+//! | whether one worker does a round alone | `sharing`, and `sparse` for the blocks that it may leave out |
+//! | rounds that cover many lookaheads | `long_window` |
 //! | other hosts | `link`, and `export` for packets and credits |
 
 mod balancer;
 mod coordinator;
 mod export;
 mod link;
+mod long_window;
 mod pool;
 mod review;
+mod sharing;
+mod sparse;
 mod stride;
 mod window;
 
@@ -71,6 +76,8 @@ pub struct Worker<'p, M: Model> {
     turn_timed_from: Option<Instant>,
     /// How much it will have done when a step next ends in the middle of a round.
     pause_at: usize,
+    /// How much it will have done when its solo round is to be shared after all.
+    share_at: usize,
     /// Its counts when it last reported, and how long it has waited since.
     reported: Report,
     waited: Duration,
@@ -121,7 +128,7 @@ pub enum Step<S> {
     Closed(Option<Report>),
     /// Nothing: the host has no work until it [has the frames](Worker::has_awaited_frames) that it waits for.
     AwaitsFrames,
-    /// It opened a round. Sleeping workers should be woken for it.
+    /// It opened a round, or shared its solo one. Sleeping workers should be woken for it.
     Opened(Demand),
     /// It has finished its part of a checkpoint, or of the end of the run.
     Outcome(Outcome<S>),
@@ -167,6 +174,7 @@ impl<'p, M: Model> Worker<'p, M> {
             turn_began: 0,
             turn_timed_from: None,
             pause_at: 0,
+            share_at: usize::MAX,
             reported: Report::EMPTY,
             waited: Duration::ZERO,
             wants_cut: false,
@@ -188,6 +196,9 @@ impl<'p, M: Model> Worker<'p, M> {
                 }
                 Phase::Claiming => {
                     return self.outcome().map_or_else(|| self.report(), |part| Ok(Step::Outcome(part)));
+                }
+                Phase::Running(_) if self.workspace.work >= self.share_at && self.participant.share() => {
+                    return Ok(Step::Opened(Demand::Many));
                 }
                 Phase::Running(work) => {
                     let (done, next) = self.run_task(work, transport)?;
@@ -236,8 +247,11 @@ impl<'p, M: Model> Worker<'p, M> {
             Task::Link(task, link) => {
                 output.report.frame_bytes +=
                     link.export(mail_for(*task), plan, &mut self.coders, transport) as u64;
+                let floor = std::mem::replace(&mut output.report.floor, output.first_imported);
                 let inbound = Inbound { link_task: *task, plan, output };
                 link.import(inbound, &mut self.coders, transport)?;
+                output.first_imported = output.report.floor;
+                output.report.floor = floor.min(output.first_imported);
                 worker.work += pool.setup.tuning.least_step;
                 return Ok((Work::Messaging, None));
             }
@@ -245,7 +259,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let mut mail = mail_for(block.task).peekable();
         let is_routine = plan.decision == Some(Decision::Continue);
         if work == Work::Messaging && is_routine && block.is_idle(plan) && mail.peek().is_none() {
-            block.report(0, plan, output);
+            block.report(0, plan, &mut output.report);
             return Ok((work, None));
         }
         let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output };
@@ -262,11 +276,19 @@ impl<'p, M: Model> Worker<'p, M> {
             turn.begin();
         }
         if work == Work::Messaging && plan.decision.is_some() {
+            if plan.long_window.as_ref().is_some_and(|window| !window.is_first_round) && mail.peek().is_some()
+            {
+                turn.save_for_window();
+            }
             turn.read_mail(mail)?;
         }
         loop {
             let next = match (work, plan.decision) {
                 (Work::Messaging, None) => Some(Work::Starting),
+                (Work::Messaging, _) if plan.long_window.is_some() => Some(Work::Speculation),
+                (Work::Speculation, _) if let Some(window) = &plan.long_window => {
+                    (!turn.run_in_window(window)?).then_some(work)
+                }
                 (Work::Messaging, Some(Decision::Continue)) => Some(Work::SafeEvents),
                 (Work::Messaging, Some(Decision::Prepare(time))) => {
                     turn.prepare_cut(Key::at(time));
@@ -301,7 +323,7 @@ impl<'p, M: Model> Worker<'p, M> {
             if next.is_none() {
                 let work = turn.worker.work - self.turn_began;
                 turn.end(work);
-                turn.block.report(work, plan, turn.output);
+                turn.block.report(work, plan, &mut turn.output.report);
                 if let Some((began, clock)) = self.turn_timed_from.zip(turn.worker.saving_time.clock) {
                     turn.block.note_time(clock() - began);
                 }
@@ -370,7 +392,9 @@ impl<'p, M: Model> Worker<'p, M> {
         }
         let round = self.participant.closing().expect("it finished the last task");
         let report = round.control.gather(&round.outputs);
-        if round.control.balancer.note_round(round.outputs.iter().map(|(_, output)| output.report.processed))
+        let Coordinator { balancer, plan, .. } = &mut *round.control;
+        if balancer.note_round(round.outputs.iter().map(|(_, output)| output.report.processed))
+            || balancer.postponed.is_some() && plan.long_window.is_none()
         {
             Review { model: self.model, pool: self.pool, worker: &mut self.workspace, round }
                 .run(report.gvt())?;
@@ -404,7 +428,10 @@ impl<'p, M: Model> Worker<'p, M> {
         let coordinator = self.participant.closing().expect("it closed the last round").control;
         coordinator.wants_cut |= std::mem::take(&mut self.wants_cut);
         let demand = demand.unwrap_or_else(|| coordinator.demand_while_waiting());
-        self.participant.open(demand);
+        self.share_at = self.workspace.work.saturating_add(coordinator.solo_work.unwrap_or(usize::MAX));
+        if demand != Demand::Solo || !self.pool.links.is_empty() || !sparse::open(&mut self.participant) {
+            self.participant.open(demand);
+        }
         self.phase = Phase::Claiming;
         Step::Opened(demand)
     }
@@ -492,6 +519,11 @@ impl<'p, M: Model> Worker<'p, M> {
             Some((block.ids.len() as u32, (std::mem::take(&mut block.load) as f64 * scale) as u32))
         });
         Profile::of_stretches(&Vec::from_iter(loads), grain)
+    }
+
+    /// The model that it runs.
+    pub fn model(&self) -> &'p M {
+        self.model
     }
 
     /// What the worker has done so far.

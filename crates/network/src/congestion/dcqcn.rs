@@ -167,6 +167,10 @@ impl Control for Dcqcn {
         rate.reaction.is_none().then_some(Window::UNLIMITED)
     }
 
+    fn rate(&self, rate: &Rate) -> Option<Bandwidth> {
+        Some(Bandwidth(rate.current))
+    }
+
     fn may_send(&self, rate: &Rate, _: u32, _: &Flow) -> Option<Time> {
         Some(rate.next_send)
     }

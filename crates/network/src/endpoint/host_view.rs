@@ -7,15 +7,15 @@ use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
 use super::chassis::Chassis;
 use super::out_of_band;
 use super::submission::Submission;
-use crate::device::Device;
+use crate::CreditModel;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::report::Observation;
-use crate::traffic::{Activity, Host};
-use crate::{AnyDevice, Context, Network};
+use crate::traffic::{Activity, Host, followers};
+use crate::{AnyNetwork, Context, Network};
 
 /// What a host asks of its NIC, in either kind of fabric.
-pub trait HostInterface<D: AnyDevice = Device> {
+pub trait HostInterface<M: AnyNetwork = CreditModel> {
     fn id(&self) -> EndpointId;
 
     /// Of all its links together.
@@ -28,19 +28,19 @@ pub trait HostInterface<D: AnyDevice = Device> {
         &mut self,
         message: Submission,
         network: &Network,
-        cx: &mut Context<D>,
+        cx: &mut Context<M>,
     ) -> Result<(), Impossible>;
 }
 
-pub struct HostView<'a, 'cx, N, D: AnyDevice> {
+pub struct HostView<'a, 'cx, N, M: AnyNetwork> {
     pub entry: EntryId,
     pub nic: &'a mut N,
     pub chassis: &'a mut Option<Box<Chassis>>,
     pub network: &'a Network,
-    pub cx: &'a mut Context<'cx, D>,
+    pub cx: &'a mut Context<'cx, M>,
 }
 
-impl<N: HostInterface<D>, D: AnyDevice> Host for HostView<'_, '_, N, D> {
+impl<N: HostInterface<M>, M: AnyNetwork> Host for HostView<'_, '_, N, M> {
     fn me(&self) -> EndpointId {
         self.nic.id()
     }
@@ -91,6 +91,15 @@ impl<N: HostInterface<D>, D: AnyDevice> Host for HostView<'_, '_, N, D> {
         self.cx.send(network.placement.endpoint_lp(to), delay, Event::Traffic { entry: self.entry, tag });
     }
 
+    fn start_followers(&mut self) {
+        let Self { entry: own, network, .. } = *self;
+        for follower in followers(own, self.me(), network) {
+            self.entry = follower;
+            network.traffic[follower.index()].start(self);
+        }
+        self.entry = own;
+    }
+
     fn must_let_time_pass(&self) -> bool {
         self.cx.within_step_limit(Time::ZERO) > Time::ZERO
     }
@@ -103,6 +112,10 @@ impl<N: HostInterface<D>, D: AnyDevice> Host for HostView<'_, '_, N, D> {
             since,
             until: self.cx.now(),
         });
+    }
+
+    fn record_wait(&mut self, distribution: u8, since: Time) {
+        self.cx.observe(Observation::Waited { entry: self.entry, distribution, since, until: self.cx.now() });
     }
 
     fn record_response(&mut self, asked: Time) {

@@ -2,9 +2,10 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, impossible, prefetch};
+use warpsim_model::{Impossible, Portable, Time, impossible, prefetch_at, prefetch_one};
 
 use super::outgoing::Piece;
 use super::transport::{Transport, WATCHED_TRANSMISSIONS};
@@ -22,6 +23,8 @@ const LIKELY: usize = 6;
 pub struct InFlight {
     /// First attempts that are not yet overdue, oldest first.
     recent: VecDeque<Attempt>,
+    /// One more than the sequence number of the last of them.
+    next_sequence: u32,
     /// Most endpoints never need it.
     recovery: Option<Box<Recovery>>,
 }
@@ -83,13 +86,14 @@ impl InFlight {
     #[inline(always)]
     pub fn push(&mut self, transmission: Time, piece: Piece) {
         self.recent.push_back(Attempt { transmission, piece });
+        self.next_sequence = piece.sequence.wrapping_add(1);
     }
 
     /// The piece that an acknowledgement settles, unless another attempt's has already done so.
     #[inline(always)]
     pub fn acknowledge(
         &mut self,
-        transmission: Time,
+        (sequence, transmission): (u32, Time),
         now: Time,
         transport: &Transport,
     ) -> Result<Option<Piece>, Impossible> {
@@ -102,7 +106,7 @@ impl InFlight {
             self.forget_acknowledged();
             return Ok(Some(piece));
         }
-        self.acknowledge_otherwise(transmission)
+        self.acknowledge_otherwise(sequence, transmission)
     }
 
     #[cold]
@@ -128,11 +132,21 @@ impl InFlight {
         None
     }
 
+    /// Where a packet's first attempt is, if those after it have the next sequence numbers.
+    #[inline(always)]
+    fn place_in_sequence(&self, sequence: u32) -> usize {
+        self.recent.len().wrapping_sub(self.next_sequence.wrapping_sub(sequence) as usize)
+    }
+
     /// For an attempt that is in a long list, or overdue.
     #[inline(never)]
-    fn acknowledge_otherwise(&mut self, transmission: Time) -> Result<Option<Piece>, Impossible> {
+    fn acknowledge_otherwise(
+        &mut self,
+        sequence: u32,
+        transmission: Time,
+    ) -> Result<Option<Piece>, Impossible> {
         if let Some(place) =
-            self.place_of(transmission).filter(|&place| self.recent[place].awaits(transmission))
+            self.place_of(sequence, transmission).filter(|&place| self.recent[place].awaits(transmission))
         {
             let piece = self.recent[place].piece;
             self.recent[place].piece.payload = 0;
@@ -155,9 +169,12 @@ impl InFlight {
 
     /// Where a first attempt is among the recent ones.
     #[inline]
-    fn place_of(&self, transmission: Time) -> Option<usize> {
+    fn place_of(&self, sequence: u32, transmission: Time) -> Option<usize> {
         let sent_at = |attempt: &Attempt| attempt.transmission;
-        if sent_at(self.recent.front()?) == transmission {
+        let place = self.place_in_sequence(sequence);
+        if self.recent.get(place).map(sent_at) == Some(transmission) {
+            return Some(place);
+        } else if sent_at(self.recent.front()?) == transmission {
             return Some(0);
         }
         // Each probe of a long list misses the cache. A busy sender's attempts are about evenly spaced, so a guess
@@ -183,10 +200,11 @@ impl InFlight {
     #[inline(always)]
     fn forget_acknowledged(&mut self) {
         while self.recent.front().is_some_and(|oldest| oldest.piece.payload == 0) {
-            std::hint::cold_path();
             self.recent.pop_front();
         }
-        self.recent.release_spare();
+        if self.recent.capacity() > SHORT {
+            self.recent.release_spare();
+        }
     }
 
     /// Marks what is overdue for a retry, or gives it up if it has had all its retries, saying whether it may well
@@ -230,19 +248,30 @@ impl InFlight {
         }
     }
 
+    /// Prefetches where an acknowledgement with this sequence number is likely to find its attempt.
+    #[inline(always)]
+    pub fn prefetch_attempt(&self, sequence: u32) {
+        self.prefetch_oldest();
+        if self.recent.len() > SHORT {
+            self.recent.get(self.place_in_sequence(sequence)).inspect(|&attempt| prefetch_one(attempt));
+        }
+    }
+
     /// Prefetches where the next acknowledgement is likely to be found.
     #[inline(always)]
     pub fn prefetch_oldest(&self) {
-        let (oldest, _) = self.recent.as_slices();
-        prefetch(&oldest[..oldest.len().min(LIKELY)]);
+        let oldest = self.recent.as_slices().0.as_ptr();
+        [0, LIKELY / 2, LIKELY].into_iter().for_each(|nth| prefetch_at(oldest.wrapping_add(nth)));
     }
 
     /// Prefetches where the next attempt will probably go.
     #[inline(always)]
     pub fn prefetch_newest(&self) {
         let (oldest, newest) = self.recent.as_slices();
-        let newest = if newest.is_empty() { oldest } else { newest };
-        prefetch(&newest[newest.len()..]);
+        let end =
+            select_unpredictable(newest.is_empty(), oldest.as_ptr_range().end, newest.as_ptr_range().end);
+        prefetch_at(end);
+        prefetch_at(end.wrapping_add(1));
     }
 
     /// The pieces that are neither acknowledged nor given up.

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Output, Portable, Time};
+use warpsim_model::{Impossible, Portable, Time};
 
 use super::frame::Frame;
 use super::nic::endpoint::Endpoint;
@@ -11,11 +11,11 @@ use super::switch::Switch;
 use super::{Context, Event};
 use crate::endpoint::HostState;
 use crate::fabric::AnyDevice;
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, PortId};
+use crate::link_end::Booking;
 use crate::placement::Node;
-use crate::port::Booking;
-use crate::report::totals::Tally;
-use crate::{Network, report};
+use crate::probe::readings::{ConnectionReading, OutputReading};
+use crate::{EthernetModel, Network};
 
 #[derive(Serialize, Deserialize, Portable)]
 #[allow(
@@ -28,6 +28,7 @@ pub enum Device {
 }
 
 impl AnyDevice for Device {
+    type Model = EthernetModel;
     type Packet = Frame;
 
     fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
@@ -37,15 +38,16 @@ impl AnyDevice for Device {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match self {
+            Self::Switch(switch) if network.recording.buffers => switch.handle_and_record(event, network, cx),
             Self::Switch(switch) => switch.handle(event, network, cx),
             Self::Endpoint(endpoint) => endpoint.handle(event, network, cx),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn anticipate(&self, event: &Event, network: &Network) {
         match self {
             Self::Switch(switch) => switch.anticipate(event, network),
@@ -61,8 +63,16 @@ impl AnyDevice for Device {
         }
     }
 
-    fn finish(&self, end: Time, network: &Network, output: &mut Output<Tally>) {
-        report::ethernet::finish(self, end, network, output);
+    fn read_output(&self, output: PortId, now: Time, network: &Network) -> Option<OutputReading> {
+        if let Self::Switch(switch) = self { Some(switch.read_output(output, now, network)) } else { None }
+    }
+
+    fn read_connections(&self, peer: EndpointId, now: Time, network: &Network) -> Vec<ConnectionReading> {
+        if let Self::Endpoint(endpoint) = self {
+            endpoint.sender.read_connections(peer, now, network)
+        } else {
+            Vec::new()
+        }
     }
 
     fn endpoint(&self) -> Option<EndpointId> {

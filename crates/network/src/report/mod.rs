@@ -35,6 +35,7 @@ use crate::ids::{EndpointId, EntryId, PortId};
 use crate::keys::Keys;
 use crate::link::LinkKind;
 use crate::packet::Leg;
+use crate::probe::readings::Sample;
 use crate::scenario::{self, Measure, NamedWindow, Record};
 use crate::traffic::{Activity, AnyPattern};
 
@@ -54,6 +55,7 @@ pub struct Recording {
     pub sample_every: Time,
     pub messages: bool,
     pub events: bool,
+    pub buffers: bool,
 }
 
 impl Recording {
@@ -76,6 +78,7 @@ impl Recording {
             sample_every,
             messages,
             events,
+            buffers: given.records.contains(&Record::Buffers),
         })
     }
 
@@ -123,6 +126,9 @@ pub enum Observation {
     Delivered(Delivery),
     /// It arrived again.
     Duplicate,
+    /// It arrived ahead of an earlier one.
+    Reordered,
+    Probed(Sample),
     /// A hop of a detour is safe from deadlock only if routers have so many virtual channels.
     ChannelsNeeded(u16),
     /// A data packet reached its receiver marked, or only its header did.
@@ -149,6 +155,13 @@ pub enum Observation {
         entry: EntryId,
         asked: Time,
         answered: Time,
+    },
+    /// A wait that a pattern measures for itself has ended.
+    Waited {
+        entry: EntryId,
+        distribution: u8,
+        since: Time,
+        until: Time,
     },
     /// A message has come through a scale-up switch to the endpoint that is to forward it.
     Forwarded,

@@ -13,7 +13,7 @@ use super::host::{Activity, Host};
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::state::AnyState;
-use crate::{AnyDevice, Context, Network};
+use crate::{AnyNetwork, Context, Network};
 
 /// An entry's first timers at an endpoint are numbered in so many bits. Any more are scheduled as usual.
 const TIMER_BITS: u32 = 10;
@@ -23,21 +23,28 @@ const TOO_SOON: &str = "a traffic pattern may do nothing before its `start`";
 
 /// The part that an endpoint, whose links have this `bandwidth`, has in an entry. One that begins at time zero is started
 /// `at_once`, with all that the endpoint can do.
-pub fn start_entry<D: AnyDevice>(
+pub fn start_entry<M: AnyNetwork>(
     entry: EntryId,
     (me, bandwidth): (EndpointId, Bandwidth),
     network: &Network,
-    cx: &mut Context<D>,
-    at_once: impl FnOnce(&mut Context<D>) -> Option<AnyState>,
+    cx: &mut Context<M>,
+    at_once: impl FnOnce(&mut Context<M>) -> Option<AnyState>,
 ) -> Option<(EntryId, AnyState)> {
     let Scope { start, seed, .. } = network.traffic_scopes[entry.index()];
     let stream = (u64::from(entry.0) + 1) * STREAMS_OF_ENTRY + u64::from(me.0);
     let put_aside = seed.map(|seed| std::mem::replace(cx.random(), Random::new(seed, stream)));
+    let waits = awaited(entry.index(), me, network).is_some();
     let role = match start {
-        Time::ZERO => at_once(cx),
-        _ => {
-            network.traffic[entry.index()].start(&mut LateHost { entry, start, me, bandwidth, timers: 0, cx })
-        }
+        Time::ZERO if !waits => at_once(cx),
+        _ => network.traffic[entry.index()].start(&mut LateHost {
+            entry,
+            start,
+            me,
+            bandwidth,
+            timers: 0,
+            waits,
+            cx,
+        }),
     };
     if let Some(random) = put_aside {
         *cx.random() = random;
@@ -45,18 +52,32 @@ pub fn start_entry<D: AnyDevice>(
     Some((entry, role?))
 }
 
+/// The entry for whose end an entry waits at an endpoint. It passes over those that have no work there.
+fn awaited(entry: usize, me: EndpointId, network: &Network) -> Option<usize> {
+    let before = |&entry: &usize| network.traffic_scopes[entry].after;
+    std::iter::successors(before(&entry), before).find(|&earlier| network.traffic[earlier].finishes_at(me))
+}
+
+/// The entries that wait for the end of this one at an endpoint.
+pub fn followers(entry: EntryId, me: EndpointId, network: &Network) -> impl Iterator<Item = EntryId> {
+    let later = (entry.0 + 1..network.traffic.len() as u16).map(EntryId);
+    later.filter(move |later| awaited(later.index(), me, network) == Some(entry.index()))
+}
+
 /// An endpoint at time zero, as such an entry sees it.
-struct LateHost<'a, 'cx, D: AnyDevice> {
+struct LateHost<'a, 'cx, M: AnyNetwork> {
     entry: EntryId,
     start: Time,
     me: EndpointId,
     bandwidth: Bandwidth,
     /// How many it has set.
     timers: u32,
-    cx: &'a mut Context<'cx, D>,
+    /// Whether it follows another entry here, whose end sets its timers.
+    waits: bool,
+    cx: &'a mut Context<'cx, M>,
 }
 
-impl<D: AnyDevice> Host for LateHost<'_, '_, D> {
+impl<M: AnyNetwork> Host for LateHost<'_, '_, M> {
     fn me(&self) -> EndpointId {
         self.me
     }
@@ -75,6 +96,9 @@ impl<D: AnyDevice> Host for LateHost<'_, '_, D> {
 
     fn set_timer(&mut self, delay: Time, tag: u32) {
         assert!(delay >= self.start, "{TOO_SOON}");
+        if self.waits {
+            return;
+        }
         let timer = Event::Traffic { entry: self.entry, tag };
         if self.timers < 1 << TIMER_BITS {
             self.cx.plan_numbered(u32::from(self.entry.0) << TIMER_BITS | self.timers, delay, timer);
@@ -93,6 +117,14 @@ impl<D: AnyDevice> Host for LateHost<'_, '_, D> {
     }
 
     fn record_activity(&mut self, _: u32, _: Activity, _: Time) {
+        panic!("{TOO_SOON}")
+    }
+
+    fn start_followers(&mut self) {
+        panic!("{TOO_SOON}")
+    }
+
+    fn record_wait(&mut self, _: u8, _: Time) {
         panic!("{TOO_SOON}")
     }
 

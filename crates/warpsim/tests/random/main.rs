@@ -1,7 +1,7 @@
 //! Random scenarios through the real program. A seed decides the scenario and the flags of its runs.
 //!
 //! ```sh
-//! cargo test -p warpsim --test random                            # the first 550 seeds, 100 with classes, 12 crowded, 80 mixed, 48 on rails
+//! cargo test -p warpsim --test random                            # the first 550 seeds, and some of each later family
 //! WARPSIM_SEEDS=550..10000 cargo test -p warpsim --test random   # more
 //! WARPSIM_SEEDS=17..18 cargo test -p warpsim --test random       # one that failed
 //! WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --ignored --nocapture
@@ -20,6 +20,7 @@ mod execution;
 mod generator;
 mod idle;
 mod other_build;
+mod probes;
 mod table;
 mod trial;
 mod unused_link;
@@ -34,12 +35,14 @@ use std::{env, thread};
 use serde_json::Value;
 use trial::Trial;
 
-const DEFAULT_SEEDS: [Range<u64>; 5] = [
+const DEFAULT_SEEDS: [Range<u64>; 7] = [
     0..generator::ETHERNET_SEEDS.end,
     generator::PRIORITY_SEEDS,
     generator::CROWDED_SEEDS,
     generator::MIXED_SEEDS,
     generator::RAIL_SEEDS,
+    generator::APPLICATION_SEEDS,
+    generator::TRANSPORT_SEEDS,
 ];
 /// No more seeds are begun after this many have failed.
 const MAX_FAILURES: usize = 10;
@@ -176,6 +179,12 @@ fn a_link_that_no_packet_takes_changes_nothing() {
         unused_link::check(trial);
         "checked".into()
     });
+}
+
+#[test]
+fn probes_and_recorded_buffers_change_no_figure() {
+    let labels = for_each_seed(probes::check);
+    assert!(env::var_os("WARPSIM_SEEDS").is_some() || labels.contains_key(probes::LABEL));
 }
 
 /// By default it takes a half of the seeds. With `WARPSIM_SEEDS` it takes all of those.

@@ -38,6 +38,8 @@ const FEW_OPENED: usize = 4;
 const LEAST_SPARE: usize = 256;
 /// Warming buckets up pays by following their chains side by side, so it takes at least so many.
 const LEAST_WARMED: u64 = 5;
+/// Most of what a busy turn files for later goes to so many buckets after its horizon.
+const OFTEN_FILLED: u64 = 64;
 
 /// A worker's memory for opening the buckets of the block in hand. It stays in the cache, where a block's own would not.
 pub(crate) struct Room<E>(Box<(Sorter, Contents<E>)>);
@@ -334,6 +336,7 @@ impl<E: Event> Calendar<E> {
     pub fn warm_up(&self, horizon: Key) {
         let due = self.next_bucket..self.bucket_of(horizon).saturating_add(1);
         if due.end.saturating_sub(due.start) >= LEAST_WARMED {
+            self.buckets.prefetch_room(due.end..due.end.saturating_add(OFTEN_FILLED));
             self.buckets.warm_up(due);
         }
     }
@@ -422,7 +425,7 @@ impl<E: Event> Calendar<E> {
         let mut all = Vec::with_capacity(self.len());
         all.extend(self.current.iter().chain(self.outliers.values()));
         let buckets = &self.buckets;
-        for (bucket, stage) in self.held().flat_map(|bucket| (0..STAGES).map(move |stage| (bucket, stage))) {
+        for (bucket, stage) in self.filed().flat_map(|bucket| (0..STAGES).map(move |stage| (bucket, stage))) {
             let (list, base) = (list_of(bucket, stage), self.start_of(bucket).time());
             all.extend(buckets.events.pages(list).flatten());
             all.extend(buckets.arrivals.pages(list).flatten().map(|arrival| arrival.widen(base)));
@@ -432,7 +435,14 @@ impl<E: Event> Calendar<E> {
     }
 
     pub fn len(&self) -> usize {
-        self.current.len() + self.count_filed(0..RING) + self.outliers.len()
+        let filed = self.filed().map(|bucket| self.count_filed(bucket % RING..bucket % RING + 1));
+        self.current.len() + filed.sum::<usize>() + self.outliers.len()
+    }
+
+    /// The buckets that have anything.
+    fn filed(&self) -> impl Iterator<Item = u64> {
+        std::iter::successors(self.first_filed(), |bucket| self.buckets.first_from(bucket.checked_add(1)?))
+            .take_while(|bucket| self.held().contains(bucket))
     }
 
     fn count_filed(&self, buckets: Range<u64>) -> usize {
