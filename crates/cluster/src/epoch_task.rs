@@ -53,9 +53,7 @@ impl EpochTask {
             let Some(rank) = rank else {
                 scrub::await_head_start(&work.context).await;
                 work.context.tell(Input::Started(epoch, own_pids(Vec::new())));
-                if !work.plan.needs(work.context.me) {
-                    return;
-                }
+
                 let failure = replication::await_lost_files(&work.context).await;
                 return work.context.tell(Input::Failed(epoch, failure));
             };
@@ -205,7 +203,7 @@ impl Work {
         PoolConfig {
             job: settings.job.clone(),
             workers: settings
-                .workers_of(*me, config.locations.len(), &Vec::from_iter(plan.spares()))
+                .workers_of(*me, config.host_count(), &Vec::from_iter(plan.spares()))
                 .unwrap_or(0)
                 .max(host_plan.workers()),
             plan: host_plan,

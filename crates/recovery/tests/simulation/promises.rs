@@ -12,6 +12,8 @@ use warpsim_recovery::{Announcement, HostId, Location, Plan, RunState};
 #[derive(Default)]
 pub struct Promises {
     pub locations: Vec<Location>,
+    /// The hosts that the run does not count on for copies.
+    pub unlisted: BTreeSet<HostId>,
     pub has_store: bool,
     /// The latest commit that anyone has announced, and when.
     pub announced: Time,
@@ -27,6 +29,8 @@ pub struct Promises {
     pub has_stopped: bool,
     /// The checkpoints that etcd has accepted, each with its manifest.
     accepted: BTreeMap<CheckpointId, Vec<Vec<HostId>>>,
+    /// Those whose copies have been checked, as the first host announced them.
+    checked: BTreeSet<CheckpointId>,
     by_host: BTreeMap<HostId, Time>,
     /// The latest commit that was announced in each epoch.
     by_epoch: BTreeMap<EpochId, Time>,
@@ -36,7 +40,7 @@ pub struct Promises {
 
 /// Each rank has one event and rank 0 has the rest, so the sum is right only if all are counted once.
 pub fn totals(time: Time, rank: u32, of: u32) -> Totals {
-    Totals { real: if rank == 0 { time.0 + 100 - u64::from(of - 1) } else { 1 }, ..Totals::default() }
+    Totals { real: if rank == 0 { time.0 + 1000 - u64::from(of - 1) } else { 1 }, ..Totals::default() }
 }
 
 impl Promises {
@@ -114,10 +118,13 @@ impl Promises {
             .unwrap_or_default()
     }
 
-    pub fn check_commit(&self, commit: &CommitDelta, has_etcd: bool) {
+    pub fn check_commit(&mut self, commit: &CommitDelta, has_etcd: bool) {
         let (id, time) = (commit.checkpoint, commit.time());
         assert_eq!(commit.totals, totals(time, 0, 1), "wrong totals at {time}");
         assert!(!has_etcd || self.accepted.contains_key(&id), "etcd never took {time}");
+        if !self.checked.insert(id) {
+            return;
+        }
         let plan = self.plan_of(id.epoch);
         for rank in 0..plan.working().count() {
             let holders = self.files.get(&(id, rank as u32));
@@ -140,17 +147,15 @@ impl Promises {
     fn is_durable(&self, holders: Option<&BTreeSet<Option<HostId>>>) -> bool {
         let Some(holders) = holders else { return false };
         let held = Vec::from_iter(holders.iter().flatten().map(|host| self.locations[host.index()]));
+        let listed = (0..).zip(&self.locations).filter(|(host, _)| !self.unlisted.contains(&HostId(*host)));
+        let listed = Vec::from_iter(listed.map(|(_, &at)| at));
         let spans = |part: fn(&Location) -> HostId, least: usize| {
             let count = |locations: &[Location]| BTreeSet::from_iter(locations.iter().map(part)).len();
-            count(&held) >= count(&self.locations).min(least)
+            count(&held) >= count(&listed).min(least)
         };
         match self.has_store {
             true => holders.contains(&None),
-            false => {
-                held.len() >= self.locations.len().min(3)
-                    && spans(|at| at.machine, 3)
-                    && spans(|at| at.rack, 2)
-            }
+            false => held.len() >= listed.len().min(3) && spans(|at| at.machine, 3) && spans(|at| at.rack, 2),
         }
     }
 }
