@@ -202,7 +202,7 @@ def published_files_equal_the_sequential_ones(record, reference):
     """Tables may come before the verdict, but once that is there, all are there."""
     right = reference.whole["files"]
     for entry in record.of("published"):
-        files = entry["files"]
+        files = final_files(entry, record, reference)
         names = files.keys() | right.keys() if files.keys() & VERDICTS.values() else files.keys()
         if wrong := sorted(name for name in names if files.get(name) != right.get(name)):
             yield f"{entry['folder']} differs in {', '.join(wrong)}"
@@ -211,12 +211,21 @@ def published_files_equal_the_sequential_ones(record, reference):
             yield f"{done['stream']} is done with {done['digest']}; sequential: {reference.whole['last']}"
 
 
+def final_files(published, record, reference):
+    """Before the verdict, a table may be the sequential run's at an `--until` that was given. Those are left out."""
+    files = published["files"]
+    if files.keys() & VERDICTS.values():
+        return files
+    stops = {end["until_ps"] for end in record.of("exited") if end["until_ps"]}
+    return dict(files.items() - {table for stop in stops for table in reference.partial_tables(stop).items()})
+
+
 @check
 def a_real_bug_leaves_no_result(record, reference):
     if reference.whole["status"] == 0:
         return
     for entry in record.of("published"):
-        if forbidden := sorted(entry["files"].keys() - {"diagnostic.json"}):
+        if forbidden := sorted(final_files(entry, record, reference).keys() - {"diagnostic.json"}):
             yield f"{entry['folder']} holds {', '.join(forbidden)}"
     for commit in record.of("commit"):
         if commit["time_ps"] > reference.last_time_ps:

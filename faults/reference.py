@@ -37,6 +37,10 @@ class Reference:
         """The hash of that run's `partial.json`."""
         return self._run(f"--until={time_ps}ps")["partial"]
 
+    def partial_tables(self, time_ps: int) -> dict[str, str]:
+        """The hashes of that run's tables."""
+        return self._run(f"--until={time_ps}ps")["files"]
+
     def _run(self, *options):
         kept = self.cache / f"sequential{''.join(options)}.json"
         if not kept.exists():
