@@ -43,11 +43,11 @@ pub const MIXED_SEEDS: Range<u64> = 3_300_360..3_300_440;
 /// These seeds have servers on [`rails`]. Half of them are Ethernet's.
 pub const RAIL_SEEDS: Range<u64> = 9_900_376..9_900_424;
 
-/// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
-pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
-
 /// These seeds have an [application](applications). Half of them are Ethernet's.
 pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
+
+/// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
+pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
 
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
