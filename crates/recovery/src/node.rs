@@ -9,17 +9,20 @@ use warpsim_catalog::EpochId;
 use crate::authority::Knowledge;
 use crate::context::Context;
 use crate::leader::Leader;
-use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Reach, Stage};
+use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Reach, Signal, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
 use crate::shutdown::Shutdown;
+use crate::sickness::eviction::Penalty;
 use crate::sickness::reach::Candidate;
-use crate::{Action, Config, Ending, HostId, Input, Message, Plan, timeouts};
+use crate::silence::SilenceDetector;
+use crate::{Action, Config, Ending, HostId, HostList, Input, Message, Plan, timeouts};
 
 /// One host's part in the protocol.
 pub struct Node {
     config: Config,
     participant: Participant,
+    silence: SilenceDetector,
     role: Role,
     leaders: BTreeMap<HostId, Candidate>,
     /// The hosts that claimed to lead when this host's leader was quarantined, with its claim, and until when they are
@@ -31,6 +34,10 @@ pub struct Node {
     now: Duration,
     clock: Duration,
     next_heartbeat: Duration,
+    /// Until then, a leader only takes note of its inputs.
+    next_step: Duration,
+    /// When it was told to leave.
+    leaving_since: Option<Duration>,
     /// The number of the last message from each incarnation of each host.
     last_messages: BTreeMap<(HostId, u64), u64>,
     /// The processor time that each of those has used, if it has followed this host.
@@ -61,12 +68,16 @@ enum Role {
 impl Node {
     /// A host that has just started. Its clock reads zero.
     pub fn new(config: Config) -> Self {
-        let mut out = Outbox { incarnation: config.incarnation, ..Outbox::default() };
+        let guest =
+            config.guests.get(&config.me).map(|address| (config.locations[&config.me], address.clone()));
+        let mut out = Outbox { incarnation: config.incarnation, guest, ..Outbox::default() };
         let (mut participant, now) = (Participant::new(&config), Duration::ZERO);
         participant.list_disk(now, EpochId::default(), &mut out);
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
-        let leaders =
-            (config.me != HostId(0)).then_some((HostId(0), Candidate::default())).into_iter().collect();
+        let leaders = (config.me != HostId(0) && config.is_voter(config.me))
+            .then_some((HostId(0), Candidate::default()))
+            .into_iter()
+            .collect();
         let (role, last_messages, sources_tried) = (Role::Waiting(now), BTreeMap::new(), BTreeSet::new());
         Self {
             machines: config.machine_id.map(|id| (id, config.me)).into_iter().collect(),
@@ -75,6 +86,9 @@ impl Node {
             role,
             leaders,
             passed_over: BTreeMap::new(),
+            silence: SilenceDetector::default(),
+            next_step: now,
+            leaving_since: None,
             now,
             clock: now,
             next_heartbeat: now,
@@ -88,7 +102,7 @@ impl Node {
 
     /// A host that has started on a finished run. It stays a moment, for others who don't know.
     pub fn finished(config: Config, published: Vec<u8>) -> Self {
-        let stay = timeouts::suspicion(config.host_count()) * 2 * u32::from(config.host_count() > 1);
+        let stay = timeouts::suspicion(config.size) * 2 * u32::from(config.host_count() > 1);
         Self { role: Role::Finished(Shutdown::new(Ending::Published(published), stay)), ..Self::new(config) }
     }
 
@@ -98,9 +112,10 @@ impl Node {
         self.out.age
     }
 
-    /// How many hosts follow this one, itself included, if it leads.
-    pub fn follower_count(&self) -> Option<usize> {
-        if let Role::Leading(leading) = &self.role { Some(leading.0.followers.len()) } else { None }
+    /// Whether most of the listed hosts follow this one, if it leads.
+    pub fn leads_most_hosts(&self) -> Option<bool> {
+        let Role::Leading(leading) = &self.role else { return None };
+        Some(self.config.is_majority(self.config.votes(leading.0.followers.keys().copied())))
     }
 
     /// The hosts that follow this one and have no work in the plan, each with whether it is left out as slow or sick.
@@ -134,31 +149,39 @@ impl Node {
 
     /// Takes an input, at this reading of a monotonic clock.
     pub fn handle(&mut self, clock: Duration, input: Input) {
-        let heartbeat = timeouts::heartbeat(self.config.host_count());
-        self.now += (clock - self.clock).min(heartbeat);
+        let heartbeat = timeouts::heartbeat(self.config.size);
+        self.now += (clock - self.clock).min(timeouts::QUICK_HEARTBEAT);
         self.out.age = self.out.age.saturating_add(clock - self.clock);
         (self.clock, self.participant.interruptions.paused) = (clock, clock - self.now);
-        (self.out.lease.clock, self.out.lease.suspicion) = (clock, self.participant.suspicion(&self.config));
+        self.out.lease.clock = clock;
         if let Input::Gone(host) = input {
             self.out.lease.note_gone(host);
         }
+        let is_tick = matches!(input, Input::Tick);
         match (input, &mut self.role) {
             (Input::PrepareToStop, _) => {
-                self.config.checkpoint_every = Some(heartbeat);
+                self.config.checkpoint_every = Some(timeouts::QUICK_HEARTBEAT);
                 self.participant.stopping_since.get_or_insert(self.now);
             }
             (Input::NetworkMeasured(round_trip, hosts), _) => {
                 self.out.lease.round_trip = round_trip;
                 (self.participant.round_trip, self.config.most_working) = (round_trip, hosts)
             }
+            (Input::Leave, _) => {
+                self.leaving_since.get_or_insert(self.now);
+                self.participant.voter.knowledge.is_leaving = true;
+            }
+            (Input::HostsChanged(HostList { locations, voters, lines }), role) => {
+                let Self { now, participant, config, out, .. } = self;
+                locations.into_iter().for_each(|(host, at)| _ = config.locations.entry(host).or_insert(at));
+                (config.size, config.voters, config.lines) = (config.size.max(voters.len()), voters, lines);
+                if let Role::Leading(leading) = role {
+                    leading.0.note_hosts_changed(&mut Context { now: *now, me: participant, config, out });
+                }
+            }
             (Input::LauncherCaughtUp(has), _) => self.config.has_launcher_caught_up = has,
             (Input::Message(from, message), _) => self.receive(from, message),
-            (Input::Gone(host), Role::Leading(leading)) => _ = leading.0.followers.remove(&host),
-            (Input::Gone(host), Role::Finished(shutdown)) => _ = shutdown.awaited.remove(&host),
-            // Host 0 may only be a moment later in starting.
-            (Input::Gone(host), _) => {
-                _ = self.leaders.extract_if(host..=host, |_, its| !its.heard.is_zero()).count()
-            }
+            (Input::Gone(host), _) => self.give_up_on(host),
             (Input::Published(bytes), _) => self.finish(Ending::Published(bytes)),
             (Input::FetchFailed, Role::Fetching(..)) => self.role = Role::Waiting(self.now),
             (
@@ -170,7 +193,15 @@ impl Node {
             }
             (input, _) => self.participant.handle(self.now, input, &self.config, &mut self.out),
         }
+        let Self { now, participant, config, out, silence, .. } = self;
+        let silent = silence.advance(&mut Context { now: *now, me: participant, config, out });
+        silent.into_iter().for_each(|host| self.give_up_on(host));
         self.choose_leader();
+        let is_new = self.participant.has_nothing_to_hand_over();
+        if self.leaving_since.is_some_and(|since| is_new || self.now - since >= timeouts::HAND_OVER) {
+            self.finish(Ending::Left(is_new));
+        }
+        self.out.lease.length = self.participant.lease_length(&self.config);
         let is_beat = self.now >= self.next_heartbeat;
         if is_beat {
             self.next_heartbeat = self.now + heartbeat;
@@ -183,7 +214,11 @@ impl Node {
                     self.out.send(*leader, Body::Status(Box::new(status)));
                 }
             }
-            Role::Leading(_) => self.lead(is_beat),
+            // A step takes time for each host, so among many it is not made at every message.
+            Role::Leading(_) if is_beat || self.now >= self.next_step || is_tick => {
+                self.next_step = self.now + (heartbeat - timeouts::QUICK_HEARTBEAT) / 100;
+                self.lead(is_beat)
+            }
             Role::Fetching(..) if self.participant.disk_silence >= timeouts::TABLE_CHUNK => {
                 let why =
                     "the run is over, and other hosts have its files, but this host's disk does not answer";
@@ -192,6 +227,18 @@ impl Node {
             // A host whose disk hangs must not keep the one that has the files from leaving.
             Role::Fetching(source, _) if is_beat && !self.participant.has_hung_disk() => {
                 self.out.send(*source, Body::Fetching)
+            }
+            Role::Waiting(since)
+                if !self.config.is_voter(self.config.me) && self.now - *since >= timeouts::GIVE_UP =>
+            {
+                self.finish(Ending::Failed(format!(
+                    "no host of the run has answered for {} s",
+                    timeouts::GIVE_UP.as_secs()
+                )))
+            }
+            // No leader calls a host that is not listed, until it has heard of it.
+            Role::Waiting(_) if !self.config.is_voter(self.config.me) && is_beat => {
+                self.config.hosts().for_each(|host| self.out.send(host, Body::Heard))
             }
             Role::Finished(shutdown) if is_beat => shutdown.repeat(&mut self.out),
             _ => {}
@@ -202,14 +249,33 @@ impl Node {
         }
     }
 
-    fn receive(&mut self, from: HostId, Message { incarnation, number, age, times, body }: Message) {
+    fn give_up_on(&mut self, host: HostId) {
+        match &mut self.role {
+            Role::Leading(leading) => _ = leading.0.followers.remove(&host),
+            Role::Finished(shutdown) => _ = shutdown.awaited.remove(&host),
+            // Host 0 may only be a moment later in starting.
+            _ => _ = self.leaders.extract_if(host..=host, |_, its| !its.heard.is_zero()).count(),
+        }
+    }
+
+    fn receive(&mut self, from: HostId, Message { incarnation, number, age, times, guest, body }: Message) {
+        if let Some((location, address)) = guest {
+            self.config.locations.entry(from).or_insert(location);
+            self.config.guests.insert(from, address);
+        } else if !self.config.locations.contains_key(&from) {
+            return;
+        }
         self.out.age = self.out.age.max(age);
         let last = self.last_messages.entry((from, incarnation)).or_default();
         if std::mem::replace(last, number.max(*last)) >= number {
             return;
         }
-        self.out.lease.note_message(from, incarnation, times);
+        self.silence.note_message(self.now, from);
+        if !matches!(body, Body::Signal(_) | Body::Relayed(..)) {
+            self.out.lease.note_message(from, incarnation, times);
+        }
         match (body, &mut self.role) {
+            (Body::Signal(Signal::Probe), _) => self.out.send(from, Body::Signal(Signal::Alive)),
             (_, Role::Exited | Role::Fetching(..)) => {}
             (body, Role::Finished(shutdown)) => shutdown.receive(self.now, from, body, &mut self.out),
             (Body::Finished(Ending::Published(bytes)), _) if self.sources_tried.insert(incarnation) => {
@@ -224,6 +290,9 @@ impl Node {
                 self.out.send(from, Body::Goodbye);
                 if matches!(ending, Ending::Reached(_))
                     || matches!(ending, Ending::Failed(_) | Ending::Refused(_)) && is_from_leader
+                    || matches!(ending, Ending::Left(true) | Ending::Preempted(_))
+                        && is_from_leader
+                        && (self.leaving_since.is_some() || matches!(ending, Ending::Preempted(_)))
                 {
                     self.finish(ending);
                 }
@@ -239,11 +308,20 @@ impl Node {
                     self.out.notice(format!("{first} and {from} are on one machine, which counts once"));
                 }
                 if leader.note_status(self.now, from, incarnation, *status, &self.config) {
-                    self.out.send(from, Body::Heartbeat(Box::new(leader.heartbeat(orders.clone(), from))));
+                    self.out.send(
+                        from,
+                        Body::Heartbeat(Box::new(leader.heartbeat(orders.clone(), from, &self.config))),
+                    );
                 }
             }
+            (Body::Relayed(epoch, thing), _) => self.participant.take_relayed(epoch, thing, &mut self.out),
             (Body::Heard, Role::Leading(leading)) => leading.0.answers.note(self.now, from),
-            (Body::Status(_) | Body::Heard | Body::Fetching | Body::Goodbye, _) => {}
+            (Body::Signal(Signal::Silent(host)), _)
+                if host != self.config.me && self.config.locations.contains_key(&host) =>
+            {
+                self.silence.probe(self.now, host)
+            }
+            (Body::Status(_) | Body::Signal(_) | Body::Heard | Body::Fetching | Body::Goodbye, _) => {}
         }
     }
 
@@ -256,17 +334,18 @@ impl Node {
             leading.0.followers.remove(&from);
         }
         if matches!(self.role, Role::Following(leader, _) if leader == from) {
+            self.config.size = heartbeat.size;
             self.participant.has_lease = self.out.lease.is_granted_by_leader(from, &self.config);
             self.participant.obey(self.now, heartbeat, &self.config, &mut self.out);
             self.participant.voter.probe_etcd(self.now, orders, &mut self.out);
-            if orders.evictions.is_quarantined(from) && orders.stage == Stage::ViewChange {
+            if orders.penalty == Some(Penalty::Quarantined) && orders.stage == Stage::ViewChange {
                 let until = self.now + self.participant.suspicion(&self.config) * timeouts::LINK_FACTOR * 2;
                 self.passed_over.extend(self.leaders.keys().map(|&host| (host, (orders.claim, until))));
             }
         } else {
             self.out.send(from, Body::Heard);
         }
-        if orders.evictions.contains(from) && orders.stage == Stage::ViewChange {
+        if orders.penalty.is_some() && orders.stage == Stage::ViewChange {
             self.leaders.remove(&from);
         }
     }
@@ -275,7 +354,8 @@ impl Node {
     /// [reaches](crate::sickness::reach) too few hosts may be passed over.
     fn choose_leader(&mut self) {
         let (now, me, suspicion) = (self.now, self.config.me, self.participant.suspicion(&self.config));
-        self.leaders.retain(|_, its| now.saturating_sub(its.heard) < suspicion);
+        self.leaders
+            .retain(|&host, its| !self.participant.is_silent(host, now, its.heard.min(now), suspicion));
         let own_reach =
             if let Role::Leading(leading) = &self.role { leading.0.answers.reach } else { Reach::Unsettled };
         let has_any_enough =
@@ -300,7 +380,11 @@ impl Node {
             }
             (Role::Following(leader, _), Some((_, Reverse(best)))) if *leader == best => return,
             (_, Some((_, Reverse(best)))) => Role::Following(best, None),
-            (Role::Waiting(since), None) if now - *since < self.succession_wait() => return,
+            (Role::Waiting(since), None)
+                if !self.config.is_voter(me) || now - *since < self.succession_wait() =>
+            {
+                return;
+            }
             (Role::Waiting(_), None) => {
                 let mut cx = Context { now, me: &self.participant, config: &self.config, out: &mut self.out };
                 Role::Leading(Box::new((Leader::new(&mut cx), Orders::default())))
@@ -318,8 +402,7 @@ impl Node {
     fn succession_wait(&self) -> Duration {
         let (Config { me, locations, .. }, mut seen) = (&self.config, BTreeMap::new());
         let mut order = Vec::from_iter(self.config.hosts().map(|host| {
-            let before =
-                seen.entry(locations[host.index()].rack).and_modify(|count| *count += 1).or_insert(0);
+            let before = seen.entry(locations[&host].rack).and_modify(|count| *count += 1).or_insert(0);
             (self.participant.evictions.leadership_penalty(host), *before, host)
         }));
         order.sort();
@@ -331,26 +414,34 @@ impl Node {
 
     /// Lets the leader and this host's own participant answer each other, until neither has anything new.
     fn lead(&mut self, mut is_beat: bool) {
-        let Self { role: Role::Leading(leading), participant, config, out, now, .. } = self else { return };
+        let Self { role: Role::Leading(leading), participant, config, out, now, silence, .. } = self else {
+            return;
+        };
         let (leader, sent) = &mut **leading;
         loop {
             let status = participant.status(*now, config);
             let told = (status.activity.clone(), status.knowledge.synced);
             leader.note_status(*now, config.me, config.incarnation, status, config);
+            config.size = leader.size(config);
             let step = leader.advance(&mut Context { now: *now, me: participant, config, out });
             participant.has_lease = leader.has_lease(&out.lease, config);
+            leader.overdue.drain(..).for_each(|host| silence.probe(*now, host));
             let mut orders = leader.orders(*now, config);
             orders.may_print &= participant.has_lease;
+            if !leader.awaits_lines() {
+                sent.may_print = orders.may_print;
+            }
             let is_news = std::mem::replace(sent, orders) != *sent;
             // Hosts that don't follow yet hear only the regular heartbeats.
             let asking = std::mem::take(&mut leader.lease_requests);
             let is_due = |host: &HostId| {
                 is_beat || is_news && leader.followers.contains_key(host) || asking.contains(host)
             };
-            for host in config.hosts().filter(|host| *host != config.me).filter(is_due) {
-                out.send(host, Body::Heartbeat(Box::new(leader.heartbeat(sent.clone(), host))));
+            let unlisted = leader.answers.hosts().filter(|&host| !config.is_voter(host));
+            for host in config.hosts().chain(unlisted).filter(|host| *host != config.me).filter(is_due) {
+                out.send(host, Body::Heartbeat(Box::new(leader.heartbeat(sent.clone(), host, config))));
             }
-            participant.obey(*now, &leader.heartbeat(sent.clone(), config.me), config, out);
+            participant.obey(*now, &leader.heartbeat(sent.clone(), config.me, config), config, out);
             if let Err(ending) = step {
                 return self.finish(ending);
             } else if leader.has_resigned(config) {
@@ -382,7 +473,9 @@ impl Node {
             _ => {}
         }
         let mut shutdown = Shutdown::new(ending.clone(), self.now);
-        self.followers().into_iter().for_each(|host| shutdown.tell(self.now, host, &mut self.out));
+        if !matches!(ending, Ending::Left(_)) {
+            self.followers().into_iter().for_each(|host| shutdown.tell(self.now, host, &mut self.out));
+        }
         if let Ending::Reached(commit) = &ending {
             self.participant.announce_last_commit(commit, &mut self.out);
         }

@@ -1,6 +1,7 @@
 //! Which hosts the run is better off without: those that are slow, keep pausing, or make epochs fail.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ pub(crate) enum Penalty {
     Evicted,
     /// It makes epochs fail, or its disk hangs, so it takes no part at all.
     Quarantined,
+    /// It is to leave, so it only serves its files until others have them.
+    Leaving,
 }
 
 /// A host, and its incarnation.
@@ -54,6 +57,17 @@ pub(crate) fn max_outliers(hosts: usize) -> usize {
 impl Evictions {
     pub fn penalty(&self, host: HostId) -> Option<Penalty> {
         self.0.get(&host)?.penalty
+    }
+
+    /// Tells these from any others.
+    pub fn digest(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default()
+            .hash_one(postcard::to_stdvec(self).expect("it is plain data"))
+    }
+
+    /// Whether they are too few to be worth leaving out of any heartbeat.
+    pub fn are_few(&self) -> bool {
+        self.0.len() <= 16
     }
 
     /// Whether no host has offended lately.
@@ -135,6 +149,12 @@ impl Evictions {
             _ => _ = self.offend(offender, age),
         }
         None
+    }
+
+    pub fn note_leaving(&mut self, offender: Offender, age: Duration) {
+        if self.penalty(offender.0).is_none_or(|penalty| penalty == Penalty::Evicted) {
+            self.offend(offender, age).punish(Penalty::Leaving, timeouts::HAND_OVER);
+        }
     }
 
     /// Keeps a host out of the run for a while, unless it is out already.
