@@ -80,11 +80,6 @@ Only two cores were free, so four hosts took turns on them, and threw each other
 That run of four hosts lost its leader for a moment, when the machine's load average was 800, and did some seconds again. Its start took 0.1 s and its end 0.5 s.
 Frames and checkpoints alone add over a third, so the aim also needs cheaper checkpoints. The parcels that are not compressed have 1.4 times the bytes of the plain tables that they replace.
 
-With 100 hosts on eight shared cores, coding took 13.3 s beside 40 of other work in the workers before, and 11.7 beside 53 now. The second run recovered twice, and had 73 rounds for 52. That is about two thirds for the same work, before
-widths were chosen sooner and received events sorted faster.
-
-## Not built
-
-- Mail from other hosts is sorted into mailboxes and then filed in calendars, a round before it is needed. Keeping it until the real turn would save a pass through the cache.
-- Envelopes, such as manifests, are still decoded by relays.
-- A frame is still copied through two rings, since the host's process owns the sockets.
+With 100 hosts on two cores, to 12 µs and with frames compressed, coding and sorting took 6.5 s in 24 rounds before. They now take 3.8 s in 30 rounds, and 5.7 s in 37, which is 0.47 and 0.57 of the time for a round.
+That leaves out the sockets. The added rounds are recoveries: in the run that was looked into, a starved host did not answer in time. All three such runs of the new build recovered, and neither of two of the old.
+The builds also differ in their recovery code, and the cause was not found.
