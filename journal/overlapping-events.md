@@ -3,7 +3,8 @@
 **The problem.** The main job was 1.3 times as fast as in 0.1.0, and the aim was 2. [Earlier work](narrow-events.md) took its time to follow its instructions.
 But this processor can run 16 a nanosecond, and the job ran 6. A profile by instruction showed why: each event is one long chain of dependent reads, too long for two to overlap.
 
-**The aim is still missed.** RESULT
+**The aim is still missed.** The main job takes 135 s of processor time where it took about 155 and 0.1.0 takes 180, by one run each on a crowded machine.
+Sharing one core, `corvane-19k` took 7.5 s, against 8.8 before and 11.7 in 0.1.0. The main job's summary has the same figures.
 
 ## Where the time went
 
@@ -44,8 +45,8 @@ Figures are nanoseconds for each event of the run, of about 55, in the functions
 The routed hop is still about 200 instructions, and routing 60 more. So it has more instructions than before, and takes less time.
 The sequence number changes digests, and no figure.
 
-Three changes were not timed by themselves. An LP's one alarm within a quantum takes no envelope and no heap, which is for Ethernet: the main job has hardly any such alarms.
-A list of attempts keeps room for 32, since allocating took 2% of the job. And workers pack their last rows themselves, where the host took 0.18 s to read and pack them all.
+Two changes were not timed by themselves. An LP's one alarm within a quantum takes no envelope and no heap, which is for Ethernet: the main job has hardly any such alarms.
+And workers pack their last rows themselves, where the host took 0.18 s to read and pack them all.
 
 ## What failed, and wrong guesses
 
@@ -60,6 +61,7 @@ All but the first are in the history.
 | Each hop prefetches four lines of the block's endpoints | 57.8 in all, either way |
 | No warming of ports and pages, now that hops prefetch | 58.1 against 57.8 |
 | Finding every attempt by its sequence number, in short lists too | 1.0 slower, since the address to prefetch takes longer to work out |
+| A list of attempts keeps room for 32, since allocating takes 2% of the job | Not timed by itself. It costs up to 75 MB, and the job then took more memory than in 0.1.0. |
 | Prefetching queues, counters and candidate ports in congested routers | On `aurora-day` the handlers gained 43 of 424 and the prefetching cost as much. The main job lost 1.4. |
 
 ## What is left

@@ -202,9 +202,7 @@ impl InFlight {
         while self.recent.front().is_some_and(|oldest| oldest.piece.payload == 0) {
             self.recent.pop_front();
         }
-        if self.recent.capacity() > SHORT {
-            self.recent.release_spare();
-        }
+        self.recent.release_spare();
     }
 
     /// Marks what is overdue for a retry, or gives it up if it has had all its retries, saying whether it may well
