@@ -128,11 +128,13 @@ impl<M: Model> Turn<'_, M> {
             (own.processed, steps) = (own.processed + events, steps + 1);
             let report = &mut self.output.report.window;
             report.front = report.front.max(if events > 0 { reached } else { Key::ZERO });
-            self.post_outgoing();
+            if !self.worker.outgoing.is_empty() {
+                self.post_outgoing();
+            }
             if window.is_between_blocks && self.output.first_mailed < Key::MAX {
                 self.note_crossing(window, reached);
             }
-            if self.block.first_trigger() < Key::MAX {
+            if self.block.bug.is_some() || !self.block.suspended.is_empty() {
                 window.end_by(self.block.first_trigger().time());
                 own.has_stopped = true;
             } else if own.processed >= own.next_weighing {

@@ -10,6 +10,8 @@ use crate::round::options::Tuning;
 const BACKOFF: f64 = 64.0;
 /// A way is kept for at least this long, since its first rounds wake workers and move blocks between caches.
 const SHORTEST_TRIAL: f64 = 1e6;
+/// Sharing is kept for so many rounds too, or one stall would end it for long.
+const FEWEST_SHARED: u64 = 16;
 /// About how far back a record goes. That must be several time slices.
 const MEMORY: f64 = 32e6;
 /// The other way must promise to be so many times as quick.
@@ -26,15 +28,16 @@ pub(super) struct Sharing {
     expected: [f64; 2],
     /// Which of those the open round is.
     kind: usize,
-    /// By half the number of bits in the expected work.
-    sizes: [Size; 33],
+    /// By kind, and by half the number of bits in the expected work.
+    sizes: Box<[[Size; 33]; 2]>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Size {
     is_solo: bool,
-    /// How long that has been so.
+    /// How long that has been so, and for how many rounds.
     age: f64,
+    rounds: u64,
     /// Those of the way in use, and of the other.
     own: Record,
     rival: Record,
@@ -50,7 +53,7 @@ struct Record {
 impl Sharing {
     pub fn new(workers: usize, tuning: &Tuning) -> Self {
         let (workers, solo_round) = (workers as f64, tuning.solo_round as f64);
-        Self { workers, solo_round, expected: [0.0; 2], kind: 0, sizes: [Size::default(); _] }
+        Self { workers, solo_round, expected: [0.0; 2], kind: 0, sizes: Box::new([[Size::default(); _]; _]) }
     }
 
     /// Takes the work of the round that has closed, and its time if that is known and typical.
@@ -75,7 +78,7 @@ impl Sharing {
 
     fn size(&mut self) -> &mut Size {
         let bits = u64::BITS - (self.expected[self.kind] as u64).leading_zeros();
-        &mut self.sizes[bits as usize / 2]
+        &mut self.sizes[self.kind][bits as usize / 2]
     }
 }
 
@@ -84,15 +87,15 @@ impl Size {
         let kept = (MEMORY / self.own.time).min(1.0);
         self.own =
             Record { time: kept * self.own.time + round.time, work: kept * self.own.work + round.work };
-        self.age += round.time;
+        (self.age, self.rounds) = (self.age + round.time, self.rounds + 1);
+        let is_known = self.age >= SHORTEST_TRIAL && (self.is_solo || self.rounds >= FEWEST_SHARED);
         let event_time = self.own.time / self.own.work.max(1.0);
         let loss = self.rival.time * MARGIN - self.rival.work * event_time;
         let best_case = EVENT_TIME as f64 / if self.is_solo { workers } else { 1.0 };
-        if self.age >= SHORTEST_TRIAL && (loss < 0.0 || self.age >= BACKOFF * loss && best_case < event_time)
-        {
+        if is_known && (loss < 0.0 || self.age >= BACKOFF * loss && best_case < event_time) {
             // The way that won keeps its record, so that one lost time slice does not end its turn.
             let own = if loss < 0.0 { self.rival } else { Record::default() };
-            *self = Self { is_solo: !self.is_solo, age: 0.0, own, rival: self.own };
+            *self = Self { is_solo: !self.is_solo, age: 0.0, rounds: 0, own, rival: self.own };
         }
     }
 }

@@ -67,7 +67,7 @@ impl LongWindows {
 
     /// Whether windows have lately saved so much that nothing else need be tried.
     pub fn are_thriving(&self) -> bool {
-        self.is_due() && self.payoff.is_ample()
+        self.payoff.is_ample()
     }
 
     /// How far past `gvt` events may be committed because they are proven.

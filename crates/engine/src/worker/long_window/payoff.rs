@@ -12,6 +12,8 @@ use crate::worker::balancer::EVENT_TIME;
 const BACKOFF: f64 = 64.0;
 /// The account holds the cost of so many rounds at most, so that windows soon end when they no longer pay.
 const MOST_SAVED: f64 = 32.0;
+/// The lead covers a quarter of a second of plain rounds at most.
+const MOST_LEAD: f64 = 0.25e9 / EVENT_TIME as f64;
 /// What a round costs if one worker does all of it, and if it is between hosts, beside one that a host's workers share.
 const SOLO: f64 = 1.0 / 16.0;
 const BETWEEN_HOSTS: f64 = 32.0;
@@ -20,6 +22,8 @@ const LOADING: f64 = 2.0;
 
 pub(super) struct Payoff {
     balance: f64,
+    /// What windows have saved, less the time of the plain rounds since.
+    lead: f64,
     /// The cost of a round that is shared.
     round: f64,
     /// A round with no more events than this is not.
@@ -30,21 +34,24 @@ impl Payoff {
     pub fn new(tuning: &Tuning, has_peers: bool) -> Self {
         let round =
             tuning.round_time as f64 / EVENT_TIME as f64 * if has_peers { BETWEEN_HOSTS } else { 1.0 };
-        Self { balance: 0.0, round, solo_round: (!has_peers).then_some(tuning.solo_round) }
+        Self { balance: 0.0, lead: 0.0, round, solo_round: (!has_peers).then_some(tuning.solo_round) }
     }
 
     pub fn is_solvent(&self) -> bool {
         self.balance >= 0.0
     }
 
+    /// Whether windows have lately saved more time than all other rounds have taken.
     pub fn is_ample(&self) -> bool {
-        self.balance > MOST_SAVED / 2.0 * self.round
+        self.lead > MOST_SAVED * self.round
     }
 
     /// Takes the report of a round of so many `events` that was no window.
     pub fn note_plain_round(&mut self, run: &Report, events: u64) {
+        let time = self.cost_of_round(run, events) + run.window.work as f64;
+        self.lead = (self.lead - time).max(0.0);
         if self.balance < 0.0 {
-            self.balance += (self.cost_of_round(run, events) + run.window.work as f64) / BACKOFF;
+            self.balance += time / BACKOFF;
         }
     }
 
@@ -54,8 +61,9 @@ impl Payoff {
         let overhead = round + run.window.saving as f64;
         let replay =
             if verdict == Verdict::Undo { round + LOADING * run.window.saving as f64 + work } else { 0.0 };
-        self.balance =
-            (self.balance + rounds as f64 * round - overhead - replay).min(MOST_SAVED * self.round);
+        let gain = rounds as f64 * round - overhead - replay;
+        self.balance = (self.balance + gain).min(MOST_SAVED * self.round);
+        self.lead = (self.lead + gain).clamp(0.0, MOST_LEAD);
         overhead / work.max(1.0)
     }
 
