@@ -21,11 +21,15 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "ethernet.toml",
     "rail-cluster.toml",
     "two-jobs.toml",
+    "llama3.toml",
+    "inference.toml",
+    "mpi.toml",
     "failing-link.toml",
     "fifo-switch.toml",
     "torus.toml",
     "protocol-bug.toml",
     "sign-off.toml",
+    "probes.toml",
     "topologies.designs",
 ];
 /// The examples point editors at this schema, which is written beside them.

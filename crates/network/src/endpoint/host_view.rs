@@ -11,7 +11,7 @@ use crate::device::Device;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::report::Observation;
-use crate::traffic::{Activity, Host};
+use crate::traffic::{Activity, Host, followers};
 use crate::{AnyDevice, Context, Network};
 
 /// What a host asks of its NIC, in either kind of fabric.
@@ -91,6 +91,15 @@ impl<N: HostInterface<D>, D: AnyDevice> Host for HostView<'_, '_, N, D> {
         self.cx.send(network.placement.endpoint_lp(to), delay, Event::Traffic { entry: self.entry, tag });
     }
 
+    fn start_followers(&mut self) {
+        let Self { entry: own, network, .. } = *self;
+        for follower in followers(own, self.me(), network) {
+            self.entry = follower;
+            network.traffic[follower.index()].start(self);
+        }
+        self.entry = own;
+    }
+
     fn must_let_time_pass(&self) -> bool {
         self.cx.within_step_limit(Time::ZERO) > Time::ZERO
     }
@@ -103,6 +112,10 @@ impl<N: HostInterface<D>, D: AnyDevice> Host for HostView<'_, '_, N, D> {
             since,
             until: self.cx.now(),
         });
+    }
+
+    fn record_wait(&mut self, distribution: u8, since: Time) {
+        self.cx.observe(Observation::Waited { entry: self.entry, distribution, since, until: self.cx.now() });
     }
 
     fn record_response(&mut self, asked: Time) {
