@@ -6,6 +6,7 @@ use warpsim_model::Packed;
 
 use super::design::Target;
 use super::readings::{ConnectionReading, OutputReading, Quantity, Sample};
+use crate::AnyNetwork;
 use crate::event::Event;
 use crate::fabric::AnyDevice;
 use crate::keys::HORIZON;
@@ -13,7 +14,7 @@ use crate::report::Observation;
 use crate::{Context, Network};
 
 /// Sets the timers of the LP that is starting.
-pub fn start(network: &Network, cx: &mut Context<impl AnyDevice>) {
+pub fn start(network: &Network, cx: &mut Context<impl AnyNetwork>) {
     let me = cx.me();
     for (probe, design) in (0..).zip(&network.probes).filter(|(_, probe)| probe.lp == me) {
         cx.schedule(design.every, Event::Probe { probe, sent: [0; 2] });
@@ -28,7 +29,7 @@ pub fn on_timer<D: AnyDevice>(
     sent: [u32; 2],
     device: &D,
     network: &Network,
-    cx: &mut Context<D>,
+    cx: &mut Context<impl AnyNetwork>,
 ) {
     let (design, time, mut sent) =
         (&network.probes[probe as usize], cx.now(), Packed::join(sent[0], sent[1]));
