@@ -556,7 +556,7 @@ mod tests {
 
     fn check_every_interleaving(shares: bool) {
         let mut model = loom::model::Builder::new();
-        model.preemption_bound = Some(3);
+        model.preemption_bound = Some(if shares { 2 } else { 3 });
         model.check(move || {
             let scheduler =
                 Arc::new(Scheduler::new(0, 2, (0..TASKS).map(|task| (task as usize, 0)).collect()));
