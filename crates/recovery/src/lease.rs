@@ -5,7 +5,7 @@
 //!
 //! Each message echoes what its receiver's clock read when the sender last heard from it, and so is later than that.
 //! A follower's lease runs from the echo in its leader's heartbeat. A leader's runs from those of most hosts, for as
-//! long as they would wait for it. This is the real clock, which goes on while a host is paused. No two clocks are
+//! long as each of them says. This is the real clock, which goes on while a host is paused. No two clocks are
 //! compared. A leader also needs the lease of the site's etcd and of the store, if the run has them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,8 +29,8 @@ pub(crate) struct LeaseTimes {
 #[derive(Default)]
 pub(crate) struct Lease {
     pub clock: Duration,
-    /// How long this host now waits for a silent leader.
-    pub suspicion: Duration,
+    /// How long a lease from this host now lasts.
+    pub length: Duration,
     /// The round trip to other hosts, as it was measured before work began.
     pub round_trip: Duration,
     /// Each host's last message: when it came, from which incarnation, and its times.
@@ -94,11 +94,7 @@ impl Lease {
     /// The times for a message. They grant a lease if it is to this host's leader.
     pub fn times(&mut self, to: HostId, is_to_leader: bool) -> LeaseTimes {
         let (heard, incarnation, theirs) = self.heard.get(&to).copied().unwrap_or_default();
-        let length = if is_to_leader {
-            self.suspicion.min(timeouts::LONGEST_LEASE) + self.round_trip
-        } else {
-            Duration::ZERO
-        };
+        let length = if is_to_leader { self.length + self.round_trip } else { Duration::ZERO };
         if is_to_leader {
             let end = self.granted.entry((to, incarnation)).or_default();
             *end = (heard + length).max(*end);
@@ -128,8 +124,8 @@ impl Lease {
 
     /// Whether most hosts grant it, or else all of these, if they are too few for that.
     pub fn is_granted_by_most(&self, hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> bool {
-        let granting = hosts.clone().filter(|&host| self.is_granted_by_follower(host, config)).count();
-        granting == hosts.count() || config.is_majority(granting)
+        let granting = hosts.clone().filter(|&host| self.is_granted_by_follower(host, config));
+        granting.clone().count() == hosts.count() || config.is_majority(config.votes(granting))
     }
 
     /// For how much longer a follower of this host that has no part in the plan may print.
@@ -145,7 +141,7 @@ impl Lease {
         let mut others = self.granted.iter().filter(|(holder, _)| Some(**holder) != leader);
         config.needs_leases()
             && config.needs_majority()
-            && plan.members.len() < config.host_count()
+            && plan.may_have_outsiders(config)
             && (!self.has_seen_commit && may_print(timeouts::LONGEST_LEASE + self.round_trip)
                 || others.any(|(_, &end)| may_print(end)))
     }

@@ -36,6 +36,7 @@ mod safe;
 mod saving_time;
 pub mod shard;
 mod speculation;
+mod survey;
 mod suspension;
 mod tentative;
 mod unconfirmed;
@@ -50,6 +51,7 @@ use history::History;
 use lp::Lp;
 use quantum_room::{CensusClock, QuantumRoom, Warmth};
 pub(crate) use saving_time::SavingTime;
+use survey::Survey;
 use tentative::Tentative;
 use unconfirmed::LazyCancellation;
 use warpsim_model::kernel::{Call, EarlyCredits, Effects, Envelope, Key, Places, STAGES};
@@ -99,7 +101,8 @@ pub(crate) struct Block<M: Model> {
     /// Its work in events: in its last turn, since the balancer last looked, and since the host's load was measured.
     last_cost: u64,
     pub work: u64,
-    pub load: u64,
+    load: u64,
+    survey: Survey,
     /// A moving average of the nanoseconds that an event takes in its long turns.
     pub event_time: f64,
 
@@ -186,6 +189,7 @@ impl<M: Model> Block<M> {
             last_cost: 0,
             work: 0,
             load: 0,
+            survey: Survey::default(),
             event_time: 0.0,
             quota,
             is_settling: false,
@@ -236,6 +240,7 @@ impl<M: Model> Block<M> {
         self.saving_debt = self.saving_debt.saturating_sub(work);
         self.work += work as u64;
         self.load += work as u64;
+        self.survey.countdown = self.survey.countdown.saturating_sub(work as u64);
         report.floor = report.floor.min(self.floor);
         report.trigger = report.trigger.min(self.first_trigger());
         report.window.is_restless |= !self.is_settled();

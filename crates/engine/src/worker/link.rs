@@ -1,6 +1,4 @@
 //! The task that stands for a [channel](Grid) to another host: it turns mail into frames, and frames into mail.
-//!
-//! A *frame* is any number of [batches and parcels](crate::wire), then perhaps a GVT report, then that report's length in one byte.
 
 use std::collections::VecDeque;
 
@@ -9,42 +7,14 @@ use warpsim_model::kernel::{Arrival, Envelope, Key, Narrow, Refund};
 use warpsim_model::{Event, Model, Time};
 
 use super::export::Coders;
+use super::transport::{Transport, send_frame};
 use crate::gvt::{Grid, Report};
 use crate::round::mail::{AntiMessage, Mailbox, Mailed};
 use crate::round::plan::{RoundOutput, RoundPlan};
-use crate::wire::{self, Codec, Dictionary, Entry, Lane, Malformed, Packer, Parcel};
+use crate::wire::{Codec, Dictionary, Entry, Lane, Malformed, Packer, Parcel};
 
 /// A frame does not wait for its report once it is this long, so that the network works while the workers do.
 const FRAME_BYTES: usize = 128 << 10;
-
-/// Carries frames between hosts, those of each [channel](Grid::channels) in order.
-pub trait Transport {
-    /// Sends a frame.
-    fn send(&mut self, channel: usize, frame: &[u8]);
-
-    /// Appends what has come of the channel's next frame to `frame`. Returns true if that completes it.
-    fn receive(&mut self, channel: usize, frame: &mut Vec<u8>) -> bool;
-
-    /// Whether there is anything to receive from the channel.
-    fn has_input(&self, channel: usize) -> bool;
-}
-
-/// The transport of a run that has only one host.
-pub struct NoPeers;
-
-impl Transport for NoPeers {
-    fn send(&mut self, channel: usize, _: &[u8]) {
-        unreachable!("a lone host sent a frame by channel {channel}")
-    }
-
-    fn receive(&mut self, _: usize, _: &mut Vec<u8>) -> bool {
-        false
-    }
-
-    fn has_input(&self, _: usize) -> bool {
-        false
-    }
-}
 
 pub(super) struct Link {
     channel: usize,
@@ -176,20 +146,6 @@ impl Link {
     }
 }
 
-/// Ends a frame, sends it, and leaves it empty. Returns its length.
-pub(super) fn send_frame(
-    channel: usize,
-    frame: &mut Vec<u8>,
-    report: Option<&Report>,
-    transport: &mut impl Transport,
-) -> usize {
-    let contents = frame.len();
-    report.inspect(|report| wire::append(report, frame));
-    frame.push(u8::try_from(frame.len() - contents).expect("a report's length fits in a byte"));
-    transport.send(channel, frame);
-    frame.drain(..).len()
-}
-
 /// Checks the entries that a link receives, and puts them in the mail.
 pub(super) struct Inbound<'a, M: Model> {
     pub link_task: usize,
@@ -243,7 +199,7 @@ impl<M: Model> Inbound<'_, M> {
     #[inline(never)]
     fn post_lane<T: Mailed>(
         &mut self,
-        events: impl Iterator<Item = T>,
+        events: &[T],
         base: Time,
         is_valid: impl Fn(&T) -> bool,
     ) -> Result<(), Malformed> {
@@ -253,7 +209,7 @@ impl<M: Model> Inbound<'_, M> {
             let (to, time) = (event.address().to(), event.address().time(base));
             let task = routes.exists(to).then(|| task_of(to)).filter(|&task| !routes.is_link(task));
             let task = task.ok_or_else(|| Malformed::Route(event.key(base)))?;
-            if !is_valid(&event) {
+            if !is_valid(event) {
                 return Err(Malformed::Event(event.key(base)));
             }
             if time <= floor.time().max(horizon.time()) || time == Time::MAX {
@@ -264,7 +220,7 @@ impl<M: Model> Inbound<'_, M> {
                 }
                 floor = floor.min(key);
             }
-            mail[task].push_narrow(&event, time, plan.base);
+            mail[task].push_narrow(event, time, plan.base);
         }
         self.output.report.floor = floor;
         Ok(())

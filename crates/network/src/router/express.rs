@@ -31,22 +31,53 @@ fn offer_with(
     hops: impl Hops<CreditModel>,
     only_exit: impl Fn(&Router, PortId, &Header) -> Option<Exit>,
 ) {
-    hops.each(
+    hops.each_routed(
         #[inline(always)]
-        move |device, input, words, wires| {
+        move |device, input, words| {
+            let Device::Router(router) = device else { return UNDECIDED };
+            router.fetch_port(PortId(input));
+            if let Some(header) = Header::of_direct(words)
+                && let Some(exit) = only_exit(router, PortId(input), header)
+            {
+                router.fetch_port(exit.output);
+                return exit.to_bits();
+            }
+            std::hint::cold_path();
+            UNDECIDED
+        },
+        #[inline(always)]
+        move |device, input, words, exit, wires| {
             let (Device::Router(router @ Router { is_express: true, .. }), input) = (device, PortId(input))
             else {
                 return declined();
             };
-            if let Some(header) = Header::of_direct(words)
-                && let Some(exit) = only_exit(router, input, header)
-            {
-                return router.try_forward((input, header, words), (exit, false), network, wires);
+            if let Some(header) = Header::of_direct(words).filter(|_| exit != UNDECIDED) {
+                return router.try_forward(
+                    (input, header, words),
+                    (Exit::from_bits(exit), false),
+                    network,
+                    wires,
+                );
             }
             std::hint::cold_path();
             router.choose_and_forward(input, words, network, &mut wires.reborrow())
         },
     );
+}
+
+/// In place of the [bits](Exit::to_bits) of an exit that can't be known ahead of time.
+const UNDECIDED: u32 = u32::MAX;
+
+impl Exit {
+    #[inline(always)]
+    fn to_bits(self) -> u32 {
+        u32::from(self.channel.0) << 24 | u32::from(self.class) << 16 | u32::from(self.output.0)
+    }
+
+    #[inline(always)]
+    fn from_bits(bits: u32) -> Self {
+        Self { output: PortId(bits as u16), class: (bits >> 16) as u8, channel: Channel((bits >> 24) as u8) }
+    }
 }
 
 /// [`Router::only_exit`] for the direct packets of a plain dragonfly, with no call and no branch that is hard to predict.
@@ -74,6 +105,31 @@ impl Router {
     #[inline(always)]
     pub(super) fn try_forward(
         &mut self,
+        arrival: (PortId, &Header, &warpsim_model::Header),
+        exit: (Exit, bool),
+        network: &Network,
+        wires: &mut Wires,
+    ) -> bool {
+        self.forward_with::<false>(arrival, exit, network, wires)
+    }
+
+    /// The same for a packet that sets a record, or passes an edge of the measuring window.
+    #[inline(never)]
+    fn forward_and_count(
+        &mut self,
+        (input, exit): (PortId, u32),
+        words: &warpsim_model::Header,
+        network: &Network,
+        wires: &mut Wires,
+    ) -> bool {
+        let exit = (Exit::from_bits(exit), true);
+        Header::of(words)
+            .is_some_and(|header| self.forward_with::<true>((input, header, words), exit, network, wires))
+    }
+
+    #[inline(always)]
+    fn forward_with<const COUNTS: bool>(
+        &mut self,
         (input, header, words): (PortId, &Header, &warpsim_model::Header),
         (exit, is_settled): (Exit, bool),
         network: &Network,
@@ -97,13 +153,21 @@ impl Router {
             }
         }
         let slot = port.next_slot(link.time_for(hop.bytes), wires.now());
-        if !port.is_uneventful(slot, network) {
+        if COUNTS && !port.is_only_counted(slot, wires.now()) {
             return declined();
+        } else if !COUNTS && !port.is_uneventful(slot, network) {
+            std::hint::cold_path();
+            return self.forward_and_count((input, exit.to_bits()), words, network, &mut wires.reborrow());
         }
+        let was_free_at = port.free_at;
         // An uneventful wait, a packet's time and a scenario's delays are all far too short to overflow.
         let flight = Time(port.flight(slot, network).0 + link.latency().0);
         port.spend_credit(hop);
         port.book(slot, hop);
+        if COUNTS {
+            let counters = &mut self.ports.counters[exit.output.index()];
+            port.update_counters(counters, [wires.now(), was_free_at], hop.bytes, network);
+        }
         // Read again so late, the count of hops takes no register until then.
         let amend = |words: &mut _| exit.hop(header, network).amend(words);
         wires.send_packet(port.peer, port.peer_port.0 % PORTS, flight, words, amend);

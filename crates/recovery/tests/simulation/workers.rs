@@ -45,6 +45,8 @@ impl World {
         let holders = plan.origin.iter().flat_map(|origin| &origin.files).flat_map(|(_, holders)| holders);
         let unreachable = holders.copied().find(|&at| self.is_firewalled(host, at)).map(Failure::Unreachable);
         let has_workers = plan.working().any(|member| member.host == host);
+        // A spare loads nothing, and the origin may be long gone by the time that it comes.
+        let is_late = !plan.needs(host) && self.progress.get(&epoch).is_some_and(|it| it.time > plan.start());
         let machine = &mut self.machines[host.index()];
         machine.disk.has_joined = true;
         let (starved, to_store, awaited) = Default::default();
@@ -58,7 +60,7 @@ impl World {
                 let failed = Input::Failed(epoch, Failure::ShortOfProcesses("no room".into()));
                 return self.deliver_after(timeouts::PROCESS_SHORTAGE, host, failed);
             }
-            _ if is_loaded => Input::Started(epoch, Pids { host: host.0, workers: vec![] }),
+            _ if is_loaded || is_late => Input::Started(epoch, Pids { host: host.0, workers: vec![] }),
             _ => Input::Failed(epoch, unreachable.unwrap_or(Failure::Transient("a file is missing".into()))),
         };
         self.tell(host, input);
@@ -73,12 +75,15 @@ impl World {
         let Some(plan) = self.process(host).unwrap().epoch.as_ref().map(|task| task.plan.clone()) else {
             return;
         };
-        if plan.working().all(|member| member.host != host) {
+        if plan.member(host).is_none_or(|member| member.workers == 0) {
             return;
         }
         self.measure(host, &plan);
         self.store_file(host, &plan);
-        let mut members = plan.members.iter().filter(|member| member.is_needed).map(|member| member.host);
+        // No host has links to more than a hundred, but the work waits for all.
+        let links = if host == plan.leader { usize::MAX } else { 100 };
+        let mut members =
+            plan.members.iter().filter(|member| member.is_needed).take(links).map(|member| member.host);
         let away = members.find(|&peer| {
             !self.gets_answers(host, peer) || self.machines[peer.index()].task_in(plan.epoch).is_none()
         });
@@ -196,7 +201,14 @@ impl World {
                 32,
             );
             let (busy, workers) = (Duration::from_secs(1), plan.member(host).unwrap().workers);
-            let load = Load { work: busy * workers, busy, stride: Time(1_000_000_000), rounds: 50, profile };
+            let load = Load {
+                work: busy * workers,
+                busy,
+                stride: Time(1_000_000_000),
+                rounds: 50,
+                profile,
+                traffic: Default::default(),
+            };
             self.tell(host, Input::Load(plan.epoch, load.into()));
         }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_cluster::Error;
+use warpsim_recovery::HostId;
 use warpsim_runtime::{PROCESS_ADVICE, check_process_limit, note_refusal};
 
 use super::protocol::HostConfig;
@@ -11,6 +12,21 @@ use super::supervisor::{COMMAND_PLACES, Supervisor};
 use super::{Launcher, POLL_INTERVAL};
 
 impl Launcher<'_> {
+    /// Has the hosts join and leave as the hosts file says, if that is to be read again.
+    pub(super) fn follow_hosts_file(&mut self, config: &mut HostConfig) {
+        let Some(file) = &mut self.hosts_file else { return };
+        let Some(notice) = file.follow(config) else { return };
+        self.display.warn(&notice);
+        self.fleet.hosts = config.hosts.clone();
+        let added = (self.supervisors.len() as u32..config.hosts.0.len() as u32).map(HostId);
+        self.supervisors
+            .extend(added.map(|host| Supervisor::new(host, self.claim, self.event_sender.clone())));
+        for supervisor in &mut self.supervisors {
+            supervisor.is_removed = config.removed.contains(&supervisor.host);
+            supervisor.send(&file.line);
+        }
+    }
+
     /// Notes the hosts that have died, and starts those that are due.
     pub(super) fn restart_hosts(&mut self, config: &HostConfig) {
         let mut encoded = None;
@@ -47,8 +63,12 @@ impl Launcher<'_> {
                         self.display.warn(&format!("{}: {error}", supervisor.host));
                         supervisor.fail_to_start(error);
                     }
-                } else if self.has_caught_up {
-                    supervisor.say_caught_up();
+                } else {
+                    // A host that is attached to has not read the configuration.
+                    self.hosts_file.iter().for_each(|file| supervisor.send(&file.line));
+                    if self.has_caught_up {
+                        supervisor.say_caught_up();
+                    }
                 }
             }
         }
@@ -60,8 +80,8 @@ impl Launcher<'_> {
             return Ok(());
         }
         let errors =
-            Vec::from_iter(self.supervisors.iter().filter_map(|host| host.permanent_error(self.worked_at)));
-        if errors.len() * 2 > self.supervisors.len() {
+            Vec::from_iter(self.listed_hosts().filter_map(|host| host.permanent_error(self.worked_at)));
+        if errors.len() * 2 > self.listed_hosts().count() {
             return Err(errors[0].clone());
         }
         if self.hopeful_hosts().any(|host| host.is_stable() || host.is_short_of_processes) {
@@ -69,6 +89,10 @@ impl Launcher<'_> {
         }
         let gave_up = self.supervisors.iter().find_map(|host| host.gave_up.as_deref());
         self.outage.advance(elapsed, gave_up).map_err(Error::Other)
+    }
+
+    pub(super) fn listed_hosts(&self) -> impl Iterator<Item = &Supervisor> {
+        self.supervisors.iter().filter(|host| !host.is_removed)
     }
 
     /// The hosts that have not given up. One that has is started again, but is no reason to wait, or hosts that
