@@ -40,6 +40,8 @@ Otherwise everybody reloads, and the next round runs up to that GVT as safe even
 | A move of GVT counts only as far as the round could run, and the width collapses at a burst: an allreduce with gaps and greetings, four hosts | 5.5 s, against 3.5 with no optimism | 3.6 s |
 | Solo and shared rounds are timed: `incast-roce` beside a busy loop on every core | 8.7 s, 19 core-seconds | 7.0 s, 4.4 core-seconds |
 | Workers sleep after 0.5 ms of solo rounds: a step of scale-up messages alone | 1.09 s, 6.6 core-seconds | 0.92 s, 1.2 core-seconds |
+| A thin solo round gives a turn only to the blocks that have work: the same step, three runs each | 1.30, 0.99, 2.04 s | 0.93, 0.80, 1.21 s |
+| No speculation is tried while long windows are ahead, and sharing is judged by 16 rounds at least: `step-256`, with the flat NIC | 40 s under `perf` | 34 s |
 
 In its rings `step-256` now runs windows of 75.2 µs, which take as long as a leaf's events do.
 
@@ -51,4 +53,16 @@ In its rings `step-256` now runs windows of 75.2 µs, which take as long as a le
 - **Costing a snapshot at 256 bytes an event,** as the history does, was too little for cold LPs. With a backoff of 32, `shared-cluster` undid 0.5 M events and took 1.4 to 2.0 s against 1.2. It now undoes 0.08 M.
 - **Islands** of blocks that one worker runs together were not built. In `step-256` a leaf is one already. In `step-16k` the least island is a pod, and only 1.3 pods are busy at once.
 - **Saving each LP when it is first touched** was not built. The window's own code and `memmove` together are under 3% of the profile.
-- **Visiting only the blocks that have work** was not built. Rounds of under 256 events are 6% of the first 400 ms of `step-16k`, and that is its thinnest part.
+- **One stalled round once left a whole size of round to one worker** for half a second, and speculation that a thin phase had opened kept long windows out of the next burst. Together they cost `step-256` 7 s.
+- **Neighbours that wait for each other,** in place of the barrier, would be unsound: a layout lets any block send to any other. **Skewed fronts** were not tried.
+
+## What still loses
+
+- A lone worker often has one block, so nothing crosses and nearly all of its run is long windows. Eight workers take 1.76 s over `incast-roce`, and one takes 1.18.
+  Beside a busy loop on every core they take 7 to 10 s against 2.3, and 4.7 against 2.1 over `ring16-roce`. To merge all blocks while rounds stay solo would mend that.
+- A second of thin RPCs on 2,048 endpoints has 23 events in a round, and most of them cross. One worker of eight runs it, in 4.3 s against 3.2 for a lone one, while the rest sleep.
+
+## Planted bugs
+
+Each seed of the engine's simulation runs a second time, with windows wherever they can open. It catches the nine bugs that `scripts/weakened-rules long windows` plants, within 5,000 seeds.
+It misses a tenth in 30,000: a host that runs on after its report. That needs a host that has stopped at a maintenance event, and hears of a later real one only after it has reported.
