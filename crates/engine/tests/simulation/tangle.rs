@@ -427,11 +427,19 @@ impl Model for Tangle {
     }
 
     fn hop(&self, hops: impl Hops<Self>) {
-        hops.each(|node, port, header, wires| {
+        let hop = |node: &mut Node, port, header: &Header, wires: &mut Wires<Self>| {
             let [owed, _] = node.wallets[0].credits.bounds(0, wires);
             let has_hopped = self.pass_on(node, Message::from_packet(port, header).unwrap(), owed, wires);
             self.witness().hopped |= has_hopped;
             has_hopped
+        };
+        if self.design.seed.is_multiple_of(3) {
+            return hops.each(hop);
+        }
+        let route = |node: &Node, port: u16, header: &Header| hash(&(node.me, port, header)) as u32;
+        hops.each_routed(route, |node, port, header, way, wires| {
+            assert_eq!(way, route(node, port, header), "a packet was given the way of another");
+            hop(node, port, header, wires)
         });
     }
 
