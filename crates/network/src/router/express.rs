@@ -46,7 +46,8 @@ fn offer_with(
             UNDECIDED
         },
         #[inline(always)]
-        move |device, input, words, exit, wires| {
+        move |device, input, words, exit, cx| {
+            let wires = &mut cx.wires();
             let (Device::Router(router @ Router { is_express: true, .. }), input) = (device, PortId(input))
             else {
                 return declined();
