@@ -234,7 +234,7 @@ pub fn hop_or_deliver<M: Model>(
     envelope: &Envelope<M::Event>,
     cx: &mut Context<M>,
 ) -> Result<(), Impossible> {
-    if try_hop(lp, envelope, cx) { Ok(()) } else { deliver(lp, &envelope.event, cx) }
+    if try_hop(cx.model, lp, envelope, cx.effects) { Ok(()) } else { deliver(lp, &envelope.event, cx) }
 }
 
 /// Makes an event happen that is no hop: a credit is counted if it can be, and all else goes to the handler.

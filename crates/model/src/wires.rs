@@ -5,7 +5,7 @@
 //! sends does not change the order of what another does.
 
 use crate::kernel::{Address, Arrival, Effects, Item, Narrow, Refund, UNFILED};
-use crate::{Context, Credit, Envelope, Event, Key, Link, Model, Moment, Time};
+use crate::{Credit, Envelope, Event, Key, Link, Model, Moment, Time};
 
 /// All that a model knows of a packet, but for the port that it comes to. See [`Event::from_packet`].
 pub type Header = [u32; 8];
@@ -111,46 +111,54 @@ pub trait Hops<M: Model> {
 
     /// The same in two steps, which is quicker. `route` sees each packet some events early. It
     /// [prefetches](crate::prefetch_one) the ports, in place of [`Model::anticipate`], and works out a number that `hop` is
-    /// then given. That number must not depend on anything that an event can change, and `route` must not panic. This
-    /// `hop` is given the handler's whole context, which costs it only what it uses.
+    /// then given. That number must not depend on anything that an event can change, and `route` must not panic.
     fn each_routed(
         self,
         route: impl Fn(&M::Lp, u16, &Header) -> u32,
-        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Context<M>) -> bool,
+        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
     );
 }
 
 /// One packet, and whether it has hopped.
-struct Alone<'a, 'cx, M: Model>(&'a mut M::Lp, (u16, Header), &'a mut Context<'cx, M>, &'a mut bool);
+struct Alone<'a, M: Model>(&'a mut M::Lp, (u16, Header), Wires<'a, M>, &'a mut bool);
 
-impl<M: Model> Hops<M> for Alone<'_, '_, M> {
+impl<M: Model> Hops<M> for Alone<'_, M> {
     #[inline(always)]
     fn each(self, hop: impl Fn(&mut M::Lp, u16, &Header, &mut Wires<M>) -> bool) {
-        let Self(lp, (port, header), cx, has_hopped) = self;
-        *has_hopped = hop(lp, port, &header, &mut cx.wires());
+        let Self(lp, (port, header), mut wires, has_hopped) = self;
+        *has_hopped = hop(lp, port, &header, &mut wires);
     }
 
     #[inline(always)]
     fn each_routed(
         self,
         route: impl Fn(&M::Lp, u16, &Header) -> u32,
-        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Context<M>) -> bool,
+        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
     ) {
-        let Self(lp, (port, header), cx, has_hopped) = self;
-        let way = route(lp, port, &header);
-        *has_hopped = hop(lp, port, &header, way, cx);
+        self.each(
+            #[inline(always)]
+            |lp, port, header, wires| {
+                let way = route(lp, port, header);
+                hop(lp, port, header, way, wires)
+            },
+        );
     }
 }
 
 /// Offers an event to the model's [hop](Model::hop) if it is a packet at a switch, and says whether that has taken it.
 #[inline(always)]
-pub fn try_hop<M: Model>(lp: &mut M::Lp, envelope: &Envelope<M::Event>, cx: &mut Context<M>) -> bool {
-    let (model, mut has_hopped) = (cx.model, false);
+pub fn try_hop<M: Model>(
+    model: &M,
+    lp: &mut M::Lp,
+    envelope: &Envelope<M::Event>,
+    effects: &mut Effects<M>,
+) -> bool {
+    let mut has_hopped = false;
     if envelope.key.is_on_link()
         && let Some(packet) = envelope.event.as_packet()
         && model.is_switch(envelope.to)
     {
-        model.hop(Alone(lp, packet, cx, &mut has_hopped));
+        model.hop(Alone(lp, packet, wires(envelope.key, effects), &mut has_hopped));
     }
     has_hopped
 }

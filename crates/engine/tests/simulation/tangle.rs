@@ -437,9 +437,9 @@ impl Model for Tangle {
             return hops.each(hop);
         }
         let route = |node: &Node, port: u16, header: &Header| hash(&(node.me, port, header)) as u32;
-        hops.each_routed(route, |node, port, header, way, cx| {
+        hops.each_routed(route, |node, port, header, way, wires| {
             assert_eq!(way, route(node, port, header), "a packet was given the way of another");
-            hop(node, port, header, &mut cx.wires())
+            hop(node, port, header, wires)
         });
     }
 

@@ -6,7 +6,6 @@
 pub mod design;
 pub mod device;
 pub mod frame;
-pub mod hop;
 mod longest_path;
 pub mod nic;
 pub mod parts;

@@ -46,8 +46,7 @@ fn offer_with(
             UNDECIDED
         },
         #[inline(always)]
-        move |device, input, words, exit, cx| {
-            let wires = &mut cx.wires();
+        move |device, input, words, exit, wires| {
             let (Device::Router(router @ Router { is_express: true, .. }), input) = (device, PortId(input))
             else {
                 return declined();

@@ -1,7 +1,7 @@
 //! The innermost loop for switches, which the model fills in with its [hop](Model::hop).
 
 use warpsim_model::kernel::{self, Narrow};
-use warpsim_model::{Context, Header, Hops, Impossible, Model, Wires};
+use warpsim_model::{Header, Hops, Impossible, Model, Wires};
 
 use super::run::Run;
 use crate::current_event::CurrentEvent;
@@ -25,7 +25,7 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
         *self.verdict = Some(self.run.hop_until::<false>(
             end,
             #[inline(always)]
-            |switch, port, header, _, cx| hop(switch, port, header, &mut cx.wires()),
+            |switch, port, header, _, wires| hop(switch, port, header, wires),
         ));
     }
 
@@ -33,7 +33,7 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
     fn each_routed(
         self,
         route: impl Fn(&M::Lp, u16, &Header) -> u32,
-        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Context<M>) -> bool,
+        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
     ) {
         let (end, Self { run, verdict, .. }) = (self.begin(), self);
         *verdict = Some(loop {
@@ -44,7 +44,7 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
             let verdict = run.hop_until::<true>(
                 ready,
                 #[inline(always)]
-                |switch, port, header, way, cx| hop(switch, port, header, way, cx),
+                |switch, port, header, way, wires| hop(switch, port, header, way, wires),
             );
             if verdict.is_err() || ready == end || run.call.effects.quantum.needs_attention {
                 break verdict;
@@ -108,7 +108,7 @@ impl<M: Model> Run<'_, M> {
     fn hop_until<const IS_ROUTED: bool>(
         &mut self,
         end: usize,
-        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Context<M>) -> bool,
+        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
     ) -> Result<(), Impossible> {
         let tickets = &self.tickets[..end];
         // The count is kept only in memory, since the hop needs every register.
@@ -121,15 +121,10 @@ impl<M: Model> Run<'_, M> {
                 Some(arrival) => {
                     let (address, way) =
                         (arrival.address(), if IS_ROUTED { self.notes[self.in_hand] } else { 0 });
-                    let process =
-                        &mut self.lps[address.to().0.wrapping_sub(self.block.start) as usize].process;
-                    let cx = &mut kernel::context(
-                        &mut self.call,
-                        address.to(),
-                        arrival.key(self.order.base),
-                        &mut process.counters,
-                    );
-                    hop(&mut process.state, address.port(), &arrival.header, way, cx)
+                    let switch =
+                        &mut self.lps[address.to().0.wrapping_sub(self.block.start) as usize].process.state;
+                    let wires = &mut kernel::wires(arrival.key(self.order.base), self.call.effects);
+                    hop(switch, address.port(), &arrival.header, way, wires)
                 }
                 None => {
                     std::hint::cold_path();

@@ -154,7 +154,7 @@ impl Switch {
 
     #[inline(always)]
     fn on_frame(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        match self.plain_output(frame, network).filter(|&output| self.is_live(output)) {
+        match self.plain_output(frame, network).filter(|output| !self.ports[output.index()].dead) {
             Some(output) => self.forward(frame, output, network, cx),
             None => self.route(*frame, network, cx),
         }
@@ -170,15 +170,8 @@ impl Switch {
         self.forward(&frame, output, network, cx)
     }
 
-    /// Whether the hello protocol still trusts a port's link.
     #[inline(always)]
-    pub fn is_live(&self, port: PortId) -> bool {
-        !self.ports[port.index()].dead
-    }
-
-    /// Sends a frame by a live output, queues it or drops it.
-    #[inline(always)]
-    pub fn forward(
+    fn forward(
         &mut self,
         frame: &Frame,
         output: PortId,
@@ -329,23 +322,15 @@ impl Switch {
     /// Prefetches the port that an event will probably use.
     #[inline]
     pub fn anticipate(&self, event: &Event, network: &Network) {
-        match event {
-            Event::Wake(output) => self.prefetch(*output),
-            Event::Arrival(frame) => _ = self.foresee(frame, network),
-            _ => {}
+        let output = match event {
+            Event::Wake(output) => Some(*output),
+            Event::Arrival(frame) => self.plain_output(frame, network),
+            _ => None,
+        };
+        if let Some(output) = output {
+            self.ports.get(output.index()).into_iter().for_each(prefetch_one);
+            self.queues.prefetch(output);
         }
-    }
-
-    /// Gives a frame's [plain output](Self::plain_output), and prefetches it.
-    #[inline(always)]
-    pub fn foresee(&self, frame: &Frame, network: &Network) -> Option<PortId> {
-        self.plain_output(frame, network).inspect(|&output| self.prefetch(output))
-    }
-
-    #[inline(always)]
-    fn prefetch(&self, output: PortId) {
-        self.ports.get(output.index()).into_iter().for_each(prefetch_one);
-        self.queues.prefetch(output);
     }
 
     pub fn warm_up(&self) {
