@@ -42,6 +42,7 @@ Some things that the entries take for granted:
 - [Lanes, and one hop written once](lanes.md): events of one kind run together, through the model's only handler.
 - [The engine's share of a narrow event](narrow-engine.md): buckets in step with the rounds, cheaper quanta, and a sweep that saved instructions but no time.
 - [A hop in fewer instructions](narrow-hop.md): six layouts of a credit router's hop, and why registers are what is left.
+- [Letting the processor overlap events](overlapping-events.md): where the main job's time goes, routing ahead of the hop, and prefetching that gave nothing.
 - [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
 - [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.
 - [Blocks smaller than a leaf](switch-slices.md): a design for a switch in slices, which was not built.
@@ -49,6 +50,7 @@ Some things that the entries take for granted:
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
 - [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
+- [DCTCP, Swift and selective RoCE](more-transports.md): what was checked against their papers, and what was left out.
 - [Time and memory that do not grow](memory.md): a long backlog is generated again and not stored.
 - [Tiny runs](tiny-runs.md): a run of milliseconds starts no host, and a report of thousands draws a hundred.
 - [Tables larger than memory](rows.md): rows are sorted on disk, and checkpoints only list them.
@@ -56,12 +58,14 @@ Some things that the entries take for granted:
 ## Speed on many machines
 
 - [Events on the wire](wire.md): how events are compressed, and where a round's time goes.
+- [Parcels](parcels.md): packets and credits between hosts, with no dictionary and no work for relays.
 - [Direct links, or relaying over a grid](relaying.md): direct links win up to about 64 hosts.
 - [How many machines](large-clusters.md): the runs on 400 and 800 cores.
 - [Half the bytes, and spares](more-machines.md): why fewer bytes did not make clusters faster, and why some hosts are left idle.
 - [Making machines pay](machines-that-pay.md): groups are dealt out to hosts, and measured rounds decide how many hosts work.
 - [What a round among VMs waits for](stolen-time.md): the VMs that lose time to their neighbours, so those are the spares.
 - [Moving work](balance.md): when a slow host or an uneven load is worth a new epoch.
+- [Partitioning by phases and traffic](partition-by-traffic.md): evening out each phase of a job, and changing little when hosts come and go.
 
 ## Surviving failures
 

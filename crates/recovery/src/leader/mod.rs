@@ -344,6 +344,8 @@ impl Leader {
             })
             .clone();
         plan.set_spares_aside(cx.config.may_resize);
+        plan.sharing =
+            self.sharing.insert(plan.sharing.settled(&cx.config.layout, &plan.workers()).into()).clone();
         plan.assign_replicas(cx.config.shared_store);
         plan.conservative_until = self.policy.conservative_until(plan.start());
         let (members, all) = (plan.members.len(), cx.config.host_count());
