@@ -43,9 +43,39 @@ Millions of instructions, by Valgrind, for one worker in process, with the NIC a
 | sweeps | 5,366 | 1,870 | 2,786 | 2,670 | 1,819 |
 | a switch keeps its place in its tree, and routes with no call | 4,680 | 1,693 | 2,773 | 2,431 | 1,669 |
 
-Two stages cost instructions at first, since every wake-up then fell inside its quantum and went through a heap.
+Two stages cost instructions at first, since every wake-up then fell inside its quantum and went through a heap. With the engine's alarms and the flat NIC they still cost 1 to 5%. The rings then took 0.63 to 0.78 s with them and
+0.74 to 0.94 without, and spraying over two tiers 0.39 to 0.47 against 0.48 to 0.56, so they stay. The others showed no difference. Laying a frame out in whole words, and sending it straight from its queue, were not measured apart.
 
 A frame was a byte too large for the lane. Its count of hops now has a byte in the header and the rest in an *extension*, and a frame with an extension takes an envelope. Telemetry can go there too.
+
+## Time
+
+Nanoseconds for a whole packet on one worker: the best of three runs in turn, and the worst in brackets. The machine was badly overloaded, so only the first figure means much.
+
+| | 0.1.0 | before | with all of the above | and with the flat NIC and alarms |
+| --- | --- | --- | --- | --- |
+| gradient rings | 486 (1,811) | 420 (965) | 253 (1,349) | 152 (375) |
+| a pipeline burst | 1,192 (5,029) | 1,142 (2,799) | 750 (1,829) | 775 (1,629) |
+| a whole pipeline | 742 (2,092) | 692 (1,855) | 595 (2,183) | 498 (840) |
+| spraying, 3 tiers | 960 (1,709) | 805 (1,401) | 524 (1,035) | 554 (972) |
+| spraying, 2 tiers | 895 (3,287) | 852 (1,969) | 397 (1,608) | 388 (714) |
+| oversubscribed | 2,803 (4,386) | 2,611 (17,941) | 1,851 (4,990) | 1,501 (11,444) |
+| `uet` permutation | 1,899 (6,813) | 1,700 (3,320) | 1,707 (5,794) | 1,338 (5,135) |
+| RoCE permutation | 1,091 (2,144) | 1,267 (1,437) | 1,016 (1,343) | 1,100 (1,953) |
+| RoCE all-to-all | 3,614 (11,165) | 3,414 (19,108) | 2,487 (11,644) | 1,985 (7,285) |
+| one RoCE ring | 827 (1,856) | 682 (2,150) | 618 (1,571) | 410 (1,815) |
+
+The aim was twice the speed of 0.1.0 on each. Only the rings and spraying over two tiers reach it.
+
+## What failed
+
+**The engine's loop of routed hops.** Its hop was given the handler's whole context, so that it could call the handler's own function, and frames were routed in batches ahead. Four of the five workloads took 2 to 6% more instructions. Only the burst was quicker
+(0.87 to 1.24 s against 1.20 to 1.59), which was within the noise. It is in the history, and is worth timing again on a quiet machine with a fabric that outgrows the cache. So all engines call the handler, and Ethernet has no hop of its own.
+
+## What is left
+
+Before the frame was laid out in words, one that found its port idle took about 230 instructions, and one that waited about 450 more: 140 to be queued, 90 in the sweep, and the rest to leave. A bare program's hop takes 130.
+Under PFC, only a port whose next packet came by a paused input needs its own wake-up, but it would also need the pool's exact bytes. That was not built.
 
 ## What changed in the results
 
