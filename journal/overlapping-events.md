@@ -3,7 +3,9 @@
 **The problem.** The main job was 1.3 times as fast as in 0.1.0, and the aim was 2. [Earlier work](narrow-events.md) took its time to follow its instructions.
 But this processor can run 16 a nanosecond, and the job ran 6. A profile by instruction showed why: each event is one long chain of dependent reads, too long for two to overlap.
 
-**The aim is still missed.** The main job takes 135 s of processor time where it took about 155 and 0.1.0 takes 180, by one run each on a crowded machine.
+**The aim is still missed.** In turn on a crowded machine, the main job took 157, 155 and 130 s of processor time, and 0.1.0 took 207, 198 and 187: 1.3 to 1.4 times as much.
+One run from before these changes took 161. Those figures include spinning, and wall times meant nothing there. The workers took 1,744 to 1,933 MB, against 1,772 to 2,002 in 0.1.0 and 1,578 before.
+With `--optimism none` they took 1,588. That build also has other work of the same days, such as long windows.
 Sharing one core, `corvane-19k` took 7.5 s, against 8.8 before and 11.7 in 0.1.0. The main job's summary has the same figures.
 
 ## Where the time went
