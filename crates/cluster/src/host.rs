@@ -1,5 +1,6 @@
 //! The protocol's thread: it feeds the node, and hands each action to whoever carries it out.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -7,9 +8,10 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
-use warpsim_recovery::{Action, Announcement, Ending, Input, Node, timeouts};
+use warpsim_recovery::{Action, Announcement, Ending, HostId, Input, Node, timeouts};
 use warpsim_runtime::{Simulation, has_given_way, start_threads};
 use warpsim_store::held;
+use warpsim_transport::Hosts;
 
 use crate::authority::{Etcd, MemoryFile, note_copied};
 use crate::context::{ConfirmClaim, Context, Event, THREADS, named};
@@ -59,6 +61,16 @@ impl StopHandle {
         _ = self.0.send(Event::Input(Input::PrepareToStop));
     }
 
+    /// Has the host hand its work and its files over, and end.
+    pub fn leave(&self) {
+        _ = self.0.send(Event::Input(Input::Leave));
+    }
+
+    /// Tells the host of all that its launcher has ever listed, and of those that it has `removed`.
+    pub fn change_hosts(&self, hosts: Hosts, removed: BTreeSet<HostId>) {
+        _ = self.0.send(Event::HostsChanged(hosts, removed));
+    }
+
     /// Says whether the launcher is sure that its record is not an old one.
     pub fn note_launcher(&self, has_caught_up: bool) {
         _ = self.0.send(Event::Input(Input::LauncherCaughtUp(has_caught_up)));
@@ -81,6 +93,8 @@ struct Supervisor {
     epoch: Option<EpochTask>,
     /// What the scenario's rounds are expected to hold, until work has begun.
     scaling: Option<Scaling>,
+    /// The last that the node was told of.
+    round_trip: Option<Duration>,
     collector: Collector,
     is_publishing: bool,
     ending: Option<Ending>,
@@ -199,6 +213,7 @@ impl Host {
             context,
             disk_queue,
             epoch: None,
+            round_trip: None,
             collector: Collector::default(),
         })
     }
@@ -260,6 +275,7 @@ impl Supervisor {
         let Context { settings, config, network, .. } = &*self.context;
         if let Some(scaling) = &self.scaling
             && let Some(round_trip) = network.as_ref().and_then(|network| network.round_trip())
+            && self.round_trip.replace(round_trip) != Some(round_trip)
         {
             self.node.handle(
                 clock,
@@ -276,6 +292,12 @@ impl Supervisor {
             }
             Event::Fatal(error) => return Err(error),
             Event::OverAndChanged => {}
+            Event::HostsChanged(hosts, removed) => {
+                return Ok(self
+                    .peers
+                    .as_ref()
+                    .map_or(Input::Tick, |peers| Input::HostsChanged(peers.change_hosts(hosts, removed))));
+            }
             Event::Show(status) => self.show(status),
             Event::HostResult(epoch, host, result) => self.collector.add(&self.context, epoch, host, *result),
             // The outcome is complete, so it is published even if the epoch fails from now on.
@@ -316,6 +338,7 @@ impl Supervisor {
             }
             Action::Start(plan, timeout) => {
                 self.scaling = None;
+                self.peers.iter().for_each(|peers| peers.add_guests(&plan));
                 _ = self.disk_queue.send((Action::Start(plan.clone(), timeout), false));
                 self.collector.begin_epoch(&plan);
                 self.epoch = Some(EpochTask::start(self.context.clone(), plan, timeout));
@@ -370,9 +393,8 @@ impl Supervisor {
     }
 
     fn source(&self) -> Source {
-        let all = self.context.config.locations.len();
-        match self.node.follower_count() {
-            Some(count) if count * 2 <= all => Source::MinorityLeader,
+        match self.node.leads_most_hosts() {
+            Some(false) => Source::MinorityLeader,
             None if !self.leads_epoch() => Source::Follower,
             _ => Source::Leader,
         }

@@ -3,7 +3,7 @@
 
 use warpsim_model::Time;
 
-use super::link::{Transport, send_frame};
+use super::transport::{Transport, send_frame};
 use crate::round::mail::{Mailbox, Mailed, NarrowMail};
 use crate::round::options::Tuning;
 use crate::round::plan::RoundPlan;

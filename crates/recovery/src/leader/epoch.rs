@@ -27,10 +27,13 @@ pub(crate) struct Epoch {
     pub plan: Arc<Plan>,
     /// The plan, as it is sent to the members.
     encoded_plan: Encoded,
-    /// Whether its last part may be sent. A member that began while others had long to wait for theirs would take them
-    /// for lost, and the leader has its own at once.
-    may_begin: bool,
+    /// Whether all have nearly all of it. A member that began while others had long to wait for theirs would take them for lost.
+    pub may_begin: bool,
+    /// Until when the plan, or later the roster, is left to relays.
+    relayed_until: Option<Duration>,
     pub began: Duration,
+    /// How long its members took to begin.
+    pub start_time: Duration,
     pub attendance: Attendance,
     pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
     /// Whether its checkpoints get all their copies, and their records reach enough hosts.
@@ -43,7 +46,9 @@ pub(crate) struct Epoch {
     pub awaits_leases: bool,
     /// The time by which those that the leader knows of have lost their leases.
     leases_end: Duration,
-    host_count: usize,
+    /// See [`Orders::lease_requests`](crate::message::Orders). With the time before which there is no other.
+    pub lease_requests: (u32, Duration),
+
     /// Whether it may print nothing until the site's etcd has been asked again.
     pub lacks_etcd_lease: bool,
     /// Likewise for the shared store.
@@ -66,6 +71,8 @@ pub(crate) struct Epoch {
     pub cost: Option<Duration>,
     slowdown: SlowdownMeter,
     pub migration: Option<Migration>,
+    /// Whether that is for the sake of hosts that are to leave.
+    pub is_handing_over: bool,
     /// Its first failure, and until when the leader waits to hear of more.
     pub failure: Option<(HostId, Failure, Duration)>,
     pub slow_hosts: SlowHostDetector,
@@ -124,6 +131,7 @@ impl Epoch {
         };
         Self {
             began: now,
+            start_time: Duration::ZERO,
             recorded_at: now,
             lacked_line: now,
             floor: plan.floor,
@@ -134,15 +142,18 @@ impl Epoch {
             printed: Printed::Nothing,
             awaits_leases: true,
             leases_end: now,
-            host_count: config.host_count(),
+            lease_requests: (0, now),
+
             lacks_etcd_lease: config.authority == AuthorityKind::Etcd,
             lacks_store_lease: config.shared_store,
             slowdown: SlowdownMeter::default(),
             slow_hosts: SlowHostDetector::default(),
-            balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
+            balancer: Balancer::new(now, placement, config.size, plan.moves),
             has_advised: false,
+            is_handing_over: false,
             failure: None,
-            encoded_plan: Encoded::new(plan.epoch.0, &plan),
+            encoded_plan: plan.encoded(),
+            relayed_until: timeouts::are_many(plan.members.len()).then_some(now + timeouts::RELAY),
             may_begin: false,
             plan: Arc::new(plan),
             roster,
@@ -159,7 +170,7 @@ impl Epoch {
     /// What `is_durable` and `may_print` are, with these hosts.
     pub fn powers(hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> (bool, bool) {
         let is_durable = config.can_commit(hosts.clone());
-        (is_durable, is_durable || config.is_majority(hosts.count()))
+        (is_durable, is_durable || config.is_majority(config.votes(hosts)))
     }
 
     pub fn has_enough_workers(&self) -> bool {
@@ -179,10 +190,13 @@ impl Epoch {
         self.may_begin = self.may_begin || self.attendance.hosts().all(is_ready);
     }
 
-    /// The part of the plan that a member is to be sent now.
-    pub fn part_after(&self, receipt: Receipt) -> Option<Part> {
-        (self.may_begin || !self.encoded_plan.is_nearly_received(receipt))
-            .then(|| self.encoded_plan.part_after(receipt))
+    pub fn is_relayed(&self, now: Duration) -> bool {
+        Some(now) < self.relayed_until
+    }
+
+    /// The part of the plan that a member is to be sent next.
+    pub fn part_after(&self, receipt: Receipt) -> Part {
+        self.encoded_plan.part_after(receipt)
     }
 
     /// The members that have reported a failure.
@@ -207,9 +221,9 @@ impl Epoch {
     /// Takes the next checkpoint one step further. Returns whether all members have just recorded it.
     pub fn advance(
         &mut self,
-        now: Duration,
         works: &[(HostId, &Work)],
         followers: &Followers,
+        &Context { now, config, .. }: &Context,
     ) -> Result<bool, String> {
         let committed = self.committed.as_ref().map(CommitDelta::time);
         self.printed = match works.iter().all(|(_, work)| work.has_resumed) {
@@ -218,14 +232,21 @@ impl Epoch {
             true => Printed::Resumed,
         };
         // Another leader's lease is over once half of the hosts no longer grant it.
-        let free = works.iter().filter(|(_, work)| !work.is_bound).count();
-        let is_sole_leader = free == works.len() || free * 2 >= self.host_count;
+        let free = works.iter().filter(|(_, work)| !work.is_bound).map(|&(host, _)| host);
+        let is_sole_leader =
+            free.clone().count() == works.len() || config.votes(free) * 2 >= config.host_count();
         self.awaits_leases = now < self.leases_end || !is_sole_leader;
         if self.roster.is_none() {
             let pids = works.iter().map(|(host, work)| Some((*host, work.pids.clone()?)));
             self.roster = pids.collect::<Option<_>>().map(Arc::new);
+            self.start_time = now - self.began;
+            self.relayed_until
+                .iter_mut()
+                .filter(|_| self.roster.is_some())
+                .for_each(|end| *end = now + timeouts::RELAY);
             return Ok(false);
         }
+        self.relayed_until.take_if(|_| works.iter().all(|(_, work)| work.has_roster));
         let Some(commit) =
             self.recording.clone().filter(|commit| Some(commit.time()) != self.recorded_time())
         else {
@@ -293,6 +314,23 @@ impl Epoch {
 
     pub fn have_all_printed(&self) -> bool {
         self.printed == Printed::All
+    }
+
+    pub fn awaits_lines(&self) -> bool {
+        self.standing.latest().is_some() && !self.have_all_printed()
+    }
+
+    /// Among many hosts, the regular heartbeats are too far apart to keep up the leader's lease.
+    pub fn request_lease(&mut self, cx: &Context) {
+        let (count, next) = self.lease_requests;
+        if !self.awaits_lines() {
+            self.lease_requests = (0, cx.now);
+        } else if timeouts::are_many(cx.config.size)
+            && cx.now >= next
+            && !cx.out.lease.is_granted_by_most(self.attendance.hosts(), cx.config)
+        {
+            self.lease_requests = (count + 1, cx.now + timeouts::ANSWER * 2);
+        }
     }
 
     /// Makes no commit before this time, when some other epoch's leases end.

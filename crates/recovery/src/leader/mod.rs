@@ -1,10 +1,12 @@
 //! The leader: it keeps track of its followers, and meets every failure with a view change.
 
 pub(crate) mod attendance;
+mod departures;
 pub(crate) mod epoch;
 pub(crate) mod followers;
 mod migration;
 pub(crate) mod slowdown;
+mod spares;
 mod view_change;
 mod waiting;
 
@@ -14,6 +16,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_balance::Sharing;
+use warpsim_catalog::CommitDelta;
+use warpsim_engine::Scaling;
 
 use crate::authority::{HoldupNotice, Session, Step};
 use crate::context::Context;
@@ -47,6 +51,8 @@ pub(crate) struct Leader {
     term: Option<Term>,
     /// The followers that have asked for a lease since the last heartbeat.
     pub lease_requests: BTreeSet<HostId>,
+    /// Those that it has been waiting for, and that are to be [probed](crate::silence).
+    pub overdue: Vec<HostId>,
     policy: FailurePolicy,
     /// How the next epoch is to share the work, unless it is the first.
     sharing: Option<Arc<Sharing>>,
@@ -75,6 +81,7 @@ impl Leader {
             authority: Session::new(cx),
             term: None,
             lease_requests: BTreeSet::new(),
+            overdue: Vec::new(),
             holdup_notice: HoldupNotice::default(),
             policy: FailurePolicy::new(cx.me.failure_counts.clone()),
             sharing: cx.me.plan.as_ref().map(|plan| plan.sharing.clone()),
@@ -93,6 +100,23 @@ impl Leader {
         matches!(&self.phase, Phase::Epoch(epoch) if lease.is_granted_by_most(epoch.attendance.hosts(), config))
     }
 
+    /// Whether any host has a line to print.
+    pub fn awaits_lines(&self) -> bool {
+        matches!(&self.phase, Phase::Epoch(epoch) if epoch.awaits_lines())
+    }
+
+    /// What [`Config::size`] is to be. It falls only at a commit, when no host that has gone can still print.
+    pub fn size(&self, config: &Config) -> usize {
+        let size =
+            config.host_count() + self.followers.keys().filter(|&&host| !config.is_voter(host)).count();
+        if matches!(&self.phase, Phase::Epoch(epoch) if epoch.committed.is_some() && epoch.have_all_printed())
+        {
+            size
+        } else {
+            size.max(config.size)
+        }
+    }
+
     pub fn claim(&self, config: &Config) -> Claim {
         let granted =
             self.authority.etcd.state.as_ref().filter(|state| state.members.first() == Some(&config.me));
@@ -108,7 +132,8 @@ impl Leader {
             claim: self.claim(config),
             reach: self.answers.reach,
             probe_etcd: self.authority.etcd.has_long_failed(now),
-            evictions: self.evictions.clone(),
+            evictions: self.evictions.digest(),
+            penalty: self.evictions.penalty(config.me),
             failure_counts: self.policy.failure_counts.clone(),
             ..Orders::default()
         };
@@ -117,22 +142,34 @@ impl Leader {
             Phase::Epoch(epoch) => Orders {
                 epoch: epoch.plan.epoch,
                 stage: if epoch.roster.is_some() { Stage::Running } else { Stage::Starting },
+                may_begin: epoch.may_begin,
+                is_relayed: epoch.is_relayed(now),
                 latest: epoch.standing.latest(),
                 may_print: epoch.standing.latest().is_some()
                     && !epoch.lacks_etcd_lease
                     && !epoch.lacks_store_lease,
-                to_record: epoch.recording.clone(),
-                to_announce: epoch.committed.clone(),
+                lease_requests: epoch.lease_requests.0,
+                to_record: epoch.recording.as_ref().map(|commit| commit.checkpoint),
+                to_announce: epoch
+                    .committed
+                    .as_ref()
+                    .map(|commit| CommitDelta { pieces: Vec::new(), ..*commit }),
                 ..common
             },
         }
     }
 
-    pub fn heartbeat(&self, orders: Orders, to: HostId) -> Heartbeat {
+    pub fn heartbeat(&self, orders: Orders, to: HostId, config: &Config) -> Heartbeat {
         let report = self.followers.get(&to).map(|follower| follower.report.receipt()).unwrap_or_default();
         let hears_receiver = self.answers.contains(to);
+        let lacks_evictions =
+            self.followers.get(&to).is_some_and(|it| it.status.evictions != orders.evictions);
+        let evictions = (lacks_evictions || self.evictions.are_few()).then(|| self.evictions.clone());
         let mut heartbeat = Heartbeat {
             orders,
+            evictions,
+            to_record: None,
+            size: config.size,
             hears_receiver,
             participation: Participation::None,
             report,
@@ -143,11 +180,16 @@ impl Leader {
         if let (Phase::Epoch(epoch), Some(follower)) = (&self.phase, self.followers.get(&to)) {
             (heartbeat.retention, heartbeat.participation) =
                 (epoch.retention, epoch.attendance.participation(to));
+            let is_relayed = heartbeat.orders.is_relayed && epoch.plan.has_relay_for(to);
             match &follower.status.activity {
                 Activity::Listed(.., receipt) if heartbeat.participation != Participation::None => {
-                    heartbeat.plan = epoch.part_after(*receipt)
+                    heartbeat.plan = (!is_relayed).then(|| epoch.part_after(*receipt))
                 }
-                Activity::Working(_, work) if !work.has_roster => heartbeat.roster = epoch.roster.clone(),
+                Activity::Working(_, work) => {
+                    heartbeat.roster = epoch.roster.clone().filter(|_| !work.has_roster && !is_relayed);
+                    heartbeat.to_record =
+                        epoch.recording.as_ref().filter(|it| work.recorded != Some(it.checkpoint)).cloned();
+                }
                 _ => {}
             }
         }
@@ -205,15 +247,17 @@ impl Leader {
         // Such a host follows no leader that lacks experience, so two that lacked it would never agree.
         self.is_experienced |= cx.me.is_most_stretched();
         let suspicion = cx.me.suspicion(cx.config);
-        self.followers.retain(|_, follower| cx.now - follower.heard < suspicion);
+        self.followers.retain(|&host, its| !cx.me.is_silent(host, cx.now, its.heard, suspicion));
         self.evictions.expire(cx.out.age, |host| Some(self.followers.get(&host)?.incarnation));
         self.leave_out_hung_disks(cx);
         // A review takes time for each host, so it is not made at every message.
         let is_review = cx.now >= self.next_review;
         if is_review {
-            self.next_review = cx.now + timeouts::heartbeat(cx.config.host_count()) / 2;
+            self.next_review =
+                cx.now + timeouts::QUICK_HEARTBEAT.min(timeouts::heartbeat(cx.config.size) / 2);
             self.review(cx);
         }
+        self.see_hosts_off(is_review, cx);
         let Phase::ViewChange(view) = &mut self.phase else { return self.supervise(is_review, cx) };
         if !self.evictions.contains(cx.config.me)
             && let Some(plan) =
@@ -259,7 +303,14 @@ impl Leader {
             Phase::ViewChange(view) => view.wait(&self.followers, me),
             Phase::Epoch(epoch) => epoch.wait(&self.followers, cx),
         };
-        self.wait_notice.update(wait, cx);
+        let overdue = self.wait_notice.update(wait, cx);
+        // If most hosts are slow to answer, they are busy, or this one is.
+        if timeouts::are_many(cx.config.size) && overdue.len() * 2 < self.followers.len() {
+            let is_quiet = |host: &HostId| {
+                self.followers.get(host).is_some_and(|it| cx.now - it.heard >= timeouts::ANSWER)
+            };
+            self.overdue = overdue.into_iter().filter(is_quiet).collect();
+        }
         if let Phase::Epoch(epoch) = &self.phase {
             let leases =
                 || epoch.awaits_leases.then(|| "the leases of the hosts that are absent have run out".into());
@@ -294,7 +345,7 @@ impl Leader {
     fn release_needed_hosts(&mut self, cx: &Context) {
         let has_led_for = self.followers.get(&cx.config.me).map(|me| cx.now - me.arrived);
         if !matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable)
-            || has_led_for < Some(timeouts::suspicion(cx.config.host_count()) * 2)
+            || has_led_for < Some(timeouts::suspicion(cx.config.size) * 2)
         {
             return;
         }
@@ -340,16 +391,24 @@ impl Leader {
         plan.sharing = self
             .sharing
             .get_or_insert_with(|| {
-                Sharing::among(cx.config.most_working.min(uncontended), cx.me.round_trip).into()
+                // A run that has work for all listed hosts has some for any that join.
+                let most = Some(cx.config.most_working.min(uncontended))
+                    .filter(|&most| most < cx.config.host_count());
+                Sharing::among(most.unwrap_or(usize::MAX), cx.me.round_trip).into()
             })
             .clone();
         plan.set_spares_aside(cx.config.may_resize);
+        plan.sharing =
+            self.sharing.insert(plan.sharing.settled(&cx.config.layout, &plan.workers()).into()).clone();
         plan.assign_replicas(cx.config.shared_store);
         plan.conservative_until = self.policy.conservative_until(plan.start());
-        let (members, all) = (plan.members.len(), cx.config.host_count());
+        let (members, all) = (cx.config.votes(plan.members.iter().map(|it| it.host)), cx.config.host_count());
         if cx.me.plan.is_none() && plan.spares().next().is_some() {
             let (why, advice) = match uncontended < cx.config.most_working {
                 true => ("the others lose a tenth of their processor time or more to other VMs", ""),
+                false if plan.working().count() == Scaling::new(&cx.config.layout, None).pieces => {
+                    ("the scenario has no more parts that are worth a host", "")
+                }
                 false => (
                     "more would make this scenario slower on this network",
                     ". Give --workers to use all of them",
@@ -401,12 +460,11 @@ impl Leader {
                 let links_fail = epoch.began + cx.me.suspicion(cx.config) * timeouts::LINK_FACTOR;
                 let from =
                     if let Failure::Unreachable(_) = failure { links_fail.max(cx.now) } else { cx.now };
-                let due =
-                    if may_be_many { from + timeouts::suspicion(cx.config.host_count()) } else { cx.now };
+                let due = if may_be_many { from + timeouts::suspicion(cx.config.size) } else { cx.now };
                 epoch.failure = Some((host, failure, due));
                 return self.recover(cx);
             }
-            Ok(Some(works)) if epoch.advance(cx.now, &works, &self.followers).map_err(Ending::Failed)? => {
+            Ok(Some(works)) if epoch.advance(&works, &self.followers, cx).map_err(Ending::Failed)? => {
                 self.policy.failure_counts = FailureCounts::default();
                 self.evictions.note_checkpoint();
                 if epoch.is_durable {
@@ -437,6 +495,7 @@ impl Leader {
             if is_review {
                 epoch.consider_migration(&self.followers, &mut self.evictions, cx);
             }
+            epoch.request_lease(cx);
             epoch.request_checkpoint(cx);
         }
         self.consider_leaving(cx)
@@ -561,6 +620,18 @@ impl Leader {
         } else if let Some(Migration { decided, deadline, sharing }) = &epoch.migration
             && (cx.now >= *deadline || is_settled && (epoch.recorded_at > *decided || is_at_stop))
         {
+            if epoch.is_handing_over && self.are_all_leaving(cx.config) && !cx.config.is_launched {
+                let commit = epoch
+                    .committed
+                    .as_ref()
+                    .map(CommitDelta::time)
+                    .filter(|_| epoch.committed == epoch.recorded);
+                return if commit.is_some() && epoch.awaits_lines() {
+                    Ok(())
+                } else {
+                    Err(Ending::Preempted(commit))
+                };
+            }
             self.sharing = sharing.clone().or(self.sharing.take());
             self.change_view(true, cx);
         }
