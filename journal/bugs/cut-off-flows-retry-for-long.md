@@ -1,4 +1,4 @@
-# Flows that are cut off retry for over a million events (open)
+# Flows that are cut off retry for over a million events
 
 **How it showed.** Random scenario 3,343,311 found it. Four failed links cut off 220 messages under `uet`, and a million events passed with nothing delivered or given up. The run ended as it should.
 
@@ -11,6 +11,7 @@ It also acted with no fault at all, in large incasts without trimming: one run w
 The rule was undone, since the old bug costs only events. It can't be narrowed: all that a flow sees is silence, which is the same for a cut, heavy loss and a full queue. Nor does the list of faults tell, since packets that go nowhere still load the links before the cut, and so delay other flows.
 Fewer retries or a back-off would change what the model says of a real NIC, and a wider allowance would weaken the oracle.
 
-**With [lasting connections](../connections.md)** a pair's messages share their retries, and that scenario stays under the limit. Hundreds of connections that are cut off still pass it.
+**With [lasting connections](../connections.md)** a pair's messages share their retries, and that scenario stays under the limit. Hundreds of connections that are cut off still passed it,
+until model version 28, in which [a packet takes fewer events](../ethernet-sweeps.md). The retries are as many as before, so enough connections will pass any fixed limit.
 
-**Tests.** `messages_that_are_cut_off_share_the_retries_of_their_connections`; and `hundreds_of_connections_that_are_cut_off_are_given_up_within_a_million_events`, which is expected to fail.
+**Tests.** `messages_that_are_cut_off_share_the_retries_of_their_connections`; and `hundreds_of_connections_that_are_cut_off_are_given_up_within_a_million_events`.

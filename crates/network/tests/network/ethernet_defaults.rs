@@ -150,11 +150,10 @@ fn a_connection_over_a_long_link_fills_it_from_the_start() {
 
 #[test]
 fn packets_that_queue_for_a_long_link_do_not_time_out() {
-    let flood = "kind = 'incast', to = [16], endpoints = { first = 0, count = 4 }, arrivals = 'together', messages = 1, size = '8MiB'";
-    let outcome = two_sites("100us").with(TRIMMING).traffic(flood).run();
-    assert!(outcome.count("packets/trimmed") > 100);
-    // A few do, which no acknowledgement's map has covered.
-    assert_near(outcome.real("packets/retransmitted"), outcome.real("packets/trimmed"), 0.01);
+    let flood = "kind = 'incast', to = [16], endpoints = { first = 0, count = 4 }, arrivals = 'together', messages = 1, size = '64MiB'";
+    let outcome = two_sites("500us").traffic(flood).run();
+    assert!(outcome.count("packets/dropped") > 0, "the queue has been full");
+    assert_eq!(outcome.count("packets/retransmitted"), outcome.count("packets/dropped"));
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod axis;
 mod beginnings;
+#[cfg(feature = "network")]
 mod capacity;
 mod child;
 #[cfg(feature = "network")]

@@ -134,7 +134,6 @@ fn messages_that_are_cut_off_share_the_retries_of_their_connections() {
 }
 
 #[test]
-#[should_panic(expected = "delivered nothing")]
 fn hundreds_of_connections_that_are_cut_off_are_given_up_within_a_million_events() {
     cut_off_messages("per-message".into());
 }
