@@ -329,7 +329,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A launcher that was stopped, or that attached, printed commits below a later start's](bugs/launcher-prints-old-lines.md)
 - [A heap for each thread used up `ulimit -v`](bugs/heaps-use-up-the-address-space.md)
 - [Hosts whose names end in a dot never committed](bugs/host-names-that-end-in-a-dot.md)
-- [Flows that are cut off retry for over a million events (open)](bugs/cut-off-flows-retry-for-long.md)
+- [Flows that are cut off retry for over a million events](bugs/cut-off-flows-retry-for-long.md)
 - [All builds counted as one if the dynamic loader started them](bugs/builds-behind-the-loader.md)
 - [Old copies of other hosts' folders stood in for their machines](bugs/copied-folders-count-as-witnesses.md)
 - [An old copy of a launcher's folder stood in for its hosts if it lacked its secret](bugs/launchers-copy-without-its-secret.md)

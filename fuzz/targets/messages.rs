@@ -39,9 +39,13 @@ struct Host {
 
 impl Host {
     fn new(me: u32) -> Self {
+        let hosts = || (0..HOSTS).map(HostId);
         let config = Config {
             me: HostId(me),
-            locations: (0..HOSTS).map(|host| Location { machine: HostId(host), rack: HostId(0) }).collect(),
+            locations: hosts().map(|host| (host, Location { machine: host, rack: HostId(0) })).collect(),
+            voters: hosts().collect(),
+            guests: Default::default(),
+            size: HOSTS as usize,
             machine_id: Some(me.into()),
             incarnation: u64::from(me) << 32,
             workers: 1,

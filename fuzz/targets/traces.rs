@@ -8,6 +8,7 @@ use warpsim_engine::sequential;
 use warpsim_fuzz::sow;
 use warpsim_fuzz::specimen::build;
 use warpsim_model::FromScenario;
+use warpsim_network::with_model;
 
 const NETWORK: &str = r#"
     topology = { kind = "mesh", dimensions = [2], endpoints_per_router = 2 }
@@ -53,8 +54,10 @@ fn run(input: &[u8]) {
     // A rare size of a distribution may be far above the mean.
     let has_a_tail = traffic.contains("cdf") && text.split(u8::is_ascii_whitespace).any(is_large);
     if size.rsplit(' ').nth(1).unwrap().parse::<f64>().unwrap() <= PACKETS && !has_a_tail {
-        let ledger = sequential::simulate(&network).expect("a sound design halted");
-        ledger.conclude(&network).expect("a sound design failed at its end");
+        with_model!(network, |model| {
+            let ledger = sequential::simulate(model).expect("a sound design halted");
+            ledger.conclude(model).expect("a sound design failed at its end");
+        });
     }
 }
 
