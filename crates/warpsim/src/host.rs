@@ -45,8 +45,8 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     if let Some(verdict) = show_stored_verdict(&common.out(), &scenario.job, || common.display(&scenario)) {
         return verdict;
     }
-    let (settings, mut place) = find_place(arguments, &scenario)?;
-    let (me, hosts) = (place.me, place.cluster.clone().expect("it has a hosts file").0);
+    let (settings, mut place, hosts) = find_place(arguments, &scenario)?;
+    let me = place.me;
     scenario.require_memory(count_machines(&hosts))?;
     await_threads(HOST_THREADS)?;
     let out = common.out();
@@ -54,6 +54,9 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     let claim = Claim::hold(&out, &scenario.job)?;
     let out = claim.out.clone();
     let _lock = claim.lock(false)?;
+    if let Some(file) = &arguments.hosts {
+        place.cluster = Some((hosts.clone(), Secret::for_hosts_file(file).map_err(bad_input)?));
+    }
 
     let (folder, mut display) = (Folder::open(&out, me)?, common.display(&scenario));
     place.completion = folder.completion(&scenario.job);
@@ -89,27 +92,29 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     display.ending(&out, ending)
 }
 
-fn find_place(arguments: &arguments::Host, scenario: &Scenario) -> Result<(Settings, Place), Failure> {
-    let (common, bad_input) = (&arguments.common, |why: String| Failure::BadInput(miette!("{why}")));
+/// The place of a host that a file lists lacks its secret, which only a host that has claimed its folder may make.
+fn find_place(arguments: &arguments::Host, scenario: &Scenario) -> Result<(Settings, Place, Hosts), Failure> {
+    let common = &arguments.common;
     // The run's default name in etcd is empty, because each host may have a different folder.
     let settings = common.settings(scenario, "")?;
     let Some((file, me)) = arguments.hosts.as_ref().zip(arguments.index.map(HostId)) else {
         let contact = arguments.join.as_deref().unwrap_or_default().parse();
         let contact = contact.map_err(|why| bad_input(format!("can't use --join: {why}")))?;
-        return Ok(warpsim_cluster::join(
-            contact,
-            Secret::for_guest().map_err(bad_input)?,
-            &scenario.job,
-            &settings.out,
-        )?);
+        let secret = Secret::for_guest().map_err(bad_input)?;
+        let (settings, place) = warpsim_cluster::join(contact, secret, &scenario.job, &settings.out)?;
+        let (hosts, _) = place.cluster.clone().expect("it has joined a cluster");
+        return Ok((settings, place, hosts));
     };
     let hosts = read_hosts(file, &common.out())?;
     if me.index() >= hosts.0.len() {
         let (file, last) = (file.display(), hosts.0.len() - 1);
         return Err(bad_input(format!("there is no {me}: {file} lists hosts 0 to {last}")));
     }
-    let secret = Secret::for_hosts_file(file).map_err(bad_input)?;
-    Ok((settings, Place { me, cluster: Some((hosts, secret)), ..Place::alone() }))
+    Ok((settings, Place { me, ..Place::alone() }, hosts))
+}
+
+fn bad_input(why: String) -> Failure {
+    Failure::BadInput(miette!("{why}"))
 }
 
 pub(crate) fn read_hosts(file: &Path, out: &Path) -> Result<Hosts, Failure> {
