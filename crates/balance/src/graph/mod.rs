@@ -9,9 +9,9 @@
 
 mod assignment;
 mod coarsening;
+mod levels;
 
-use assignment::Assignment;
-use warpsim_engine::Owners;
+pub(crate) use levels::divide;
 use warpsim_model::LpId;
 
 use crate::history::History;
@@ -39,14 +39,6 @@ struct Aim {
     phases: Vec<f64>,
     /// Each host's fair share of a phase.
     hosts: Vec<f64>,
-}
-
-/// Gives the `units` to hosts with these `capacities`.
-pub(crate) fn divide(history: &History, units: &Units, capacities: &[usize]) -> Owners {
-    let ((graph, phases), capacity) = (Graph::new(history, units), capacities.iter().sum::<usize>() as f64);
-    let aim = Aim { phases, hosts: capacities.iter().map(|&own| own as f64 / capacity).collect() };
-    let assignment = graph.assign(&aim);
-    Owners::new(capacities.len(), units.ends.iter().copied().zip(assignment.hosts))
 }
 
 impl Graph {
@@ -103,19 +95,6 @@ impl Graph {
 
     fn len(&self) -> usize {
         self.shares.len()
-    }
-
-    fn assign<'a>(&self, aim: &'a Aim) -> Assignment<'a> {
-        let mut assignment = match self.coarsen(aim) {
-            Some((coarse, clusters)) => {
-                let mut assignment = coarse.assign(aim);
-                assignment.hosts = clusters.iter().map(|&cluster| assignment.hosts[cluster]).collect();
-                assignment
-            }
-            None => Assignment::heaviest_first(self, aim),
-        };
-        assignment.refine(self);
-        assignment
     }
 }
 

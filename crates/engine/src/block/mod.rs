@@ -37,6 +37,7 @@ mod saving_time;
 pub mod shard;
 mod speculation;
 mod survey;
+mod surveying;
 mod suspension;
 mod tentative;
 mod unconfirmed;
