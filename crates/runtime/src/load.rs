@@ -26,7 +26,8 @@ pub(crate) fn read_load(
     profile: impl FnOnce(f64, usize) -> (Profile, Traffic),
 ) -> Option<Load> {
     let [read_at, rounds, totals @ ..] = region.last_load_reading();
-    rounds.fetch_add(1, Relaxed);
+    // A lone host's long window counts as the rounds that it stood for, since several hosts may need them all.
+    rounds.fetch_add(if plan.host_count() == 1 { run.window.rounds.max(1) } else { 1 }, Relaxed);
     let before = Duration::from_nanos(read_at.load(Relaxed));
     let span = now.checked_sub(before).filter(|&span| span >= PERIOD || before.is_zero())?;
     read_at.store(now.as_nanos() as u64, Relaxed);
