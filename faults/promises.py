@@ -9,8 +9,8 @@ from .record import VERDICTS, Record
 
 COPIES = 3
 TABLE_BUDGET = 8 << 20  # The bytes of tables that go to hosts other than the first three.
-SHARD = re.compile(r"(?P<disk>hosts/\d+|store)/.*checkpoints/(?P<time>\d+)-.*-(?P<first>\d+)-(?P<end>\d+)$")
-COMMIT_RECORD = re.compile(r"(?P<disk>hosts/\d+|store)/.*commits/(?P<time>\d+)-\d+$")
+SHARD = re.compile(r"(?P<disk>hosts/\d+|store)/.*checkpoints/(?P<time>\d+)-(?P<epoch>\d+).*-(?P<first>\d+)-(?P<end>\d+)$")
+COMMIT_RECORD = re.compile(r"(?P<disk>hosts/\d+|store)/.*commits/(?P<time>\d+)-(?P<epoch>\d+)$")
 TOO_LATE = r"only \d+ of the \d+ hosts could be reached"
 WAIT_FOR_A_MAJORITY_S = 120
 PREEMPTION_LIMIT_S = 59  # The documented minute, less what the harness may be late in reading a line.
@@ -143,28 +143,37 @@ def no_rack_holds_all_copies(record, _):
 def a_commits_record_is_synced_before_it_is_announced(record, _):
     """By every host of its epoch; to the store, or by three hosts at least; and by most, without a store or an etcd.
 
-    Once a fault has struck, the epoch may have dropped a host that has no workers.
+    Once a fault has struck, the epoch may have dropped a host that has no workers and keeps no copies.
     """
     if not record.of("watching-disks"):
         return
-    launches, members, holders, role = {}, {}, defaultdict(set), "hosts"
+    launches, members, epochs, holders, keepers = {}, {}, {}, defaultdict(set), defaultdict(set)
+    role, listed, is_restored = "hosts", None, False
     stops = {end["until_ps"] for end in record.of("exited")}
     for entry in record.entries:
         if entry["kind"] == "launched":
             launches[entry["stream"]] = entry
         elif entry["kind"] == "started":
             members[entry["stream"]] = entry
+            if is_restored and len(entry["hosts"]) == launches[entry["stream"]]["hosts"]:
+                listed = None
         elif entry["kind"] == "fault":
             role = "workers"
         elif entry["kind"] == "lines-removed":
-            launches = {stream: launch | {"hosts": entry["hosts"]} for stream, launch in launches.items()}
+            listed, is_restored = entry["hosts"], False
+        elif entry["kind"] == "lines-restored":
+            is_restored = True
+        elif entry["kind"] == "synced" and (file := SHARD.search(entry["path"])):
+            keepers[int(file["time"]), file["epoch"]].add(file["disk"])
         elif entry["kind"] == "synced" and (file := COMMIT_RECORD.search(entry["path"])):
             holders[int(file["time"])].add(file["disk"])
+            epochs[int(file["time"])] = file["epoch"]
         elif entry["kind"] == "commit":
             launch, disks = launches[entry["stream"]], holders[entry["time_ps"]]
-            needed = max(launch["copies"], launch["hosts"] // 2 + 1 if launch["needs_majority"] else 0)
+            needed = max(launch["copies"], (listed or launch["hosts"]) // 2 + 1 if launch["needs_majority"] else 0)
             # A host prints the commit at `--until` even if it had no part in that epoch.
             owing = {f"hosts/{host['host']}" for host in members.get(entry["stream"], {}).get(role, [])}
+            owing |= keepers[entry["time_ps"], epochs.get(entry["time_ps"])]
             lacking = entry["time_ps"] not in stops and owing - disks
             if lacking or len(disks - {"store"}) < needed or (launch["store"] and "store" not in disks):
                 yield f"{entry['time_ps']} ps was announced by {launch['hosts']} hosts with records on {sorted(disks)}"

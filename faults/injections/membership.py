@@ -31,8 +31,8 @@ async def shrink_and_grow(strike: Strike) -> None:
     """The launcher is told of a shorter hosts file, and later of the whole one again."""
     cluster, file = strike.cluster, strike.cluster.scratch / "hosts"
     lines = file.read_text().splitlines(keepends=True)
-    cluster.record.add("lines-removed", hosts=KEPT_LINES)
-    for listed in strike.random.sample(lines, KEPT_LINES), lines:
+    for change, listed in ("lines-removed", strike.random.sample(lines, KEPT_LINES)), ("lines-restored", lines):
+        cluster.record.add(change, hosts=len(listed))
         file.write_text("".join(listed))
         cluster.processes.signal([process for process in cluster.processes.alive() if process.role == "run"], SIGHUP)
         await asyncio.sleep(1 + strike.seconds)
