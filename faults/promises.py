@@ -84,11 +84,13 @@ def fresh_commits(record):
 
 
 @check
-def until_stops_at_its_commit(record, _):
+def until_stops_at_its_commit(record, reference):
+    """It leaves no verdict, and no table but those of a sequential run to that time."""
     for end in filter(stopped_at_until, record.of("exited")):
         commits = [commit["time_ps"] for commit in record.of("commit") if commit["stream"] == end["stream"]]
-        if commits[-1:] != [end["until_ps"]] or end["files"]:
-            yield f"{end['stream']} stopped at {commits[-1:]}, not {end['until_ps']} ps, or left {list(end['files'])}"
+        wrong = sorted(name for name, _ in end["files"].items() - reference.partial_tables(end["until_ps"]).items())
+        if commits[-1:] != [end["until_ps"]] or wrong:
+            yield f"{end['stream']} stopped at {commits[-1:]}, not {end['until_ps']} ps, or left {wrong}"
 
 
 @check
