@@ -322,6 +322,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [One host with an old disk refused the run's own commit past `--until`](bugs/old-disk-refuses-the-runs-own-commit.md)
 - [A host that sat out, and whose disk then hung, kept the run from ending](bugs/host-that-sits-out-hangs-the-run.md)
 - [A launcher waited in silence for a host that could not die](bugs/launcher-waits-for-a-host-that-cannot-die.md)
+- [A guest missed the end of a launched run](bugs/guest-misses-the-end.md)
 - [With `--store`, the loss of a rack left `--until` without `partial.json`](bugs/lost-rack-fails-until.md)
 - [The report drew two designs as one curve](bugs/report-merges-two-designs.md)
 - [One firewalled rack kept a sound majority from doing any work](bugs/firewalled-rack-stops-all-work.md)

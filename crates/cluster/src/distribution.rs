@@ -147,6 +147,12 @@ impl Completion {
             Err(Failure::Disk(error)) => {
                 _ = context.fail(format!("writing the result in {}: {error}", context.settings.out.display()))
             }
+            // The launcher sees to the files, and then leaves no host that a guest could go on with.
+            Err(Failure::Sender)
+                if context.has_launcher && context.config.guests.contains_key(&context.me) =>
+            {
+                context.tell(Input::Published(self.to_bytes()))
+            }
             Err(Failure::Sender) => {
                 context.keepers.note_failure(context.me);
                 context.notice("the run is over, but its files could not be fetched, so this host goes on");

@@ -51,7 +51,7 @@ pub struct Host {
 pub struct StopHandle(mpsc::Sender<Event>);
 
 impl StopHandle {
-    /// Makes [`Host::run`] return [`Error::Stopped`].
+    /// Makes [`Host::run`] return [`Error::Stopped`]. If a launched run is over, its guests are served first.
     pub fn stop(&self) {
         _ = self.0.send(Event::Fatal(Error::Stopped));
     }
@@ -97,6 +97,8 @@ struct Supervisor {
     round_trip: Option<Duration>,
     collector: Collector,
     is_publishing: bool,
+    /// Whether it has been told to stop, and stays only for guests.
+    is_stopping: bool,
     ending: Option<Ending>,
 }
 
@@ -205,6 +207,7 @@ impl Host {
                 None => Node::new(context.config.clone()),
             },
             is_publishing: published.is_some(),
+            is_stopping: false,
             ending: published.map(|completion| Ending::Published(completion.to_bytes())),
             peers: listener.map(|listener| listener.serve(&context)),
             etcd,
@@ -248,6 +251,9 @@ impl Supervisor {
                 }
                 self.perform(action, now)?;
             }
+            if self.is_stopping && !self.node.awaits_guest() {
+                return Err(Error::Stopped);
+            }
             if self.epoch.is_none()
                 && !self.is_publishing
                 && self.ending.is_none()
@@ -289,6 +295,10 @@ impl Supervisor {
             Event::Input(input) => {
                 self.is_publishing &= !matches!(input, Input::FetchFailed);
                 return Ok(input);
+            }
+            // A launcher stops its hosts as soon as it has the ending, and knows nothing of guests.
+            Event::Fatal(Error::Stopped) if self.context.has_launcher && self.node.awaits_guest() => {
+                self.is_stopping = true
             }
             Event::Fatal(error) => return Err(error),
             Event::OverAndChanged => {}

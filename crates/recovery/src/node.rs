@@ -142,6 +142,12 @@ impl Node {
         leading.0.followers.keys().map(|&host| (host, leading.0.evictions.contains(host))).collect()
     }
 
+    /// Whether the run is over, and a guest has yet to hear of that from this host, or to fetch the files.
+    pub fn awaits_guest(&self) -> bool {
+        let Role::Finished(shutdown) = &self.role else { return false };
+        self.config.guests.keys().any(|guest| shutdown.awaited.contains(guest))
+    }
+
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.out.actions.pop_front()

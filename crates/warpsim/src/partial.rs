@@ -166,7 +166,7 @@ pub(crate) fn publish(
             drop(tables::write_into(draft.path(), conclusion, rows).while_(&doing)?)
         }
         (Some(_), None) => {
-            display.note("There are no tables so far, since not all rows can be read from this machine.")
+            display.warn("there are no tables so far, since not all rows can be read from this machine")
         }
         (None, _) => {}
     }

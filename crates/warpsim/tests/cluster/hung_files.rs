@@ -6,7 +6,9 @@ use std::process::Command;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::files::{json_in, records_in};
-use crate::site::{SCENARIO, Site, WARPSIM};
+use crate::launcher::launch;
+use crate::membership::guest_of_launcher;
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::{Wiring, shell};
 
 const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/hung_files.c");
@@ -196,4 +198,44 @@ fn so_it_is_under_a_leader_that_had_no_part_in_its_epoch() {
     site.wait_until("it leads", |site| site.stderr().contains("1 of 2").then_some(()));
     site.start(1);
     assert_eq!(site.await_exit(0), Some(0));
+}
+
+/// A launched run of three hosts that has printed `done`, while its guest has yet to ask for the files: it hangs in checking
+/// that its folder is still the run's.
+fn done_ahead_of_a_guest() -> Site {
+    let mut site = recording_site(3);
+    launch(&mut site, "6", "");
+    site.await_commit();
+    let mut guest = sick(&site, guest_of_launcher(&site), "read", "/job.json");
+    guest.env("HANGING_ENDS", "");
+    site.survive(4, |site| site.spawn(guest, site.disk(3)));
+    hang(&site, ALWAYS);
+    site.unleash();
+    site.await_line("done", |_| true);
+    site
+}
+
+#[test]
+fn a_launched_host_that_is_told_to_stop_still_gives_a_guest_the_files() {
+    let mut site = done_ahead_of_a_guest();
+    // The launcher gets time to tell its hosts to stop, but none to kill them.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    signal(&site.pid(0), Signal::STOP);
+    assert!(!site.disk(3).join("result.json").exists());
+    fs::remove_file(site.path(ALWAYS)).unwrap();
+    assert_eq!(site.await_exit(3), Some(0));
+    crate::promises::check_files(&[site.disk(3)], &site.overrides);
+    signal(&site.pid(0), Signal::CONT);
+    site.finish();
+}
+
+#[test]
+fn a_guest_that_is_too_late_for_the_files_of_a_launched_run_says_who_has_them() {
+    let mut site = done_ahead_of_a_guest();
+    assert_eq!(site.await_exit(0), Some(0));
+    site.wait_until("only the guest is left", |site| (site.alive().len() == 1).then_some(()));
+    fs::remove_file(site.path(ALWAYS)).unwrap();
+    assert_eq!(site.await_exit(3), Some(0));
+    assert!(site.await_line("done", |_| true)["result_hosts"][0].as_u64().unwrap() < 3);
+    crate::promises::check_files(&[site.disk(0)], &site.overrides);
 }

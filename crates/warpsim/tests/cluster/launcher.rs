@@ -155,6 +155,7 @@ fn a_partial_result_comes_back_though_no_machine_has_the_whole_checkpoint() {
     let [sent, expected] =
         [site.disk(0), site.path("alone")].map(|out| fs::read(out.join("partial.json")).ok());
     assert!(expected.is_some() && sent == expected, "{}", site.stderr());
+    assert!(site.stderr().contains("no tables so far"), "{}", site.stderr());
 }
 
 #[test]

@@ -21,6 +21,12 @@ fn guest_command(site: &Site) -> Command {
     command
 }
 
+pub fn guest_of_launcher(site: &Site) -> Command {
+    let mut command = guest_command(site);
+    command.env("WARPSIM_SECRET", fs::read_to_string(site.disk(0).join("launcher/secret")).unwrap().trim());
+    command
+}
+
 #[test]
 fn at_sighup_a_launched_run_moves_to_the_machines_that_are_now_listed_and_computes_nothing_again() {
     if !has_root() {
@@ -73,9 +79,7 @@ fn a_machine_joins_a_launched_run_only_with_its_secret() {
     site.spawn(guest_command(&site), site.disk(3));
     assert_eq!(site.await_exit(3), Some(2));
     assert!(site.stderr().contains("another secret"), "{}", site.stderr());
-    let mut command = guest_command(&site);
-    command.env("WARPSIM_SECRET", fs::read_to_string(site.disk(0).join("launcher/secret")).unwrap().trim());
-    site.survive(4, |site| site.spawn(command, site.disk(3)));
+    site.survive(4, |site| site.spawn(guest_of_launcher(site), site.disk(3)));
     site.finish();
 }
 
