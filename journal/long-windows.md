@@ -54,6 +54,7 @@ In its rings `step-256` now runs windows of 75.2 µs, which take as long as a le
 - **Islands** of blocks that one worker runs together were not built. In `step-256` a leaf is one already. In `step-16k` the least island is a pod, and only 1.3 pods are busy at once.
 - **Saving each LP when it is first touched** was not built. The window's own code and `memmove` together are under 3% of the profile.
 - **One stalled round once left a whole size of round to one worker** for half a second, and speculation that a thin phase had opened kept long windows out of the next burst. Together they cost `step-256` 7 s.
+- **A lone host's window first counted as one round.** The leader then saw rounds of 9 ms, gave the work to four hosts, found them far slower and went back, again and again. It now counts as the rounds that it stood for.
 - **Neighbours that wait for each other,** in place of the barrier, would be unsound: a layout lets any block send to any other. **Skewed fronts** were not tried.
 
 ## What still loses
