@@ -60,6 +60,11 @@ or five times what the epoch took to start, so a large model spends no more than
 **A wrong guess:** a guest may make up the three machines of a commit, as long as it has no vote. Seed 140 of the random test took a commit back with one lost disk. Hosts that read the authority
 take two listed machines of three to have committed nothing, and with a guest they had. Now the listed hosts must be enough by themselves, unless there is a store or an etcd.
 
+**Found by an independent check:** replacing every line at once computed committed work again, in 14 swaps of 30. The newcomers were all the listed hosts, so their leader waited for nobody, and planned
+about 0.1 s before the leaving hosts had found it. In the simulation the old hosts had always been heard at once. Now a leader that has been in no epoch, and lacks part of the last commit, waits up to 5 s
+for hosts whose lines were removed. It goes on as soon as the checkpoint is whole, so only a run whose files are really gone pays the 5 s.
+With real processes and 20 ms on each message, 36 swaps printed `recomputing` 18 times before that rule, and 33 swaps never did with it.
+
 A run that is stopped, and launched again on 4 of its 16 machines, still computes again what only the others had. The launcher could log in to the former machines, but their lines were removed for a reason.
 
 ## Where a recovery's seconds go

@@ -115,14 +115,24 @@ impl ViewChange {
         let plan = self.plan(followers, &reports, evictions, authority, cx);
         // Evicted and slow hosts are waited for only if they are needed, and an absent one may be about to return.
         let is_short = plan.lost().is_some() || !config.can_commit(reports.keys().copied());
-        let may_return =
-            followers.len() < config.size && now - self.began < timeouts::suspicion(config.size) * 2;
+        let may_return = followers.len() < config.size
+            && now - self.began < timeouts::suspicion(config.size) * 2
+            || self.awaits_former_hosts(followers, cx);
         // Slow ones are also waited for if they are too many to evict.
         let slow = self.unlisted.iter().filter(|&&host| !evictions.contains(host)).count();
         let are_many = slow > 0 && !evictions.has_room_for(slow, followers.len());
         let should_wait =
             are_many || is_short && !self.unlisted.is_empty() || plan.lost().is_some() && may_return;
         Ok((!should_wait).then_some(plan))
+    }
+
+    /// Whether hosts whose lines were removed may still bring their files. A leader that has been in no epoch can't tell
+    /// which of them run, and they must find it, since it calls only the listed ones.
+    fn awaits_former_hosts(&self, followers: &Followers, cx: &Context) -> bool {
+        let Context { now, me, config, .. } = *cx;
+        me.plan.is_none()
+            && config.locations.keys().any(|host| !config.is_voter(*host) && !followers.contains_key(host))
+            && (now - self.began).max(self.earlier_waits(followers, cx)) < timeouts::START
     }
 
     /// A run that is past `--until` stops at its last commit. But if only the store or the site's etcd knows of a commit

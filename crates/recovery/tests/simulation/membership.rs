@@ -67,6 +67,31 @@ fn a_launched_run_moves_to_fewer_machines_or_to_other_ones_and_computes_nothing_
 }
 
 #[test]
+fn hosts_that_replace_all_others_compute_nothing_again_though_they_find_each_other_first() {
+    for delay in [SECOND, 3 * SECOND] {
+        let mut world = World::new(1, endless(Starter::Launcher, 8));
+        world.list_only(0..5);
+        assert!(world.commits_within(5 * SECOND));
+        world.cuts = (0..5).flat_map(|old| (5..8).map(move |new| (HostId(old), HostId(new)))).collect();
+        world.list_only(5..8);
+        world.run_for(delay);
+        world.cuts.clear();
+        world.assert_handed_over(0..5);
+    }
+}
+
+#[test]
+fn hosts_that_replace_all_others_go_on_by_themselves_if_those_are_gone() {
+    let mut world = World::new(1, endless(Starter::Launcher, 8));
+    world.list_only(0..5);
+    assert!(world.commits_within(5 * SECOND));
+    (0..5).for_each(|host| world.destroy(HostId(host)));
+    world.list_only(5..8);
+    assert!(world.run_until(6 * SECOND, |world| world.working() == [5, 6, 7]));
+    assert!(world.commits_within(5 * SECOND));
+}
+
+#[test]
 fn commits_go_on_once_a_launcher_has_removed_the_lines_of_a_lost_majority() {
     let mut world = under_way(endless(Starter::Launcher, 9));
     (3..9).for_each(|host| world.destroy(HostId(host)));
