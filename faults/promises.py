@@ -85,12 +85,14 @@ def fresh_commits(record):
 
 @check
 def until_stops_at_its_commit(record, reference):
-    """It leaves no verdict, and no table but those of a sequential run to that time."""
+    """It leaves no verdict, and no table but those of a sequential run to that time. On one machine it leaves them all."""
     for end in filter(stopped_at_until, record.of("exited")):
         commits = [commit["time_ps"] for commit in record.of("commit") if commit["stream"] == end["stream"]]
-        wrong = sorted(name for name, _ in end["files"].items() - reference.partial_tables(end["until_ps"]).items())
+        files, right = end["files"], reference.partial_tables(end["until_ps"])
+        names = files.keys() | right.keys() if end.get("has_all_disks") else files.keys()
+        wrong = sorted(name for name in names if files.get(name) != right.get(name))
         if commits[-1:] != [end["until_ps"]] or wrong:
-            yield f"{end['stream']} stopped at {commits[-1:]}, not {end['until_ps']} ps, or left {wrong}"
+            yield f"{end['stream']} stopped at {commits[-1:]}, not {end['until_ps']} ps, or differs in {wrong}"
 
 
 @check
@@ -155,6 +157,7 @@ def a_commits_record_is_synced_before_it_is_announced(record, _):
     for entry in record.entries:
         if entry["kind"] == "launched":
             launches[entry["stream"]] = entry
+            listed = None if is_restored else listed
         elif entry["kind"] == "started":
             members[entry["stream"]] = entry
             if is_restored and len(entry["hosts"]) == launches[entry["stream"]]["hosts"]:
@@ -374,9 +377,11 @@ def a_warning_is_heeded(record, _):
 
 @check
 def a_move_says_why_and_relieves_few(record, _):
+    may_leave = bool(record.of("terminated") or record.of("lines-removed"))
+    reasons = ["slow", "retry", "uneven", "resize"] + ["leave"] * may_leave
     for move in record.of("moving"):
         hosts = max((entry.get("hosts", 0) for entry in record.of("launched")), default=0)
-        if move["reason"] not in ("slow", "retry", "uneven", "resize", "leave"):
+        if move["reason"] not in reasons:
             yield f"{move['stream']} moved work for the reason {move['reason']!r}"
         elif move["reason"] == "slow" and hosts and not 1 <= len(move["hosts"]) <= max(1, hosts // 4):
             yield f"{move['stream']} relieved {move['hosts']} of {hosts} hosts"

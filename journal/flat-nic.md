@@ -59,7 +59,7 @@ With messages of two packets to random peers, working out a connection's terms t
 
 Four `uet` flows each way on a link of 100 km took 30.4 ms where 0.1.0 took 23.5. We suspected the smaller default queue, but that link's queue is the same. The default timeout had the path's queues and not its round trip,
 so it was 2R, and so was a packet's round trip with a full queue. It is now 2R and the queues, and they take 24.8 ms.
-The first test of that, with trimming on 20 km, told nothing: the old and the new code both send 16 to 39 needless copies there, by seed. Four flows of 64 MiB on 100 km without trimming sent 4,500 to 5,100, and now send none.
+The first test of that, with trimming on 20 km, told nothing: the old and the new code both send 16 to 39 needless copies there, by seed, probably of packets that no acknowledgement's map has covered. Four flows of 64 MiB on 100 km without trimming sent 4,500 to 5,100, and now send none.
 
 The run was also slow. Each overdue packet is a timer event, and each searched the whole window. With the lost packets in a sorted list, that took minutes. Copies leave in order, so the oldest is now at the front of one of two lists.
 

@@ -17,6 +17,7 @@ async def leave(strike: Strike) -> None:
     """One host gets SIGTERM. Its disk stays in reach until it has handed over, so this hides no copy."""
     cluster = strike.cluster
     cluster.excuses.append(LEFT)
+    cluster.record.add("terminated")
     at_work = {host["pid"] for line in cluster.record.of("started") for host in line["hosts"]}
     cluster.processes.signal([process for process in strike.machine() if process.pid in at_work], SIGTERM)
 

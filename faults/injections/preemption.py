@@ -50,4 +50,6 @@ def warn(strike, is_told, may_stop=True):
         directly = any(process.pid == pid for process in told)
         if directly or (told and may_stop):
             cluster.record.add("warned", stream=stream.name, signal=int(number), directly=directly)
+    if number == SIGTERM:
+        cluster.record.add("terminated")
     cluster.processes.signal(told, number)
