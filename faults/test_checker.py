@@ -92,12 +92,14 @@ class Checker(unittest.TestCase):
 
     def test_until_must_stop_at_its_commit_and_leave_no_result(self):
         wrong = {"until_stops_at_its_commit"}
-        for later, files, caught in (0, {}, set()), (1, {}, wrong), (0, {"result.json": "any"}, wrong):
+        cases = [(0, True, {}, set()), (0, False, {}, wrong), (1, True, {}, wrong)]
+        for later, has_tables, verdict, caught in [*cases, (0, True, {"result.json": "any"}, wrong | {WRONG_PARTIAL})]:
             commit = self.given(CRASHED).of("commit")[-1]
-            stop = {"stream": commit["stream"], "status": 0, "until_ps": commit["time_ps"] + later, "files": files}
-            stop["partial"] = None if files else self.reference.partial(stop["until_ps"])
+            stop = {"stream": commit["stream"], "status": 0, "until_ps": commit["time_ps"] + later}
+            stop["files"] = (self.reference.partial_tables(stop["until_ps"]) if has_tables else {}) | verdict
+            stop["partial"] = None if verdict else self.reference.partial(stop["until_ps"])
             self.record.entries.append(self.record.of("exited")[-1] | stop)
-            self.assertEqual(self.caught(), caught | ({WRONG_PARTIAL} if files else set()))
+            self.assertEqual(self.caught(), caught)
 
     def test_a_partial_result_beside_the_verdict_is_caught(self):
         self.given(CRASHED).of("exited")[-1]["partial"] = "any"
