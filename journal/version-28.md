@@ -45,3 +45,5 @@ There the main job took 1.60 GiB against 1.66, and 13.9, 13.4 and 13.4 s with `-
 
 So the main job's gain is 1.3 on a quiet machine and 1.6 on a noisy one: 0.1.0 suffers more from its neighbours. Version 27 measured 1.33 on a machine in between, and the two versions were not run in turn.
 Why `rpc-chains` and `on-chip-mesh` lose has not been found.
+
+`step-16k` ran whole once, on 32 otherwise idle cores and with no kills: 233 billion events in 1,067 s, with the digest `91a05dd880bc602ba89f80c673273d0b`. The aim is 720 s. That result was not verified by windows.
