@@ -185,6 +185,10 @@ impl Work {
         options.until = plan.stop(options.until).into_iter().chain(plan.conservative_until).min();
         options.cut_at.extend(plan.lost());
         let round_trip = self.context.network.as_ref().and_then(|network| network.round_trip());
+        if !settings.delay.is_zero() {
+            // Merged blocks would send no messages to delay.
+            options.tuning.thin_round = 0;
+        }
         options.tuning.compresses = round_trip.is_none_or(|round_trip| round_trip > FAST_NETWORK);
         if plan.conservative_until.is_some() {
             options.optimism = Optimism::None;

@@ -17,7 +17,7 @@ use crate::{Ledger, Malformed};
 
 /// What saving costs, in the time of an event. Most of the LPs are idle, and so out of the cache.
 const BYTES_PER_EVENT: usize = 192;
-const EVENTS_PER_LP: usize = 2;
+pub(crate) const EVENTS_PER_LP: usize = 2;
 const EVENTS_PER_BLOCK: usize = 16;
 
 impl<M: Model> Block<M> {

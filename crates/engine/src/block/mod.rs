@@ -49,6 +49,7 @@ use std::time::Duration;
 
 use calendar::{Calendar, Room};
 use history::History;
+pub(crate) use long_window::EVENTS_PER_LP;
 use lp::Lp;
 use quantum_room::{CensusClock, QuantumRoom, Warmth};
 pub(crate) use saving_time::SavingTime;

@@ -8,8 +8,8 @@ use warpsim_model::kernel::{Key, Spacing};
 use warpsim_model::{Model, Segment, Time, prefetch_one};
 
 use super::balancer::{Balancer, EVENT_TIME};
+use super::choice::{Merging, Sharing};
 use super::long_window::LongWindows;
-use super::sharing::Sharing;
 use super::stride::Stride;
 use super::window::Window;
 use crate::Malformed;
@@ -72,6 +72,7 @@ pub(super) struct Coordinator {
     /// When its first round closed.
     began: Option<Instant>,
     sharing: Sharing,
+    merging: Merging,
     /// How much work the worker that opens the next round is to do alone, if any.
     pub solo_work: Option<usize>,
 }
@@ -124,6 +125,7 @@ impl Coordinator {
             },
             wants_cut: false,
             workers: host.workers(),
+            merging: Merging::new(options, !host.has_peers() && host.workers() > 1, balancer.merging_time()),
             balancer,
             host_lookahead: host.host_lookahead,
             exchange: host.has_peers().then(|| Exchange::new(grid, host.rank)),
@@ -140,12 +142,12 @@ impl Coordinator {
             buckets: None,
             stride: Stride::new(layout, &options.tuning),
             window: Window::new(options.optimism, &options.tuning, host.has_peers()),
-            long_windows: LongWindows::new(options, host.has_peers()),
+            long_windows: LongWindows::new(options, host),
             imported: Key::MAX,
             counts: Report::EMPTY,
             pace: Pace { workers: host.workers() as u32, ..Pace::default() },
             began: None,
-            sharing: Sharing::new(host.workers(), &options.tuning),
+            sharing: Sharing::new(&options.tuning),
             solo_work: None,
         }
     }
@@ -212,9 +214,14 @@ impl Coordinator {
         let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
         if self.exchange.is_none() {
             let is_long = self.plan.long_window.is_some() || self.plan.verdict == Some(Verdict::Undo);
-            self.solo_work = self.sharing.plan_round(is_long);
+            let planned = self.sharing.plan_round(is_long);
+            self.solo_work = if self.is_always_solo() { Some(usize::MAX) } else { planned };
         }
         Ok(ClosedRound { run, demand: self.demand(&round, has_changed || run.is_some()) })
+    }
+
+    fn is_always_solo(&self) -> bool {
+        self.workers == 1 || self.balancer.is_merged()
     }
 
     /// Whether a host that has got to `host_gvt` wants a plain round of GVT next, or may send more in this one.
@@ -290,9 +297,16 @@ impl Coordinator {
                 pace.elapsed + (work + round.pace.waited) / self.workers as u64
             }
         };
-        let is_typical = self.plan.decision == Some(Decision::Continue) && clock.is_some();
-        self.sharing.note_round(round.processed + blocks, is_typical.then(|| pace.elapsed - before));
-        *pace
+        let (time, is_typical) = (pace.elapsed - before, self.plan.decision == Some(Decision::Continue));
+        if !self.is_always_solo() {
+            self.sharing
+                .note_round(round.processed + blocks, (is_typical && clock.is_some()).then_some(time));
+        }
+        if is_typical && self.merging.is_wanted() == self.balancer.is_merged() {
+            self.merging.note_round(round.processed, round.window.rounds, time);
+            self.balancer.want_merged(self.merging.is_wanted());
+        }
+        self.pace
     }
 
     fn decide(&mut self, run: &Report, least_delay: Time) -> Decision {

@@ -11,18 +11,18 @@
 //! | who runs which, and what a round is given and gives back | the module `round` |
 //! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
-//! | whether one worker does a round alone | `sharing`, and `sparse` for the blocks that it may leave out |
+//! | whether one worker does a round alone | `choice`, and `sparse` for the blocks that it may leave out |
 //! | rounds that cover many lookaheads | `long_window` |
 //! | other hosts | `link`, and `export` for packets and credits |
 
 mod balancer;
+mod choice;
 mod coordinator;
 mod export;
 mod link;
 mod long_window;
 mod pool;
 mod review;
-mod sharing;
 mod sparse;
 mod stride;
 mod transport;

@@ -3,7 +3,7 @@
 use warpsim_model::Model;
 use warpsim_model::kernel::Key;
 
-use super::balancer::Part;
+use super::balancer::{Part, starting_at};
 use super::coordinator::Coordinator;
 use super::pool::{Pool, Task};
 use crate::Malformed;
@@ -70,7 +70,7 @@ impl<M: Model> Review<'_, M> {
 
     /// Makes the `planned` blocks that have no task, from those that have their LPs now.
     fn recut(&mut self, mut planned: Vec<Part>) -> Result<(), Malformed> {
-        let (old, tasks) = (std::mem::take(&mut self.round.control.balancer.parts), &mut self.round.tasks);
+        let (old, tasks) = (self.round.control.balancer.parts.clone(), &mut self.round.tasks);
         // The tasks that are given up now can't be used yet, since their mail will still be there in the next round.
         let mut vacant =
             Vec::from_iter((0..tasks.len()).filter(|&task| matches!(tasks.get(task), Task::Vacant)));
@@ -129,8 +129,4 @@ impl<M: Model> Review<'_, M> {
 fn replaced(old: &[Part], planned: &[Part]) -> impl Iterator<Item = usize> {
     let is_kept = |part: &Part| starting_at(planned, part.lps.start).is_some_and(|new| new.task == part.task);
     old.iter().filter(move |part| !is_kept(part)).filter_map(|part| part.task)
-}
-
-fn starting_at(parts: &[Part], lp: u32) -> Option<&Part> {
-    parts.binary_search_by_key(&lp, |part| part.lps.start).ok().map(|place| &parts[place])
 }

@@ -7,7 +7,7 @@
 mod planner;
 mod queues;
 
-pub(super) use planner::Part;
+pub(super) use planner::{Part, starting_at};
 use planner::{Planner, Rounds};
 use warpsim_model::{Segment, Time};
 
@@ -22,8 +22,10 @@ const LEAST_WAIT: u64 = 16;
 const EVEN: u64 = 7;
 /// Rounds skip if they cover more than so many lookaheads each.
 const SKIPPING: f64 = 2.0;
-/// Reviews that change nothing are made up to this many times less often.
+/// Planning takes most of a review's time. While it leads to no cut, only one review in up to so many does it.
 const MOST_BACKOFF: u64 = 16;
+/// That ends when the busiest worker has so many times as much in a round as it had before the last review.
+const SURGE: f64 = 1.75;
 /// Creating a block takes as long as moving this much weight into it.
 const EMPTY_BLOCK: u64 = 1024;
 /// How much of a block's peak cost is remembered from one review to the next.
@@ -36,6 +38,9 @@ pub(super) struct Balancer {
     pub lookahead: Time,
     /// A plan that waits for a round outside any long window.
     pub postponed: Option<Vec<Part>>,
+    /// While the blocks are merged as for one worker: those from before.
+    unmerged: Option<Vec<Part>>,
+    wants_merged: bool,
     planner: Planner,
     workers: usize,
     tuning: Tuning,
@@ -46,10 +51,13 @@ pub(super) struct Balancer {
     /// The events of the busiest worker in each of those rounds, and of an average one, added up.
     most: u64,
     share: u64,
+    /// What the busiest worker had in a round before the last review.
+    usual_most: u64,
     /// The time that better plans would have saved since blocks were last cut.
     regret: f64,
-    /// By how many times the next review is put off.
+    /// The reviews that are to pass between two plans, and those since the last.
     backoff: u64,
+    unplanned: u64,
 }
 
 impl Balancer {
@@ -67,6 +75,8 @@ impl Balancer {
             parts,
             lookahead,
             postponed: None,
+            unmerged: None,
+            wants_merged: false,
             planner,
             workers,
             tuning,
@@ -75,19 +85,48 @@ impl Balancer {
             since: start,
             most: 0,
             share: 0,
+            usual_most: 0,
             regret: 0.0,
             backoff: 1,
+            unplanned: 0,
         }
+    }
+
+    /// Whether the blocks are as they would be for one worker.
+    #[inline]
+    pub fn is_merged(&self) -> bool {
+        self.unmerged.is_some()
+    }
+
+    /// Has that come about soon, or end.
+    #[inline]
+    pub fn want_merged(&mut self, is_wanted: bool) {
+        if std::mem::replace(&mut self.wants_merged, is_wanted) != is_wanted {
+            self.postponed = None;
+        }
+    }
+
+    /// About how long it takes to merge the blocks and to cut them again.
+    pub fn merging_time(&self) -> u64 {
+        self.time_to_make(&self.parts)
+    }
+
+    fn time_to_make<'a>(&self, parts: impl IntoIterator<Item = &'a Part>) -> u64 {
+        let moved: u64 = parts.into_iter().map(|part| EMPTY_BLOCK + self.planner.weight(part)).sum();
+        moved * self.tuning.move_time
     }
 
     /// Takes note of how many events each worker had in a round, and says whether a review is due.
     pub fn note_round(&mut self, events: impl Iterator<Item = u64>) -> bool {
+        if self.is_merged() && self.wants_merged {
+            return false;
+        }
         let (all, most) = events.fold((0, 0), |(all, most), events| (all + events, events.max(most)));
         let share = all / self.workers as u64;
         (self.rounds, self.most, self.share) = (self.rounds + 1, self.most + most, self.share + share);
         self.waited +=
             (most - share) * EVENT_TIME + (share * EVENT_TIME + self.tuning.round_time) / LEAST_WAIT;
-        let is_due = self.waited >= self.tuning.review_time * self.parts.len() as u64 * self.backoff;
+        let is_due = self.waited >= self.tuning.review_time * self.parts.len() as u64;
         is_due && self.workers > 1 && !self.parts.is_empty()
     }
 
@@ -100,6 +139,10 @@ impl Balancer {
         // A host that waits for others goes through rounds in which it gets no further.
         let advance = now.saturating_sub(std::mem::replace(&mut self.since, now));
         let needed = advance.0.checked_div(self.lookahead.0).unwrap_or(u64::MAX);
+        let most = self.most / self.rounds.max(1) + self.tuning.round_time / EVENT_TIME;
+        if most as f64 > SURGE * std::mem::replace(&mut self.usual_most, most) as f64 {
+            self.backoff = 1;
+        }
         let rounds = std::mem::take(&mut self.rounds).min(needed).max(1) as f64;
         let kind = Rounds {
             are_even: self.most - self.share < self.share / EVEN,
@@ -117,17 +160,29 @@ impl Balancer {
             part.cost = part.cost.midpoint((events * EVENT_TIME) as f64 * relative_cost / rounds);
             part.peak = part.cost.max(part.peak * PEAK_DECAY);
         }
+        match (&self.unmerged, self.wants_merged) {
+            (None, false) => {}
+            (None, true) => return Some(self.planner.merge_all(&self.parts)),
+            (Some(before), false) => return Some(planner::restore(before, &self.parts)),
+            (Some(_), true) => return None,
+        }
+        self.unplanned += 1;
+        if self.unplanned < self.backoff {
+            return None;
+        }
+        let reviews = std::mem::take(&mut self.unplanned).min(self.backoff) as f64;
+        self.backoff = MOST_BACKOFF.min(2 * self.backoff);
         let Some((plan, gain)) = self.planner.improve(&self.parts, self.lookahead, kind) else {
-            (self.regret, self.backoff) = (self.regret / 2.0, MOST_BACKOFF.min(2 * self.backoff));
+            self.regret /= 2.0;
             return None;
         };
-        (self.regret, self.backoff) = (self.regret + gain * rounds, 1);
-        let moved: u64 = plan
-            .iter()
-            .filter(|part| part.task.is_none())
-            .map(|part| EMPTY_BLOCK + self.planner.weight(part))
-            .sum();
-        (self.regret >= (moved * self.tuning.move_time) as f64).then_some(plan)
+        self.regret += gain * rounds * reviews;
+        let cutting = self.time_to_make(plan.iter().filter(|part| part.task.is_none()));
+        if self.regret < cutting as f64 {
+            return None;
+        }
+        self.backoff = 1;
+        Some(plan)
     }
 
     /// Takes a plan that has been carried out, so that each of its blocks has a task.
@@ -135,18 +190,15 @@ impl Balancer {
         let lookahead = self.planner.lookahead_of(&plan);
         let rounds = planner::rounds_in(self.lookahead, lookahead);
         plan.iter_mut().for_each(|part| (part.cost, part.peak) = (part.cost / rounds, part.peak / rounds));
-        (self.parts, self.lookahead, self.regret) = (plan, lookahead, 0.0);
+        self.unmerged = Some(std::mem::replace(&mut self.parts, plan)).filter(|_| self.wants_merged);
+        (self.lookahead, self.regret) = (lookahead, 0.0);
     }
 
     /// Ends a review. Returns each block's worker and task, in the order in which they are to be queued.
     pub fn deal(&mut self) -> Vec<(usize, usize)> {
         let mut blocks = Vec::from_iter(self.parts.iter().map(|part| (part.cost, part.worker)));
         let (order, _) = queues::deal(&mut blocks, self.workers);
-        for (part, (_, worker)) in self.parts.iter_mut().zip(blocks) {
-            if std::mem::replace(&mut part.worker, worker) != worker {
-                self.backoff = 1;
-            }
-        }
+        self.parts.iter_mut().zip(blocks).for_each(|(part, (_, worker))| part.worker = worker);
         order
             .into_iter()
             .filter_map(|place| Some((self.parts[place].worker, self.parts[place].task?)))

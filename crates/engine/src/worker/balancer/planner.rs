@@ -81,6 +81,17 @@ pub(super) fn rounds_in(old: Time, new: Time) -> f64 {
     old.0.max(1) as f64 / new.0.max(1) as f64
 }
 
+/// A plan that goes back to the blocks from `before`. Those that are among the `present` ones stay as they are.
+pub(super) fn restore(before: &[Part], present: &[Part]) -> Vec<Part> {
+    let task_of =
+        |part: &Part| starting_at(present, part.lps.start).filter(|same| same.lps == part.lps)?.task;
+    before.iter().map(|part| Part { task: task_of(part), ..part.clone() }).collect()
+}
+
+pub(in crate::worker) fn starting_at(parts: &[Part], lp: u32) -> Option<&Part> {
+    parts.binary_search_by_key(&lp, |part| part.lps.start).ok().map(|place| &parts[place])
+}
+
 impl Planner {
     pub fn new(layout: &[Segment], plan: &HostPlan, tuning: &Tuning) -> Self {
         let (mut seams, mut lp, mut weight) =
@@ -130,7 +141,7 @@ impl Planner {
             let least = share.min(LEAST_PART * round).max(TURN * round);
             let grain = least.max(share / BLOCKS_A_WORKER);
             let mut plan = Vec::with_capacity(parts.len());
-            for part in self.merge(parts, if keeps_cold { 0.0 } else { grain }, lookahead) {
+            for part in self.merge(parts, if keeps_cold { 0.0 } else { grain }, self.heaviest, lookahead) {
                 let for_cache = (self.weight(&part) as f64 / self.block_weight).min(part.cost / least);
                 let count = for_cache.max(part.cost / grain).round().min(MOST_PARTS) as u64;
                 let count = if rounds.are_even && part.task.is_some() { 1 } else { count };
@@ -146,12 +157,19 @@ impl Planner {
             .map(|(gain, plan)| (plan, gain))
     }
 
-    /// Joins the neighbours that are closer than `lookahead`, and those that together cost no more than about `grain`.
-    fn merge(&self, parts: &[Part], grain: f64, lookahead: Time) -> Vec<Part> {
+    /// The plan for one worker.
+    pub fn merge_all(&self, parts: &[Part]) -> Vec<Part> {
+        let longest = self.lookaheads[self.lookaheads.len() - 1];
+        self.merge(parts, f64::INFINITY, self.block_weight as u64 * 5 / 4, longest)
+    }
+
+    /// Joins the neighbours that are closer than `lookahead`, and those that together cost no more than about `grain` and
+    /// weigh no more than `heaviest`.
+    fn merge(&self, parts: &[Part], grain: f64, heaviest: u64, lookahead: Time) -> Vec<Part> {
         let mut merged = parts.to_vec();
         merged.dedup_by(|next, last| {
             let is_cold =
-                last.peak + next.peak < 1.2 * grain && self.weight(last) + self.weight(next) <= self.heaviest;
+                last.peak + next.peak < 1.2 * grain && self.weight(last) + self.weight(next) <= heaviest;
             let joins =
                 last.ends[1] == next.ends[0] && (is_cold || self.seams[next.ends[0]].lookahead < lookahead);
             if joins {

@@ -9,10 +9,12 @@ const SHORTEST: f64 = 4.0;
 const FIRST: f64 = 32.0;
 const LONGEST: f64 = 4096.0;
 const MOST_GROWTH: f64 = 8.0;
+/// With so little overhead, a longer window would only be slower to give way when the traffic changes.
+const SLIGHT: f64 = 1.0 / 64.0;
 
 pub(super) struct Length {
     lookaheads: f64,
-    /// Until the first is undone, windows grow quickly, as in TCP's slow start.
+    /// Until the first is undone or has slight overhead, windows grow quickly, as in TCP's slow start.
     is_starting: bool,
 }
 
@@ -37,6 +39,6 @@ impl Length {
             (Verdict::Keep, _) => (self.lookaheads * growth).min(notice.unwrap_or(LONGEST)),
         };
         self.lookaheads = length.clamp(SHORTEST, LONGEST);
-        self.is_starting &= verdict == Verdict::Keep;
+        self.is_starting &= verdict == Verdict::Keep && overhead > SLIGHT;
     }
 }

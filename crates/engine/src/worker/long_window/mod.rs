@@ -19,7 +19,9 @@ use payoff::Payoff;
 use warpsim_model::Time;
 use warpsim_model::kernel::Key;
 
+use crate::block::EVENTS_PER_LP;
 use crate::gvt::{Report, WindowReport};
+use crate::partition::HostPlan;
 use crate::round::long_window::{OpenWindow, Verdict};
 use crate::round::options::{Optimism, Options};
 use crate::round::plan::RoundPlan;
@@ -32,7 +34,7 @@ pub(super) struct LongWindows {
     has_peers: bool,
     length: Length,
     payoff: Payoff,
-    /// For how many rounds of GVT nothing has crossed at short notice, and how many it takes for a window to open.
+    /// For how many plain rounds of GVT nothing has crossed at short notice, and how many it takes for a window to open.
     quiet: u64,
     least_quiet: u64,
     /// What this host has done since the last GVT.
@@ -44,12 +46,13 @@ pub(super) struct LongWindows {
 }
 
 impl LongWindows {
-    pub fn new(options: &Options, has_peers: bool) -> Self {
+    pub fn new(options: &Options, host: &HostPlan) -> Self {
+        let (has_peers, lps_each) = (host.has_peers(), host.owners.all_lps() as usize / host.all_workers);
         Self {
             is_allowed: options.optimism == Optimism::Auto,
             has_peers,
             length: Length::default(),
-            payoff: Payoff::new(&options.tuning, has_peers),
+            payoff: Payoff::new(&options.tuning, has_peers, (EVENTS_PER_LP * lps_each) as u64),
             quiet: 0,
             least_quiet: options.tuning.quiet_rounds,
             own: WindowReport::EMPTY,
@@ -62,7 +65,7 @@ impl LongWindows {
     pub fn is_due(&self) -> bool {
         self.is_allowed
             && self.quiet >= self.least_quiet
-            && (self.payoff.is_solvent() || self.least_quiet == 0)
+            && (self.payoff.is_worth_trying(self.quiet) || self.least_quiet == 0)
     }
 
     /// Whether windows have lately saved so much that nothing else need be tried.
@@ -112,6 +115,7 @@ impl LongWindows {
         }
         let covered = run.gvt().min(run.window.front).time().saturating_sub(start.time());
         let rounds = run.window.rounds.min(covered.0.div_ceil(span.0.max(1)));
+        self.quiet += if is_quiet { rounds } else { 0 };
         let overhead = self.payoff.note_window(run, events, rounds, verdict);
         self.length.adapt(verdict, overhead, is_quiet.then(|| run.window.notice.0 as f64 / span.0 as f64));
         Some(verdict)

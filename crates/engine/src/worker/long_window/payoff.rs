@@ -7,9 +7,8 @@ use crate::gvt::Report;
 use crate::round::long_window::Verdict;
 use crate::round::options::Tuning;
 use crate::worker::balancer::EVENT_TIME;
+use crate::worker::choice::Backoff;
 
-/// Plain rounds pay off a debt with one part in so many of their time. Windows that never pay cost no more than that.
-const BACKOFF: f64 = 64.0;
 /// The account holds the cost of so many rounds at most, so that windows soon end when they no longer pay.
 const MOST_SAVED: f64 = 32.0;
 /// The lead covers a quarter of a second of plain rounds at most.
@@ -21,9 +20,11 @@ const BETWEEN_HOSTS: f64 = 32.0;
 const LOADING: f64 = 2.0;
 
 pub(super) struct Payoff {
-    balance: f64,
+    backoff: Backoff,
     /// What windows have saved, less the time of the plain rounds since.
     lead: f64,
+    /// What a worker spent on saving in the last window.
+    saving: f64,
     /// The cost of a round that is shared.
     round: f64,
     /// A round with no more events than this is not.
@@ -31,14 +32,22 @@ pub(super) struct Payoff {
 }
 
 impl Payoff {
-    pub fn new(tuning: &Tuning, has_peers: bool) -> Self {
+    /// A worker is expected to spend this much on `saving` in the first window.
+    pub fn new(tuning: &Tuning, has_peers: bool, saving: u64) -> Self {
         let round =
             tuning.round_time as f64 / EVENT_TIME as f64 * if has_peers { BETWEEN_HOSTS } else { 1.0 };
-        Self { balance: 0.0, lead: 0.0, round, solo_round: (!has_peers).then_some(tuning.solo_round) }
+        Self {
+            backoff: Backoff::default(),
+            saving: saving as f64,
+            lead: 0.0,
+            round,
+            solo_round: (!has_peers).then_some(tuning.solo_round),
+        }
     }
 
-    pub fn is_solvent(&self) -> bool {
-        self.balance >= 0.0
+    /// Whether a window is worth trying after so many `quiet` rounds. They must have cost as much as its snapshots will.
+    pub fn is_worth_trying(&self, quiet: u64) -> bool {
+        self.backoff.is_over() && quiet as f64 * self.round >= self.saving
     }
 
     /// Whether windows have lately saved more time than all other rounds have taken.
@@ -50,19 +59,17 @@ impl Payoff {
     pub fn note_plain_round(&mut self, run: &Report, events: u64) {
         let time = self.cost_of_round(run, events) + run.window.work as f64;
         self.lead = (self.lead - time).max(0.0);
-        if self.balance < 0.0 {
-            self.balance += time / BACKOFF;
-        }
+        self.backoff.wait(time);
     }
 
     /// The same for a window that stood for so many `rounds`. Returns its overhead, as a share of its work.
     pub fn note_window(&mut self, run: &Report, events: u64, rounds: u64, verdict: Verdict) -> f64 {
         let (round, work) = (self.cost_of_round(run, events / rounds.max(1)), run.window.work as f64);
-        let overhead = round + run.window.saving as f64;
-        let replay =
-            if verdict == Verdict::Undo { round + LOADING * run.window.saving as f64 + work } else { 0.0 };
+        self.saving = run.window.saving as f64;
+        let overhead = round + self.saving;
+        let replay = if verdict == Verdict::Undo { round + LOADING * self.saving + work } else { 0.0 };
         let gain = rounds as f64 * round - overhead - replay;
-        self.balance = (self.balance + gain).min(MOST_SAVED * self.round);
+        self.backoff.add(gain, MOST_SAVED * self.round);
         self.lead = (self.lead + gain).clamp(0.0, MOST_LEAD);
         overhead / work.max(1.0)
     }

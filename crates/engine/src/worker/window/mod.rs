@@ -58,6 +58,7 @@ pub(super) struct Window {
     /// In picoseconds.
     width: f64,
     gvt: f64,
+    last_move: f64,
     /// The run's totals, and the sum of its rounds, in which older ones count for less.
     totals: Period,
     recent: Period,
@@ -66,7 +67,7 @@ pub(super) struct Window {
 impl Window {
     pub fn new(optimism: Optimism, tuning: &Tuning, has_peers: bool) -> Self {
         let boldness = if has_peers { AMONG_HOSTS } else { ALONE };
-        let trials = Trials::new(tuning.shortest_period);
+        let trials = Trials::new(tuning.shortest_period, has_peers);
         Self {
             optimism,
             trials,
@@ -74,6 +75,7 @@ impl Window {
             speculation: tuning.speculation as u64,
             width: 0.0,
             gvt: 0.0,
+            last_move: 0.0,
             totals: Period::default(),
             recent: Period::default(),
         }
@@ -122,7 +124,7 @@ impl Window {
     /// checkpoint's, says nothing of the width.
     #[inline]
     pub fn adapt(&mut self, run: &Report, span: Time, is_routine: bool) {
-        let mut now = Period::up_to(run, self.totals.rounds + 1.0);
+        let mut now = self.totals.up_to(run);
         let moved = now.advance - std::mem::replace(&mut self.gvt, now.advance);
         now.advance = self.totals.advance
             + moved.min(GAP * (span.0 as f64 + if self.is_open() { self.width } else { 0.0 }));
@@ -133,6 +135,11 @@ impl Window {
         }
         let was_open = self.trials.is_open;
         self.trials.note_round(now, self.width, is_routine);
+        // A round commits what GVT moved past in the one before.
+        let moved = std::mem::replace(&mut self.last_move, round.advance).max(round.advance);
+        if was_open {
+            self.trials.shut_in_a_burst(now, round.busiest * (span.0 as f64 / moved.max(1.0)).min(1.0));
+        }
         if was_open && round.rolled_back > round.committed.max(BURST) {
             self.width = (self.width / STEP).min(round.advance).max(1.0);
         } else if was_open {

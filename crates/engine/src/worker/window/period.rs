@@ -16,20 +16,23 @@ pub(super) struct Period {
     pub waited: f64,
     pub committed: f64,
     pub rolled_back: f64,
+    /// What the busiest worker of each round committed.
+    pub busiest: f64,
 }
 
 impl Period {
-    /// All that came before a report, which is that of round number `rounds`.
+    /// All that came before a report, which follows the one that gave these totals.
     #[inline]
-    pub fn up_to(run: &Report, rounds: f64) -> Self {
+    pub fn up_to(&self, run: &Report) -> Self {
         let share = 1.0 / f64::from(run.pace.workers.max(1));
         Self {
-            rounds,
+            rounds: self.rounds + 1.0,
             time: run.pace.elapsed as f64,
             advance: run.gvt().time().0 as f64,
             waited: run.pace.waited as f64 * share,
             committed: run.committed as f64 * share,
             rolled_back: run.rolled_back as f64 * share,
+            busiest: self.busiest + run.pace.busiest as f64,
         }
     }
 
@@ -49,6 +52,7 @@ impl Period {
             waited: self.waited + other.waited * weight,
             committed: self.committed + other.committed * weight,
             rolled_back: self.rolled_back + other.rolled_back * weight,
+            busiest: self.busiest + other.busiest * weight,
         }
     }
 

@@ -7,17 +7,20 @@
 use std::time::Duration;
 
 use super::period::{Period, RECENT};
+use crate::worker::choice::Backoff;
 
-/// The slower setting is tried again after so many times the time that a trial of it is expected to lose.
-const BACKOFF: f64 = 64.0;
-/// Speculation is not tried if each worker has so many events in a round, and works for most of the time.
+/// Speculation is not tried if a lone host's busiest worker has so many events in a round. Nor is it in a cluster if each
+/// has, and works for most of the time.
 const AMPLE: f64 = 128.0;
-/// Nor is it with so many, however long they wait. They then wait for a slower host, which speculation slows further.
+/// A lone host's window shuts at once if that worker has so many in a lookahead.
+const BURST: f64 = 2.0 * AMPLE;
+/// A cluster makes no trial with so many, however long workers wait. They then wait for a slower host, which speculation slows further.
 const PLENTY: f64 = 2048.0;
 
 #[derive(Default)]
 pub(super) struct Trials {
     pub is_open: bool,
+    has_peers: bool,
     /// The least time that a period takes, in nanoseconds.
     shortest_period: f64,
     /// The run's totals when the setting last changed, and when the period that is being timed began.
@@ -38,8 +41,8 @@ struct Record {
 }
 
 impl Trials {
-    pub fn new(shortest_period: Duration) -> Self {
-        Self { shortest_period: shortest_period.as_nanos() as f64, ..Self::default() }
+    pub fn new(shortest_period: Duration, has_peers: bool) -> Self {
+        Self { shortest_period: shortest_period.as_nanos() as f64, has_peers, ..Self::default() }
     }
 
     /// Takes the run's totals after a round, and may open or shut the window, whose `width` is that of when it was last open.
@@ -60,18 +63,31 @@ impl Trials {
         }
     }
 
+    /// Takes the events that the busiest worker has just had in a lookahead. A trial would take too long to see a burst.
+    pub fn shut_in_a_burst(&mut self, now: Period, busiest: f64) {
+        if self.is_open && !self.has_peers && busiest > BURST {
+            self.switch(now);
+        }
+    }
+
     fn end_period(&mut self, now: Period, period: Period) {
         let age = now.time - self.switched.time;
         self.own.recent = period.add_weighted(self.own.recent, 1.0 - 2.0 / RECENT);
         self.own.trial_time.get_or_insert(age);
-        if age >= self.time_in_force() && (self.is_open || self.is_underfed()) {
-            self.rival = std::mem::take(&mut self.own);
-            (self.is_open, self.switched) = (!self.is_open, now);
+        let mut backoff = self.backoff();
+        backoff.wait(age);
+        if backoff.is_over() && (self.is_open || self.is_underfed(&period)) {
+            self.switch(now);
         }
     }
 
-    /// How long the setting in force is to be kept. That is no time at all if the other was faster.
-    fn time_in_force(&self) -> f64 {
+    fn switch(&mut self, now: Period) {
+        self.rival = std::mem::take(&mut self.own);
+        (self.is_open, self.switched) = (!self.is_open, now);
+    }
+
+    /// That of the other setting, by what a trial of it is now expected to lose.
+    fn backoff(&self) -> Backoff {
         let (own, rival) = (&self.own.recent, &self.rival.recent);
         let rival_speed =
             if self.is_open { 1.0 / own.least_gain_over(rival) } else { rival.least_gain_over(own) };
@@ -79,12 +95,15 @@ impl Trials {
         // If traffic has thinned since the last trial, there are fewer events to undo, and each is less likely to be.
         let thinning = if self.is_open { 1.0 } else { (own.density() / rival.density()).min(1.0) };
         // A trial may have been unlucky, so one that came early in the run does not decide all of the rest.
-        (BACKOFF * loss * thinning * thinning).min(RECENT * self.switched.time)
+        Backoff::after(loss * thinning * thinning).at_most(RECENT * self.switched.time)
     }
 
-    /// Whether rounds without speculation hold so little work that longer ones might pay.
-    fn is_underfed(&self) -> bool {
-        let Period { rounds, time, waited, committed, .. } = self.own.recent;
-        committed < rounds * if waited > time / 2.0 { PLENTY } else { AMPLE }
+    /// Whether rounds without speculation hold so little work that longer ones might pay. The `latest` period must too.
+    fn is_underfed(&self, latest: &Period) -> bool {
+        let Period { rounds, time, waited, committed, busiest, .. } = self.own.recent;
+        match self.has_peers {
+            true => committed < rounds * if waited > time / 2.0 { PLENTY } else { AMPLE },
+            false => busiest < rounds * AMPLE && latest.busiest < latest.rounds * AMPLE,
+        }
     }
 }
