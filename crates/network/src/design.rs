@@ -8,6 +8,7 @@ use warpsim_model::{
 
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
+use crate::ethernet::nic::design::NicDesign;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::inventory::{Inventory, describe_cost};
@@ -29,7 +30,7 @@ use crate::servers::Servers;
 use crate::topology::lattice::LatticeKeys;
 use crate::topology::{PlaneKeys, Planes};
 use crate::traffic::{EntryKeys, Fabric, Volume};
-use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic};
+use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic, transports};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
@@ -115,6 +116,7 @@ impl FromScenario for Network {
             classes,
             priorities,
             ethernet: None,
+            nic: None,
             timings: Timings::default(),
             topology,
             placement,
@@ -135,11 +137,12 @@ impl FromScenario for Network {
         network.add_traffic(&given, inputs)?;
         network.contention =
             Contention::new(&network.servers, &network.traffic, &network.traffic_scopes, &network.classes);
-        if is_ethernet {
-            let fabric = ethernet::design::Fabric::new(&given, network.parts(), inputs)?;
-            network.transport.retransmit_after = fabric.longest_timeout(network.parts());
-            network.transport.window = fabric.nic.window.0;
-            network.ethernet = Some(Box::new(fabric));
+        if let Some(transport) = transports::of(given.transport.kind) {
+            let mut nic = NicDesign::new(&given, transport, network.parts(), inputs)?;
+            let fabric = ethernet::design::Fabric::new(&given, &mut nic, network.parts(), inputs)?;
+            network.transport.retransmit_after = nic.longest_timeout(network.parts());
+            network.transport.window = nic.window.0;
+            (network.ethernet, network.nic) = (Some(Box::new(fabric)), Some(Box::new(nic)));
         }
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
@@ -174,7 +177,12 @@ impl FromScenario for Network {
                 shape.name, shape.routers, shape.endpoints, shape.links
             ),
             match &self.ethernet {
-                Some(fabric) => format!("{} routing; {}", self.routing.name, fabric.describe(self.parts())),
+                Some(fabric) => format!(
+                    "{} routing; Ethernet with {}; {}",
+                    self.routing.name,
+                    fabric.switch.describe(self.parts()),
+                    self.nic().describe(self.parts())
+                ),
                 None => format!(
                     "{} routing; virtual channels needed: {}{detours}{classes}",
                     self.routing.name, self.routing.channels.classes

@@ -14,8 +14,8 @@ const SAMPLES: usize = 32;
 pub fn expected_events(network: &Network) -> u64 {
     let samples = SAMPLES.div_ceil(network.traffic.len().max(1));
     let trips = 1.0
-        + match &network.ethernet {
-            Some(fabric) => fabric.nic.acks_per_packet(network.transport.largest_packet()),
+        + match &network.nic {
+            Some(nic) => nic.acks_per_packet(network.transport.largest_packet()),
             None => f64::from(u8::from(network.transport.reliable)),
         };
     let events = network.traffic.iter().map(|pattern| {

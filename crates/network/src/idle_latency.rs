@@ -30,8 +30,8 @@ pub fn of(ends @ [from, to]: [EndpointId; 2], size: Bytes, network: &Network) ->
 
 /// The packet that completes a message in an idle network: how many are ahead of it in its plane, and its wire bytes.
 pub fn last_packet(size: Bytes, network: &Network) -> (u64, Bytes) {
-    let is_sprayed = match &network.ethernet {
-        Some(fabric) => fabric.nic.is_sprayed(),
+    let is_sprayed = match &network.nic {
+        Some(nic) => nic.is_sprayed(),
         None => !network.routing.keeps_flows_together(),
     };
     // The first plane has the most to carry, and the last packet if it has more packets than all others.
@@ -73,9 +73,9 @@ pub fn within_window(
     network: &Network,
 ) -> Time {
     let (transport, unhindered) = (&network.transport, along(path.clone(), bytes, network));
-    let per_window = match &network.ethernet {
+    let per_window = match &network.nic {
         None => transport.window / u64::from(transport.mtu),
-        Some(fabric) if fabric.nic.protocol == Protocol::Roce => u64::MAX,
+        Some(nic) if nic.protocol == Protocol::Roce => u64::MAX,
         Some(_) => transport.window.div_ceil(transport.largest_packet().into()),
     };
     if ahead < per_window {
@@ -91,7 +91,7 @@ pub fn within_window(
 /// The time of a lone full packet, and of its acknowledgement over the same links.
 pub fn there_and_back(path: impl DoubleEndedIterator<Item = Stage> + Clone, network: &Network) -> Time {
     let (transport, path) = (&network.transport, path.map(|stage| Stage { ahead: 0, ..stage }));
-    let ack = network.ethernet.as_ref().map_or(transport.wire_bytes(0), |fabric| fabric.ack_bytes);
+    let ack = network.nic.as_ref().map_or(transport.wire_bytes(0), |nic| nic.ack_bytes);
     let there = along(path.clone(), Bytes(transport.largest_packet().into()), network);
     there.saturating_add(along(path.rev(), Bytes(ack.into()), network))
 }

@@ -4,6 +4,7 @@ use warpsim_model::{Bandwidth, Time};
 
 use crate::endpoint::transport::Transport;
 use crate::ethernet::design::Fabric;
+use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::parts::Parts;
 use crate::faults::Faults;
 use crate::host_costs::HostCosts;
@@ -61,6 +62,8 @@ pub struct Network {
     pub(crate) priorities: Priorities,
     /// If its routers are Ethernet switches.
     pub(crate) ethernet: Option<Box<Fabric>>,
+    /// If its transport has connections.
+    pub(crate) nic: Option<Box<NicDesign>>,
 }
 
 impl Network {
@@ -68,6 +71,12 @@ impl Network {
     #[inline(always)]
     pub(crate) fn ethernet(&self) -> &Fabric {
         self.ethernet.as_ref().expect("only an Ethernet fabric has Ethernet devices")
+    }
+
+    /// For the NICs that have connections.
+    #[inline(always)]
+    pub(crate) fn nic(&self) -> &NicDesign {
+        self.nic.as_ref().expect("only a transport with connections has such NICs")
     }
 
     pub(crate) fn parts(&self) -> Parts<'_> {

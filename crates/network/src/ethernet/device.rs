@@ -7,6 +7,7 @@ use warpsim_model::{Impossible, Portable, Time};
 
 use super::frame::Frame;
 use super::nic::endpoint::Endpoint;
+use super::nic::link_layer::Ethernet;
 use super::switch::Switch;
 use super::{Context, Event};
 use crate::endpoint::HostState;
@@ -34,7 +35,7 @@ impl AnyDevice for Device {
     fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
         match node {
             Node::Router(id) => Self::Switch(Switch::start(id, network, cx)),
-            Node::Endpoint(id) => Self::Endpoint(Endpoint::start(id, network, cx)),
+            Node::Endpoint(id) => Self::Endpoint(Endpoint::start(id, Ethernet, network, cx)),
         }
     }
 

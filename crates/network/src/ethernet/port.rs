@@ -17,7 +17,7 @@ use crate::link::LinkKind;
 use crate::link_end::{Far, LinkEnd, extends_link_end};
 use crate::meter::Meter;
 use crate::report::{DropSite, Observation, Transmission};
-use crate::{Network, loss};
+use crate::{AnyNetwork, Network, loss};
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
 #[derive(Default, Serialize, Deserialize, IntoBytes, TryFromBytes, Immutable, Portable)]
@@ -204,7 +204,7 @@ impl Port {
         &mut self,
         class: u8,
         counters: &mut PortCounters,
-        cx: &mut Context,
+        cx: &mut crate::Context<impl AnyNetwork>,
     ) -> Result<(), Impossible> {
         ensure!(!self.is_paused(class), "class {class} is paused twice, with no resume in between");
         if self.paused == 0 {

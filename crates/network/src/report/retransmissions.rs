@@ -48,7 +48,7 @@ pub fn warning(packets: &Sample, totals: &Totals, end: Time, network: &Network) 
 
 /// The warning for a run in which so many messages were given up because of `transport.max_trims`.
 pub fn collapse(trimmed_out: u64, network: &Network) -> Option<Warning> {
-    let max_trims = network.ethernet.as_ref().filter(|_| trimmed_out > 0)?.nic.max_trims;
+    let max_trims = network.nic.as_ref().filter(|_| trimmed_out > 0)?.max_trims;
     Some(Warning {
         code: "congestion_collapse",
         text: format!(

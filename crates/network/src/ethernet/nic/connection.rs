@@ -143,13 +143,13 @@ impl Connection {
         nic: NicContext,
         network: &Network,
     ) -> Self {
-        let (fabric, design) = (network.ethernet(), nic.design);
-        let terms = fabric.terms([nic.me, destination], nic.me, network.parts());
+        let design = nic.design;
+        let terms = design.terms([nic.me, destination], nic.me, network.parts());
         // A pair's connections are evenly spaced, and so take the planes in turn.
         let entropy_of = |Lane { class, number }| {
             let pair = u64::from(nic.me.0) << 32 | u64::from(destination.0) << 8 | u64::from(class);
             let offset = (u32::from(number) << u16::BITS) / u32::from(design.connections.unwrap_or(1));
-            (mix(!fabric.salt ^ pair) as u16).wrapping_add(offset as u16)
+            (mix(!mix(network.seed) ^ pair) as u16).wrapping_add(offset as u16)
         };
         let kept = part.lane.and_then(|lane| idle.take((destination, lane), nic.now));
         let control = &*design.profile(terms.profile).control;

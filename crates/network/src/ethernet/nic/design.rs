@@ -1,4 +1,4 @@
-//! What all Ethernet NICs have in common, from the keys of `[transport]`.
+//! What all NICs with connections have in common, from the keys of `[transport]`.
 
 use std::collections::{BTreeMap, btree_map};
 
@@ -7,14 +7,18 @@ use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Time};
 
 use super::ready::Shape;
 use crate::congestion::{self, AnyControl, Grants, Needs, Protocol};
-use crate::endpoint::transport::DEFAULT_RETRIES;
+use crate::endpoint::transport::{DEFAULT_RETRIES, LOSSLESS_TIMEOUT};
+use crate::ethernet::frame::Frame;
 use crate::ethernet::parts::Parts;
 use crate::ethernet::path::{Paths, bytes_in};
-use crate::keys::Keys;
+use crate::ethernet::switch::features::Features;
+use crate::ids::EndpointId;
+use crate::keys::{Keys, LONGEST_DELAY};
 use crate::kinds::Kinds;
 use crate::link::{LinkKind, Tier};
 use crate::registry::KindChoice;
-use crate::scenario::{self, Connections, LoadBalancing, Recovery, TransportKind};
+use crate::scenario::{self, Connections, LoadBalancing, Scenario};
+use crate::transports::{Retransmission, TransportProtocol};
 
 const KEYS: Keys = Keys("transport");
 /// Running totals wrap round, so no two that are compared may be much further apart than this.
@@ -26,10 +30,12 @@ const ENTROPIES: u64 = 1 << 16;
 const MOST_CONNECTIONS: u64 = 256;
 const DEFAULT_MAX_TRIMS: u64 = 1000;
 const DEFAULT_CONTROL_WEIGHT: u64 = 10;
-const DEFAULT_ACK_EVERY: Bytes = Bytes(16_384);
 const DEFAULT_FREEZE: Time = Time::from_ns(10_000_000);
 /// Profiles are for round trips that have so many bits after their first, which are a sixteenth apart at most.
 const STEP_BITS: u32 = 4;
+const LARGEST_FRAME: Bytes = Bytes(u16::MAX as u64);
+/// The timeout of a transport that expects losses is this or two round trips, and the time that a full queue for each link of the path takes to drain.
+const SELECTIVE_TIMEOUT: Time = Time::from_ns(15_000);
 
 pub struct NicDesign {
     pub protocol: Protocol,
@@ -60,6 +66,22 @@ pub struct NicDesign {
     pub control_weight: u32,
     /// How far any connection may get past its first unacknowledged packet, so that no count of bytes wraps round.
     pub span: u32,
+    pub ack_bytes: u32,
+    /// Whether the fabric holds packets back, and drops none for want of room.
+    pub is_lossless: bool,
+    expects_lossless_fabric: bool,
+    pub paths: Paths,
+    /// `transport.retransmit_after`.
+    timeout: Option<Time>,
+    /// By kind of link, if losses are expected: how long a full queue takes to drain.
+    queue_times: Option<Vec<Time>>,
+}
+
+/// What a connection takes from its path.
+pub struct Terms {
+    pub round_trip: Time,
+    pub timeout: Time,
+    pub profile: ProfileId,
 }
 
 /// What depends on a NIC's own links and on a connection's round trip.
@@ -94,19 +116,20 @@ fn time_of(step: u32) -> Time {
 }
 
 impl NicDesign {
-    /// For switches that have trimming, or not.
+    /// For a fabric that drops nothing, until it is [fitted](Self::fit_to_queues) to another.
     pub fn new(
-        given: &scenario::Transport,
-        paths: &Paths,
-        trims: bool,
+        scenario: &Scenario,
+        transport: &dyn TransportProtocol,
         parts: Parts,
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
-        let is_uet = given.kind == TransportKind::Uet;
-        let protocol = if is_uet { Protocol::Uet } else { Protocol::Roce };
-        let is_selective = is_uet || given.recovery == Some(Recovery::Selective);
-        let default_balancing = if is_uet { LoadBalancing::Reps } else { LoadBalancing::Ecmp };
-        let load_balancing = given.load_balancing.unwrap_or(default_balancing);
+        let (given, trims) = (&scenario.transport, Features::of(scenario).trims);
+        let ack_bytes = checked_ack_bytes(given, parts)?;
+        let paths = Paths::new(scenario, ack_bytes, parts)?;
+        let (protocol, retransmission) = (transport.family(), transport.retransmission(given));
+        let is_selective = retransmission != Retransmission::GoBackN;
+        let keeps_within_window = retransmission == Retransmission::SelectiveWithinWindow;
+        let load_balancing = given.load_balancing.unwrap_or(transport.load_balancing());
         let (packet, is_sprayed) = (parts.transport.largest_packet(), load_balancing != LoadBalancing::Ecmp);
         let links_of_flow = if is_sprayed { parts.planes.into() } else { 1 };
         let given_window = given
@@ -130,7 +153,7 @@ impl NicDesign {
         let table = given
             .congestion_control
             .clone()
-            .unwrap_or(KindChoice::named(if is_uet { "nscc" } else { "dcqcn" }))
+            .unwrap_or(KindChoice::named(transport.congestion_control()))
             .table;
         let (kind, keys) = Kinds::installed().controls.select(&table, congestion::KEYS)?;
         let (mut profiles, mut built, mut ladders) = (Vec::new(), BTreeMap::new(), Vec::new());
@@ -150,7 +173,7 @@ impl NicDesign {
                         let blueprint = blueprint(rate, round_trip, queue_delay);
                         let (control, ack_delay) =
                             ((kind.build)(&keys, &blueprint)?, blueprint.queue_delay * 2);
-                        let span = if is_selective && !is_uet { blueprint.window } else { LARGEST_WINDOW }.0
+                        let span = if keeps_within_window { blueprint.window } else { LARGEST_WINDOW }.0
                             as u32
                             / packet;
                         profiles.push(Profile { grants: control.needs().grants, control, ack_delay, span });
@@ -183,14 +206,11 @@ impl NicDesign {
         };
         let max_trims = given.max_trims.unwrap_or(DEFAULT_MAX_TRIMS);
         let control_weight = given.control_weight.unwrap_or(DEFAULT_CONTROL_WEIGHT);
-        let ack_every = if is_uet { given.ack_every.unwrap_or(DEFAULT_ACK_EVERY) } else { Bytes(1) };
+        let ack_every = transport.ack_every(given);
         Ok(Self {
             protocol,
             is_selective,
-            takes_gaps_for_losses: is_selective
-                && !is_uet
-                && !is_sprayed
-                && parts.routing.keeps_flows_together(),
+            takes_gaps_for_losses: keeps_within_window && !is_sprayed && parts.routing.keeps_flows_together(),
             shape: Shape {
                 planes: parts.planes,
                 classes: parts.classes.iter().max().map_or(1, |most| most + 1),
@@ -211,11 +231,52 @@ impl NicDesign {
             max_trims: KEYS.within("max_trims", max_trims, 0..=u64::from(u32::MAX) - 1)? as u32,
             control_weight: KEYS.within("control_weight", control_weight, 1..=u32::MAX.into())? as u32,
             span: LARGEST_WINDOW.0 as u32 / packet,
+            ack_bytes,
+            is_lossless: true,
+            expects_lossless_fabric: transport.expects_lossless_fabric(),
+            paths,
+            timeout: given.retransmit_after.map(|time| KEYS.period("retransmit_after", time)).transpose()?,
+            queue_times: None,
         })
     }
 
+    /// For switches whose full queues take these times to drain, by kind of link.
+    pub fn fit_to_queues(&mut self, is_lossless: bool, queue_times: impl Iterator<Item = Time>) {
+        let expects_losses = self.is_selective && !(is_lossless && self.expects_lossless_fabric);
+        (self.is_lossless, self.queue_times) = (is_lossless, expects_losses.then(|| queue_times.collect()));
+    }
+
+    /// For a connection between these `ends`, with the profile that it has `at` one of them.
+    pub fn terms(&self, ends: [EndpointId; 2], at: EndpointId, parts: Parts) -> Terms {
+        let queue_time =
+            |link: LinkKind| self.queue_times.as_ref().map_or(Time::ZERO, |all| all[link.index()]);
+        let (round_trip, queues) = self.paths.between(ends, queue_time, parts);
+        let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
+        let usual = least.max(round_trip * 2).saturating_add(queues);
+        Terms {
+            round_trip,
+            timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
+            profile: self.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
+        }
+    }
+
+    /// The timeout on the longest path.
+    pub fn longest_timeout(&self, parts: Parts) -> Time {
+        self.terms(self.paths.furthest, self.paths.furthest[0], parts).timeout
+    }
+
+    /// What `warpsim check` says of it, with the defaults that follow from the topology.
+    pub fn describe(&self, parts: Parts) -> String {
+        format!(
+            "congestion control {}, a base round trip of {} and a timeout of {} on the longest path",
+            self.control_name,
+            self.paths.round_trips()[1],
+            self.longest_timeout(parts)
+        )
+    }
+
     /// For a connection with this round trip, at the NIC that has this `link` into the first plane.
-    pub fn profile_for(&self, link: LinkKind, round_trip: Time) -> ProfileId {
+    fn profile_for(&self, link: LinkKind, round_trip: Time) -> ProfileId {
         let Ladder { first, steps: [least, most] } = self.ladders[link.index()];
         ProfileId(first + step_of(round_trip).clamp(least, most) - least)
     }
@@ -240,6 +301,26 @@ impl NicDesign {
     pub fn is_sprayed(&self) -> bool {
         self.load_balancing != LoadBalancing::Ecmp
     }
+}
+
+/// The size of an acknowledgement, if a frame has room for all that the scenario has.
+fn checked_ack_bytes(given: &scenario::Transport, parts: Parts) -> Result<u32, Invalid> {
+    let transport = parts.transport;
+    if Bytes(transport.largest_packet().into()) > LARGEST_FRAME {
+        let fix = format!("keep `mtu` + `header` to {LARGEST_FRAME}");
+        return Err(KEYS.invalid("mtu", "an Ethernet frame can't be so large", fix));
+    }
+    let last = parts.placement.numbering.last();
+    if last.0 >= Frame::ENDPOINTS {
+        let fix = format!("number them below {}", Frame::ENDPOINTS);
+        return Err(Invalid::new(
+            "topology.file",
+            format!("an Ethernet frame has no room to name {last:?}"),
+            fix,
+        ));
+    }
+    let ack = given.ack.unwrap_or(Bytes(transport.wire_bytes(0).into()));
+    Ok(KEYS.within("ack", ack, Bytes(1)..=LARGEST_FRAME)?.0 as u32)
 }
 
 #[cfg(test)]

@@ -1,24 +1,25 @@
 //! An endpoint with an Ethernet NIC: what it receives, and the traffic patterns that use it.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure, prefetch_one, touch};
+use warpsim_model::{Impossible, Model, Portable, Time, ensure, prefetch_one, touch};
 
 use super::design::NicDesign;
 use super::incoming::{Incoming, Reception};
+use super::link_layer::{Context, Ethernet, LinkLayer};
 use super::pacer::Pacer;
 use super::receiver::{Closed, Receiver};
 use super::sender::Sender;
 use crate::Network;
 use crate::endpoint::{HostState, out_of_band};
 use crate::ethernet::frame::{Flag, Frame, Handle, Kind, Signal};
-use crate::ethernet::{Context, Event};
-use crate::event::Announcement;
+use crate::event::{Announcement, Event};
 use crate::ids::EndpointId;
 use crate::report::{Delivery, Message, Observation};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
-pub struct Endpoint {
-    pub sender: Sender,
+#[serde(bound = "")]
+pub struct Endpoint<L: LinkLayer = Ethernet> {
+    pub sender: Sender<L>,
     receiver: Receiver,
     /// Once a flow has asked for a grant: one for all its links if flows spray, and otherwise one for each.
     pacers: Vec<Pacer>,
@@ -26,38 +27,54 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    pub fn start(id: EndpointId, network: &Network, cx: &mut Context) -> Self {
-        let mut sender = Sender::new(id, network, cx);
+    #[inline(always)]
+    pub fn handle(
+        &mut self,
+        event: &Event<Frame>,
+        network: &Network,
+        cx: &mut Context<Ethernet>,
+    ) -> Result<(), Impossible> {
+        match event {
+            Event::Arrival(frame) => self.on_frame(frame, network, cx),
+            Event::Wake(_) => {
+                self.sender.on_wake(network, cx);
+                Ok(())
+            }
+            Event::Signal(signal) => self.on_signal(signal, network, cx),
+            _ => self.on_other_event(event, network, cx),
+        }
+    }
+}
+
+impl<L: LinkLayer> Endpoint<L> {
+    pub fn start(id: EndpointId, link: L, network: &Network, cx: &mut Context<L>) -> Self {
+        let mut sender = Sender::new(id, link, network, cx);
         let host = HostState::start(&mut sender, network, cx);
         Self { sender, receiver: Receiver::default(), pacers: Vec::new(), host }
     }
 
     #[inline(always)]
-    pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        match event {
-            Event::Arrival(frame) => {
-                ensure!(frame.destination() == self.sender.id, "it has come to the wrong endpoint");
-                match frame.kind() {
-                    Kind::Data => self.on_data(frame, network, cx),
-                    Kind::Ack => self.on_ack(frame, network, cx),
-                    _ => self.on_other_frame(frame, network, cx),
-                }
-            }
-            Event::Wake(_) => {
-                self.sender.on_wake(network, cx);
-                Ok(())
-            }
-            _ => self.on_other_event(event, network, cx),
+    pub fn on_frame(
+        &mut self,
+        frame: &Frame,
+        network: &Network,
+        cx: &mut Context<L>,
+    ) -> Result<(), Impossible> {
+        ensure!(frame.destination() == self.sender.id, "it has come to the wrong endpoint");
+        match frame.kind() {
+            Kind::Data => self.on_data(frame, network, cx),
+            Kind::Ack => self.on_ack(frame, network, cx),
+            _ => self.on_other_frame(frame, network, cx),
         }
     }
 
     #[inline(never)]
-    fn on_data(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+    fn on_data(&mut self, frame: &Frame, network: &Network, cx: &mut Context<L>) -> Result<(), Impossible> {
         self.receive((frame, Kind::Data), network, cx)
     }
 
     #[inline(never)]
-    fn on_ack(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+    fn on_ack(&mut self, frame: &Frame, network: &Network, cx: &mut Context<L>) -> Result<(), Impossible> {
         self.on_answer((frame, Kind::Ack), network, cx)
     }
 
@@ -66,7 +83,7 @@ impl Endpoint {
         &mut self,
         frame: &Frame,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
         match frame.is_answer() {
             true => self.on_answer((frame, frame.kind()), network, cx),
@@ -74,12 +91,13 @@ impl Endpoint {
         }
     }
 
+    /// Takes any event but a packet, a wake-up or a signal.
     #[inline(never)]
-    fn on_other_event(
+    pub fn on_other_event(
         &mut self,
-        event: &Event,
+        event: &<L::Model as Model>::Event,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
         let sender = &mut self.sender;
         match *event {
@@ -87,24 +105,38 @@ impl Endpoint {
                 self.receiver.expect([source, sender.id], manifest, network);
             }
             Event::Traffic { entry, tag } => self.host.on_timer((entry, tag), sender, network, cx)?,
-            Event::Signal(Signal::Pause { port, class }) => sender.on_pause(port, class, cx)?,
-            Event::Signal(Signal::Resume { port, class }) => sender.on_resume(port, class, network, cx)?,
-            Event::Signal(Signal::Timeout(connection)) => sender.on_timeout(connection, network, cx)?,
-            Event::Signal(Signal::Pace(connection)) => sender.on_pace(connection, network, cx),
-            Event::Signal(Signal::Lost { destination, sequence, cause }) => {
+            Event::Fault(_) => {}
+            _ => self.host.handle_in_chassis(event, sender, network, cx)?,
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    pub fn on_signal(
+        &mut self,
+        signal: &Signal,
+        network: &Network,
+        cx: &mut Context<L>,
+    ) -> Result<(), Impossible> {
+        let sender = &mut self.sender;
+        match *signal {
+            Signal::Pause { port, class } => sender.on_pause(port, class, cx)?,
+            Signal::Resume { port, class } => sender.on_resume(port, class, network, cx)?,
+            Signal::Timeout(connection) => sender.on_timeout(connection, network, cx)?,
+            Signal::Pace(connection) => sender.on_pace(connection, network, cx),
+            Signal::Lost { destination, sequence, cause } => {
                 sender.on_loss(destination, sequence, cause, cx);
             }
-            Event::Signal(Signal::NextGrant { pacer }) => {
+            Signal::NextGrant { pacer } => {
                 self.pacers[usize::from(pacer)].has_timer = false;
                 self.grant(pacer, network, cx);
             }
-            Event::Signal(Signal::AckDue(connection)) => self.on_ack_due(connection, network, cx),
-            Event::Signal(Signal::Close { source, first, is_acknowledged }) => {
+            Signal::AckDue(connection) => self.on_ack_due(connection, network, cx),
+            Signal::Close { source, first, is_acknowledged } => {
                 let closed = self.receiver.close(source, first, is_acknowledged)?;
                 self.on_close(source, closed, network, cx);
             }
-            Event::Fault(_) => {}
-            _ => self.host.handle_in_chassis(event, sender, network, cx)?,
+            Signal::Sweep => return Err(L::event(*signal).unexpected_at("an endpoint")),
         }
         Ok(())
     }
@@ -115,7 +147,7 @@ impl Endpoint {
         &mut self,
         answer: (&Frame, Kind),
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
         match self.sender.on_answer(answer, network, cx)? {
             Some(connection) => self.act_on_answer(connection, answer.0, network, cx),
@@ -129,7 +161,7 @@ impl Endpoint {
         connection: Handle,
         answer: &Frame,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
         // Patterns hear of all of a part's packets at once, when the last is acknowledged.
         for packets in self.sender.act_on_answer(connection, answer, network, cx) {
@@ -143,9 +175,9 @@ impl Endpoint {
         &mut self,
         (frame, kind): (&Frame, Kind),
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
-        let (design, now) = (&network.ethernet().nic, cx.now());
+        let (design, now) = (network.nic(), cx.now());
         match kind {
             Kind::Trimmed => cx.observe(Observation::Trimmed(now)),
             Kind::Data if frame.has(Flag::Marked) => cx.observe(Observation::Marked(now)),
@@ -182,7 +214,7 @@ impl Endpoint {
             Reception::Header => {}
         }
         if !connection.has_timer && answer != Some(Kind::Ack) {
-            set_ack_timer(span.connection, connection, design, cx);
+            set_ack_timer::<L>(span.connection, connection, design, cx);
         }
         let completes_part = reception == Reception::New
             && connection.received.contains_all(span.start..span.start + span.packets);
@@ -204,9 +236,9 @@ impl Endpoint {
         answer: Option<Kind>,
         completes_part: bool,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
-        let design = &network.ethernet().nic;
+        let design = network.nic();
         let message = completes_part.then(|| self.receiver.complete(frame, cx.now())).flatten();
         let connection = self.receiver.connections.get(handle).expect("it has just taken a packet");
         let mut answer = answer.map(|kind| connection.answer(frame, packet, kind, design));
@@ -233,33 +265,33 @@ impl Endpoint {
         message.map_or(Ok(()), |it| self.host.on_message((frame.source(), it), &mut self.sender, network, cx))
     }
 
-    fn on_ack_due(&mut self, handle: Handle, network: &Network, cx: &mut Context) {
-        let design = &network.ethernet().nic;
+    fn on_ack_due(&mut self, handle: Handle, network: &Network, cx: &mut Context<L>) {
+        let design = network.nic();
         let Some(connection) = self.receiver.connections.get(handle) else { return };
         if connection.next_ack_check(cx.now(), design) == Some(cx.now())
             && let Some((ack, plane)) = connection.release_ack(self.sender.id, design)
         {
             self.sender.send_control(&ack, plane, network, cx);
         }
-        set_ack_timer(handle, connection, design, cx);
+        set_ack_timer::<L>(handle, connection, design, cx);
     }
 
     /// Gives a grant if it is time for one, and arranges to be called when it is time for the next.
     #[inline(always)]
-    fn grant(&mut self, place: u16, network: &Network, cx: &mut Context) {
+    fn grant(&mut self, place: u16, network: &Network, cx: &mut Context<L>) {
         let Some(pacer) = self.pacers.get_mut(usize::from(place)) else { return };
-        let Some(grants) = network.ethernet().nic.grants(self.sender.ports[0].link) else { return };
+        let Some(grants) = network.nic().grants(self.sender.ports[0].link) else { return };
         while !pacer.has_timer && !pacer.is_empty() {
             if pacer.free_at > cx.now() {
                 pacer.has_timer = true;
-                cx.schedule(pacer.free_at - cx.now(), Event::Signal(Signal::NextGrant { pacer: place }));
+                cx.schedule(pacer.free_at - cx.now(), L::event(Signal::NextGrant { pacer: place }));
             } else if let Some((grant, plane)) = pacer.grant(self.sender.id, cx.now(), grants) {
                 self.sender.send_control(&grant, plane, network, cx);
             }
         }
     }
 
-    fn on_close(&mut self, source: EndpointId, closed: Closed, network: &Network, cx: &mut Context) {
+    fn on_close(&mut self, source: EndpointId, closed: Closed, network: &Network, cx: &mut Context<L>) {
         let me = self.sender.id;
         if let Some((manifest, delivered, is_acknowledged)) = closed.message {
             let message = Message::new(source, me, manifest, delivered);
@@ -272,7 +304,7 @@ impl Endpoint {
                 _ => Observation::Closed { message, acknowledged },
             });
         }
-        let grants = network.ethernet().nic.grants(self.sender.ports[0].link);
+        let grants = network.nic().grants(self.sender.ports[0].link);
         let Some((connection, grants)) = closed.connection.zip(grants) else { return };
         for pacer in &mut self.pacers {
             pacer.end(connection, grants);
@@ -289,7 +321,7 @@ impl Endpoint {
 
     /// Prefetches what an event will probably use.
     #[inline]
-    pub fn anticipate(&self, event: &Event) {
+    pub fn anticipate(&self, event: &Event<Frame>) {
         self.sender.ports.first().inspect(|&port| prefetch_one(port));
         match event {
             Event::Arrival(frame) if !frame.is_answer() => self.receiver.prefetch(Some(frame)),
@@ -308,24 +340,29 @@ impl Endpoint {
 }
 
 #[inline(never)]
-fn send_answer(
+fn send_answer<L: LinkLayer>(
     (frame, packet): (&Frame, u32),
     kind: Kind,
     connection: &mut Incoming,
-    sender: &mut Sender,
+    sender: &mut Sender<L>,
     network: &Network,
-    cx: &mut Context,
+    cx: &mut Context<L>,
 ) {
-    let answer = || connection.answer(frame, packet, kind, &network.ethernet().nic);
+    let answer = || connection.answer(frame, packet, kind, network.nic());
     sender.make_and_send_control(answer, frame.input, network, cx);
 }
 
 /// For a connection that has no timer: sets one if it holds an acknowledgement.
 #[inline(never)]
-fn set_ack_timer(handle: Handle, connection: &mut Incoming, design: &NicDesign, cx: &mut Context) {
+fn set_ack_timer<L: LinkLayer>(
+    handle: Handle,
+    connection: &mut Incoming,
+    design: &NicDesign,
+    cx: &mut Context<L>,
+) {
     let check = connection.next_ack_check(cx.now(), design);
     connection.has_timer = check.is_some();
     if let Some(time) = check {
-        cx.schedule(time - cx.now(), Event::Signal(Signal::AckDue(handle)));
+        cx.schedule(time - cx.now(), L::event(Signal::AckDue(handle)));
     }
 }

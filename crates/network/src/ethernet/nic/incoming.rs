@@ -65,7 +65,7 @@ pub enum Reception {
 impl Incoming {
     /// For the first `part` that it is to carry.
     pub fn new(ends @ [source, me]: [EndpointId; 2], part: Part, network: &Network) -> Self {
-        let terms = network.ethernet().terms(ends, me, network.parts());
+        let terms = network.nic().terms(ends, me, network.parts());
         Self {
             id: (source, part.first),
             lane: part.lane,
@@ -104,7 +104,7 @@ impl Incoming {
         now: Time,
         network: &Network,
     ) -> (Reception, Option<Kind>) {
-        let design = &network.ethernet().nic;
+        let design = network.nic();
         let reception = match kind {
             Kind::Data if packet > self.received.cumulative && !design.is_selective => Reception::OutOfOrder,
             Kind::Data if self.received.insert(packet) => Reception::New,

@@ -1,4 +1,4 @@
-//! A NIC for Ultra Ethernet or RoCE.
+//! A NIC for any of the [transports](crate::transports), on any [link layer](link_layer).
 //!
 //! ```text
 //!  traffic ─▶ sender ─▶ connection ─▶ port ══▶ … ══▶ receiver ─▶ traffic
@@ -20,6 +20,7 @@ mod feedback;
 mod go_back_n;
 mod idle;
 mod incoming;
+pub mod link_layer;
 mod pacer;
 mod packet_set;
 mod part;

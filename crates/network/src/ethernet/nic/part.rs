@@ -31,7 +31,7 @@ pub struct Part {
 #[inline]
 pub fn parts(manifest: Manifest, network: &Network) -> impl ExactSizeIterator<Item = Part> {
     let (transport, entry) = (&network.transport, manifest.entry.index());
-    let lanes = network.ethernet().nic.connections.filter(|_| !network.traffic[entry].has_own_connections());
+    let lanes = network.nic().connections.filter(|_| !network.traffic[entry].has_own_connections());
     let (packets, class) = (transport.packets(manifest.size), network.classes[entry]);
     let last_payload = (manifest.size.0 - (packets - 1) * u64::from(transport.mtu)) as u32;
     let count = packets.min(lanes.unwrap_or(1).into());

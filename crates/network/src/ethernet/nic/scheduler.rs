@@ -5,30 +5,31 @@
 use warpsim_model::Time;
 
 use super::connection::{Connection, NicContext, WaitsFor};
+use super::link_layer::{Context, LinkLayer};
 use super::ready::Shape;
 use super::sender::{Sender, set_timer};
 use crate::Network;
 use crate::ethernet::frame::{Frame, Handle, Signal};
-use crate::ethernet::{Context, Event};
+use crate::event::Event;
 use crate::ids::PortId;
 use crate::report::Observation;
 
-impl Sender {
+impl<L: LinkLayer> Sender<L> {
     #[inline(always)]
-    pub fn on_wake(&mut self, network: &Network, cx: &mut Context) {
+    pub fn on_wake(&mut self, network: &Network, cx: &mut Context<L>) {
         if self.wake_at == cx.now() {
             self.wake_at = Time::MAX;
             self.serve(network, cx);
         }
     }
 
-    pub fn on_pace(&mut self, handle: Handle, network: &Network, cx: &mut Context) {
+    pub fn on_pace(&mut self, handle: Handle, network: &Network, cx: &mut Context<L>) {
         self.schedule(handle, network, cx);
         self.serve(network, cx);
     }
 
     #[inline(never)]
-    pub fn send_control(&mut self, frame: &Frame, plane: PortId, network: &Network, cx: &mut Context) {
+    pub fn send_control(&mut self, frame: &Frame, plane: PortId, network: &Network, cx: &mut Context<L>) {
         self.make_and_send_control(|| *frame, plane, network, cx);
     }
 
@@ -39,27 +40,27 @@ impl Sender {
         frame: impl FnOnce() -> Frame,
         plane: PortId,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<L>,
     ) {
         let port = &self.ports[plane.index()];
         // Data that is booked ahead could not be paused, so under PFC it waits for all control packets.
-        if port.control_run >= network.ethernet().nic.control_weight
+        if port.control_run >= network.nic().control_weight
             && self.ready.flows > 0
             && port.control_backlog(cx.now()) > Time::ZERO
-            && !network.ethernet().switch.is_lossless()
+            && !network.nic().is_lossless
         {
             self.send_any_data(plane.index(), network, cx);
         }
-        self.ports[plane.index()].send_control(&frame(), network, cx);
+        self.link.send_control((plane.index(), &mut self.ports[plane.index()]), &frame(), network, cx);
     }
 
     /// Finds out what a connection that is not queued waits for, and queues it if that is only the link.
     #[inline(never)]
-    pub(super) fn schedule(&mut self, handle: Handle, network: &Network, cx: &mut Context) {
+    pub(super) fn schedule(&mut self, handle: Handle, network: &Network, cx: &mut Context<L>) {
         let nic = self.nic(network, cx);
         let Some(connection) = self.connections.get(handle) else { return };
         let plane = connection.pinned_plane(self.ports.len());
-        if may_queue((handle, connection), self.ports[plane].free_at, nic, cx) {
+        if may_queue::<L>((handle, connection), self.ports[plane].free_at, nic, cx) {
             connection.waits_for = WaitsFor::Link;
             self.ready.push(nic.design.shape.queue(plane, connection.class), handle);
         }
@@ -67,25 +68,25 @@ impl Sender {
 
     /// Sends a packet on each link that is free, and arranges to be woken when the next one is.
     #[inline(always)]
-    pub(super) fn serve(&mut self, network: &Network, cx: &mut Context) {
-        match network.ethernet().nic.shape {
+    pub(super) fn serve(&mut self, network: &Network, cx: &mut Context<L>) {
+        match network.nic().shape {
             Shape { planes: 1, classes: 1, .. } => self.serve_single(network, cx),
             _ => self.serve_any(network, cx),
         }
     }
 
     #[inline(never)]
-    fn serve_single(&mut self, network: &Network, cx: &mut Context) {
+    fn serve_single(&mut self, network: &Network, cx: &mut Context<L>) {
         self.serve_as(Shape::SINGLE, network, cx);
     }
 
     #[inline(never)]
-    fn serve_any(&mut self, network: &Network, cx: &mut Context) {
-        self.serve_as(network.ethernet().nic.shape, network, cx);
+    fn serve_any(&mut self, network: &Network, cx: &mut Context<L>) {
+        self.serve_as(network.nic().shape, network, cx);
     }
 
     #[inline(always)]
-    fn serve_as(&mut self, shape: Shape, network: &Network, cx: &mut Context) {
+    fn serve_as(&mut self, shape: Shape, network: &Network, cx: &mut Context<L>) {
         let planes = usize::from(shape.planes);
         let mut plane = usize::from(self.next_plane).min(planes - 1);
         for _ in 0..planes {
@@ -131,7 +132,7 @@ impl Sender {
 
     /// Sends the packet whose turn it is into a plane, if there is one.
     #[inline(always)]
-    fn send_data(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context) {
+    fn send_data(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context<L>) {
         let Some((handle, queue)) = self.next_turn(plane, shape) else { return };
         let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
         let Some(connection) = self.connections.get(handle).and_then(|it| it.is_next_routine().then_some(it))
@@ -140,15 +141,15 @@ impl Sender {
         };
         let frame =
             connection.send::<true>((plane, nic.now), network.transport.header, &mut self.random, nic);
-        port.send_data(&frame, network, cx);
+        self.link.send_data((plane, port), &frame, network, cx);
         self.note_sent((plane, nic.now), false, shape, network, cx);
         self.rotate(queue);
     }
 
     /// The same for a packet that is not [routine](Connection::is_next_routine), or if the link is not free yet.
     #[inline(never)]
-    fn send_any_data(&mut self, plane: usize, network: &Network, cx: &mut Context) {
-        let shape = network.ethernet().nic.shape;
+    fn send_any_data(&mut self, plane: usize, network: &Network, cx: &mut Context<L>) {
+        let shape = network.nic().shape;
         while let Some((handle, queue)) = self.next_turn(plane, shape) {
             let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
             let start = port.free_at.max(cx.now());
@@ -156,15 +157,16 @@ impl Sender {
             if let Some(connection) = self.connections.get(handle)
                 && (!connection.has_news || connection.may_send(nic).is_some_and(|time| time <= start))
             {
-                set_timer(handle, connection, cx);
+                set_timer::<L>(handle, connection, cx);
                 let (retry, header) = (connection.is_retransmitting(), network.transport.header);
-                port.send_data(
+                self.link.send_data(
+                    (plane, port),
                     &connection.send::<false>((plane, start), header, &mut self.random, nic),
                     network,
                     cx,
                 );
                 let others = NicContext { waiting_flows: self.ready.flows - 1, ..nic };
-                match may_queue((handle, connection), port.free_at, others, cx) {
+                match may_queue::<L>((handle, connection), port.free_at, others, cx) {
                     true => self.rotate(queue),
                     false => self.ready.pop(queue),
                 }
@@ -182,11 +184,11 @@ impl Sender {
         retry: bool,
         shape: Shape,
         network: &Network,
-        cx: &mut Context,
+        cx: &mut Context<L>,
     ) {
         cx.observe(Observation::Sent { time: start, retry });
         if shape.planes > 1 {
-            let design = &network.ethernet().nic;
+            let design = network.nic();
             // Packets that left together would arrive together, and go-back-N would drop whichever won the tie.
             if !design.is_selective && design.is_sprayed() {
                 self.earliest_start = self.earliest_start.max(start + Time(1));
@@ -199,7 +201,7 @@ impl Sender {
     #[inline(always)]
     fn rotate(&mut self, queue: usize) {
         #[inline(never)]
-        fn among_several(sender: &mut Sender, queue: usize) {
+        fn among_several<L: LinkLayer>(sender: &mut Sender<L>, queue: usize) {
             sender.ready.rotate(queue);
             sender.ready.front(queue).inspect(|&next| sender.connections.prefetch(next));
         }
@@ -211,7 +213,7 @@ impl Sender {
 
     /// [Schedules](Self::schedule) the connection at the front of a queue anew.
     #[inline(never)]
-    fn reschedule(&mut self, handle: Handle, queue: usize, network: &Network, cx: &mut Context) {
+    fn reschedule(&mut self, handle: Handle, queue: usize, network: &Network, cx: &mut Context<L>) {
         self.ready.pop(queue);
         self.schedule(handle, network, cx);
     }
@@ -226,22 +228,22 @@ impl Sender {
 /// Whether a connection waits only for its link, which is `free_at` some time. If not, it is left to wait for its pace or
 /// for an answer.
 #[inline(always)]
-fn may_queue(
+fn may_queue<L: LinkLayer>(
     (handle, connection): (Handle, &mut Connection),
     free_at: Time,
     nic: NicContext,
-    cx: &mut Context,
+    cx: &mut Context<L>,
 ) -> bool {
     connection.has_news = false;
     connection.waits_for = match connection.may_send(nic) {
         // With one path, it could not go before its link is free in any case.
         Some(time) if time <= nic.now || time <= free_at && !nic.design.is_sprayed() => return true,
         Some(time) => {
-            cx.schedule(time - nic.now, Event::Signal(Signal::Pace(handle)));
+            cx.schedule(time - nic.now, L::event(Signal::Pace(handle)));
             WaitsFor::Pacing
         }
         None => {
-            set_timer(handle, connection, cx);
+            set_timer::<L>(handle, connection, cx);
             WaitsFor::Answer
         }
     };

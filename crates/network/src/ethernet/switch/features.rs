@@ -1,9 +1,11 @@
 //! What Ethernet switches can do. Where a scenario does not say, they do what its transport is deployed with.
 
-use crate::scenario::{Ecn, EcnChoice, Scenario, TransportKind};
+use crate::scenario::{Ecn, EcnChoice, Scenario};
+use crate::transports;
 
 #[derive(Clone, Copy)]
 pub struct Features {
+    /// Whether the transport expects a fabric like RoCE's.
     pub is_roce: bool,
     /// Whether their queues share a buffer.
     pub is_shared: bool,
@@ -15,7 +17,7 @@ pub struct Features {
 
 impl Features {
     pub fn of(Scenario { router, transport, .. }: &Scenario) -> Self {
-        let is_roce = transport.kind == TransportKind::Roce;
+        let is_roce = transports::of(transport.kind).is_some_and(|it| it.expects_lossless_fabric());
         // Private queues and trimming each rule PFC out.
         let pfc = router.pfc.unwrap_or(is_roce && router.queue.is_none() && !router.trimming);
         Self {

@@ -1,0 +1,52 @@
+//! All that a NIC knows of the kind of fabric that it is plugged into.
+
+use std::fmt::Debug;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Model, Portable};
+
+use crate::ethernet::Event;
+use crate::ethernet::frame::{Frame, Signal};
+use crate::ethernet::port::Port;
+use crate::{AnyNetwork, EthernetModel, Network};
+
+pub type Context<'a, L> = crate::Context<'a, <L as LinkLayer>::Model>;
+
+/// A plane, and the NIC's port into it.
+pub type Uplink<'a> = (usize, &'a mut Port);
+
+/// Puts a NIC's frames on its links. The NIC reads from a [`Port`] when its link is free and which classes must wait, so
+/// this keeps that up to date.
+pub trait LinkLayer: Debug + Serialize + DeserializeOwned + Portable {
+    type Model: AnyNetwork;
+
+    fn event(signal: Signal) -> <Self::Model as Model>::Event;
+
+    fn send_data(&mut self, uplink: Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>);
+
+    fn send_control(&mut self, uplink: Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>);
+}
+
+/// Links to Ethernet switches.
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct Ethernet;
+
+impl LinkLayer for Ethernet {
+    type Model = EthernetModel;
+
+    #[inline(always)]
+    fn event(signal: Signal) -> Event {
+        Event::Signal(signal)
+    }
+
+    #[inline(always)]
+    fn send_data(&mut self, (_, port): Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>) {
+        port.send_data(frame, network, cx);
+    }
+
+    #[inline(always)]
+    fn send_control(&mut self, (_, port): Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>) {
+        port.send_control(frame, network, cx);
+    }
+}

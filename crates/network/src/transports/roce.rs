@@ -1,0 +1,38 @@
+//! RoCE: a connection keeps to one path, and each packet is acknowledged.
+
+use warpsim_model::Bytes;
+
+use super::protocol::{Retransmission, TransportProtocol};
+use crate::congestion::Protocol;
+use crate::scenario::{self, LoadBalancing, Recovery};
+
+pub struct Roce;
+
+impl TransportProtocol for Roce {
+    fn family(&self) -> Protocol {
+        Protocol::Roce
+    }
+
+    fn congestion_control(&self) -> &'static str {
+        "dcqcn"
+    }
+
+    fn load_balancing(&self) -> LoadBalancing {
+        LoadBalancing::Ecmp
+    }
+
+    fn retransmission(&self, given: &scenario::Transport) -> Retransmission {
+        match given.recovery {
+            None | Some(Recovery::GoBackN) => Retransmission::GoBackN,
+            Some(Recovery::Selective) => Retransmission::SelectiveWithinWindow,
+        }
+    }
+
+    fn ack_every(&self, _: &scenario::Transport) -> Bytes {
+        Bytes(1)
+    }
+
+    fn expects_lossless_fabric(&self) -> bool {
+        true
+    }
+}
