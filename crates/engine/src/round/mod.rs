@@ -4,7 +4,7 @@
 //! | for | read |
 //! | --- | --- |
 //! | what a round is given and gives back | `plan` with its `long_window`, and `mail`, which `routes` directs |
-//! | who runs which task | `scheduler` |
+//! | who runs which task | `scheduler`, which keeps a `summary` of each output |
 //! | what is the same in every round | `setup` and `options` |
 //! | what the turns have done | `activity` |
 
@@ -16,3 +16,4 @@ pub mod plan;
 pub mod routes;
 pub mod scheduler;
 pub mod setup;
+pub mod summary;

@@ -7,7 +7,8 @@ use warpsim_model::{Model, Time};
 use super::long_window::{OpenWindow, Verdict};
 use super::mail::Mailbox;
 use super::routes::Routes;
-use super::scheduler::{Outputs, Reset};
+use super::scheduler::{Outputs, WorkerOutput};
+use super::summary::Summary;
 use crate::gvt::{Decision, Report};
 
 /// What every task is told about the round.
@@ -101,7 +102,12 @@ impl<M: Model> Default for RoundOutput<M> {
     }
 }
 
-impl<M: Model> Reset for RoundOutput<M> {
+impl<M: Model> WorkerOutput for RoundOutput<M> {
+    #[inline]
+    fn summary(&self) -> Summary {
+        Summary::new(&self.report, self.first_mailed, self.has_mail)
+    }
+
     fn reset(&mut self) {
         (self.report, self.first_mailed, self.first_imported) = (Report::EMPTY, Key::MAX, Key::MAX);
         if std::mem::take(&mut self.has_mail) {

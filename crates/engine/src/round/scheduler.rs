@@ -23,7 +23,9 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 
 use crossbeam_utils::CachePadded;
 use sync::{AtomicBool, AtomicU64, UnsafeCell};
-use warpsim_model::prefetch_one;
+use warpsim_model::prefetch_at;
+
+use super::summary::Summary;
 
 /// No queue has more tasks than this.
 const LONGEST_QUEUE: u64 = 1 << 20;
@@ -59,8 +61,16 @@ struct WorkerSlot<Output> {
     outputs: [CachePadded<OutputCell<Output>>; 2],
 }
 
-/// An output, with the number of the round that it is of.
-type OutputCell<Output> = UnsafeCell<(Option<u64>, Output)>;
+type OutputCell<Output> = UnsafeCell<Posted<Output>>;
+
+/// An output. The first cache line has the number of the round that it is of, and its summary.
+#[derive(Default)]
+#[repr(C)]
+struct Posted<Output> {
+    round: u64,
+    summary: Summary,
+    output: Output,
+}
 
 impl<Control, Task, Output: Default> Scheduler<Control, Task, Output> {
     /// Opens the first round, which is a full one. Each task comes with the worker that is to queue it.
@@ -73,7 +83,8 @@ impl<Control, Task, Output: Default> Scheduler<Control, Task, Output> {
             queue_length: AtomicU64::new(queue.len() as u64),
             queue: UnsafeCell::new(queue),
             claims: AtomicU64::new(0).into(),
-            outputs: [(); 2].map(|()| UnsafeCell::new((None, Output::default())).into()),
+            outputs: [(); 2]
+                .map(|()| UnsafeCell::new(Posted { round: u64::MAX, ..Posted::default() }).into()),
         };
         Self {
             open: AtomicU64::new(Round::FIRST.0).into(),
@@ -241,45 +252,43 @@ pub(crate) struct Outputs<'a, Output> {
 }
 
 impl<'a, Output> Outputs<'a, Output> {
-    /// The output of `worker`, if it worked in that round.
-    #[inline]
-    pub fn get(&self, worker: usize) -> Option<&'a Output> {
-        let (round, output) = self.cell(worker);
-        (*round == Some(self.round.number())).then_some(output)
-    }
-
-    /// The same for a worker that is known to have worked in it. Not checking saves a cache miss.
+    /// The output of a worker that is known to have worked in that round. Not checking saves a cache miss.
     #[inline]
     pub fn of(&self, worker: usize) -> &'a Output {
-        debug_assert!(self.get(worker).is_some());
-        &self.cell(worker).1
+        debug_assert_eq!(self.cell(worker).round, self.round.number());
+        &self.cell(worker).output
     }
 
-    /// Asks for all of them at once, from the caches of the workers that wrote them.
+    /// Asks for all the summaries at once, from the caches of the workers that wrote them.
     #[inline]
     pub fn prefetch(&self) {
-        (0..self.workers.len()).for_each(|worker| prefetch_one(self.cell(worker)));
+        (0..self.workers.len()).for_each(|worker| prefetch_at(self.cell(worker)));
     }
 
     #[inline]
-    fn cell(&self, worker: usize) -> &'a (Option<u64>, Output) {
+    fn cell(&self, worker: usize) -> &'a Posted<Output> {
         // SAFETY: that round has closed, and its outputs are next written two rounds later. `self` borrows
         // from a participant that keeps the round in between from closing, or from being opened.
         unsafe { self.workers[worker].outputs[self.round.parity()].get() }
     }
 
-    /// Those that there are, each with its worker.
-    pub fn iter(&self) -> impl Iterator<Item = (usize, &'a Output)> {
-        (0..self.workers.len()).filter_map(|worker| Some((worker, self.get(worker)?)))
+    /// Those that there are, each with its worker and its summary.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (usize, &'a Summary, &'a Output)> {
+        let cells = (0..self.workers.len()).map(|worker| (worker, self.cell(worker)));
+        let current = cells.filter(|(_, cell)| cell.round == self.round.number());
+        current.map(|(worker, cell)| (worker, &cell.summary, &cell.output))
     }
 }
 
-/// An output is used again two rounds later, with the memory that it has.
-pub(crate) trait Reset {
+/// What a worker produces in a round.
+pub(crate) trait WorkerOutput {
+    /// It is used again two rounds later, with the memory that it has.
     fn reset(&mut self);
+    fn summary(&self) -> Summary;
 }
 
-impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
+impl<Control, Task, Output: WorkerOutput> Participant<'_, Control, Task, Output> {
     /// Claims another task, from its own queue or, if it `may_steal`, from any. Returns false if there is none.
     pub fn claim(&mut self, may_steal: bool) -> bool {
         assert!(self.state != State::Closing, "a worker claimed a task between rounds");
@@ -334,8 +343,8 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
         self.state = State::Working { claimed, task: None };
         // SAFETY: the round can't close before this worker finishes, and the last round in which others
         // could read this output has closed.
-        let (round, output) = unsafe { self.own_output().get_mut() };
-        if round.replace(self.round.number()) != Some(self.round.number()) {
+        let Posted { round, output, .. } = unsafe { self.own_output().get_mut() };
+        if std::mem::replace(round, self.round.number()) != self.round.number() {
             output.reset();
         }
     }
@@ -354,7 +363,7 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
             Access {
                 control: control.get(),
                 task: task.map(|task| tasks.get().all[task].get_mut()),
-                output: &mut self.own_output().get_mut().1,
+                output: &mut self.own_output().get_mut().output,
                 previous: Outputs { workers, round: Round(self.round.0 - 2) },
             }
         })
@@ -365,7 +374,9 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
         let State::Working { claimed, .. } = self.state else { return false };
         let Scheduler { finished, tasks, workers, .. } = self.scheduler;
         // SAFETY: the round can't close before this worker finishes.
-        let all = unsafe { tasks.get() }.queued + if self.round.is_full() { workers.len() } else { 0 };
+        let (tasks, posted) = unsafe { (tasks.get(), self.own_output().get_mut()) };
+        posted.summary = posted.output.summary();
+        let all = tasks.queued + if self.round.is_full() { workers.len() } else { 0 };
         let is_last = std::mem::take(&mut self.is_sparse)
             || finished.fetch_add(claimed, AcqRel) + claimed == all as u64;
         self.state = if is_last { State::Closing } else { State::Idle };
@@ -501,7 +512,11 @@ mod tests {
     #[derive(Default)]
     struct Count(u64);
 
-    impl Reset for Count {
+    impl WorkerOutput for Count {
+        fn summary(&self) -> Summary {
+            Summary::default()
+        }
+
         fn reset(&mut self) {
             self.0 = 0;
         }
@@ -516,7 +531,10 @@ mod tests {
                 let Access { control, task, output, previous } = participant.access().unwrap();
                 let runs = task.unwrap();
                 assert_eq!(std::mem::replace(runs, *control + 1), *control);
-                assert_eq!(previous.iter().map(|(_, count)| count.0).sum::<u64>(), TASKS * (*control).min(1));
+                assert_eq!(
+                    previous.iter().map(|(.., count)| count.0).sum::<u64>(),
+                    TASKS * (*control).min(1)
+                );
                 output.0 += 1;
                 if shares && *control == 2 {
                     participant.share();
@@ -531,7 +549,7 @@ mod tests {
                 if let Some(workers) = [Some([1, 1]), None, Some([1, 0]), None][*round as usize] {
                     tasks.set_queues(workers.into_iter().zip(0..));
                 }
-                assert_eq!(outputs.iter().map(|(_, count)| count.0).sum::<u64>(), TASKS);
+                assert_eq!(outputs.iter().map(|(.., count)| count.0).sum::<u64>(), TASKS);
                 *round += 1;
                 let demand =
                     [Demand::Many, Demand::Solo, Demand::Many, Demand::Everyone][*round as usize - 1];

@@ -266,19 +266,20 @@ impl Coordinator {
         let (mut report, mut busiest) = (Report::EMPTY, 0);
         self.plan.senders.clear();
         (self.plan.mail_base, self.imported) = (self.plan.base, Key::MAX);
-        for (worker, output) in outputs.iter() {
-            report = report.merge(output.report);
-            busiest = busiest.max(output.report.committed);
-            report.window.work = report.window.work.max(output.report.processed);
-            self.plan.senders.extend(output.has_mail.then_some(worker));
+        for (worker, summary, output) in outputs.iter() {
+            let own = if let Some(own) = summary.report() { own } else { output.report };
+            report = report.merge(own);
+            busiest = busiest.max(own.committed);
+            report.window.work = report.window.work.max(own.processed);
+            self.plan.senders.extend(summary.has_mail.then_some(worker));
             if let Some(exchange) = &mut self.exchange {
                 output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
                 if output.has_remote_anti_messages {
                     self.anti_messages_gone = self.plan.gvt_rounds + GVTS_TO_LEAVE;
                 }
                 self.imported = self.imported.min(output.first_imported);
-            } else {
-                report.window.note_crossing(self.plan.horizon, output.first_mailed);
+            } else if summary.first_mailed < Time::MAX {
+                report.window.note_crossing(self.plan.horizon, Key::at(summary.first_mailed));
             }
         }
         self.pace.busiest = self.pace.busiest.saturating_add(busiest);

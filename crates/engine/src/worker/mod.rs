@@ -395,7 +395,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let round = self.participant.closing().expect("it finished the last task");
         let report = round.control.gather(&round.outputs);
         let Coordinator { balancer, plan, .. } = &mut *round.control;
-        if balancer.note_round(round.outputs.iter().map(|(_, output)| output.report.processed))
+        if balancer.note_round(report.processed, report.window.work)
             || balancer.postponed.is_some() && plan.long_window.is_none()
         {
             Review { model: self.model, pool: self.pool, worker: &mut self.workspace, round }

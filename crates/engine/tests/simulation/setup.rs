@@ -96,6 +96,11 @@ impl Setup {
         are_alone
     }
 
+    /// Lets a lone host merge its blocks as for one worker, and cut them again.
+    pub fn allow_merging(&mut self, random: &mut Random) {
+        self.options.tuning.thin_round = random.pick(&[0, 4, 2048]);
+    }
+
     /// Makes up a measured load for this many LPs: none at all, an even one, or a few hot spots.
     pub fn measure_load(&mut self, lps: u32, random: &mut Random) {
         let (busy, most) = (random.pick(&[0.0, 0.1, 1.0]), random.pick(&[2, 1000, 1 << 32]));
@@ -134,6 +139,7 @@ fn random_options(end: Time, random: &mut Random) -> Options {
             shortest_period: Duration::from_micros(random.pick(&[0, 16, 4096])),
             census: random.pick(&[1024, 64, 4]),
             first_bucket: random.pick(&[Time::MAX, Time::MAX, Time(1 << 21), Time(7)]),
+            thin_round: 0,
             ..Tuning::default()
         },
     }

@@ -116,12 +116,11 @@ impl Balancer {
         moved * self.tuning.move_time
     }
 
-    /// Takes note of how many events each worker had in a round, and says whether a review is due.
-    pub fn note_round(&mut self, events: impl Iterator<Item = u64>) -> bool {
+    /// Takes note of how many events `all` workers had in a round, and the one with the `most`. Says whether a review is due.
+    pub fn note_round(&mut self, all: u64, most: u64) -> bool {
         if self.is_merged() && self.wants_merged {
             return false;
         }
-        let (all, most) = events.fold((0, 0), |(all, most), events| (all + events, events.max(most)));
         let share = all / self.workers as u64;
         (self.rounds, self.most, self.share) = (self.rounds + 1, self.most + most, self.share + share);
         self.waited +=

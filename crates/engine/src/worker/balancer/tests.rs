@@ -38,11 +38,8 @@ impl Host {
         };
         while self.now < end {
             self.now += balancer.lookahead;
-            if balancer.note_round(
-                by_worker(&balancer.parts)
-                    .map(|events| events * balancer.lookahead.0 / 1_000_000)
-                    .into_iter(),
-            ) {
+            let events = by_worker(&balancer.parts).map(|events| events * balancer.lookahead.0 / 1_000_000);
+            if balancer.note_round(events.iter().sum(), events.into_iter().max().unwrap()) {
                 let span = self.now - std::mem::replace(&mut reviewed, self.now);
                 let events = Vec::from_iter(balancer.parts.iter().map(|part| of(part) * span.0 / 1_000_000));
                 if let Some(mut plan) = balancer.review(self.now, |task| (events[task], 0.0)) {

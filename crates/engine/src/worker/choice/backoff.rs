@@ -29,7 +29,7 @@ impl Backoff {
     #[inline]
     pub fn wait(&mut self, time: f64) {
         if !self.is_over() {
-            self.debt -= time / BACKOFF;
+            self.debt = (self.debt - time / BACKOFF).max(0.0);
         }
     }
 

@@ -19,8 +19,9 @@ const FEWEST_PARALLEL: u64 = 16;
 #[derive(Clone, Copy)]
 pub(super) struct Contest {
     pub is_serial: bool,
-    /// For how many rounds that has been so.
+    /// For how many rounds that has been so, and how long.
     rounds: u64,
+    age: f64,
     /// What it costs to switch and to switch back.
     pub switching: f64,
     /// How long the last warm-up took.
@@ -41,12 +42,12 @@ impl Contest {
     pub fn new(switching: f64) -> Self {
         let (own, rival) = Default::default();
         let backoff = Backoff::after(switching).at_most(FIRST_TRIAL * switching);
-        Self { is_serial: false, rounds: 0, switching, warm_up: 0.0, own, rival, backoff }
+        Self { is_serial: false, rounds: 0, age: 0.0, switching, warm_up: 0.0, own, rival, backoff }
     }
 
     #[inline]
     pub fn note_round(&mut self, work: u64, time: u64) {
-        self.rounds += 1;
+        (self.rounds, self.age) = (self.rounds + 1, self.age + time as f64);
         if !self.is_serial && self.rounds <= WARM_UP {
             self.warm_up = time as f64 + if self.rounds > 1 { self.warm_up } else { 0.0 };
             return;
@@ -77,7 +78,11 @@ impl Contest {
     }
 
     fn switch(&mut self, own: Record, loss: f64) {
-        let backoff = Backoff::after(loss + self.switching.max(self.warm_up));
-        *self = Self { is_serial: !self.is_serial, rounds: 0, own, rival: self.own, backoff, ..*self };
+        // One stall after a long turn is no reason to stay away for long.
+        let mut backoff = Backoff::after(loss);
+        backoff.wait(self.age);
+        backoff.add(-self.switching.max(self.warm_up), 0.0);
+        *self =
+            Self { is_serial: !self.is_serial, rounds: 0, age: 0.0, own, rival: self.own, backoff, ..*self };
     }
 }
