@@ -2,9 +2,9 @@
 
 use warpsim_model::LpId;
 
-/// The index has up to this many entries, or two for each range if that is more, so that an entry seldom spans over two
-/// ranges.
-const INDEX_ENTRIES: u32 = 1024;
+/// An entry of the index is as long as the shortest range, so that it spans two at most. But there are no more entries than
+/// this, or than two for each range.
+const INDEX_ENTRIES: u32 = 4096;
 
 /// Finds which of many consecutive ranges holds an LP, nearly always with one look.
 pub(crate) struct RangeIndex {
@@ -28,6 +28,8 @@ impl RangeIndex {
         ranges.dedup_by_key(|&mut (end, _)| end);
         let lps = ranges.last().map_or(0, |&(end, _)| end);
         let shift = (lps / INDEX_ENTRIES.max(2 * ranges.len() as u32)).max(1).next_power_of_two().ilog2();
+        let shortest = ranges.array_windows().map(|[(start, _), (end, _)]| end - start).min().unwrap_or(lps);
+        let shift = shift.max(shortest.max(1).ilog2());
         let stretch = |first_lp| {
             let place = ranges.partition_point(|&(end, _)| end <= first_lp);
             let both = [place, (place + 1).min(ranges.len() - 1)].map(|place| ranges[place]);

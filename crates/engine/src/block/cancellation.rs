@@ -10,7 +10,7 @@ use warpsim_model::{LpId, Model};
 use super::Turn;
 use super::rollback::Cause;
 use crate::Malformed;
-use crate::round::mail::AntiMessage;
+use crate::round::mailbox::AntiMessage;
 
 impl<M: Model> Turn<'_, M> {
     /// Compares what an event has just sent with what is unconfirmed. It drops the sends that stand already,

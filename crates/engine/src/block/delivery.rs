@@ -5,7 +5,7 @@ use warpsim_model::{Event, LpId, Model, Time};
 
 use super::{Turn, Workspace};
 use crate::Malformed;
-use crate::round::mail::{AntiMessage, Mailbox, Mailed, NarrowMail};
+use crate::round::mailbox::{AntiMessage, Bundle, Mailbox, Mailed};
 use crate::round::plan::{RoundOutput, RoundPlan};
 
 /// Sends are put in the mail once there are so many, so that few are held twice.
@@ -16,16 +16,15 @@ impl<M: Model> Turn<'_, M> {
     #[inline(never)]
     pub fn read_mail<'m>(
         &mut self,
-        mail: impl Iterator<Item = &'m Mailbox<M::Event>> + Clone,
+        mail: impl Iterator<Item = Bundle<'m, M::Event>> + Clone,
     ) -> Result<(), Malformed> {
-        mail.clone().for_each(Mailbox::touch);
-        for mailbox in mail {
-            for (events, anti_message) in mailbox.runs() {
+        mail.clone().for_each(Bundle::touch);
+        for bundle @ Bundle { arrivals, refunds, .. } in mail {
+            for (events, anti_message) in bundle.runs() {
                 self.block.calendar.extend(events);
                 self.worker.work += events.len() / 4;
                 anti_message.map_or(Ok(()), |anti_message| self.handle_anti_message(anti_message))?;
             }
-            let NarrowMail { arrivals, refunds } = &mailbox.narrow;
             self.block.calendar.extend_narrow(self.plan.mail_base, arrivals);
             self.block.calendar.extend_narrow(self.plan.mail_base, refunds);
             self.worker.work += arrivals.len() / 4;
@@ -55,8 +54,8 @@ impl<M: Model> Turn<'_, M> {
         let Workspace { effects, quantum_room, last_real, .. } = self.worker;
         let (base, buckets) = (self.block.calendar.base(), &mut effects.quantum.buckets);
         let (staying, firsts) = (&mut quantum_room.staying, Firsts { sent: Time::MAX, exported: Time::MAX });
-        let mut post =
-            Post { plan: self.plan, mail: &mut self.output.mail, own: self.block.task, firsts, last_real };
+        let (mail, own) = (self.output.mail.boxes(&self.plan.routes), self.block.ids.clone().into());
+        let mut post = Post { plan: self.plan, mail, own, firsts, last_real };
         buckets.events.take_unfiled(|page| post.envelopes(page, &mut staying.events));
         buckets.arrivals.take_unfiled(|page| post.narrow(page, base, &mut staying.arrivals));
         buckets.refunds.take_unfiled(|page| post.narrow(page, base, &mut staying.refunds));
@@ -67,6 +66,13 @@ impl<M: Model> Turn<'_, M> {
                 note_mail(self.output, Key::at(first), is_exported);
             }
         }
+        self.sort_mail_if_full();
+    }
+
+    #[inline]
+    fn sort_mail_if_full(&mut self) {
+        let RoundPlan { tasks, routes, .. } = self.plan;
+        self.output.mail.sort(self.setup.tuning.full_mailbox * tasks, *tasks, routes);
     }
 
     #[inline(never)]
@@ -122,19 +128,23 @@ impl<M: Model> Turn<'_, M> {
     /// after each event would stall the next. Made together, they overlap.
     #[inline]
     pub(super) fn post_outgoing(&mut self) {
+        if self.worker.outgoing.is_empty() {
+            return;
+        }
         let routes = &self.plan.routes;
         for sent in self.worker.outgoing.drain(..).as_slice() {
             let task = routes.task_of(sent.to);
-            self.output.mail[task].push_event(sent);
+            self.output.mail.to(task, routes).push_event(sent);
             note_mail(self.output, sent.key, routes.is_link(task));
         }
+        self.sort_mail_if_full();
     }
 
     /// Cancels an event that was sent to another block.
     pub(super) fn send_anti_message(&mut self, to: LpId, key: Key) {
         self.post_outgoing();
         let task = self.plan.routes.task_of(to);
-        self.output.mail[task].push_anti_message(AntiMessage { to, key });
+        self.output.mail.to(task, &self.plan.routes).push_anti_message(AntiMessage { to, key });
         self.output.has_remote_anti_messages |= self.plan.routes.is_link(task);
         note_mail(self.output, key, self.plan.routes.is_link(task));
     }
@@ -151,11 +161,11 @@ fn note_mail<M: Model>(output: &mut RoundOutput<M>, key: Key, is_exported: bool)
     }
 }
 
-/// Puts a quantum's sends in the mail, but for those that stay with the sender's `own` task.
+/// Puts a quantum's sends in the mail, but for those that stay with the sender's `own` LPs.
 struct Post<'a, E> {
     plan: &'a RoundPlan,
     mail: &'a mut [Mailbox<E>],
-    own: usize,
+    own: LpSpan,
     firsts: Firsts,
     last_real: &'a mut Key,
 }
@@ -180,17 +190,17 @@ impl Firsts {
 impl<E: Event> Post<'_, E> {
     #[inline(always)]
     fn envelopes(&mut self, sends: &[Envelope<E>], staying: &mut Vec<Envelope<E>>) {
-        let task_of = self.plan.routes.finder();
+        let mailbox_of = self.plan.routes.mailboxes();
         for sent in sends {
             if sent.key > *self.last_real && !sent.event.is_maintenance() {
                 *self.last_real = sent.key;
             }
-            match task_of(sent.to) {
-                task if task == self.own => staying.push(*sent),
-                task => {
-                    self.firsts.note(sent.key.time(), self.plan.routes.is_link(task));
-                    self.mail[task].push_event(sent);
-                }
+            if self.own.holds(sent.to) {
+                staying.push(*sent);
+            } else {
+                let mailbox = mailbox_of(sent.to);
+                self.firsts.note(sent.key.time(), self.plan.routes.is_link(mailbox));
+                self.mail[mailbox].push_event(sent);
             }
         }
     }
@@ -198,24 +208,25 @@ impl<E: Event> Post<'_, E> {
     #[inline(never)]
     fn narrow<T: Mailed>(&mut self, sends: &[T], base: Time, staying: &mut Vec<T>) {
         let (mail, own, plan, mut firsts) = (&mut *self.mail, self.own, self.plan, self.firsts);
-        let (task_of, links) = (plan.routes.finder(), plan.routes.links());
+        let (mailbox_of, links) = (plan.routes.mailboxes(), plan.routes.links());
         // Before this, an event neither prolongs the run nor is out of the mail's reach. None is before the mail's base.
         let usual = self.last_real.time().min(plan.base.saturating_add(REACH));
         for sent in sends {
-            let (task, time) = (task_of(sent.address().to()), sent.address().time(base));
+            let (to, time) = (sent.address().to(), sent.address().time(base));
+            let mailbox = mailbox_of(to);
             debug_assert!(time >= plan.base);
-            if time < usual && task != own {
-                firsts.note(time, task < links);
-                mail[task].push_in_reach(sent);
+            if time < usual && !own.holds(to) {
+                firsts.note(time, mailbox < links);
+                mail[mailbox].push_in_reach(sent);
                 continue;
             }
             std::hint::cold_path();
             *self.last_real = sent.key(base).max(*self.last_real);
-            if task == own {
+            if own.holds(to) {
                 staying.push(*sent);
             } else {
-                firsts.note(time, task < links);
-                mail[task].push_narrow(sent, time, plan.base);
+                firsts.note(time, mailbox < links);
+                mail[mailbox].push_narrow(sent, time, plan.base);
             }
         }
         self.firsts = firsts;

@@ -12,7 +12,6 @@ use super::tentative::{Saved, Tentative};
 use super::{Block, Turn};
 use crate::execution::Process;
 use crate::round::long_window::{OpenWindow, Verdict};
-use crate::round::mail::Mailbox;
 use crate::{Ledger, Malformed};
 
 /// What saving costs, in the time of an event. Most of the LPs are idle, and so out of the cache.
@@ -156,7 +155,7 @@ impl<M: Model> Turn<'_, M> {
 
     fn is_over_quota(&mut self, own: &Tentative<M>) -> bool {
         let Saved::Copy { states, pending, .. } = &own.saved else { return true };
-        let mailed: usize = self.output.mail.iter().map(Mailbox::len).sum();
+        let mailed = self.output.mail.len();
         let events = (pending.len() + self.block.calendar.len() + mailed) * size_of::<Envelope<M::Event>>();
         let rows = self.worker.ledger.output.rows().cell_count() * size_of::<Cell>();
         let is_over = (states.len() + events + rows) as u64 > self.block.quota.memory;

@@ -1,174 +1,75 @@
 //! Events and anti-messages on their way between the tasks of one host.
 //!
-//! A worker has a mailbox for every task. What it puts there in one round is read in the next, straight
-//! from its memory, by whichever worker runs that task.
+//! A worker has a mailbox for each link, and one for all blocks, which it [sorts](super::sorted_mail). What it sends in
+//! one round is read in the next, straight from its memory, by whichever worker runs the task.
 
-use warpsim_model::kernel::{Arrival, Envelope, Key, REACH, Refund, prefetch_end};
-use warpsim_model::{Event, LpId, Time, touch};
+use crossbeam_utils::CachePadded;
 
-use crate::wire::Parcelled;
+use super::mailbox::{Bundle, Mailbox};
+use super::routes::Routes;
+use super::sorted_mail::SortedMail;
 
-/// A mailbox keeps room for so many events however few it had.
-const SPARE_ROOM: usize = 256;
-/// A host in a cluster has several rounds for each that brings much mail. So the narrow lanes keep their room until it has
-/// been too much so many times in a row.
-const PATIENCE: u8 = 16;
-
-/// What one worker sends to one task in one round, in order.
-pub(crate) struct Mailbox<E> {
-    events: Vec<Envelope<E>>,
-    /// Each with the number of events that were sent before it.
-    anti_messages: Vec<(usize, AntiMessage)>,
-    /// These must be read last, since one may have the key of an event that is cancelled.
-    pub narrow: NarrowMail,
-    /// For a link: the parcels that it is to relay. They too go last.
-    pub parcels: Vec<u8>,
-    /// How many times in a row the lanes have had too much room.
-    too_roomy: u8,
+/// All that one worker sends in one round.
+pub(crate) struct Mail<E> {
+    /// By link, and then the one for blocks.
+    boxes: CachePadded<Vec<Mailbox<E>>>,
+    sorted: SortedMail<E>,
 }
 
-/// Packets and credits, whose [base](super::plan::RoundPlan::base) is that of the round in which they were sent.
-#[derive(Default)]
-pub(crate) struct NarrowMail {
-    pub arrivals: Vec<Arrival>,
-    pub refunds: Vec<Refund>,
-}
-
-/// A narrow event, which has a list of its own in a mailbox.
-pub(crate) trait Mailed: Parcelled {
-    fn list(mail: &mut NarrowMail) -> &mut Vec<Self>;
-}
-
-impl Mailed for Arrival {
-    #[inline(always)]
-    fn list(mail: &mut NarrowMail) -> &mut Vec<Self> {
-        &mut mail.arrivals
-    }
-}
-
-impl Mailed for Refund {
-    #[inline(always)]
-    fn list(mail: &mut NarrowMail) -> &mut Vec<Self> {
-        &mut mail.refunds
-    }
-}
-
-/// Cancels the event with this key.
-#[derive(Clone, Copy)]
-pub(crate) struct AntiMessage {
-    pub to: LpId,
-    pub key: Key,
-}
-
-impl<E> Default for Mailbox<E> {
+impl<E> Default for Mail<E> {
     fn default() -> Self {
-        Self {
-            events: Vec::new(),
-            anti_messages: Vec::new(),
-            narrow: NarrowMail::default(),
-            parcels: Vec::new(),
-            too_roomy: 0,
-        }
+        Self { boxes: vec![Mailbox::default()].into(), sorted: SortedMail::default() }
     }
 }
 
-impl<E: Copy> Mailbox<E> {
+impl<E: Copy> Mail<E> {
+    /// The mailboxes, by [their numbers](Routes::mailboxes).
     #[inline(always)]
-    pub fn push_event(&mut self, envelope: &Envelope<E>) {
-        push(&mut self.events, envelope);
-    }
-
-    /// Takes an item that is due at `time`. All that are sent in one round have the same `base`.
-    #[inline(always)]
-    pub fn push_narrow<T: Mailed>(&mut self, item: &T, time: Time, base: Time)
-    where
-        E: Event,
-    {
-        if time >= base && time - base < REACH {
-            self.push_in_reach(item);
-        } else {
+    pub fn boxes(&mut self, routes: &Routes) -> &mut [Mailbox<E>] {
+        if self.boxes.len() <= routes.links() {
             std::hint::cold_path();
-            self.push_event(&item.widen(time));
+            self.boxes.resize_with(routes.links() + 1, Mailbox::default);
         }
+        &mut self.boxes
     }
 
-    /// The same for one that is known to be within reach of the base.
+    /// The mailbox for a task.
     #[inline(always)]
-    pub fn push_in_reach<T: Mailed>(&mut self, item: &T) {
-        push(T::list(&mut self.narrow), item);
+    pub fn to(&mut self, task: usize, routes: &Routes) -> &mut Mailbox<E> {
+        &mut self.boxes(routes)[task.min(routes.links())]
     }
 
-    pub fn push_anti_message(&mut self, anti_message: AntiMessage) {
-        self.anti_messages.push((self.events.len(), anti_message));
+    /// Sorts what has been sent to the blocks among a host's `tasks`, if that is at `least` so many events. Blocks see
+    /// only what has been sorted.
+    #[inline]
+    pub fn sort(&mut self, least: usize, tasks: usize, routes: &Routes) {
+        let is_due = |mailbox: &&mut Mailbox<E>| !mailbox.is_empty() && mailbox.len() >= least;
+        if let Some(unsorted) = self.boxes.last_mut().filter(is_due) {
+            self.sorted.add(unsorted, tasks, routes);
+            unsorted.forget_contents();
+        }
     }
 
     #[inline]
-    pub fn is_empty(&self) -> bool {
-        let NarrowMail { arrivals, refunds } = &self.narrow;
-        self.events.len() | arrivals.len() | refunds.len() | self.anti_messages.len() | self.parcels.len()
-            == 0
+    pub fn for_block(&self, task: usize) -> impl Iterator<Item = Bundle<'_, E>> + Clone {
+        self.sorted.bundles(task)
     }
 
-    pub fn has_anti_messages(&self) -> bool {
-        !self.anti_messages.is_empty()
+    pub fn for_link(&self, task: usize) -> Option<&Mailbox<E>> {
+        self.boxes.get(task).filter(|mailbox| !mailbox.is_empty())
     }
 
     /// How many events it has.
     pub fn len(&self) -> usize {
-        self.events.len() + self.narrow.arrivals.len() + self.narrow.refunds.len()
+        self.boxes.iter().map(Mailbox::len).sum::<usize>() + self.sorted.len()
     }
 
-    /// Brings it into the cache from wherever its sender left it.
-    #[inline]
-    pub fn touch(&self) {
-        touch(&self.events);
-        touch(&self.narrow.arrivals);
-        touch(&self.narrow.refunds);
-    }
-
-    /// The other contents in order: runs of events, each with the anti-message that follows it, if any.
-    #[inline]
-    pub fn runs(&self) -> impl Iterator<Item = (&[Envelope<E>], Option<AntiMessage>)> {
-        let ends = self.anti_messages.iter().map(|&(end, anti_message)| (end, Some(anti_message)));
-        ends.chain([(self.events.len(), None)]).scan(0, |start, (end, anti_message)| {
-            Some((&self.events[std::mem::replace(start, end)..end], anti_message))
-        })
-    }
-
-    #[inline]
     pub fn clear(&mut self) {
-        fn is_too_roomy<T>(list: &Vec<T>) -> bool {
-            list.capacity() > SPARE_ROOM + 8 * list.len()
-        }
-        fn clear<T>(list: &mut Vec<T>, may_shrink: bool) {
-            if may_shrink && is_too_roomy(list) {
-                list.shrink_to(2 * list.len());
-            }
-            list.clear();
-        }
-        let room =
-            self.events.capacity().max(self.narrow.arrivals.capacity()).max(self.narrow.refunds.capacity());
-        // A write would take the cache line from the workers that only look whether there is mail.
-        if !self.is_empty() || room > SPARE_ROOM {
-            let NarrowMail { arrivals, refunds } = &mut self.narrow;
-            let is_too_roomy = is_too_roomy(arrivals) || is_too_roomy(refunds) || is_too_roomy(&self.parcels);
-            self.too_roomy = if is_too_roomy { self.too_roomy % PATIENCE + 1 } else { 0 };
-            clear(arrivals, self.too_roomy == PATIENCE);
-            clear(refunds, self.too_roomy == PATIENCE);
-            clear(&mut self.parcels, self.too_roomy == PATIENCE);
-            clear(&mut self.events, true);
-            clear(&mut self.anti_messages, true);
+        let (unsorted, links) = self.boxes.split_last_mut().expect("there is one for blocks");
+        debug_assert!(unsorted.is_empty(), "mail was left unsorted");
+        links.iter_mut().for_each(Mailbox::clear);
+        if self.sorted.clear() {
+            (*unsorted, self.sorted) = Default::default();
         }
     }
-}
-
-/// There are workers × tasks mailboxes, so doubling their room would waste much.
-#[inline(always)]
-fn push<T: Copy>(list: &mut Vec<T>, item: &T) {
-    if list.len() == list.capacity() {
-        std::hint::cold_path();
-        list.reserve_exact(list.len() / 4 + 8);
-    }
-    list.push(*item);
-    prefetch_end(list);
 }

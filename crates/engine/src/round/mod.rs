@@ -3,7 +3,7 @@
 //!
 //! | for | read |
 //! | --- | --- |
-//! | what a round is given and gives back | `plan` with its `long_window`, and `mail`, which `routes` directs |
+//! | what a round is given and gives back | `plan` with its `long_window`, and `mail` with its `mailbox` and `sorted_mail`, which `routes` directs |
 //! | who runs which task | `scheduler` |
 //! | what is the same in every round | `setup` and `options` |
 //! | what the turns have done | `activity` |
@@ -11,8 +11,10 @@
 pub mod activity;
 pub mod long_window;
 pub mod mail;
+pub mod mailbox;
 pub mod options;
 pub mod plan;
 pub mod routes;
 pub mod scheduler;
 pub mod setup;
+mod sorted_mail;

@@ -81,6 +81,8 @@ pub struct Tuning {
     pub compresses: bool,
     /// A worker sends packets and credits before the round ends, once it has so many bytes of them for one link.
     pub full_lanes: usize,
+    /// A worker sorts its mail for blocks before the round ends, once it has so many events for each task.
+    pub full_mailbox: usize,
     /// About how many nanoseconds a round takes, however few events it has.
     pub round_time: u64,
     /// About how many it takes to move a unit of weight to another block, with its pending events.
@@ -113,6 +115,7 @@ impl Default for Tuning {
             solo_round: 48,
             compresses: true,
             full_lanes: 256 << 10,
+            full_mailbox: 128,
             round_time: 10_000,
             move_time: 100,
             review_time: 10_000,

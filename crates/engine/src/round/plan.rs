@@ -5,7 +5,8 @@ use warpsim_model::kernel::Key;
 use warpsim_model::{Model, Time};
 
 use super::long_window::{OpenWindow, Verdict};
-use super::mail::Mailbox;
+use super::mail::Mail;
+use super::mailbox::{Bundle, Mailbox};
 use super::routes::Routes;
 use super::scheduler::{Outputs, Reset};
 use crate::gvt::{Decision, Report};
@@ -59,15 +60,23 @@ impl RoundPlan {
         self.long_window.as_ref().map_or(self.horizon, |window| window.safe_horizon)
     }
 
-    /// What a task was sent in the round that gave these outputs.
+    /// What a block's task was sent in the round that gave these outputs.
     #[inline]
     pub fn mail_for<'a, M: Model>(
         &'a self,
         task: usize,
         outputs: &'a Outputs<RoundOutput<M>>,
+    ) -> impl Iterator<Item = Bundle<'a, M::Event>> + Clone {
+        self.senders.iter().flat_map(move |&sender| outputs.of(sender).mail.for_block(task))
+    }
+
+    /// The same for a link.
+    pub fn mail_for_link<'a, M: Model>(
+        &'a self,
+        task: usize,
+        outputs: &'a Outputs<RoundOutput<M>>,
     ) -> impl Iterator<Item = &'a Mailbox<M::Event>> + Clone {
-        let mailboxes = self.senders.iter().filter_map(move |&sender| outputs.of(sender).mail.get(task));
-        mailboxes.filter(|mailbox| !mailbox.is_empty())
+        self.senders.iter().filter_map(move |&sender| outputs.of(sender).mail.for_link(task))
     }
 }
 
@@ -81,8 +90,7 @@ pub(crate) struct RoundOutput<M: Model> {
     pub first_imported: Key,
     /// Whether any of that is an anti-message for another host.
     pub has_remote_anti_messages: bool,
-    /// By task. Every worker reads where this is, so that is kept apart from what changes in each round.
-    pub mail: CachePadded<Vec<Mailbox<M::Event>>>,
+    pub mail: Mail<M::Event>,
     /// The reports that have come from other hosts, each with its sender.
     pub received: Vec<(usize, Report)>,
 }
@@ -95,7 +103,7 @@ impl<M: Model> Default for RoundOutput<M> {
             first_mailed: Key::MAX,
             first_imported: Key::MAX,
             has_remote_anti_messages: false,
-            mail: CachePadded::default(),
+            mail: Mail::default(),
             received: Vec::new(),
         }
     }
@@ -105,7 +113,7 @@ impl<M: Model> Reset for RoundOutput<M> {
     fn reset(&mut self) {
         (self.report, self.first_mailed, self.first_imported) = (Report::EMPTY, Key::MAX, Key::MAX);
         if std::mem::take(&mut self.has_mail) {
-            self.mail.iter_mut().for_each(Mailbox::clear);
+            self.mail.clear();
         }
         self.has_remote_anti_messages = false;
         self.received.clear();

@@ -53,6 +53,13 @@ impl Routes {
         move |lp| find(lp) as usize
     }
 
+    /// Gives the number of the mailbox for an LP: its link's task, or else the one after the links.
+    #[inline(always)]
+    pub fn mailboxes(&self) -> impl Fn(LpId) -> usize {
+        let (task_of, links) = (self.finder(), self.links());
+        move |lp| if links == 0 { 0 } else { task_of(lp).min(links) }
+    }
+
     /// How many of the first tasks are links.
     #[inline(always)]
     pub fn links(&self) -> usize {

@@ -4,7 +4,7 @@
 use warpsim_model::Time;
 
 use super::transport::{Transport, send_frame};
-use crate::round::mail::{Mailbox, Mailed, NarrowMail};
+use crate::round::mailbox::{Mailbox, Mailed, NarrowMail};
 use crate::round::options::Tuning;
 use crate::round::plan::RoundPlan;
 use crate::round::routes::Routes;

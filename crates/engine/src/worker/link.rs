@@ -9,7 +9,7 @@ use warpsim_model::{Event, Model, Time};
 use super::export::Coders;
 use super::transport::{Transport, send_frame};
 use crate::gvt::{Grid, Report};
-use crate::round::mail::{AntiMessage, Mailbox, Mailed};
+use crate::round::mailbox::{AntiMessage, Mailbox, Mailed};
 use crate::round::plan::{RoundOutput, RoundPlan};
 use crate::wire::{Codec, Dictionary, Entry, Lane, Malformed, Packer, Parcel};
 
@@ -83,7 +83,7 @@ impl Link {
     fn encode<E: Event>(&mut self, mailbox: &Mailbox<E>, codec: &mut Codec) {
         let (dictionary, frame) = (&mut *self.sent, &mut self.outgoing);
         let mut in_this_batch = FxHashSet::default();
-        for (events, anti_message) in mailbox.runs() {
+        for (events, anti_message) in mailbox.contents().runs() {
             events.iter().for_each(|&envelope| codec.push(Entry::Event(envelope), dictionary, frame));
             let Some(AntiMessage { to, key }) = anti_message else { continue };
             in_this_batch.extend(events.iter().map(|envelope| envelope.key));
@@ -162,7 +162,7 @@ impl<M: Model> Inbound<'_, M> {
         let is_foreign = if key.is_on_link() { key.owner() == to } else { !routes.is_here(key.owner()) };
         let task = task.filter(|&task| task != self.link_task && is_foreign);
         let task = task.ok_or(Malformed::Route(key))?;
-        let mailbox = &mut output.mail[task];
+        let mailbox = output.mail.to(task, routes);
         // What is only relayed is covered by its sender's report, which follows it on the same route.
         let own_key = if routes.is_link(task) { Key::MAX } else { key };
         if own_key < self.plan.safe_horizon() || key.time() == Time::MAX {
@@ -183,7 +183,7 @@ impl<M: Model> Inbound<'_, M> {
         let task = task.ok_or(Malformed::Route(Key::at(base)))?;
         self.output.has_mail = true;
         if routes.is_link(task) {
-            self.output.mail[task].parcels.extend_from_slice(parcel.whole);
+            self.output.mail.to(task, routes).parcels.extend_from_slice(parcel.whole);
             return Ok(());
         }
         match parcel.label.lane {
@@ -203,12 +203,14 @@ impl<M: Model> Inbound<'_, M> {
         base: Time,
         is_valid: impl Fn(&T) -> bool,
     ) -> Result<(), Malformed> {
-        let (plan, mail, mut floor) = (self.plan, &mut self.output.mail[..], self.output.report.floor);
+        let (plan, mut floor) = (self.plan, self.output.report.floor);
+        let for_blocks = self.output.mail.to(plan.routes.links(), &plan.routes);
         let (routes, task_of, horizon) = (&**plan.routes, plan.routes.finder(), plan.safe_horizon());
         for event in events {
             let (to, time) = (event.address().to(), event.address().time(base));
-            let task = routes.exists(to).then(|| task_of(to)).filter(|&task| !routes.is_link(task));
-            let task = task.ok_or_else(|| Malformed::Route(event.key(base)))?;
+            if !routes.exists(to) || routes.is_link(task_of(to)) {
+                return Err(Malformed::Route(event.key(base)));
+            }
             if !is_valid(event) {
                 return Err(Malformed::Event(event.key(base)));
             }
@@ -220,7 +222,7 @@ impl<M: Model> Inbound<'_, M> {
                 }
                 floor = floor.min(key);
             }
-            mail[task].push_narrow(event, time, plan.base);
+            for_blocks.push_narrow(event, time, plan.base);
         }
         self.output.report.floor = floor;
         Ok(())

@@ -31,7 +31,6 @@ mod window;
 use std::time::{Duration, Instant};
 
 pub use crate::round::activity::Activity;
-use crate::round::mail::Mailbox;
 pub use crate::round::options::{Optimism, Options, Tuning};
 use crate::round::plan::RoundOutput;
 pub use crate::round::scheduler::Demand;
@@ -237,17 +236,14 @@ impl<'p, M: Model> Worker<'p, M> {
         let owner = self.participant.owner();
         let Access { control, task, output, previous } = self.participant.access().expect("it has a task");
         let (model, pool, plan, worker) = (self.model, self.pool, &control.plan, &mut self.workspace);
-        if output.mail.len() < plan.tasks {
-            output.mail.resize_with(plan.tasks, Mailbox::default);
-        }
         worker.last_real = worker.last_real.max(plan.last_real);
-        let mail_for = |task| plan.mail_for(task, &previous);
         let block = match task.expect("it has a task") {
             Task::Block(block) => block,
             Task::Vacant => unreachable!("a vacant task was queued"),
             Task::Link(task, link) => {
                 output.report.frame_bytes +=
-                    link.export(mail_for(*task), plan, &mut self.coders, transport) as u64;
+                    link.export(plan.mail_for_link(*task, &previous), plan, &mut self.coders, transport)
+                        as u64;
                 let floor = std::mem::replace(&mut output.report.floor, output.first_imported);
                 let inbound = Inbound { link_task: *task, plan, output };
                 link.import(inbound, &mut self.coders, transport)?;
@@ -257,7 +253,7 @@ impl<'p, M: Model> Worker<'p, M> {
                 return Ok((Work::Messaging, None));
             }
         };
-        let mut mail = mail_for(block.task).peekable();
+        let mut mail = plan.mail_for(block.task, &previous).peekable();
         let is_routine = plan.decision == Some(Decision::Continue);
         if work == Work::Messaging && is_routine && block.is_idle(plan) && mail.peek().is_none() {
             block.report(0, plan, &mut output.report);
@@ -342,7 +338,7 @@ impl<'p, M: Model> Worker<'p, M> {
     fn send_early(&mut self, transport: &mut impl Transport) -> bool {
         let Access { control, output, .. } = self.participant.access().expect("it has just had a task");
         let bytes = match control.plan.may_send_early {
-            true => self.coders.send_early(&mut output.mail, &control.plan, transport),
+            true => self.coders.send_early(output.mail.boxes(&control.plan.routes), &control.plan, transport),
             false => 0,
         };
         output.report.frame_bytes += bytes as u64;
@@ -373,6 +369,7 @@ impl<'p, M: Model> Worker<'p, M> {
     fn report(&mut self) -> Result<Step<M::Statistics>, BadInput> {
         self.phase = Phase::Claiming;
         let Some(Access { output, control, .. }) = self.participant.access() else { return Ok(Step::Idle) };
+        output.mail.sort(0, control.plan.tasks, &control.plan.routes);
         let Workspace { ledger, activity, last_real, .. } = &mut self.workspace;
         activity.gvt_rounds = control.plan.gvt_rounds;
         let (committed, processed, rolled_back) =

@@ -128,6 +128,7 @@ fn random_options(end: Time, random: &mut Random) -> Options {
             cache: random.pick(&[0, 0, 0, usize::MAX]),
             compresses: random.chance(0.5),
             full_lanes: 48,
+            full_mailbox: 6,
             round_time: random.pick(&[0, 10, 100, 10_000]),
             move_time: random.pick(&[0, 0, 0, 100]),
             review_time: random.pick(&[0, 0, 100, 1000]),
