@@ -90,6 +90,7 @@ Some things that the entries take for granted:
 - [Ethernet](ethernet.md): few events a packet, and how the last case came to agree with htsim.
 - [Lasting connections](connections.md): how a frame finds its connection, a round trip for each path, and the defaults of real fabrics.
 - [Jobs, servers and planes](jobs.md): one executor for all jobs, and how well real machines can be predicted.
+- [Reduction and multicast in switches](in-network.md): a protocol from hop to hop, for both fabrics.
 - [A ring through each NIC](multi-ring.md): the default collectives among servers.
 - [Choosing a collective's algorithm](choosing-algorithms.md): by an estimate of its time.
 - [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.

@@ -36,8 +36,11 @@ enum EntryChange {
 
 impl<'a> Differences<'a> {
     pub fn new(old: &'a Network, new: &'a Network, keys: &[String]) -> Result<Self, Divergence> {
-        // An entry whose keys are the same may have drawn other endpoints, to avoid those of one that has changed.
-        let has_moved = |entry| old.traffic_scopes.get(entry) != new.traffic_scopes.get(entry);
+        // An entry whose keys are the same may have drawn other endpoints, or got other trees, to avoid one that has changed.
+        let has_moved = |entry| {
+            old.traffic_scopes.get(entry) != new.traffic_scopes.get(entry)
+                || old.forest.of_entry(entry).ne(new.forest.of_entry(entry))
+        };
         let entries = (0..old.traffic.len().max(new.traffic.len()))
             .map(|entry| if has_moved(entry) { EntryChange::Whole } else { EntryChange::None });
         let mut entries = Vec::from_iter(entries);

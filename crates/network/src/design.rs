@@ -1,5 +1,7 @@
 //! From a scenario to a [`Network`], and how large that is.
 
+use std::cell::RefCell;
+
 use schemars::Schema;
 use serde_json::{Value, json};
 use warpsim_model::{
@@ -10,6 +12,7 @@ use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
+use crate::ids::EntryId;
 use crate::inventory::{Inventory, describe_cost};
 use crate::keys::Keys;
 use crate::kinds::Kinds;
@@ -18,6 +21,7 @@ use crate::names::Names;
 use crate::placement::Placement;
 use crate::priority::Priorities;
 use crate::probe::design::Probe;
+use crate::reduction::{Forest, Group};
 use crate::report::cost::Costs;
 use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
@@ -107,6 +111,7 @@ impl FromScenario for Network {
             injection_bandwidth,
             servers,
             contention: Contention::default(),
+            forest: Forest::default(),
             host,
             traffic: Vec::new(),
             traffic_names: Vec::new(),
@@ -132,7 +137,8 @@ impl FromScenario for Network {
             network.routing.detours = Detours::new(hello.foresee(&network));
         }
         network.routing.detours.is_forgetful = inputs.is_for_witness();
-        network.add_traffic(&given, inputs)?;
+        let reducing = network.add_traffic(&given, inputs)?;
+        network.forest = Forest::new(reducing, &given, &network, inputs)?;
         network.contention =
             Contention::new(&network.servers, &network.traffic, &network.traffic_scopes, &network.classes);
         if is_ethernet {
@@ -222,7 +228,9 @@ fn priority_classes(given: &Scenario) -> Result<Vec<u8>, Invalid> {
 }
 
 impl Network {
-    fn add_traffic(&mut self, given: &Scenario, inputs: &mut dyn Inputs) -> Result<(), Invalid> {
+    /// It returns the groups that reduce in the network.
+    fn add_traffic(&mut self, given: &Scenario, inputs: &mut dyn Inputs) -> Result<Vec<Group>, Invalid> {
+        let reducing = RefCell::default();
         let paths = Vec::from_iter((0..given.traffic.len()).map(|number| format!("traffic.{number}")));
         let kinds = given.traffic.iter().zip(&paths);
         let kinds = kinds.map(|(entry, path)| Kinds::installed().patterns.select(entry, Keys(path)));
@@ -243,6 +251,7 @@ impl Network {
                 topology: &*self.topology,
                 placement: &self.placement,
                 pool: &pool,
+                reducing: (EntryId(self.traffic.len() as u16), &reducing),
                 links: &self.links,
                 bandwidth: self.injection_bandwidth,
                 servers: &self.servers,
@@ -266,7 +275,7 @@ impl Network {
             self.traffic_scopes.push(scope);
         }
         self.host.ignore_unused(has_job, needs_flops, inputs);
-        Ok(())
+        Ok(reducing.into_inner())
     }
 
     fn total(&self, part: impl Fn(Volume) -> f64) -> f64 {

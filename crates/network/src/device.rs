@@ -9,10 +9,11 @@ use crate::endpoint::{Endpoint, HostInterface, HostState, MultiQueueNic};
 use crate::event::Event;
 use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
-use crate::link_end::Booking;
+use crate::link_end::{Booking, LinkEnd};
 use crate::packet::Packet;
 use crate::placement::Node;
 use crate::probe::readings::OutputReading;
+use crate::reduction::Aggregator;
 use crate::router::Router;
 use crate::{Context, CreditModel, Network};
 
@@ -107,6 +108,24 @@ impl AnyDevice for Device {
         if let Self::Router(router) = self { Some(router.read_output(output, now, network)) } else { None }
     }
 
+    fn aggregator(&mut self) -> &mut Option<Box<Aggregator>> {
+        match self {
+            Self::Router(router) => &mut router.aggregator,
+            Self::Endpoint(endpoint) => endpoint.host.aggregator(),
+            Self::MultiQueue(endpoint) => endpoint.host.aggregator(),
+        }
+    }
+
+    fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> &LinkEnd {
+        let (port, counters) = match self {
+            Self::Router(router) => router.ports.with_counters(port),
+            Self::Endpoint(Endpoint { nic, .. }) => (&mut nic.port, &mut nic.counters.port),
+            Self::MultiQueue(endpoint) => endpoint.nic.ports_mut().with_counters(port),
+        };
+        port.lend(bytes, counters, cx.now(), network);
+        port
+    }
+
     fn endpoint(&self) -> Option<EndpointId> {
         match self {
             Self::Endpoint(endpoint) => Some(endpoint.nic.id()),
@@ -130,7 +149,7 @@ impl AnyDevice for Device {
             }
             Self::Endpoint(endpoint) => Vec::from_iter(endpoint.nic.port.refit(network)),
             Self::MultiQueue(endpoint) => {
-                endpoint.nic.ports_mut().iter_mut().filter_map(|port| port.refit(network)).collect()
+                endpoint.nic.ports_mut().all.iter_mut().filter_map(|port| port.refit(network)).collect()
             }
         }
     }

@@ -9,6 +9,7 @@ use warpsim_model::{Bytes, Credit, Header, Impossible, Packed, Portable, Time, i
 use crate::fabric::{AnyPacket, AnySignal, SIGNAL_FORM};
 use crate::ids::{EndpointId, EntryId, PortId};
 use crate::packet::Packet;
+use crate::reduction;
 use crate::scale_up::{Flow, Side, Transfer};
 
 /// An event of the fabric whose packets are `P`.
@@ -49,6 +50,9 @@ pub enum Event<P: AnyPacket = Packet> {
         probe: u32,
         sent: [u32; 2],
     } = 32,
+    Reduction(reduction::Signal),
+    /// All of a reduction's result has come to one of the endpoint's ranks.
+    Reduced(Manifest),
 }
 
 const _: () = assert!(size_of::<Event>() == 36);
@@ -79,6 +83,7 @@ impl Event {
         "scale-up-tail",
         "scale-up-alarm",
         "probe",
+        "reduction",
     ];
 }
 
@@ -103,6 +108,7 @@ impl<P: AnyPacket> Event<P> {
             Self::ScaleUpTail(_) | Self::ScaleUpWhole(_) => 20,
             Self::ScaleUpAlarm(_) => 21,
             Self::Probe { .. } => 22,
+            Self::Reduction(_) | Self::Reduced(_) => 23,
         }
     }
 }
@@ -119,6 +125,8 @@ impl<P: AnyPacket> fmt::Debug for Event<P> {
             Self::Arrival(it) => ("Arrival", it),
             Self::Wake(it) => ("Wake", it),
             Self::Manifest(it) => ("Manifest", it),
+            Self::Reduction(it) => ("Reduction", it),
+            Self::Reduced(it) => ("Reduced", it),
             Self::Greeting(it) => ("Greeting", it),
             Self::Fault(it) => ("Fault", it),
             Self::ScaleUpHead(it) => ("ScaleUpHead", it),
@@ -143,6 +151,8 @@ impl<P: AnyPacket> Hash for Event<P> {
         match self {
             Self::Wake(port) => port.hash(hasher),
             Self::Manifest(it) => it.hash(hasher),
+            Self::Reduced(it) => it.hash(hasher),
+            Self::Reduction(it) => it.hash(hasher),
             Self::ScaleUpHead(it) | Self::ScaleUpWhole(it) => it.hash(hasher),
             Self::ScaleUpTail(flow) => flow.hash(hasher),
             Self::ScaleUpAlarm(side) => side.hash(hasher),

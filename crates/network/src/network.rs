@@ -12,6 +12,7 @@ use crate::link::Links;
 use crate::placement::Placement;
 use crate::priority::Priorities;
 use crate::probe::design::Probe;
+use crate::reduction::Forest;
 use crate::report::Recording;
 use crate::report::cost::Costs;
 use crate::report::expectations::Expectation;
@@ -39,6 +40,7 @@ pub struct Network {
     pub(crate) injection_bandwidth: Bandwidth,
     pub(crate) servers: Servers,
     pub(crate) contention: Contention,
+    pub(crate) forest: Forest,
     pub(crate) host: HostCosts,
     pub(crate) faults: Faults,
     pub(crate) traffic: Vec<Box<dyn AnyPattern>>,
@@ -68,6 +70,11 @@ impl Network {
     #[inline(always)]
     pub(crate) fn ethernet(&self) -> &Fabric {
         self.ethernet.as_ref().expect("only an Ethernet fabric has Ethernet devices")
+    }
+
+    /// Whether any of its jobs has the switches reduce.
+    pub fn reduces(&self) -> bool {
+        self.forest.len() > 0
     }
 
     pub(crate) fn parts(&self) -> Parts<'_> {

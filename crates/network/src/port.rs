@@ -138,6 +138,14 @@ impl Port {
         self.bytes_sent += u64::from(hop.bytes);
     }
 
+    /// Books the next free stretch of the link for so many bytes that need no credit.
+    pub fn lend(&mut self, bytes: u32, counters: &mut PortCounters, now: Time, network: &Network) {
+        let was_free_at = self.free_at;
+        self.free_at = was_free_at.max(now) + network.links[self.link].time_for(bytes);
+        self.bytes_sent += u64::from(bytes);
+        self.update_counters(counters, [now, was_free_at], bytes, network);
+    }
+
     /// Claims a packet's room in the far buffer.
     #[inline(always)]
     pub fn spend_credit(&mut self, hop: Hop) {

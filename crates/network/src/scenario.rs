@@ -130,6 +130,14 @@ pub struct Router {
     /// For `credit`: from 1 to 255 for each link and priority class. Too few get a warning, and may deadlock.
     /// Default: as many as the routing needs.
     pub virtual_channels: Option<u64>,
+    // It halves the time of a large allreduce. It is off since most switches can't; turn it on for those that can.
+    // See journal/in-network.md.
+    /// Whether switches can add up and copy packets, for `algorithm = "in-network"`. Default: `false`.
+    #[serde(default)]
+    pub reduction: bool,
+    /// With `reduction`: how much of one collective's vector a switch can hold. Default: what a rank sends in two idle
+    /// round trips of its tree.
+    pub reduction_buffer: Option<Bytes>,
     /// For `ethernet`: when a packet may go on. Default: `"store-and-forward"`.
     #[serde(default)]
     pub forwarding: Forwarding,

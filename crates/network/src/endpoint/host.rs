@@ -10,6 +10,7 @@ use super::host_view::{HostInterface, HostView};
 use super::submission::Submission;
 use crate::event::{Event, Manifest};
 use crate::ids::{EndpointId, EntryId};
+use crate::reduction::Aggregator;
 use crate::report::{Message, Observation};
 use crate::scale_up::{Side, Transfer};
 use crate::state::AnyState;
@@ -86,6 +87,10 @@ impl HostState {
             (Event::Handover, Some(chassis), _) => {
                 chassis.on_handover(cx, |message, cx| nic.submit(message, network, cx))
             }
+            (Event::Reduced(manifest), Some(chassis), _) => {
+                chassis.messages_sent += 1;
+                self.on_message_past_nic((nic.id(), manifest), nic, network, cx)
+            }
             (Event::ScaleUpWhole(message), ..) => self.on_transfer(message, nic, network, cx),
             (Event::ScaleUpAlarm(Side::Sending), Some(chassis), Some(switch)) => {
                 chassis.sender.serve(nic.id(), switch, network, cx);
@@ -119,11 +124,22 @@ impl HostState {
             return if is_held { Ok(()) } else { nic.submit(message, network, cx) };
         }
         let manifest = Manifest { first: 0, size, created, entry, tag, origin: 0 };
-        self.bytes_received += size.0;
         cx.observe(Observation::ScaledUp { time: cx.now(), size });
+        self.on_message_past_nic((source, manifest), nic, network, cx)
+    }
+
+    /// A message has arrived of which the NIC knows nothing.
+    fn on_message_past_nic<M: AnyNetwork>(
+        &mut self,
+        (source, manifest): (EndpointId, Manifest),
+        nic: &mut impl HostInterface<M>,
+        network: &Network,
+        cx: &mut Context<M>,
+    ) -> Result<(), Impossible> {
+        self.bytes_received += manifest.size.0;
         // An Ethernet fabric records a message when it is closed, and no sender will close this one.
         if network.ethernet.is_some() {
-            let message = Message::new(source, destination, manifest, cx.now());
+            let message = Message::new(source, nic.id(), manifest, cx.now());
             cx.observe(Observation::Closed { message, acknowledged: Time::MAX });
         }
         self.on_message((source, manifest), nic, network, cx)
@@ -175,9 +191,21 @@ impl HostState {
 
     /// The messages that it has sent, if its NIC has had so many.
     pub fn messages_sent(&self, by_nic: u64) -> u64 {
-        self.chassis
-            .as_ref()
-            .map_or(by_nic, |chassis| by_nic + chassis.messages_sent - chassis.messages_forwarded)
+        let Some(chassis) = &self.chassis else { return by_nic };
+        let reducing = chassis.aggregator.as_ref().map_or(0, |it| it.members().len() as u64);
+        by_nic + chassis.messages_sent + reducing - chassis.messages_forwarded
+    }
+
+    pub fn aggregator(&mut self) -> &mut Option<Box<Aggregator>> {
+        &mut self.chassis.get_or_insert_default().aggregator
+    }
+
+    /// The messages of the ranks at the endpoint `me` that still wait for a reduction, each with its unanswered packets.
+    pub fn unreduced(&self, me: EndpointId, network: &Network) -> impl Iterator<Item = (Message, u64)> {
+        let members = self.chassis.iter().flat_map(|it| &it.aggregator).flat_map(|it| it.members());
+        members.map(move |member| {
+            (Message::new(me, me, member.manifest(network), Time::MAX), member.unanswered())
+        })
     }
 
     /// When its scale-up port would have sent all its messages one after another.

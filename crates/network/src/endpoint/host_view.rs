@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
+use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time, impossible};
 
 use super::chassis::Chassis;
 use super::out_of_band;
@@ -10,6 +10,7 @@ use super::submission::Submission;
 use crate::CreditModel;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
+use crate::reduction::{Contribution, Signal};
 use crate::report::Observation;
 use crate::traffic::{Activity, Host, followers};
 use crate::{AnyNetwork, Context, Network};
@@ -76,6 +77,13 @@ impl<N: HostInterface<M>, M: AnyNetwork> Host for HostView<'_, '_, N, M> {
         }
         self.nic.submit(message, network, self.cx)?;
         Ok(first..self.nic.next_sequence())
+    }
+
+    fn contribute(&mut self, part: Contribution) -> Result<(), Impossible> {
+        let chassis = self.chassis.as_mut().ok_or_else(|| impossible!("it has no chassis"))?;
+        let ready = chassis.work_on(part.vector, self.network, self.cx.now());
+        self.cx.schedule(ready - self.cx.now(), Event::Reduction(Signal::Join(part)));
+        Ok(())
     }
 
     fn set_timer(&mut self, delay: Time, tag: u32) {

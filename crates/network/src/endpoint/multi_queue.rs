@@ -21,6 +21,7 @@ use crate::packet::Packet;
 use crate::port::{Port, PortCounters};
 use crate::priority::Priority;
 use crate::report::{Observation, SenderStalls, WindowStall};
+use crate::router::Ports;
 use crate::signal::Signal;
 use crate::{Context, Network};
 
@@ -65,8 +66,8 @@ enum Attempt {
 }
 
 impl MultiQueueNic {
-    pub fn ports_mut(&mut self) -> &mut [Port] {
-        &mut self.uplinks.ports.all
+    pub fn ports_mut(&mut self) -> &mut Ports {
+        &mut self.uplinks.ports
     }
 
     #[inline(never)]

@@ -12,9 +12,10 @@ use super::{Context, Event};
 use crate::endpoint::HostState;
 use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
-use crate::link_end::Booking;
+use crate::link_end::{Booking, LinkEnd};
 use crate::placement::Node;
 use crate::probe::readings::{ConnectionReading, OutputReading};
+use crate::reduction::Aggregator;
 use crate::{EthernetModel, Network};
 
 #[derive(Serialize, Deserialize, Portable)]
@@ -73,6 +74,22 @@ impl AnyDevice for Device {
         } else {
             Vec::new()
         }
+    }
+
+    fn aggregator(&mut self) -> &mut Option<Box<Aggregator>> {
+        match self {
+            Self::Switch(switch) => &mut switch.aggregator,
+            Self::Endpoint(endpoint) => endpoint.host.aggregator(),
+        }
+    }
+
+    fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> &LinkEnd {
+        let port = match self {
+            Self::Switch(switch) => switch.caught_up(port, network, cx),
+            Self::Endpoint(endpoint) => &mut endpoint.sender.ports[port.index()],
+        };
+        port.lend(bytes, cx.now(), network);
+        port
     }
 
     fn endpoint(&self) -> Option<EndpointId> {

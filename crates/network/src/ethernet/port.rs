@@ -146,6 +146,11 @@ impl Port {
         }
     }
 
+    /// Books the next free stretch of the link for so many bytes that are no frame.
+    pub fn lend(&mut self, bytes: u32, now: Time, network: &Network) {
+        self.book(self.free_at.max(now), bytes, network);
+    }
+
     /// For a frame that may be lost, or has an extension.
     #[cold]
     #[inline(never)]
@@ -192,7 +197,7 @@ impl Port {
     /// and is never lost, which stands for the refreshing and the expiry of real pauses.
     pub fn send_pause(&mut self, class: u8, pauses: bool, network: &Network, cx: &mut Context) {
         let (link, bytes) = (&network.links[self.link], network.ethernet().switch.pause_frame);
-        self.book(self.free_at.max(cx.now()), bytes, network);
+        self.lend(bytes, cx.now(), network);
         let delay = self.data_gone_at.saturating_sub(cx.now()) + link.time_for(bytes) + link.latency;
         let delay = if self.far == Far::Router { delay + network.router.delay } else { delay };
         let port = self.peer_port;

@@ -10,9 +10,10 @@ use super::cargo::Carrier;
 use crate::endpoint::HostState;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId, PortId};
-use crate::link_end::Booking;
+use crate::link_end::{Booking, LinkEnd};
 use crate::placement::Node;
 use crate::probe::readings::{ConnectionReading, OutputReading};
+use crate::reduction::Aggregator;
 use crate::state::AnyState;
 use crate::{Context, Network};
 
@@ -47,6 +48,17 @@ pub trait AnyDevice: Portable + Debug + Serialize + DeserializeOwned + 'static {
     fn read_connections(&self, _peer: EndpointId, _now: Time, _network: &Network) -> Vec<ConnectionReading> {
         Vec::new()
     }
+
+    fn aggregator(&mut self) -> &mut Option<Box<Aggregator>>;
+
+    /// Books the next free stretch of a port's link, for so many bytes of a reduction.
+    fn lend_link(
+        &mut self,
+        port: PortId,
+        bytes: u32,
+        network: &Network,
+        cx: &mut Context<Self::Model>,
+    ) -> &LinkEnd;
 
     /// The endpoint that it is, if it is one.
     fn endpoint(&self) -> Option<EndpointId>;

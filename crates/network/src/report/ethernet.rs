@@ -124,7 +124,7 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
         }
     }
     if has_ended {
-        output.statistics.waiting_endpoints += u64::from(endpoint.host.is_waiting(network));
+        super::tables::count_waiting(endpoint.sender.id, &endpoint.host, network, output);
         endpoint.host.finish_traffic(network, &mut output.statistics.patterns);
     }
 }

@@ -170,6 +170,10 @@ pub enum Observation {
         time: Time,
         size: Bytes,
     },
+    /// A link has lost a reduction's packet, which is sent again unless that was its final try.
+    ReductionLoss {
+        is_final: bool,
+    },
     /// What a job's rank has been doing.
     Activity {
         entry: EntryId,

@@ -200,6 +200,11 @@ impl<'a> Findings<'a> {
         if network.servers.scale_up.is_some() {
             json["scale_up"] = json!({ "messages": totals.scale_up_messages, "bytes": totals.scale_up_bytes, "forwarded": totals.forwarded_messages });
         }
+        if network.forest.is_enabled {
+            let (forest, [resent, lost]) = (&network.forest, totals.reduction_losses);
+            json["reduction"] =
+                json!({ "trees": forest.len(), "levels": forest.levels(), "resent": resent, "lost": lost });
+        }
         json
     }
 
@@ -223,6 +228,11 @@ impl<'a> Findings<'a> {
             let Sample { marked, trimmed, pauses, longest_queue, .. } = packets;
             let longest = Bytes((*longest_queue).into());
             lines.push(format!("congestion       {marked} marked, {trimmed} trimmed, {pauses} pauses, queues of up to {longest}"));
+        }
+        if let [resent, lost] = totals.reduction_losses
+            && resent + lost > 0
+        {
+            lines.push(format!("reductions       {resent} packets sent again, {lost} lost for good"));
         }
         // What a client waits for is its response, so where all traffic is RPCs the latency of a message would mislead.
         let rpcs = Vec::from_iter(

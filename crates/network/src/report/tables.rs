@@ -8,8 +8,9 @@ use super::records::{NODES, node, record_buffers, record_message, record_of};
 use super::series::Sample;
 use super::totals::{Tally, Totals};
 use crate::Network;
-use crate::endpoint::{AnyNic, Endpoint};
+use crate::endpoint::{AnyNic, Endpoint, HostState};
 use crate::event::Event;
+use crate::ids::EndpointId;
 use crate::ids::PortId;
 use crate::link::Tier;
 use crate::placement::Node;
@@ -216,9 +217,18 @@ pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, outp
     if output.stopped_at().is_some() {
         return;
     }
-    output.statistics.waiting_endpoints += u64::from(endpoint.host.is_waiting(network));
+    count_waiting(id, &endpoint.host, network, output);
     endpoint.finish_traffic(network, &mut output.statistics.patterns);
     endpoint.failed(network).for_each(|message| record_message(&message, Time::MAX, network, output));
+}
+
+/// Counts what an endpoint's host still waits for at the end.
+pub(super) fn count_waiting(id: EndpointId, host: &HostState, network: &Network, output: &mut Output<Tally>) {
+    output.statistics.waiting_endpoints += u64::from(host.is_waiting(network));
+    for (message, unanswered) in host.unreduced(id, network) {
+        output.statistics.stuck += unanswered;
+        record_message(&message, Time::MAX, network, output);
+    }
 }
 
 pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {

@@ -33,6 +33,8 @@ statistics! {
         pub(super) scale_up_messages: Sum,
         pub(super) scale_up_bytes: Sum,
         pub(super) forwarded_messages: Sum,
+        /// The losses of reductions' packets that were made good, and those that were not.
+        pub(super) reduction_losses: [Sum; 2],
         pub(super) duplicates: Sum,
         pub(super) reordered: Sum,
         /// Acknowledgements, requests and grants that found a switch's control queue full.
@@ -234,6 +236,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
                 totals.patterns.at(entry).distributions.at(distribution).record((until - since).0);
             }
         }
+        Observation::ReductionLoss { is_final } => totals.reduction_losses[usize::from(is_final)] += 1,
         Observation::Forwarded => totals.forwarded_messages += 1,
         Observation::ScaledUp { time, size } => {
             totals.scale_up_messages += 1;

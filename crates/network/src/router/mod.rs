@@ -35,6 +35,7 @@ use crate::loss::drop_packet;
 use crate::packet::{Header, Leg, Packet};
 use crate::port::{Buffered, Far, Hop, Port, PortCounters};
 use crate::probe::occupancy::Occupancy;
+use crate::reduction::Aggregator;
 use crate::report::{DropSite, Observation};
 use crate::routing::Origin;
 use crate::signal::Signal;
@@ -62,6 +63,7 @@ pub struct Router {
     hello: HelloState,
     /// What the routing rule remembers.
     routing: AnyState,
+    pub aggregator: Option<Box<Aggregator>>,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -136,6 +138,7 @@ impl Router {
             queues,
             hello: HelloState::start(first_endpoint_port, network, cx),
             routing: network.routing.start(),
+            aggregator: None,
         }
     }
 
@@ -392,6 +395,7 @@ impl fmt::Debug for Router {
             .field("queues", &self.queues)
             .field("hello", &self.hello)
             .field("routing", &self.routing)
+            .field("aggregator", &self.aggregator)
             .finish()
     }
 }

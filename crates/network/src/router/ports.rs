@@ -103,6 +103,10 @@ impl Ports {
         self[port].credits.refund(channel.0, bytes, cx).map_err(excess)
     }
 
+    pub fn with_counters(&mut self, port: PortId) -> (&mut Port, &mut PortCounters) {
+        (&mut self.all[port.index()], &mut self.counters[port.index()])
+    }
+
     pub fn differ_in_bandwidth(&self, network: &Network) -> bool {
         let wired = self.all.iter().filter(|port| port.far != Far::Nothing);
         let mut bandwidths = wired.map(|port| network.links[port.link].bandwidth);

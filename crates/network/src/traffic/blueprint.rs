@@ -1,6 +1,6 @@
 //! What a traffic pattern is built from, besides its own keys.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Random, Time};
 
@@ -10,10 +10,11 @@ use super::selection::{Pool, Selection};
 use super::volume::{Cost, LONGEST};
 use super::workload::Sequencing;
 use crate::host_costs::HostCosts;
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, EntryId};
 use crate::keys::Keys;
 use crate::link::{BIT_PICOSECONDS_PER_BYTE, Links};
 use crate::placement::Placement;
+use crate::reduction::{Group, TreeId};
 use crate::servers::Servers;
 use crate::shortest_path;
 use crate::topology::Topology;
@@ -24,6 +25,8 @@ pub struct Fabric<'a> {
     pub topology: &'a dyn Topology,
     pub placement: &'a Placement,
     pub pool: &'a Pool<'a>,
+    /// The entry's number, and the groups of all entries so far that reduce in the network.
+    pub reducing: (EntryId, &'a RefCell<Vec<Group>>),
     pub links: &'a Links,
     /// Of an endpoint with the scenario's own links, over all planes.
     pub bandwidth: Bandwidth,
@@ -163,6 +166,13 @@ impl<'a> Blueprint<'a> {
 
     pub(super) fn servers(&self) -> &'a Servers {
         self.fabric.servers
+    }
+
+    /// Has the switches make a tree for ranks at these endpoints.
+    pub(super) fn ask_for_tree(&self, endpoints: Vec<EndpointId>) -> TreeId {
+        let (entry, mut groups) = (self.fabric.reducing.0, self.fabric.reducing.1.borrow_mut());
+        groups.push(Group { entry, endpoints });
+        TreeId(groups.len() as u32 - 1)
     }
 
     pub(super) fn host_costs(&self) -> &'a HostCosts {

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Bandwidth, Bytes, Impossible, Portable, Random, Time};
+use warpsim_model::{Bandwidth, Bytes, Impossible, Portable, Random, Time, impossible};
 
 use crate::ids::EndpointId;
+use crate::reduction::Contribution;
 
 /// The endpoint that a pattern runs on. Its messages and timers come back to the same `[[traffic]]` entry only.
 pub trait Host {
@@ -36,6 +37,12 @@ pub trait Host {
         tag: u32,
         before: Random,
     ) -> Result<Range<u32>, Impossible>;
+
+    /// Gives the switches a rank's part in a reduction. The result comes as a message from the endpoint itself.
+    #[doc(hidden)]
+    fn contribute(&mut self, _part: Contribution) -> Result<(), Impossible> {
+        Err(impossible!("it has no switch that can reduce"))
+    }
 
     /// Has [`on_timer`](super::Pattern::on_timer) called with `tag` after a delay.
     fn set_timer(&mut self, delay: Time, tag: u32);

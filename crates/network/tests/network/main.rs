@@ -25,6 +25,7 @@ mod failures;
 mod graphs;
 mod idle_network;
 mod ignored_keys;
+mod in_network;
 mod inference;
 mod instants;
 mod measuring;

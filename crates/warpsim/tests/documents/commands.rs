@@ -24,6 +24,7 @@ const GUIDES: &[&str] = &[
     "docs/training.md",
     "docs/inference.md",
     "docs/mpi.md",
+    "docs/in-network.md",
     "docs/measuring.md",
     "docs/report.md",
     "docs/saturation.md",

@@ -95,6 +95,13 @@ fn a_taper_slows_the_solver_s_halo_but_not_its_sweep() {
 }
 
 #[test]
+fn switches_that_reduce_halve_a_large_allreduce_and_gain_a_small_one_more() {
+    let [switches, hosts] = run_commands_in("examples/in-network.toml");
+    let gain = |path| figure(&hosts, path) / figure(&switches, path);
+    assert!(gain("traffic/0/iteration_time_ps") > 1.9 && gain("traffic/1/iteration_time_ps") > 4.0);
+}
+
+#[test]
 fn each_of_two_jobs_is_slower_than_it_is_alone() {
     let [together, experts, solver] = run_commands_in("examples/two-jobs.toml");
     let slowdown = |job: u32, alone| {

@@ -84,7 +84,9 @@ fn packets(scenario: &Scenario, network: &Value) {
         law!(packets("dropped"), ==, 0);
     }
     if network["deadlocked"] == false {
-        law!((packets("stuck"), count(network, "credits_owed_bytes")), ==, (0, 0));
+        law!(count(network, "credits_owed_bytes"), ==, 0);
+        // The switches keep the packets that wait for one which a reduction has lost for good.
+        law!(packets("stuck") > 0, ==, network["reduction"]["lost"].as_u64() > Some(0));
     }
 }
 

@@ -35,12 +35,13 @@ use std::{env, thread};
 use serde_json::Value;
 use trial::Trial;
 
-const DEFAULT_SEEDS: [Range<u64>; 7] = [
+const DEFAULT_SEEDS: &[Range<u64>] = &[
     0..generator::ETHERNET_SEEDS.end,
     generator::PRIORITY_SEEDS,
     generator::CROWDED_SEEDS,
     generator::MIXED_SEEDS,
     generator::RAIL_SEEDS,
+    generator::REDUCING_SEEDS,
     generator::APPLICATION_SEEDS,
     generator::TRANSPORT_SEEDS,
 ];

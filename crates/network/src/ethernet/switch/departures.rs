@@ -15,7 +15,7 @@ use super::pfc::Input;
 use super::{Switch, counters};
 use crate::Network;
 use crate::ethernet::frame::Flag;
-use crate::ethernet::port::Draw;
+use crate::ethernet::port::{Draw, Port};
 use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
 
@@ -47,6 +47,15 @@ impl Switch {
         if port.next_class().is_some() && port.free_at <= cx.now() {
             self.depart(output, [port.free_at, cx.now()], network, cx);
         }
+    }
+
+    /// A port whose link may be booked for something else.
+    pub fn caught_up(&mut self, output: PortId, network: &Network, cx: &mut Context) -> &mut Port {
+        if network.recording.buffers {
+            self.record_departures(network, cx);
+        }
+        self.catch_up(output, network, cx);
+        &mut self.ports[output.index()]
     }
 
     /// Sees to it that a port is served in time. It must be called whenever another packet has become the next to leave,

@@ -35,6 +35,7 @@ use crate::event::Greeting;
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
 use crate::probe::occupancy::Occupancy;
+use crate::reduction::Aggregator;
 use crate::report::{DropSite, Observation};
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
@@ -71,6 +72,7 @@ pub struct Switch {
     /// What the routing rule remembers.
     routing: AnyState,
     pub occupancy: Option<Box<Occupancy>>,
+    pub aggregator: Option<Box<Aggregator>>,
 }
 
 impl Switch {
@@ -109,6 +111,7 @@ impl Switch {
             counters: Vec::new(),
             hello: HelloState::start(first_endpoint_port, network, cx),
             routing: network.routing.start(),
+            aggregator: None,
         }
     }
 

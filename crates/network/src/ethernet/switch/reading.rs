@@ -35,6 +35,13 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
+        self.record_departures(network, cx);
+        self.handle(event, network, cx)?;
+        self.update_occupancy(cx.now(), network);
+        Ok(())
+    }
+
+    pub(super) fn record_departures(&mut self, network: &Network, cx: &mut Context) {
         let next_departure = |switch: &Self| {
             let ports = switch.sweeps.ports.iter().map(|&output| (&switch.ports[output.index()], output));
             ports.filter_map(|(port, output)| port.next_class().map(|_| (port.free_at, output))).min()
@@ -43,9 +50,6 @@ impl Switch {
             self.depart(output, [start, start], network, cx);
             self.update_occupancy(start, network);
         }
-        self.handle(event, network, cx)?;
-        self.update_occupancy(cx.now(), network);
-        Ok(())
     }
 
     fn update_occupancy(&mut self, now: Time, network: &Network) {

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use warpsim_model::{Bytes, Invalid};
 
-use super::collective::{Algorithm, Collective, Operation};
+use super::collective::{Algorithm, Collective, Operation, Spread};
 use super::layout::Layout;
 use super::tuner;
 use crate::traffic::blueprint::Blueprint;
@@ -18,6 +18,12 @@ pub fn preferring(
 ) -> Collective {
     let &Layout { ranks, spread, .. } = layout;
     match wanted.filter(|wanted| operation.algorithms().contains(wanted) && wanted.suits(ranks)) {
+        // Without a scale-up switch, a server's ranks gain nothing by going to each other first.
+        Some(algorithm @ Algorithm::InNetwork)
+            if entry.servers().scale_up.is_none() && entry.servers().size > 1 =>
+        {
+            Collective { operation, algorithm, vector, ranks, spread: Spread { per_server: 1, ..spread } }
+        }
         Some(algorithm) => Collective { operation, algorithm, vector, ranks, spread },
         None => tuner::quickest(operation, vector, layout, entry),
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use warpsim_model::{Bytes, Portable, Time};
 
+use super::in_network;
 use super::part::Part;
 use super::phase::Direction::{FromRoot, ToRoot};
 use super::phase::Order::{FurthestFirst, NearestFirst};
@@ -71,6 +72,8 @@ pub enum Algorithm {
     DoubleTree,
     /// Within each server, and between the endpoints that have the same place in their servers.
     Hierarchical,
+    /// The switches add up and copy the packets, along a tree. It needs `router.reduction`.
+    InNetwork,
 }
 
 impl Operation {
@@ -90,16 +93,19 @@ impl Operation {
                 Tree,
                 DoubleTree,
                 Hierarchical,
+                InNetwork,
             ],
-            Self::Allgather => &[Ring, MultiRing, RecursiveDoubling, Bruck, Pairwise, Direct, Hierarchical],
+            Self::Allgather => {
+                &[Ring, MultiRing, RecursiveDoubling, Bruck, Pairwise, Direct, Hierarchical, InNetwork]
+            }
             Self::ReduceScatter => {
-                &[Ring, MultiRing, RecursiveHalving, Bruck, Pairwise, Direct, Hierarchical]
+                &[Ring, MultiRing, RecursiveHalving, Bruck, Pairwise, Direct, Hierarchical, InNetwork]
             }
             Self::Alltoall => &[Direct, Pairwise, Bruck, Hierarchical],
-            Self::Broadcast | Self::Reduce => &[Binomial, Tree, MultiRing, Hierarchical],
+            Self::Broadcast | Self::Reduce => &[Binomial, Tree, MultiRing, Hierarchical, InNetwork],
             Self::Gather | Self::Scatter => &[Direct, Binomial],
             Self::Scan => &[Bruck],
-            Self::Barrier => &[Bruck, Binomial, Tree],
+            Self::Barrier => &[Bruck, Binomial, Tree, InNetwork],
         }
     }
 }
@@ -166,6 +172,12 @@ impl Step {
         run.chain(self.part.other_peers.iter().copied()).map(|peer| self.base + peer * self.stride)
     }
 
+    /// How the switches take part in it, if they do.
+    pub fn in_network(&self) -> Option<in_network::InNetwork> {
+        let Exchange::InNetwork(stages) = self.phase.exchange else { return None };
+        self.part.uses_switches.then_some(stages)
+    }
+
     pub fn receives(&self) -> u32 {
         self.part.receives
     }
@@ -195,6 +207,12 @@ impl Collective {
         Self { vector, spread, ..self }
     }
 
+    pub fn in_network(&self) -> Option<in_network::InNetwork> {
+        let Self { operation, vector, ranks, spread, .. } = *self;
+        let stages = || in_network::InNetwork::new(operation, vector, ranks, spread.per_server);
+        (self.algorithm == Algorithm::InNetwork).then(stages)
+    }
+
     pub fn phases(&self) -> SmallVec<[(Among, Phase); 4]> {
         use Algorithm::*;
         use Among::*;
@@ -215,6 +233,7 @@ impl Collective {
         let (ring, direct) = (Exchange::Ring, Exchange::Direct);
         let (up, down) = (Exchange::Binomial(ToRoot), Exchange::Binomial(FromRoot));
         let only = match (self.operation, self.algorithm) {
+            (_, InNetwork) => Exchange::InNetwork(self.in_network().expect("that is its algorithm")),
             (Allreduce, Hierarchical) => {
                 return [reduce(Server, ring), reduce(Rail, ring), copy(Rail, ring), copy(Server, ring)]
                     .into();
@@ -304,6 +323,10 @@ impl Collective {
         self.shared_among(rings).phases().into_iter().flat_map(move |(among, phase)| {
             let teams = f64::from(if among == Among::Leaders { 1 } else { self.ranks / phase.ranks * rings });
             let local = match rings {
+                _ if let Exchange::InNetwork(stages) = phase.exchange => {
+                    let [within, through_switches] = stages.messages();
+                    within / (within + through_switches).max(1.0)
+                }
                 1 => f64::from(among == Among::Server || per_server == self.ranks),
                 _ => 1.0 - f64::from(servers) / f64::from(self.ranks),
             };
@@ -334,7 +357,7 @@ impl Collective {
         use Operation::*;
         let (none, block, whole) = (Bytes::ZERO, self.block(), self.vector);
         let (temporary, copied) = match (self.operation, self.algorithm) {
-            _ if self.ranks == 1 => (none, none),
+            _ if self.ranks == 1 || self.algorithm == InNetwork => (none, none),
             (Allreduce, Ring | MultiRing | Hierarchical) => (block, whole),
             (Allreduce | Reduce | ReduceScatter | Scan, _) => (whole, whole),
             (Allgather | Alltoall, Bruck) => (whole, whole * 2),
@@ -390,7 +413,12 @@ mod tests {
                 let steps =
                     Vec::from_iter((0..collective.ranks).map(|at| collective.step(at, number).unwrap()));
                 let (before, mut received) = (heard.clone(), vec![0; ranks]);
-                for (step, known) in steps.iter().zip(before) {
+                for (rank, (step, known)) in steps.iter().zip(before).enumerate() {
+                    if let Some(rails) = step.in_network().map(|stages| stages.rails as usize) {
+                        heard.iter_mut().skip(rank % rails).step_by(rails).for_each(|it| it.extend(&known));
+                        received[rank] += 1;
+                        sent += step.size.0;
+                    }
                     for peer in step.peers() {
                         received[peer as usize] += 1;
                         heard[peer as usize].extend(&known);
@@ -408,7 +436,7 @@ mod tests {
             };
             assert!(is_whole, "{collective:?}");
             let forecast: f64 = collective.messages().map(|(count, size, _)| count * size.0 as f64).sum();
-            assert_eq!(forecast, sent as f64, "{collective:?}");
+            assert_eq!(forecast.round(), sent as f64, "{collective:?}");
         }
     }
 }

@@ -1,30 +1,49 @@
-//! What follows from where a job's ranks are: the rings of its groups, and who may send to whom.
+//! What follows from where a job's ranks are: the rings and the trees of its groups, and who may send to whom.
 
 use foldhash::{HashMap, HashSet};
 
 use super::collective::{Algorithm, Collective};
+use super::in_network::InNetwork;
 use super::program::{Group, Program, Task};
 use super::rings::{Rings, Seat};
 use crate::ids::EndpointId;
-use crate::servers::Servers;
+use crate::reduction::TreeId;
+use crate::traffic::blueprint::Blueprint;
 use crate::traffic::members::Members;
 use crate::traffic::workload::Partners;
 
-/// The groups that have several rings, each with its number of ranks.
-pub struct Groups(HashMap<(Group, u32), Option<Rings>>);
+pub struct Groups {
+    /// The groups that have several rings, each with its number of ranks.
+    rings: HashMap<(Group, u32), Option<Rings>>,
+    /// Those that reduce in the network, with their numbers of ranks and of rails. Each rail has a tree.
+    trees: HashMap<(Group, u32, u32), Vec<TreeId>>,
+}
 
 impl Groups {
-    pub fn new(program: &impl Program, members: &Members, servers: &Servers) -> Self {
-        let mut rings = HashMap::default();
+    pub fn new(program: &impl Program, entry: &Blueprint) -> Self {
+        let (members, servers) = (&entry.members, entry.servers());
+        let (mut rings, mut trees) = (HashMap::default(), HashMap::default());
         for (_, task) in program.communications() {
-            if let Task::Collective { collective, group, .. } = task
-                && collective.rings() > 1
+            let Task::Collective { collective, group, .. } = task else { continue };
+            let all = || endpoints(program, members, group, collective.ranks);
+            if collective.rings() > 1 {
+                rings.entry((group, collective.ranks)).or_insert_with(|| Rings::new(&all(), servers));
+            } else if let Some(InNetwork { rails, .. }) = collective.in_network().filter(InNetwork::has_trees)
             {
-                let make = || Rings::new(&endpoints(program, members, group, collective.ranks), servers);
-                rings.entry((group, collective.ranks)).or_insert_with(make);
+                let tree =
+                    |rail| entry.ask_for_tree(all().into_iter().skip(rail).step_by(rails as usize).collect());
+                trees
+                    .entry((group, collective.ranks, rails))
+                    .or_insert_with(|| (0..rails as usize).map(tree).collect());
             }
         }
-        Self(rings)
+        Self { rings, trees }
+    }
+
+    /// The tree of a rank's rail, and its rank there.
+    pub fn tree(&self, collective: &Collective, group: Group, place: u32) -> Option<(TreeId, u32)> {
+        let rails = collective.in_network()?.rails;
+        Some((self.trees.get(&(group, collective.ranks, rails))?[(place % rails) as usize], place / rails))
     }
 
     /// A rank's seat in each of the rings of a collective, unless that simply goes by the order of the ranks.
@@ -35,7 +54,7 @@ impl Groups {
         place: u32,
     ) -> Option<impl ExactSizeIterator<Item = Seat>> {
         let most = Some(collective.rings()).filter(|&rings| rings > 1)?;
-        let rings = self.0.get(&(group, collective.ranks))?.as_ref()?;
+        let rings = self.rings.get(&(group, collective.ranks))?.as_ref()?;
         Some((0..most.min(rings.count)).map(move |ring| rings.seat(ring, place)))
     }
 

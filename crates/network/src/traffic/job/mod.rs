@@ -14,6 +14,7 @@ mod collective;
 mod double_tree;
 mod estimate;
 mod groups;
+mod in_network;
 pub mod inference;
 mod layout;
 mod part;

@@ -12,6 +12,8 @@ pub struct Part {
     pub receives: u32,
     /// Of those, the ones that it does not reduce, even if the phase does.
     pub only_copied: u32,
+    /// Whether it also sends to the switches, whose result is one of those that it receives.
+    pub uses_switches: bool,
 }
 
 impl Part {

@@ -48,7 +48,7 @@ impl<P: Program> Job<P> {
     /// The first `ranks` of the entry's endpoints run the program.
     pub fn new(program: P, ranks: u32, iterations: u32, volume: Volume, entry: &Blueprint) -> Self {
         Self {
-            groups: Groups::new(&program, &entry.members, entry.servers()),
+            groups: Groups::new(&program, entry),
             program,
             members: entry.members.clone(),
             costs: *entry.host_costs(),

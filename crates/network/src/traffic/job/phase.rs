@@ -3,6 +3,7 @@
 use warpsim_model::{Bytes, Time};
 
 use super::double_tree::DoubleTree;
+use super::in_network::InNetwork;
 use super::part::Part;
 use crate::host_costs::HostCosts;
 
@@ -39,6 +40,7 @@ pub enum Exchange {
     Chain(Direction),
     /// Each half of the vector, in chunks, up and down a tree of its own.
     DoubleTree,
+    InNetwork(InNetwork),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +82,7 @@ impl Phase {
             Exchange::Direct | Exchange::Star(_) => (self.ranks > 1).into(),
             Exchange::Binary(_) => self.ranks.ilog2(),
             Exchange::DoubleTree => self.trees().steps(),
+            Exchange::InNetwork(stages) => stages.steps(),
             Exchange::Chain(_) => self.ranks.checked_sub(2).map_or(0, |later| later + self.chunks()),
             _ => self.ranks.next_power_of_two().ilog2(),
         }
@@ -124,6 +127,7 @@ impl Phase {
             Exchange::DoubleTree => {
                 return Bytes(self.vector.0.div_ceil(2 * u64::from(self.trees().chunks)).max(1));
             }
+            Exchange::InNetwork(stages) => return stages.size,
             Exchange::Chain(_) => return Bytes(self.vector.0.div_ceil(self.chunks().into()).max(1)),
             Exchange::Ring | Exchange::Pairwise | Exchange::Direct | Exchange::Star(_) => 1,
             Exchange::Butterfly(_, Share::Whole)
@@ -182,6 +186,7 @@ impl Phase {
                 direction.part((rank > 0).then_some(0), 1, if rank == 0 { p - 1 } else { 0 })
             }
             Exchange::DoubleTree => self.trees().part(rank, step),
+            Exchange::InNetwork(stages) => stages.part(rank, step),
             Exchange::Chain(_) => {
                 let link = self.chain_link(rank).unwrap_or_default();
                 // Chunk c crosses link l in step l + c.
@@ -200,6 +205,7 @@ impl Phase {
             Exchange::Binomial(_) | Exchange::Binary(_) | Exchange::Star(_) => (self.steps().min(1), p - 1.0),
             Exchange::DoubleTree => (self.steps().min(1), 4.0 * f64::from(self.trees().chunks) * (p - 1.0)),
             Exchange::Chain(_) => (self.steps().min(1), f64::from(self.chunks()) * (p - 1.0)),
+            Exchange::InNetwork(stages) => (1, stages.messages().iter().sum()),
             _ => (self.steps(), p),
         };
         (0..distinct).flat_map(move |step| {

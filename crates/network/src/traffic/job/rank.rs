@@ -8,11 +8,13 @@ use warpsim_model::{Bytes, Impossible, Portable, Time, ensure, impossible};
 use super::account::Account;
 use super::collective::Step;
 use super::groups::Groups;
+use super::in_network::InNetwork;
 use super::program::{Bookings, Planned, Program, Resource, Task};
 use super::rings::Seat;
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
+use crate::reduction::Contribution;
 use crate::traffic::host::{Activity, Host};
 use crate::traffic::members::Members;
 use crate::traffic::slots::{LOCAL, Slots};
@@ -239,7 +241,8 @@ impl<P: Program> Turn<'_, P> {
 
     /// Takes a task's next step, or finishes it if it has none. It says whether it can go straight on.
     fn take_step(&mut self, running: &mut Running) -> Result<bool, Impossible> {
-        let (Task::Collective { group, place, .. }, Some((step, tag))) = (running.task, running.step())
+        let (Task::Collective { collective, group, place, .. }, Some((step, tag))) =
+            (running.task, running.step())
         else {
             self.finish(*running);
             return Ok(false);
@@ -249,6 +252,12 @@ impl<P: Program> Turn<'_, P> {
             let planned = Planned { task: running.id, places: [place, peer], size: step.size };
             let size = self.program.message_size(planned, &self.rank.progress, self.host.random());
             self.send(self.program.member(group, peer), size, tag)?;
+        }
+        if let Some(InNetwork { portions, size: vector, .. }) = step.in_network() {
+            let tree = self.groups.tree(&collective, group, place);
+            let (tree, rank) = tree.ok_or_else(|| impossible!("{group:?} has no tree"))?;
+            let result_tag = self.tag_for(self.rank.number, tag);
+            self.host.contribute(Contribution { tree, tag, rank, vector, portions, result_tag })?;
         }
         Ok(self.receive(tag, step.receives(), *running)? && self.end_step(running))
     }

@@ -33,6 +33,7 @@ pub fn quickest(operation: Operation, vector: Bytes, layout: &Layout, entry: &Bl
     let others = known.iter().filter(|algorithm| match algorithm {
         Algorithm::Direct => ranks <= MOST_DIRECT_RANKS,
         Algorithm::Hierarchical => spread.per_server > 1,
+        Algorithm::InNetwork => false,
         _ => algorithm.suits(ranks),
     });
     let others = others.map(|&algorithm| (MARGIN * tuner.time(&by(algorithm)), by(algorithm)));
@@ -127,6 +128,7 @@ impl Tuner<'_, '_> {
             }
             Exchange::Binary(_) => steps * far.burst(2.0),
             Exchange::DoubleTree => steps * far.burst(DOUBLE_TREE_CHUNKS),
+            Exchange::InNetwork(_) => unreachable!("it is never the default"),
         }
     }
 

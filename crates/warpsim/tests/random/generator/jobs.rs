@@ -53,6 +53,17 @@ pub fn add(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
     }
 }
 
+pub fn reduce_in_network(dice: &mut Dice, keys: &mut Value) {
+    for entry in keys["traffic"].as_array_mut().unwrap() {
+        let has_no_tree = ["alltoall", "gather", "scatter"].iter().any(|&it| entry["operation"] == it);
+        if let Some(algorithm) = entry.get_mut("algorithm").filter(|_| !has_no_tree) {
+            *algorithm = json!("in-network");
+        }
+    }
+    keys["router"]["reduction"] = json!(true);
+    keys["router"]["reduction_buffer"] = json!(dice.maybe(0.3, |_| keys["transport"]["mtu"].clone()));
+}
+
 fn divisor(dice: &mut Dice, of: u64) -> u64 {
     dice.pick(&Vec::from_iter((1..=of).filter(|&part| of.is_multiple_of(part))))
 }

@@ -43,6 +43,9 @@ pub const MIXED_SEEDS: Range<u64> = 3_300_360..3_300_440;
 /// These seeds have servers on [`rails`]. Half of them are Ethernet's.
 pub const RAIL_SEEDS: Range<u64> = 9_900_376..9_900_424;
 
+/// The jobs of these seeds reduce in the network. Half of them are Ethernet's.
+pub const REDUCING_SEEDS: Range<u64> = 11_000_340..11_000_460;
+
 /// These seeds have an [application](applications). Half of them are Ethernet's.
 pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
 
@@ -152,6 +155,9 @@ pub fn generate(seed: u64) -> Scenario {
     }
     if seed >= CROWDED_SEEDS.start && (seed < MIXED_SEEDS.start || dice("is crowded").chance(0.1)) {
         crowds::add(&mut dice("crowds"), &mut keys, &mut scenario);
+    }
+    if REDUCING_SEEDS.contains(&seed) {
+        jobs::reduce_in_network(&mut dice("reduction"), &mut keys);
     }
     faults::narrow(&mut dice("cables"), topology.neighbours, &mut keys, &scenario);
     if dice("is probed").chance(0.2) {

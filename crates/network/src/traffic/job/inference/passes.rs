@@ -228,7 +228,7 @@ impl Program for Passes {
 
     /// Only those that can have rings, since an inference job does not say who its partners are.
     fn communications(&self) -> impl Iterator<Item = (u32, Task)> {
-        let sum = self.sums.iter().find(|sum| sum.rings() > 1);
+        let sum = self.sums.iter().find(|sum| sum.rings() > 1 || sum.in_network().is_some());
         (0..self.instances.ranks())
             .filter_map(move |rank| Some((rank, self.collective(*sum?, Tensor, rank, 0))))
     }

@@ -1,0 +1,95 @@
+//! How reductions share a link with other traffic, and get over its losses.
+//!
+//! They have buffers of their own, so they need no credit and no pause holds them. Each link gives them every other turn at least.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Portable, Time};
+
+use super::signal::{Piece, Signal};
+use crate::capacity::ReleaseSpare;
+use crate::event::Event;
+use crate::fabric::AnyDevice;
+use crate::ids::PortId;
+use crate::link_end::Far;
+use crate::portable_map::PortableMap;
+use crate::report::Observation;
+use crate::{AnyNetwork, Context, Network};
+
+/// A device's links, for one event.
+pub struct Outlet<'a, 'cx, D: AnyDevice> {
+    pub device: &'a mut D,
+    pub network: &'a Network,
+    pub cx: &'a mut Context<'cx, D::Model>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+pub struct Lanes(PortableMap<PortId, Lane>);
+
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+struct Lane {
+    next_turn: Time,
+    /// While any wait, a [`Signal::Turn`] is on its way.
+    waiting: VecDeque<Piece>,
+}
+
+impl Lanes {
+    pub fn send(&mut self, piece: Piece, outlet: &mut Outlet<impl AnyDevice<Model: AnyNetwork>>) {
+        let lane = self.0.entry(piece.port, Lane::default);
+        lane.waiting.push_back(piece);
+        if lane.waiting.len() == 1 {
+            lane.serve(outlet);
+        }
+    }
+
+    pub fn on_turn(&mut self, port: PortId, outlet: &mut Outlet<impl AnyDevice<Model: AnyNetwork>>) {
+        self.0.entry(port, Lane::default).serve(outlet);
+    }
+
+    /// When a port's next turn is, unless a packet of some sort waits for it already.
+    pub fn next_turn_unless(&self, port: PortId, is_of_sort: impl Fn(&Piece) -> bool) -> Option<Time> {
+        let Some(lane) = self.0.get(port) else { return Some(Time::ZERO) };
+        (!lane.waiting.iter().any(is_of_sort)).then_some(lane.next_turn)
+    }
+}
+
+impl Lane {
+    fn serve(&mut self, outlet: &mut Outlet<impl AnyDevice<Model: AnyNetwork>>) {
+        let now = outlet.cx.now();
+        if let Some(piece) = self.waiting.pop_front_if(|_| self.next_turn <= now) {
+            self.next_turn = outlet.transmit(piece);
+        }
+        match self.waiting.front() {
+            Some(next) => outlet.cx.schedule(self.next_turn - now, Event::Reduction(Signal::Turn(next.port))),
+            None => self.waiting.release_spare(),
+        }
+    }
+}
+
+impl<D: AnyDevice<Model: AnyNetwork>> Outlet<'_, '_, D> {
+    /// Gives a packet the next free stretch of its link, and returns the lane's next turn.
+    fn transmit(&mut self, piece: Piece) -> Time {
+        let Self { device, network, cx } = self;
+        let (transport, bytes) = (&network.transport, network.transport.wire_bytes(piece.payload));
+        let end = device.lend_link(piece.port, bytes, network, cx);
+        let link = &network.links[end.link];
+        let length = link.time_for(bytes);
+        let wait = end.free_at - length - cx.now();
+        if !(end.fragile && end.loses(cx.now() + wait, network, |loss| cx.random().chance(loss))) {
+            let delay = if end.far == Far::Router { network.router.delay } else { Time::ZERO };
+            let arrival = Signal::Arrival(Piece { port: end.peer_port, retries: 0, ..piece });
+            cx.send_over(end.peer, wait + length + link.latency + delay, || Event::Reduction(arrival));
+        } else if let Some(retries) = piece.retries.checked_add(1)
+            && u32::from(retries) <= network.forest.max_retries
+        {
+            let timeout = wait + transport.rto(piece.retries.into());
+            cx.schedule(timeout, Event::Reduction(Signal::Resend(Piece { retries, ..piece })));
+            cx.observe(Observation::ReductionLoss { is_final: false });
+        } else {
+            cx.observe(Observation::ReductionLoss { is_final: true });
+        }
+        // The last picosecond lets any other packet that waits for the link go first.
+        cx.now() + length + wait.min(link.time_for(transport.largest_packet())) + Time(1)
+    }
+}
