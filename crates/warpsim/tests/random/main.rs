@@ -251,7 +251,7 @@ fn packets_do_what_they_do_in_another_build() {
 #[test]
 fn the_default_seeds_use_every_key_and_every_kind_in_the_schema() {
     let mut used = BTreeSet::new();
-    for seed in DEFAULT_SEEDS.into_iter().flatten() {
+    for seed in DEFAULT_SEEDS.iter().cloned().flatten() {
         words_in_scenario(&generator::generate(seed).keys, &mut used);
     }
     let mut known = BTreeSet::new();
