@@ -4,6 +4,7 @@ use warpsim_model::{Bandwidth, Time};
 
 use crate::endpoint::transport::Transport;
 use crate::ethernet::design::Fabric;
+use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::parts::Parts;
 use crate::faults::Faults;
 use crate::host_costs::HostCosts;
@@ -63,6 +64,8 @@ pub struct Network {
     pub(crate) priorities: Priorities,
     /// If its routers are Ethernet switches.
     pub(crate) ethernet: Option<Box<Fabric>>,
+    /// If its transport has connections.
+    pub(crate) nic: Option<Box<NicDesign>>,
 }
 
 impl Network {
@@ -75,6 +78,12 @@ impl Network {
     /// Whether any of its jobs has the switches reduce.
     pub fn reduces(&self) -> bool {
         self.forest.len() > 0
+    }
+
+    /// For the NICs that have connections.
+    #[inline(always)]
+    pub(crate) fn nic(&self) -> &NicDesign {
+        self.nic.as_ref().expect("only a transport with connections has such NICs")
     }
 
     pub(crate) fn parts(&self) -> Parts<'_> {

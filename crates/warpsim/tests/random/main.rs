@@ -208,6 +208,13 @@ fn every_run_can_be_explained() {
     for_each_seed(|trial| {
         let reference = trial.run("sequential", "--sequential");
         let run = trial.explain("sequential");
+        if reference
+            .json("result.json")
+            .is_some_and(|it| it["network"]["reduction"]["trees"].as_u64() > Some(0))
+        {
+            assert!(run.status == Some(2) && run.stderr.contains("switches reduce"), "{}", run.stderr);
+            return "has reductions".into();
+        }
         assert_eq!(run.status, Some(0), "{}", run.stderr);
         let explanation = run.json("explanation.json").unwrap();
         if let Some(bug) = reference.json("diagnostic.json") {
