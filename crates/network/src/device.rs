@@ -117,13 +117,14 @@ impl AnyDevice for Device {
     }
 
     fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> &LinkEnd {
-        let (port, counters) = match self {
-            Self::Router(router) => router.ports.with_counters(port),
-            Self::Endpoint(Endpoint { nic, .. }) => (&mut nic.port, &mut nic.counters.port),
-            Self::MultiQueue(endpoint) => endpoint.nic.ports_mut().with_counters(port),
-        };
-        port.lend(bytes, counters, cx.now(), network);
-        port
+        match self {
+            Self::Router(router) => router.ports.lend(port, bytes, network, cx),
+            Self::Endpoint(Endpoint { nic, .. }) => {
+                nic.port.lend(bytes, &mut nic.counters.port, cx.now(), network);
+                &nic.port
+            }
+            Self::MultiQueue(endpoint) => endpoint.nic.ports_mut().lend(port, bytes, network, cx),
+        }
     }
 
     fn endpoint(&self) -> Option<EndpointId> {

@@ -124,6 +124,7 @@ impl HostState {
             return if is_held { Ok(()) } else { nic.submit(message, network, cx) };
         }
         let manifest = Manifest { first: 0, size, created, entry, tag, origin: 0 };
+        self.bytes_received += size.0;
         cx.observe(Observation::ScaledUp { time: cx.now(), size });
         self.on_message_past_nic((source, manifest), nic, network, cx)
     }
@@ -136,7 +137,6 @@ impl HostState {
         network: &Network,
         cx: &mut Context<M>,
     ) -> Result<(), Impossible> {
-        self.bytes_received += manifest.size.0;
         // An Ethernet fabric records a message when it is closed, and no sender will close this one.
         if network.ethernet.is_some() {
             let message = Message::new(source, nic.id(), manifest, cx.now());

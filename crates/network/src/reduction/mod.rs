@@ -76,6 +76,9 @@ impl Aggregator {
             (Signal::Arrival(piece), Role::Endpoint(members)) => {
                 let place = members.iter().position(|member| member.owns(&piece));
                 let place = place.ok_or_else(|| impossible!("no rank waits for {piece:?}"))?;
+                if let Some(host) = outlet.device.host() {
+                    host.bytes_received += u64::from(piece.payload);
+                }
                 if members[place].receive(piece, network, outlet.cx)? {
                     let manifest = members.remove(place).manifest(network);
                     outlet.cx.schedule(Time::ZERO, Event::Reduced(manifest));

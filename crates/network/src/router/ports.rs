@@ -103,8 +103,14 @@ impl Ports {
         self[port].credits.refund(channel.0, bytes, cx).map_err(excess)
     }
 
-    pub fn with_counters(&mut self, port: PortId) -> (&mut Port, &mut PortCounters) {
-        (&mut self.all[port.index()], &mut self.counters[port.index()])
+    /// [Lends](Port::lend) an output's link, which puts off the wake-up of its egress queues.
+    pub fn lend(&mut self, output: PortId, bytes: u32, network: &Network, cx: &mut Context) -> &Port {
+        let port = &mut self.all[output.index()];
+        port.lend(bytes, &mut self.counters[output.index()], cx.now(), network);
+        if self.egress.as_ref().is_some_and(|egress| egress.backlog(output) > Time::ZERO) {
+            cx.schedule(port.free_at - cx.now(), Event::Wake(output));
+        }
+        port
     }
 
     pub fn differ_in_bandwidth(&self, network: &Network) -> bool {

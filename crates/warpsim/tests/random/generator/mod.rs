@@ -157,7 +157,7 @@ pub fn generate(seed: u64) -> Scenario {
         crowds::add(&mut dice("crowds"), &mut keys, &mut scenario);
     }
     if REDUCING_SEEDS.contains(&seed) {
-        jobs::reduce_in_network(&mut dice("reduction"), &mut keys);
+        jobs::reduce_in_network(&mut dice("reduction"), &mut keys, &mut scenario);
     }
     faults::narrow(&mut dice("cables"), topology.neighbours, &mut keys, &scenario);
     if dice("is probed").chance(0.2) {
