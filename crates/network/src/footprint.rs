@@ -55,7 +55,7 @@ impl<'a> Footprint<'a> {
     pub fn caveats(&self) -> Vec<String> {
         let (messages, packets) = (self.sum(|volume| volume.messages), self.sum(|volume| volume.packets));
         let all_through_one_link = self.sum(|volume| volume.wire_time);
-        let is_lossy = self.network.links.given.loss > 0.0;
+        let is_lossy = self.network.links.numbers().any(|kind| self.network.links.corruption(kind, 1) > 0.0);
         let risks = [
             (
                 "if the network saturates, packets fill its buffers",

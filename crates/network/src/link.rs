@@ -105,13 +105,21 @@ impl Link {
     }
 }
 
+/// How sound a kind of link is.
+#[derive(Clone, Copy)]
+pub struct Condition {
+    /// The share of its rate that `links.slow` leaves it.
+    pub share: f64,
+    pub bit_error_rate: f64,
+}
+
 /// All the kinds of link that a topology asked for.
 pub struct Links {
     kinds: Vec<Link>,
-    /// For each kind, the share of its rate that `links.slow` leaves it.
-    shares: Vec<f64>,
-    /// By tier, latency, bandwidth and the bits of that share.
-    numbers: BTreeMap<(Tier, Time, Bandwidth, u64), LinkKind>,
+    /// Of each kind.
+    conditions: Vec<Condition>,
+    /// By tier, latency, bandwidth and the bits of that condition.
+    numbers: BTreeMap<(Tier, Time, Bandwidth, [u64; 2]), LinkKind>,
     pub given: scenario::Links,
     /// By tier: what [`Link::buffer`] is, or why a link of that tier can't be had.
     buffers: [Result<u32, Invalid>; 3],
@@ -141,9 +149,10 @@ impl Links {
             Keys("links").within(key, *bandwidth, BANDWIDTHS)?;
         }
         Keys("links").within("loss", Some(given.loss), 0.0..=1.0)?;
+        Keys("links").within("bit_error_rate", given.bit_error_rate, 0.0..=1.0)?;
         Ok(Self {
             kinds: Vec::new(),
-            shares: Vec::new(),
+            conditions: Vec::new(),
             numbers: BTreeMap::new(),
             given,
             buffers,
@@ -228,14 +237,25 @@ impl Links {
 
     pub fn custom(&mut self, tier: Tier, latency: Time, bandwidth: Bandwidth) -> Result<LinkKind, Invalid> {
         let bandwidth = if tier == Tier::Endpoint { bandwidth.min(self.endpoint_limit) } else { bandwidth };
-        self.add(tier, latency, bandwidth, 1.0)
+        self.add(
+            tier,
+            latency,
+            bandwidth,
+            Condition { share: 1.0, bit_error_rate: self.given.bit_error_rate },
+        )
     }
 
-    /// The same kind of link at a `share` of its rate.
-    pub fn slowed(&mut self, kind: LinkKind, share: f64) -> Result<LinkKind, Invalid> {
+    /// The same kind of link in another `condition`.
+    pub fn flawed(&mut self, kind: LinkKind, condition: Condition) -> Result<LinkKind, Invalid> {
         let Link { tier, latency, bandwidth, .. } = self[kind];
-        let slower = Bandwidth((bandwidth.0 as f64 * share).round() as u64).max(*BANDWIDTHS.start());
-        self.add(tier, latency, slower, slower.0 as f64 / bandwidth.0 as f64)
+        let slower =
+            Bandwidth((bandwidth.0 as f64 * condition.share).round() as u64).max(*BANDWIDTHS.start());
+        self.add(
+            tier,
+            latency,
+            slower,
+            Condition { share: slower.0 as f64 / bandwidth.0 as f64, ..condition },
+        )
     }
 
     fn add(
@@ -243,9 +263,9 @@ impl Links {
         tier: Tier,
         latency: Time,
         bandwidth: Bandwidth,
-        share: f64,
+        condition: Condition,
     ) -> Result<LinkKind, Invalid> {
-        let key = (tier, latency, bandwidth, share.to_bits());
+        let key = (tier, latency, bandwidth, [condition.share, condition.bit_error_rate].map(f64::to_bits));
         if let Some(&kind) = self.numbers.get(&key) {
             return Ok(kind);
         }
@@ -264,7 +284,7 @@ impl Links {
         self.mixed |= self.kinds.first().is_some_and(|first| first.bandwidth != bandwidth);
         self.longest_packet_time = self.longest_packet_time.max(link.time_for(self.largest_packet));
         self.kinds.push(link);
-        self.shares.push(share);
+        self.conditions.push(condition);
         self.numbers.insert(key, LinkKind(number));
         Ok(LinkKind(number))
     }
@@ -274,17 +294,26 @@ impl Links {
     }
 
     /// The numbers of those kinds, in order.
-    pub(crate) fn numbers(&self) -> impl Iterator<Item = LinkKind> {
+    pub(crate) fn numbers(&self) -> impl Iterator<Item = LinkKind> + Clone + use<> {
         (0..=u16::MAX).take(self.kinds.len()).map(LinkKind)
     }
 
-    pub(crate) fn shares(&self) -> &[f64] {
-        &self.shares
+    pub(crate) fn condition(&self, kind: LinkKind) -> Condition {
+        self.conditions[kind.index()]
+    }
+
+    /// The chance that a kind of link corrupts a packet of so many `bytes`.
+    pub(crate) fn corruption(&self, kind: LinkKind, bytes: u32) -> f64 {
+        let (loss, rate) = (self.given.loss, self.condition(kind).bit_error_rate);
+        if rate == 0.0 {
+            return loss;
+        }
+        loss - (1.0 - loss) * libm::expm1(8.0 * f64::from(bytes) * libm::log1p(-rate))
     }
 
     /// The bandwidth that a kind of link would have without `links.slow`.
     pub(crate) fn full_rate(&self, kind: LinkKind) -> Bandwidth {
-        Bandwidth((self[kind].bandwidth.0 as f64 / self.shares[kind.index()]).round() as u64)
+        Bandwidth((self[kind].bandwidth.0 as f64 / self.condition(kind).share).round() as u64)
     }
 
     /// The least latency of any link between routers.

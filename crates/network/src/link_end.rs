@@ -47,7 +47,7 @@ pub struct LinkEnd {
     pub peer_port: PortId,
     pub link: LinkKind,
     pub far: Far,
-    /// Whether the link can lose a packet: by corrupting it, or through one of the scenario's faults.
+    /// Whether the link can lose or delay a packet: by corrupting it, or through one of the scenario's faults.
     pub fragile: bool,
     /// Whether the hello protocol has given up on it.
     pub dead: bool,
@@ -71,15 +71,8 @@ impl LinkEnd {
     /// Fits it to a network's faults, and returns how far it is booked. One that is not wired has no need.
     pub fn refit(&mut self, network: &Network) -> Option<Booking> {
         let (lp, port) = (self.far != Far::Nothing).then(|| (self.peer.lp(), self.peer_port))?;
-        self.fragile = network.links.given.loss > 0.0 || network.faults.ever_down(lp, port);
+        self.fragile = network.links.corruption(self.link, 1) > 0.0 || network.faults.ever_down(lp, port);
         Some(Booking { far_end: (lp, port), until: self.free_at })
-    }
-
-    /// Whether the link loses a packet that begins to leave at `start`. If it is lossy, `draw` is given the chance of that.
-    #[inline(never)]
-    pub fn loses(&self, start: Time, network: &Network, draw: impl FnOnce(f64) -> bool) -> bool {
-        let loss = network.links.given.loss;
-        self.is_down(start, network) || (loss > 0.0 && draw(loss))
     }
 
     /// Whether the link loses all that is sent on it at `time`.

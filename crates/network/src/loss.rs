@@ -22,12 +22,7 @@ impl Network {
     /// Whether a link may have lost a packet by this time, however light the load: it is lossy, or has been down.
     pub fn may_have_lost_packets(&self, time: Time) -> bool {
         let mut outages = self.faults.outages().flat_map(|(.., outages)| outages);
-        self.links.given.loss > 0.0 || outages.any(|outage| outage.start <= time)
-    }
-
-    /// The chance that a lossy link loses a packet.
-    pub fn loss(&self) -> f64 {
-        self.links.given.loss
+        self.loss() > 0.0 || outages.any(|outage| outage.start <= time)
     }
 }
 

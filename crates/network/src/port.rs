@@ -14,6 +14,7 @@ use crate::ids::{Channel, PortId};
 use crate::link::{self, LinkKind, Tier};
 pub use crate::link_end::Far;
 use crate::link_end::{Booking, LinkEnd, extends_link_end};
+use crate::link_layer::errors;
 use crate::loss::drop_packet;
 use crate::meter::Meter;
 use crate::packet::{Header, Packet};
@@ -175,23 +176,56 @@ impl Port {
         network: &Network,
         cx: &mut Context,
     ) -> Time {
-        let link = &network.links[self.link];
-        let (length, was_free_at) = (link.time_for(hop.bytes), self.free_at);
+        if let Some(slot) = self.launch(packet, hop, counters, network, cx) {
+            let delay = self.flight(slot, network) + network.links[self.link].latency;
+            cx.send_packet(self.peer, self.peer_port.0, delay, &packet.words(), |words| hop.amend(words));
+        }
+        self.free_at
+    }
+
+    /// Books a packet, and returns the slot in which it gets across, unless it is lost.
+    #[inline(always)]
+    fn launch(
+        &mut self,
+        packet: &Packet,
+        hop: Hop,
+        counters: &mut PortCounters,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Option<Slot> {
+        let (length, was_free_at) = (network.links[self.link].time_for(hop.bytes), self.free_at);
         let (slot, start) = (self.next_slot(length, cx.now()), was_free_at.max(cx.now()));
         // Unlike the slot's, these sums are checked.
-        let (end, _) = (start + length, start + network.router.delay);
+        let _ = (start + length, start + network.router.delay);
         let is_uneventful = self.is_uneventful(slot, network);
         self.book(slot, hop);
         if !is_uneventful {
             self.update_counters(counters, [cx.now(), was_free_at], hop.bytes, network);
         }
-        if self.fragile && self.loses(start, network, |loss| cx.random().chance(loss)) {
-            self.lose(*packet, hop, start, network, cx);
-        } else {
-            let delay = self.flight(slot, network) + link.latency;
-            cx.send_packet(self.peer, self.peer_port.0, delay, &packet.words(), |words| hop.amend(words));
+        if !self.fragile {
+            return Some(slot);
         }
-        end
+        let Some(Time(late)) = self.cross((start, hop.bytes), counters, network, cx) else {
+            self.lose(*packet, hop, start, network, cx);
+            return None;
+        };
+        Some(Slot { wait: slot.wait + late, gone_after: slot.gone_after + late, end: self.free_at })
+    }
+
+    /// See [`errors::cross`].
+    #[cold]
+    #[inline(never)]
+    fn cross(
+        &mut self,
+        booked: (Time, u32),
+        counters: &mut PortCounters,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Option<Time> {
+        let mut random = *cx.random();
+        let late = errors::cross((&mut self.end, &mut counters.meter), booked, &mut random, network, cx);
+        *cx.random() = random;
+        late
     }
 
     /// Whether a slot that is not [uneventful](Self::is_uneventful) needs no more than [`Self::update_counters`].

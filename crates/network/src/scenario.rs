@@ -71,10 +71,19 @@ pub struct Links {
     /// How long a bit takes to cross each kind of link. Leave out a kind that the topology lacks.
     #[serde(default)]
     pub latency: Latency,
-    /// The chance, from 0 to 1, that a link corrupts a packet, which is then dropped. Default: `0`.
+    /// The chance, from 0 to 1, that a link corrupts a packet, whatever its length. Default: `0`.
     #[serde(default)]
     pub loss: f64,
-    /// Links that run slowly, both ways. Routing is not told.
+    /// The chance that a bit is wrong after any error correction. One such bit corrupts its packet. Default: `0`.
+    #[serde(default)]
+    pub bit_error_rate: f64,
+    // It turns a transport's timeout into a link's round trip. It is off since plain Ethernet and InfiniBand drop a corrupted
+    // packet. Turn it on for links that replay, as in Slingshot or with Ultra Ethernet's LLR. See journal/link-retry.md.
+    /// Whether a corrupted packet is sent again on its link, in order, and not dropped. Each error costs the link that
+    /// packet's time and a round trip. Default: `false`.
+    #[serde(default)]
+    pub retry: bool,
+    /// Links that run slowly or have more errors, both ways. Routing is not told.
     #[serde(default)]
     pub slow: Vec<Slow>,
 }
@@ -92,8 +101,10 @@ pub struct Slow {
     /// This endpoint's link, in each plane. Default: none.
     pub endpoint: Option<u64>,
     /// The share of their rate that the links keep, from 0.001 to 1. Their private Ethernet queues and their ECN
-    /// thresholds shrink likewise.
-    pub factor: f64,
+    /// thresholds shrink likewise. Default: 1.
+    pub factor: Option<f64>,
+    /// Their own rate of bit errors. Give this, `factor` or both. Default: `links.bit_error_rate`.
+    pub bit_error_rate: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]

@@ -25,6 +25,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "inference.toml",
     "mpi.toml",
     "failing-link.toml",
+    "bad-cable.toml",
     "fifo-switch.toml",
     "torus.toml",
     "protocol-bug.toml",

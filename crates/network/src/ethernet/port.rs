@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Link, Portable, Random, Time, ensure};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-use super::frame::{Flag, Frame, Loss, Signal};
+use super::frame::{Flag, Frame, Kind, Loss, Signal};
 use super::{Context, Event};
 use crate::fabric::AnyPacket;
 use crate::ids::PortId;
 use crate::link::LinkKind;
 use crate::link_end::{Far, LinkEnd, extends_link_end};
+use crate::link_layer::errors;
 use crate::meter::Meter;
 use crate::report::{DropSite, Observation, Transmission};
 use crate::{Network, loss};
@@ -149,15 +150,36 @@ impl Port {
     /// For a frame that may be lost, or has an extension.
     #[cold]
     #[inline(never)]
-    fn send_with_care(&self, [start, delay]: [Time; 2], frame: Frame, network: &Network, cx: &mut Context) {
+    fn send_with_care(
+        &mut self,
+        [start, delay]: [Time; 2],
+        frame: Frame,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let late = if self.fragile { self.cross(start, &frame, network, cx) } else { Some(Time::ZERO) };
+        let Some(delay) = late.map(|late| delay + late) else {
+            return drop_frame(&frame, start, self.drop_site(), network, cx);
+        };
         let onward = frame.on_link(self.peer_port, self.hops);
-        if self.loses(start, network, |loss| self.random(Draw::Loss, start.0, network).chance(loss)) {
-            drop_frame(&frame, start, self.drop_site(), network, cx);
-        } else if let Some((port, header)) = onward.to_header() {
+        if let Some((port, header)) = onward.to_header() {
             cx.send_packet(self.peer, port, delay, &header, |_| {});
         } else {
             cx.send_over(self.peer, cx.within_step_limit(delay), || Event::Arrival(onward));
         }
+    }
+
+    /// See [`errors::cross`].
+    fn cross(&mut self, start: Time, frame: &Frame, network: &Network, cx: &mut Context) -> Option<Time> {
+        let (mut random, was_free_at) = (self.random(Draw::Loss, start.0, network), self.free_at);
+        let booked = (start, network.ethernet().wire_bytes(frame));
+        let late = errors::cross((&mut self.end, &mut self.meter), booked, &mut random, network, cx);
+        // A replay takes no room in the control queue, so its time counts as that of data.
+        if frame.kind() != Kind::Data && self.free_at > was_free_at {
+            self.data_bytes = self.leaving_bytes(cx.now()) as u16;
+            self.data_gone_at = self.data_gone_at.max(cx.now()) + (self.free_at - was_free_at);
+        }
+        late
     }
 
     /// How much of a packet's time on the link the far end waits for. Its event can be sent that long after its first bit
@@ -193,7 +215,10 @@ impl Port {
     pub fn send_pause(&mut self, class: u8, pauses: bool, network: &Network, cx: &mut Context) {
         let (link, bytes) = (&network.links[self.link], network.ethernet().switch.pause_frame);
         self.book(self.free_at.max(cx.now()), bytes, network);
-        let delay = self.data_gone_at.saturating_sub(cx.now()) + link.time_for(bytes) + link.latency;
+        // It does not wait for a replay.
+        let wait =
+            self.data_gone_at.saturating_sub(cx.now()).min(link.time_for(network.transport.largest_packet()));
+        let delay = wait + link.time_for(bytes) + link.latency;
         let delay = if self.far == Far::Router { delay + network.router.delay } else { delay };
         let port = self.peer_port;
         let signal = if pauses { Signal::Pause { port, class } } else { Signal::Resume { port, class } };

@@ -53,6 +53,9 @@ struct Output {
     full_since: Time,
     free_at: Time,
     slack: Time,
+    /// The time that replays have taken since `full_since`, and ahead of its next packet.
+    replayed: Time,
+    replaying: Time,
     /// When a credit or a resume last let a packet go.
     released_at: Time,
     /// That of its last packet, if known, and when the last packet of any other had left.
@@ -121,6 +124,8 @@ impl Links {
                 full_since,
                 free_at,
                 slack,
+                replayed: Time::ZERO,
+                replaying: Time::ZERO,
                 released_at,
                 message: None,
                 shared_until,
@@ -133,6 +138,11 @@ impl Links {
         if let Some(link) = self.far_ends.get(&link).and_then(|far_end| self.outputs.get_mut(far_end)) {
             link.released_at = now;
         }
+    }
+
+    /// Notes the time that a link has taken for a replay, ahead of its next packet.
+    pub fn replay(&mut self, sender: LpId, far_end: FarEnd, took: Time, network: &Network) {
+        self.output(sender, far_end, network).replaying += took;
     }
 
     /// Notes what another tracer has found to hold up the buffer at the far end of a link.
@@ -152,17 +162,20 @@ impl Links {
         let [start, end] = departure(cargo.bytes, sent.key.time(), link.kind, network, link.leads_to_router);
         let most_slack =
             network.links[link.kind].time_for(network.transport.largest_packet()) * SLACK_PACKETS;
-        let gap = start.saturating_sub(link.free_at);
+        let replaying = std::mem::take(&mut link.replaying).min(start.saturating_sub(link.free_at));
+        let gap = start.saturating_sub(link.free_at) - replaying;
         if gap > link.slack {
-            link.full_since = start;
+            (link.full_since, link.replayed) = (start - replaying, Time::ZERO);
         }
+        link.replayed += replaying;
         link.slack = (link.slack.saturating_sub(gap) + Time((end - start).0 / SLACK_SHARE)).min(most_slack);
         if message.is_none() || message != link.message {
             (link.message, link.shared_until) = (message, link.free_at);
         }
         link.free_at = end;
         let Output { port, kind, full_since, released_at, shared_until, .. } = *link;
-        Crossing { link: (here, port), kind, start, end, full_since, released_at, shared_until }
+        let is_replaying = link.replayed.0 > (start.saturating_sub(full_since)).0 / SLACK_SHARE;
+        Crossing { link: (here, port), kind, start, end, full_since, released_at, shared_until, is_replaying }
     }
 
     /// The root of a data packet's wait, which began when it was `ready`. It came by `input`, unless this is its
@@ -224,7 +237,7 @@ impl Links {
         if crossing.start <= ready {
             return None;
         } else if crossing.full_since <= ready {
-            return Some(own(Reason::Congested));
+            return Some(own(if crossing.is_replaying { Reason::Corrupting } else { Reason::Congested }));
         } else if crossing.released_at <= ready {
             return None;
         }

@@ -65,6 +65,8 @@ pub struct Crossing {
     pub released_at: Time,
     /// When the link last carried anything but this packet's message.
     pub shared_until: Time,
+    /// Whether replays have taken so much of the link's time that it would not have been full without them.
+    pub is_replaying: bool,
 }
 
 /// When the first bit and the last bit left, of so many `bytes` whose event at the far end of a link is due at `arrival`.

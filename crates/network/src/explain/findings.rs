@@ -145,7 +145,7 @@ impl Tracer<'_> {
     fn reason(&self, Root { link, reason }: Root) -> &'static str {
         match reason {
             Reason::Congested
-                if self.network.links.shares()[self.links.wiring(link, self.network).kind.index()] < 1.0 =>
+                if self.network.links.condition(self.links.wiring(link, self.network).kind).share < 1.0 =>
             {
                 "slow"
             }

@@ -174,6 +174,11 @@ impl<'a> Tracer<'a> {
         {
             self.links.release((here, port), now);
         }
+        for observation in seen {
+            if let &Observation::Replayed { far_end, took } = observation {
+                self.links.replay(here, far_end, took, self.network);
+            }
+        }
         if let Some(packet) = Cargo::of(&event.event, self.network).and_then(|cargo| cargo.data)
             && let Node::Endpoint(destination) = self.node(here)
             && let Some(flight) = self.flights.remove(&packet)

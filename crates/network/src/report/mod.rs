@@ -120,6 +120,11 @@ pub enum Observation {
         time: Time,
         site: DropSite,
     },
+    /// A link has sent a corrupted packet of any kind again, and lost so much time by it.
+    Replayed {
+        far_end: (LpId, PortId),
+        took: Time,
+    },
     /// An acknowledgement, a request or a grant found a switch's control queue full.
     ControlDropped,
     /// A packet arrived for the first time.

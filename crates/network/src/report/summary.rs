@@ -197,6 +197,9 @@ impl<'a> Findings<'a> {
             "message_latency_ps": distribution(&messages.latency),
             "traffic": totals.entries.iter().zip(patterns).map(entry).collect::<Vec<_>>(),
         });
+        if network.links.given.retry {
+            json["link_replays"] = totals.link_replays.into();
+        }
         if network.servers.scale_up.is_some() {
             json["scale_up"] = json!({ "messages": totals.scale_up_messages, "bytes": totals.scale_up_bytes, "forwarded": totals.forwarded_messages });
         }
@@ -223,6 +226,9 @@ impl<'a> Findings<'a> {
             let Sample { marked, trimmed, pauses, longest_queue, .. } = packets;
             let longest = Bytes((*longest_queue).into());
             lines.push(format!("congestion       {marked} marked, {trimmed} trimmed, {pauses} pauses, queues of up to {longest}"));
+        }
+        if network.links.given.retry {
+            lines.push(format!("link replays     {}", totals.link_replays));
         }
         // What a client waits for is its response, so where all traffic is RPCs the latency of a message would mislead.
         let rpcs = Vec::from_iter(

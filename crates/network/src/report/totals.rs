@@ -35,6 +35,7 @@ statistics! {
         pub(super) forwarded_messages: Sum,
         pub(super) duplicates: Sum,
         pub(super) reordered: Sum,
+        pub(super) link_replays: Sum,
         /// Acknowledgements, requests and grants that found a switch's control queue full.
         pub(super) control_dropped: Sum,
         /// Delivered by way of a waypoint, and round dead links.
@@ -180,6 +181,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Lost { .. } => {}
         Observation::ControlDropped => totals.control_dropped += 1,
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
+        Observation::Replayed { .. } => totals.link_replays += 1,
         Observation::Duplicate => totals.duplicates += 1,
         Observation::Reordered => totals.reordered += 1,
         Observation::Probed(sample) => records::record_sample(sample, network, output),

@@ -40,10 +40,12 @@ pub fn all(
         Some("The transport's window is too small for this load: raise `transport.window`.")
     } else if (packets.dropped as f64) < HEAVY_LOSS * packets.sent as f64 {
         None
-    } else if network.ethernet.is_some() && network.links.given.loss == 0.0 && network.faults.due.is_empty() {
+    } else if network.ethernet.is_some() && network.loss() == 0.0 && network.faults.due.is_empty() {
         Some("Many packets found their queues full and were dropped: see `dropped` in the `links` table.")
     } else {
-        Some("Many packets were lost, so the cause may be the faults or `links.loss`, and not the load.")
+        Some(
+            "Many packets were lost, so the cause may be the faults, `links.loss` or bit errors, and not the load.",
+        )
     };
     // Acknowledgements and retries follow the last delivery, and idle timers outlast those.
     let end = totals.last_sending.max(totals.last_delivery);

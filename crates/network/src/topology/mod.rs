@@ -20,6 +20,7 @@ mod import;
 pub(crate) mod lattice;
 mod path_table;
 mod planes;
+pub(crate) mod relinked;
 mod shape;
 pub(crate) mod slow;
 #[cfg(test)]

@@ -27,6 +27,7 @@ mod idle_network;
 mod ignored_keys;
 mod inference;
 mod instants;
+mod link_errors;
 mod measuring;
 mod memory;
 mod multi_ring;

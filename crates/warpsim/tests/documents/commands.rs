@@ -23,6 +23,7 @@ const GUIDES: &[&str] = &[
     "docs/jobs.md",
     "docs/training.md",
     "docs/inference.md",
+    "docs/links-and-switches.md",
     "docs/mpi.md",
     "docs/measuring.md",
     "docs/report.md",

@@ -55,6 +55,14 @@ fn a_parallel_run_is_explained_as_a_sequential_one_is_and_keeps_its_result() {
 }
 
 #[test]
+fn a_cable_that_replays_packets_is_blamed_for_corrupting_them() {
+    let run = example("bad-cable", "--sequential --set links.slow.0.bit_error_rate=2e-5");
+    let cause = &explain(&run, "")["causes"][0];
+    assert_eq!(cause["reason"], "corrupting packets");
+    assert_eq!(cause["router"].as_u64().unwrap() + cause["to"].as_u64().unwrap(), 8);
+}
+
+#[test]
 fn a_replay_from_a_kept_checkpoint_explains_only_what_came_after_it() {
     let run = example("failing-link", "--workers 2 --keep-checkpoints --checkpoint-at 5us,10us");
     let (whole, part) = (explain(&run, ""), explain(&run, "--since 5us"));

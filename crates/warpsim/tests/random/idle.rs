@@ -117,7 +117,9 @@ pub fn design(trial: &Trial) -> Value {
     for table in ["seed", "topology", "links", "router", "routing", "transport"] {
         keys[table] = given[table].clone();
     }
-    (keys["links"]["loss"], keys["links"]["slow"]) = (Value::Null, Value::Null);
+    for key in ["loss", "bit_error_rate", "slow"] {
+        keys["links"][key] = Value::Null;
+    }
     if keys["transport"]["kind"] != "none" {
         keys["transport"]["retransmit_after"] = json!("10s");
     }

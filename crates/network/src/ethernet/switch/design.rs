@@ -162,8 +162,8 @@ impl SwitchDesign {
         let control_queue =
             given.control_queue.map(|bytes| KEYS.within("control_queue", bytes, Bytes(1)..=LARGEST_BUFFER));
         let control_queue = control_queue.transpose()?.map(|bytes| bytes.0);
-        let limits = |(kind, &share): (LinkKind, &f64)| {
-            let (link, rate) = (&links[kind], links.full_rate(kind));
+        let limits = |kind: LinkKind| {
+            let (link, rate, share) = (&links[kind], links.full_rate(kind), links.condition(kind).share);
             let round_trip = bytes_in(paths.standard_round_trip(kind, parts), rate);
             let round_trip = round_trip.clamp(1, LARGEST_QUEUE.0).next_multiple_of(packet);
             let round_trips = if features.trims { 1 } else { ROUND_TRIPS_WITHOUT_TRIMMING };
@@ -186,7 +186,7 @@ impl SwitchDesign {
                     .map_or(Marking::NEVER, |marking| marking.scaled(share)),
             })
         };
-        let limits = links.numbers().zip(links.shares()).map(limits).collect::<Result<Vec<_>, Invalid>>()?;
+        let limits = links.numbers().map(limits).collect::<Result<Vec<_>, Invalid>>()?;
         let largest_queue = Bytes(limits.iter().map(|limits| limits.queue.into()).max().unwrap_or(0));
         if !features.is_shared && features.ecn.and_then(|ecn| ecn.min).is_some_and(|min| min >= largest_queue)
         {
@@ -233,8 +233,11 @@ impl SwitchDesign {
         let size = self.shared_size.map_or(DEFAULT_POOL, Bytes);
         match self.buffer {
             Buffer::Private => {
-                let unslowed =
-                    self.limits.iter().zip(parts.links.shares()).filter(|&(_, &share)| share == 1.0);
+                let unslowed = self
+                    .limits
+                    .iter()
+                    .zip(parts.links.numbers())
+                    .filter(|&(_, kind)| parts.links.condition(kind).share == 1.0);
                 let sizes = unslowed.map(|(limits, _)| Bytes(limits.queue.into()));
                 match (sizes.clone().min().unwrap_or_default(), sizes.max().unwrap_or_default()) {
                     (least, most) if least == most => format!("queues of {most}"),

@@ -11,6 +11,7 @@ mod fabric;
 mod faults;
 mod graph;
 mod graph_formats;
+mod hardware;
 mod jobs;
 mod mixtures;
 mod rails;
@@ -48,6 +49,9 @@ pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
 
 /// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
 pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
+
+/// From the first of these seeds on, links and switches may have the features of [`hardware`]. A third of these are Ethernet's.
+pub const HARDWARE_SEEDS: Range<u64> = 55_000_300..55_000_450;
 
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
@@ -154,6 +158,10 @@ pub fn generate(seed: u64) -> Scenario {
         crowds::add(&mut dice("crowds"), &mut keys, &mut scenario);
     }
     faults::narrow(&mut dice("cables"), topology.neighbours, &mut keys, &scenario);
+    let has = |feature| seed >= HARDWARE_SEEDS.start && dice(feature).chance(0.4);
+    if has("has bit errors") {
+        hardware::add_bit_errors(&mut dice("bit errors"), &mut keys, &mut scenario);
+    }
     if dice("is probed").chance(0.2) {
         sign_off::add_probes(&mut dice("probes"), topology.neighbours, &mut keys, &scenario);
     }

@@ -1,0 +1,62 @@
+//! Corrupted packets, and their replay on the link. `journal/link-retry.md` has the reasons.
+//!
+//! A receiver finds an error when a packet's last bit has come, and discards all that follows until the sender has heard of it
+//! and gone back to that packet. So nothing gets through for the packet's time and a round trip, and the order is kept. The
+//! sender draws the errors itself when it books the packet, and books that time too. A replay therefore costs no event.
+
+use warpsim_model::{Bytes, Random, Time};
+
+use crate::link_end::LinkEnd;
+use crate::meter::Meter;
+use crate::report::Observation;
+use crate::{AnyNetwork, Context, Network};
+
+/// A link gives a packet up after so many replays.
+const MOST_REPLAYS: u16 = 255;
+
+/// Settles what becomes of the packet of so many `bytes` that a [fragile](LinkEnd::fragile) link has just booked from `start` on.
+/// Returns how much later it leaves for the last time, or `None` if it is lost.
+#[inline(never)]
+pub fn cross(
+    (end, meter): (&mut LinkEnd, &mut Meter),
+    (start, bytes): (Time, u32),
+    random: &mut Random,
+    network: &Network,
+    cx: &mut Context<impl AnyNetwork>,
+) -> Option<Time> {
+    let (link, chance) = (&network.links[end.link], network.links.corruption(end.link, bytes));
+    let (each, mut replays) = (link.time_for(bytes) + link.latency * 2, 0);
+    while !end.is_down(start + each * replays.into(), network) {
+        if chance == 0.0 || !random.chance(chance) {
+            return Some(each * replays.into());
+        } else if !network.links.given.retry || replays == MOST_REPLAYS {
+            break;
+        }
+        // The link counts as busy meanwhile, with as many whole bytes as it could have carried.
+        let (was_free_at, nearest) = (end.free_at, link.bytes_in(each));
+        let wasted = nearest - u64::from(link.bandwidth.time_for(Bytes(nearest)) > each);
+        let wasted = u32::try_from(wasted).unwrap_or(u32::MAX);
+        end.free_at += each;
+        end.bytes_sent += u64::from(wasted);
+        meter.update(end, was_free_at, wasted, network);
+        cx.observe(Observation::Replayed { far_end: (end.peer.lp(), end.peer_port), took: each });
+        replays += 1;
+    }
+    None
+}
+
+impl Network {
+    /// The greatest chance that a link loses a full packet by corrupting it.
+    pub fn loss(&self) -> f64 {
+        let chances =
+            self.links.numbers().map(|kind| self.links.corruption(kind, self.transport.largest_packet()));
+        let worst = chances.fold(0.0, f64::max);
+        match self.links.given.retry {
+            // No run has enough packets to meet a smaller chance.
+            true => Some(libm::pow(worst, f64::from(MOST_REPLAYS + 1)))
+                .filter(|&it| it > f64::EPSILON)
+                .unwrap_or(0.0),
+            false => worst,
+        }
+    }
+}

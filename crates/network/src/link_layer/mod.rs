@@ -1,0 +1,3 @@
+//! What can happen to a packet on a link, in any kind of fabric.
+
+pub mod errors;
