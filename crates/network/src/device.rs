@@ -9,7 +9,7 @@ use crate::endpoint::{Endpoint, HostInterface, HostState, MultiQueueNic};
 use crate::event::Event;
 use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
-use crate::link_end::{Booking, LinkEnd};
+use crate::link_end::{Booking, Loan};
 use crate::packet::Packet;
 use crate::placement::Node;
 use crate::probe::readings::OutputReading;
@@ -116,13 +116,10 @@ impl AnyDevice for Device {
         }
     }
 
-    fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> &LinkEnd {
+    fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
         match self {
             Self::Router(router) => router.ports.lend(port, bytes, network, cx),
-            Self::Endpoint(Endpoint { nic, .. }) => {
-                nic.port.lend(bytes, &mut nic.counters.port, cx.now(), network);
-                &nic.port
-            }
+            Self::Endpoint(Endpoint { nic, .. }) => nic.port.lend(bytes, &mut nic.counters.port, network, cx),
             Self::MultiQueue(endpoint) => endpoint.nic.ports_mut().lend(port, bytes, network, cx),
         }
     }

@@ -13,7 +13,7 @@ use super::{Context, Event};
 use crate::endpoint::HostState;
 use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
-use crate::link_end::{Booking, LinkEnd};
+use crate::link_end::{Booking, Loan};
 use crate::placement::Node;
 use crate::probe::readings::{ConnectionReading, OutputReading};
 use crate::reduction::Aggregator;
@@ -84,13 +84,12 @@ impl AnyDevice for Device {
         }
     }
 
-    fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> &LinkEnd {
+    fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
         let port = match self {
             Self::Switch(switch) => switch.caught_up(port, network, cx),
             Self::Endpoint(endpoint) => &mut endpoint.sender.ports[port.index()],
         };
-        port.lend(bytes, cx.now(), network);
-        port
+        port.lend(bytes, network, cx)
     }
 
     fn endpoint(&self) -> Option<EndpointId> {

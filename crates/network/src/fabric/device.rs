@@ -10,7 +10,7 @@ use super::cargo::Carrier;
 use crate::endpoint::HostState;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId, PortId};
-use crate::link_end::{Booking, LinkEnd};
+use crate::link_end::{Booking, Loan};
 use crate::placement::Node;
 use crate::probe::readings::{ConnectionReading, OutputReading};
 use crate::reduction::Aggregator;
@@ -58,7 +58,7 @@ pub trait AnyDevice: Portable + Debug + Serialize + DeserializeOwned + 'static {
         bytes: u32,
         network: &Network,
         cx: &mut Context<Self::Model>,
-    ) -> &LinkEnd;
+    ) -> Loan<'_>;
 
     /// The endpoint that it is, if it is one.
     fn endpoint(&self) -> Option<EndpointId>;

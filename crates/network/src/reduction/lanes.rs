@@ -12,7 +12,7 @@ use crate::capacity::ReleaseSpare;
 use crate::event::Event;
 use crate::fabric::AnyDevice;
 use crate::ids::PortId;
-use crate::link_end::Far;
+use crate::link_end::{Far, Loan};
 use crate::portable_map::PortableMap;
 use crate::report::Observation;
 use crate::{AnyNetwork, Context, Network};
@@ -72,11 +72,10 @@ impl<D: AnyDevice<Model: AnyNetwork>> Outlet<'_, '_, D> {
     fn transmit(&mut self, piece: Piece) -> Time {
         let Self { device, network, cx } = self;
         let (transport, bytes) = (&network.transport, network.transport.wire_bytes(piece.payload));
-        let end = device.lend_link(piece.port, bytes, network, cx);
+        let Loan { end, start, gets_across } = device.lend_link(piece.port, bytes, network, cx);
         let link = &network.links[end.link];
-        let length = link.time_for(bytes);
-        let wait = end.free_at - length - cx.now();
-        if !(end.fragile && end.loses(cx.now() + wait, network, |loss| cx.random().chance(loss))) {
+        let (wait, length) = (start - cx.now(), end.free_at - start);
+        if gets_across {
             let delay = if end.far == Far::Router { network.router.delay } else { Time::ZERO };
             let arrival = Signal::Arrival(Piece { port: end.peer_port, retries: 0, ..piece });
             cx.send_over(end.peer, wait + length + link.latency + delay, || Event::Reduction(arrival));

@@ -11,6 +11,7 @@ use super::per_channel::PerChannel;
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::link_end::LinkEnd;
+use crate::link_end::Loan;
 use crate::packet::Packet;
 use crate::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
 use crate::probe::occupancy::Occupancy;
@@ -104,13 +105,12 @@ impl Ports {
     }
 
     /// [Lends](Port::lend) an output's link, which puts off the wake-up of its egress queues.
-    pub fn lend(&mut self, output: PortId, bytes: u32, network: &Network, cx: &mut Context) -> &Port {
-        let port = &mut self.all[output.index()];
-        port.lend(bytes, &mut self.counters[output.index()], cx.now(), network);
+    pub fn lend(&mut self, output: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
+        let loan = self.all[output.index()].lend(bytes, &mut self.counters[output.index()], network, cx);
         if self.egress.as_ref().is_some_and(|egress| egress.backlog(output) > Time::ZERO) {
-            cx.schedule(port.free_at - cx.now(), Event::Wake(output));
+            cx.schedule(loan.end.free_at - cx.now(), Event::Wake(output));
         }
-        port
+        loan
     }
 
     pub fn differ_in_bandwidth(&self, network: &Network) -> bool {

@@ -129,6 +129,9 @@ fn links_send_the_lost_packets_of_a_reduction_again() {
         assert!(run.delivered_everything());
         // The tree has 20 links, and each is crossed both ways.
         assert_near(run.real("reduction/resent"), (40 * PACKETS) as f64 * 0.01 / 0.99, 0.12);
+        let replaying = reducing(&study.with("links.retry = true"), "allreduce", VECTOR).run();
+        assert_eq!(replaying.count("reduction/resent"), 0);
+        assert_near(replaying.real("link_replays"), run.real("reduction/resent"), 0.2);
     }
 }
 

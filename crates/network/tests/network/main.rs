@@ -28,6 +28,7 @@ mod ignored_keys;
 mod in_network;
 mod inference;
 mod instants;
+mod link_errors;
 mod measuring;
 mod memory;
 mod multi_ring;

@@ -44,6 +44,7 @@ const DEFAULT_SEEDS: &[Range<u64>] = &[
     generator::REDUCING_SEEDS,
     generator::APPLICATION_SEEDS,
     generator::TRANSPORT_SEEDS,
+    generator::HARDWARE_SEEDS,
 ];
 /// No more seeds are begun after this many have failed.
 const MAX_FAILURES: usize = 10;
