@@ -53,4 +53,6 @@ counts! {
     stolen,
     /// Blocks that were split, or runs of them that were merged, to follow the load.
     recuts,
+    /// Times that blocks which had been merged as for one worker were cut as before.
+    unmerged,
 }

@@ -17,5 +17,5 @@ pub mod plan;
 pub mod routes;
 pub mod scheduler;
 pub mod setup;
-pub mod summary;
 mod sorted_mail;
+pub mod summary;

@@ -93,6 +93,7 @@ impl<M: Model> Review<'_, M> {
         let Closing { control: Coordinator { balancer, plan, .. }, tasks, .. } = &mut self.round;
         plan.routes.set_blocks(planned.iter().filter_map(|part| Some((part.lps.end, part.task?))));
         plan.tasks = tasks.len();
+        self.worker.activity.unmerged += u64::from(balancer.is_merged());
         balancer.adopt(planned);
         Ok(())
     }

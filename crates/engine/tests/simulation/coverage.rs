@@ -36,6 +36,8 @@ pub enum Situation {
     StolenTask,
     /// Blocks were split or merged.
     Recut,
+    /// They were merged as for one worker, and then cut as before.
+    Unmerged,
     /// A worker stalled in the middle of another's task.
     StalledThief,
     /// A host closed many rounds while one of its workers was asleep or stalled, and then that one worked again.
@@ -84,6 +86,7 @@ impl Coverage {
         self.note(Situation::MemoryLimit, activity.memory_stalls > 0 && activity.speculated > 0);
         self.note(Situation::StolenTask, activity.stolen > 0);
         self.note(Situation::Recut, activity.recuts > 0);
+        self.note(Situation::Unmerged, activity.unmerged > 0);
     }
 
     /// For an epoch in which nothing but long windows can have run ahead.

@@ -96,9 +96,14 @@ impl Setup {
         are_alone
     }
 
-    /// Lets a lone host merge its blocks as for one worker, and cut them again.
-    pub fn allow_merging(&mut self, random: &mut Random) {
-        self.options.tuning.thin_round = random.pick(&[0, 4, 2048]);
+    /// Has a lone host soon merge its blocks as for one worker, and cut them again.
+    pub fn favour_merging(&mut self, random: &mut Random) {
+        (self.shape, self.grid) = (ClusterShape::even(1, 2 + random.index(6)), Grid::new(1));
+        if self.options.optimism != Optimism::None {
+            self.options.optimism = Optimism::Auto;
+        }
+        let tuning = &mut self.options.tuning;
+        (tuning.thin_round, tuning.move_time, tuning.review_time) = (random.pick(&[8, 2048]), 0, 0);
     }
 
     /// Makes up a measured load for this many LPs: none at all, an even one, or a few hot spots.

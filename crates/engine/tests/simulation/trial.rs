@@ -19,6 +19,7 @@ const RESTARTS: usize = 4;
 struct Trial {
     seed: u64,
     favours_long_windows: bool,
+    favours_merging: bool,
     random: Random,
     expected: Result<Ledger<()>, Box<Diagnostic>>,
     /// The time of the last real event, or of the real bug.
@@ -36,6 +37,7 @@ pub fn run(seed: u64) -> Coverage {
     let mut trial = Trial {
         seed,
         favours_long_windows: false,
+        favours_merging: false,
         random,
         expected,
         end,
@@ -46,6 +48,11 @@ pub fn run(seed: u64) -> Coverage {
     trial.checkpoints.clear();
     trial.favours_long_windows = true;
     (0..).find(|&epoch| trial.run_epoch(epoch < RESTARTS));
+    if seed.is_multiple_of(4) {
+        trial.checkpoints.clear();
+        (trial.favours_merging, trial.favours_long_windows) = (true, seed.is_multiple_of(8));
+        (0..).find(|&epoch| trial.run_epoch(epoch < RESTARTS));
+    }
     trial.coverage
 }
 
@@ -75,6 +82,9 @@ impl Trial {
         }
         let window_dice = &mut Random::new(self.seed, WINDOW_STREAM + self.checkpoints.len() as u64);
         let has_only_long_windows = self.favours_long_windows && setup.favour_long_windows(window_dice);
+        if self.favours_merging {
+            setup.favour_merging(&mut self.random);
+        }
         let load_dice = &mut Random::new(self.seed, LOAD_STREAM + self.checkpoints.len() as u64);
         if from.is_some() && load_dice.chance(0.5) {
             setup.measure_load(count_lps(&model.layout()), load_dice);
