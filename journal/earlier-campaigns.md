@@ -1,7 +1,7 @@
 # The fault campaigns on earlier versions
 
 What [the fault harness](../docs/promises.md) ran and found up to 594473a, and [at the end](#the-campaign-on-385070b) on 385070b. [The findings](fault-findings.md) say how each bug was mended, and
-[the campaign on the present code](../docs/fault-campaigns.md) has a page of its own.
+[the campaign on the present code](campaigns-of-the-first-release.md) has a page of its own.
 
 ## On one machine
 

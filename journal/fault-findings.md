@@ -348,7 +348,7 @@ Every result, table and diagnostic equalled the sequential run's, all 3,955 comm
 
 ## What-ifs, and checkpoints that are kept
 
-The [check of `723dea2`](../docs/fault-campaigns.md#found-on-the-way) found no wrong answer, but three lessons.
+The [check of `723dea2`](campaigns-of-the-first-release.md#found-on-the-way) found no wrong answer, but three lessons.
 
 - **Links are not copies.** A what-if gave every host its first checkpoint by hard links to one file. That failed across file systems, and one flipped bit damaged them all. Three hosts now get copies, and a host that fails is left out.
 - **A queue with no limit makes a late stop.** Kept checkpoints come at fixed virtual times, however slow the disk is. Dropping the queued ones on a signal would have needed all hosts to drop the same, so a run now waits for the disk instead.

@@ -16,7 +16,7 @@ that events tie. `crates/warpsim/tests/random` then runs the program.
   anything in the scenario could explain a drop, a deadlock, an unfinished job or exit status 3.
 - **An idle network** (`idle.rs`). On the seed's design, a lone message takes exactly its `idle_latency_ps`, a lone flow takes the same time however the endpoints are numbered, and a light load is not `saturated`.
 - **Endings** (`endings.rs`). A million real events do not pass with nothing delivered or given up, senders that get nothing through soon stop, and the run ends within the stated time.
-  A fabric that loses nothing sends nothing twice without a warning. [The campaign](../docs/fault-campaigns.md#random-scenarios) has what these found, and what they allow.
+  A fabric that loses nothing sends nothing twice without a warning. [The campaign](campaigns-of-the-first-release.md#random-scenarios) has what these found, and what they allow.
 - **Another build**, on request: the same delivery time for each message, the same histograms, and the same bytes on each link.
 
 ```sh

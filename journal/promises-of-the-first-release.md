@@ -1,35 +1,35 @@
-# How each promise stands
+# How each promise stood in release 0.1.0
 
 These 91 promises were listed independently for `d49f008`, from the brief and the documents and without sight of the source. Then 50 were broken. The last column is the verdict of
-[an independent check](fault-campaigns.md#the-last-check) of `1884739`, with real processes on one machine. *Held* means only that its cases found nothing.
-[Another page](promises.md) says what the project's own harness checks.
+[an independent check](campaigns-of-the-first-release.md#the-last-check) of `1884739`, with real processes on one machine. *Held* means only that its cases found nothing.
+[Another page](../docs/promises.md) says what the project's own harness checks.
 
 ## The brief, at full strength
 
 | | promise | standing |
 | --- | --- | --- |
 | P1 | Committed output, meaning statistics and events below GVT, is identical to a sequential run for any process count, crash pattern or message timing. | held |
-| P2 | Committed output is saved durably in a GVT checkpoint and never retracted. After a crash or a partition, the run resumes from that checkpoint: late, never different. | held, but see [the limits](../README.md#known-issues) |
+| P2 | Committed output is saved durably in a GVT checkpoint and never retracted. After a crash or a partition, the run resumes from that checkpoint: late, never different. | held, but see [the limits](../docs/known-issues.md) |
 | P3 | A suspension whose triggering event falls below GVT halts the run with a diagnostic. No result is published. | held |
 | P4 | A run ends once no real events remain. Maintenance events scheduled after the last real event are dropped. | held |
 | P5 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | held |
-| P6 | A node that comes back with an old or empty disk catches up before it votes or answers. | **broken** by a launcher's disk that is rolled back along with three others: one of [the limits](../README.md#known-issues) |
+| P6 | A node that comes back with an old or empty disk catches up before it votes or answers. | **broken** by a launcher's disk that is rolled back along with three others: one of [the limits](../docs/known-issues.md) |
 | P7 | Never lose data that was confirmed as saved. | held |
 
 ## Commits
 
 | | promise | standing |
 | --- | --- | --- |
-| P8 | The time in `commit` and `resumed` lines is never below an earlier commit, whichever host printed that, and across restarts. | **broken** by a host that is stopped just as it prints: one of [the limits](../README.md#known-issues). Hosts that were left running are a [known issue](../README.md#known-issues) |
+| P8 | The time in `commit` and `resumed` lines is never below an earlier commit, whichever host printed that, and across restarts. | **broken** by a host that is stopped just as it prints: one of [the limits](../docs/known-issues.md). Hosts that were left running are a [known issue](../docs/known-issues.md) |
 | P9 | A `commit` line has the same time, count and digest as `--sequential --until` that time. | held |
-| P10 | A `commit` line is printed only once its checkpoint is synced, on three machines or on all there are. | held in part: judged by power cuts and wiped disks. One machine under two addresses is a [known issue](../README.md#known-issues) |
+| P10 | A `commit` line is printed only once its checkpoint is synced, on three machines or on all there are. | held in part: judged by power cuts and wiped disks. One machine under two addresses is a [known issue](../docs/known-issues.md) |
 | P11 | On three machines or more, a commit survives any two disks that come back old, empty or not at all. | held |
 | P12 | On two machines a commit survives either disk; on one, a crash or a power cut. | held |
 | P13 | With `--store` and `--etcd`, a commit survives the loss of every host's disk. A run finds its last commit in the site's etcd from any hosts. | held |
 | P14 | A run can resume from a store alone. | held |
 | P15 | Lost copies are made again, so that two more disks may be lost soon after. | held |
 | P16 | With two racks or more, no rack holds all copies of anything. | held |
-| P17 | With three racks or more, commits go on after the loss of any one, if most hosts are left. | held, but a firewalled rack can break it: a [known issue](../README.md#known-issues) |
+| P17 | With three racks or more, commits go on after the loss of any one, if most hosts are left. | held, but a firewalled rack can break it: a [known issue](../docs/known-issues.md) |
 | P18 | A damaged file or record is named and replaced. If all copies are gone, the run says `recomputing`, and announces nothing until it is back at its last commit. | held |
 | P19 | Hosts that can't commit print no `commit` line, say why, go on, and publish the same result. | held |
 | P20 | After a power cut to all, the same command resumes, or one with other hosts and workers. | held |
@@ -44,7 +44,7 @@ These 91 promises were listed independently for `d49f008`, from the brief and th
 | P24 | A slow host is evicted, and tried again after 30 s. | held in part: only a host that keeps pausing; no CPU quota, slow disk or slow network |
 | P25 | No more than a quarter of the hosts are evicted at once, and moves never keep a run from its end. | held |
 | P26 | A host whose disk is full says so and exits with status 1, and the others go on. | held |
-| P27 | Once the faults are mended, commits go on. A machine that comes back, with any disk, is given work again, and a launcher starts a host that dies again. | held in 199 runs of 200. [One](fault-campaigns.md#the-last-check) was still computing a lost commit again when its time ran out. Hosts that keep coming and going are a [known issue](../README.md#known-issues) |
+| P27 | Once the faults are mended, commits go on. A machine that comes back, with any disk, is given work again, and a launcher starts a host that dies again. | held in 199 runs of 200. [One](campaigns-of-the-first-release.md#the-last-check) was still computing a lost commit again when its time ran out. Hosts that keep coming and going are a [known issue](../docs/known-issues.md) |
 | P28 | Whatever a run waits for, it says so within about 5 s. | held in part: for six kinds of wait, not every one |
 | P29 | A handler that loops or aborts is named, and the run fails with status 1; a pause is never taken for one. | held |
 | P30 | When memory runs out, or time passes 213 days, the run fails with status 1 and can be resumed. | held in part: tried with `ulimit -v` and the end of time; no kill by the kernel for lack of memory |
@@ -70,7 +70,7 @@ These 91 promises were listed independently for `d49f008`, from the brief and th
 | P45 | A weak secret, or a file of it that others can read, is refused. The secret is never on a command line. | held |
 | P46 | All links are TLS with certificates on both sides, and strangers can't use up a host's files. | held in part: one flood of etcd's ports ran out of time while the run was committing, and no wrong certificate was tried |
 | P47 | A run on one machine listens on loopback only. | held |
-| P48 | A wrong clock does no harm. | **broken** on `637214c`, by a clock that stood at 1970: a [known issue](../README.md#known-issues) |
+| P48 | A wrong clock does no harm. | **broken** on `637214c`, by a clock that stood at 1970: a [known issue](../docs/known-issues.md) |
 | P49 | Ports need no choosing, even where hosts or runs share a machine. | held |
 | P50 | `--store s3://…` and an etcd with passwords or certificates work like the plain ones. | held in part: S3 is a stand-in, over plain HTTP |
 
@@ -120,7 +120,7 @@ These 91 promises were listed independently for `d49f008`, from the brief and th
 
 | | promise | standing |
 | --- | --- | --- |
-| P78 | `measure = "steady"` finds the window, and a misleading figure gets its warning. | held in part: for seven of the warnings. Some have a [known issue](../README.md#known-issues) |
+| P78 | `measure = "steady"` finds the window, and a misleading figure gets its warning. | held in part: for seven of the warnings. Some have a [known issue](../docs/known-issues.md) |
 | P79 | A scenario always gives the same result, and its seed decides every random choice. | held |
 | P80 | `explain` names the link at the root of the delay, or the events that led to a bug, for any finished run. | held in part: only incasts, the guides' cases and an idle network |
 | P81 | `report` makes one page that works offline, and does not disturb a run that is going on. | held |
@@ -128,14 +128,14 @@ These 91 promises were listed independently for `d49f008`, from the brief and th
 | P83 | Collectives, training jobs and Ethernet behave as their formulas say. | held in part: for 14 collectives, a pipeline and the scripts' Ethernet cases; no hierarchical collectives, experts or host costs |
 | P84 | Python's calls give the command line's folders and figures, and resume when interrupted. | held in part: only run, sweep and report, from the package's folder; not `pip install` |
 | P85 | Python raises `BadInput`, `ImpossibleState` or `Error` by the exit status, and passes warnings on. | held |
-| P86 | A model of one's own gets the same guarantees, and `--check-handlers` names a handler that is not deterministic. | held in part: on one machine, and there are [limits](../README.md#known-issues) |
+| P86 | A model of one's own gets the same guarantees, and `--check-handlers` names a handler that is not deterministic. | held in part: on one machine, and there are [limits](../docs/known-issues.md) |
 
 ## Memory and speed
 
 | | promise | standing |
 | --- | --- | --- |
 | P87 | A worker holds at most `--memory` for speculation, or twice that with slack, and a rollback storm does not stall GVT. | held |
-| P88 | Recording rows takes disk and not memory, and a long run's memory stays flat. | **broken** by a very small model: a [known issue](../README.md#known-issues) |
+| P88 | Recording rows takes disk and not memory, and a long run's memory stays flat. | **broken** by a very small model: a [known issue](../docs/known-issues.md) |
 | P89 | `check` forecasts a run's memory and events. | held |
 | P90 | 250,000 LPs and 2 billion events on 800 workers take under an hour. | held in part: on one machine, with `637214c` |
 | P91 | The figures agree with other simulators' as stated. | held in part: only BookSim's latency. The project's own three comparisons were repeated, with the same figures |

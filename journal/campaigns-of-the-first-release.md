@@ -1,9 +1,9 @@
-# Fault campaigns
+# Fault campaigns up to release 0.1.0
 
-What [the fault harness](promises.md) found on `723dea2`, in 1,961 runs: **no answer was wrong, no commit went back, and no run hung.** It found two lesser faults,
+What [the fault harness](../docs/promises.md) found on `723dea2`, in 1,961 runs: **no answer was wrong, no commit went back, and no run hung.** It found two lesser faults,
 both in how a pre-empted run stops, which [have been mended](#two-early-stops). This was checked independently, without sight of the source. Aimed tests then found
-[many bugs](../journal/README.md#bugs) in `d49f008`, and [another check](#after-the-fixes) followed their fixes. The journal has
-[the campaigns on earlier versions](../journal/earlier-campaigns.md), and [the bugs that they found](../journal/fault-findings.md). Several of those showed in one run of
+[many bugs](README.md#bugs) in `d49f008`, and [another check](#after-the-fixes) followed their fixes. The journal has
+[the campaigns on earlier versions](earlier-campaigns.md), and [the bugs that they found](fault-findings.md). Several of those showed in one run of
 hundreds, and only by its timing, so more may be left.
 
 ## After the fixes
@@ -24,18 +24,18 @@ on one loaded machine. The faults included lost and old disks, changed hosts fil
 | `590f4eb` | 85 | 907 | 3,889 | 1,360 | 0 |
 | `6a25b19` | 228 | 2,231 | 8,658 | 4,071 | 0 |
 
-No answer was wrong, no commit went back, and no run hung. The five failures are among the runs that damaged files silently: [old records stay damaged](../journal/bugs/damaged-old-records-stay.md),
-and [damaged pieces are found late](../journal/bugs/damaged-pieces-are-found-late.md). Both have since been fixed. No run was aimed at [the known issues](../README.md#known-issues).
+No answer was wrong, no commit went back, and no run hung. The five failures are among the runs that damaged files silently: [old records stay damaged](bugs/damaged-old-records-stay.md),
+and [damaged pieces are found late](bugs/damaged-pieces-are-found-late.md). Both have since been fixed. No run was aimed at [the known issues](../docs/known-issues.md).
 
-On `d7e6af6` each of the 91 promises was tried, by these runs or by about 150 other cases, and one was broken: [memory grew](../journal/bugs/memory-grows-with-the-time-series.md). Three of the runs were large, and each published the sequential result: the main job with 800 workers on
+On `d7e6af6` each of the 91 promises was tried, by these runs or by about 150 other cases, and one was broken: [memory grew](bugs/memory-grows-with-the-time-series.md). Three of the runs were large, and each published the sequential result: the main job with 800 workers on
 100 hosts, through kills, pauses, wiped disks and a power cut; 24 hosts with tables, through 100 recoveries; and 64 hosts with `--store`, pre-empted five times. On `fa2cfc9`, 260 hosts held too.
-The project's own harness passed 116 runs of new seeds on `d7e6af6`, in 16 of its campaigns. Two small fixes came after that build: to [Chakra traces](../journal/bugs/q2-chakra-trace-without-its-last-file.md), and to [`cpu_s`](../journal/bugs/workers-time-counted-twice.md).
+The project's own harness passed 116 runs of new seeds on `d7e6af6`, in 16 of its campaigns. Two small fixes came after that build: to [Chakra traces](bugs/q2-chakra-trace-without-its-last-file.md), and to [`cpu_s`](bugs/workers-time-counted-twice.md).
 
 On `b5d9d73` all 91 were tried again, by 256 cases, and on `43d3161` with new seeds and 120 more runs. None broke. One case was wrong, since it demanded a commit of a run that had rightly ended before its first, and was replaced.
-The large runs and the project's own campaigns were not repeated. No case is aimed at [the known issues](../README.md#known-issues). Two small changes came after `43d3161`: to putting removed files back, and to the probe of a port.
+The large runs and the project's own campaigns were not repeated. No case is aimed at [the known issues](../docs/known-issues.md). Two small changes came after `43d3161`: to putting removed files back, and to the probe of a port.
 
-The last two rows are from a new set of 52 cases. On `590f4eb` it found [a launcher that did not end](../journal/bugs/launcher-waits-for-a-host-that-cannot-die.md), and a small model whose memory grew by 11%.
-Testers who also read the source made about fifty more finds, over half of them in new fixes. On `6a25b19` [no promise broke](standing.md), and all 114 scripts of the known bugs held.
+The last two rows are from a new set of 52 cases. On `590f4eb` it found [a launcher that did not end](bugs/launcher-waits-for-a-host-that-cannot-die.md), and a small model whose memory grew by 11%.
+Testers who also read the source made about fifty more finds, over half of them in new fixes. On `6a25b19` [no promise broke](promises-of-the-first-release.md), and all 114 scripts of the known bugs held.
 The main job ran with 800 workers on 100 hosts through kills, pauses, wiped disks and a power cut, and 12 hosts with tables through 100 recoveries; a first try at that ended after 56, and was made three times as long.
 Each published the sequential files. One small change to `saturate` came after that build. The project's own long campaigns were not repeated.
 
@@ -50,7 +50,7 @@ A third set of 53 cases ran with the fault runs and the 114 scripts of the known
 | `637214c` | 200 | 1,964 | 10,707 | 4,289 | 1 |
 
 No file and no commit differed from the sequential run's. The run that failed on `1884739` had lost all copies of its checkpoint, and had computed nine tenths of it again when the 150 s that the check allows for a commit were over. It then ended with the right files.
-Four cases failed on `1884739`, each by a known issue or limit, as [the list of promises](standing.md) says. So did the script `idle-connections-to-etcd`, which ran out of time while its run was committing.
+Four cases failed on `1884739`, each by a known issue or limit, as [the list of promises](promises-of-the-first-release.md) says. So did the script `idle-connections-to-etcd`, which ran out of time while its run was committing.
 
 On `637214c` the same cases and script failed, and so did one with a clock at 1970. One run of nine hosts, which kept losing touch on the loaded machine, made no commit in 150 s after its faults, and ended with the right files; its cause was not established.
 The main job held there with 800 workers on 100 hosts, and so did a run with tables through over 100 recoveries.
@@ -58,12 +58,12 @@ The main job held there with 800 workers on 100 hosts, and so did a run with tab
 On `30b30f2` the main job also held with 800 workers on 100 hosts, and so did 269 hosts, and a run with tables through 110 recoveries. One run and the first try at 269 hosts were starved by the harness itself, and were made again with the same seeds.
 Between those two builds, testers who read the source made some eighty finds, and about half were in new fixes. The last of them still made two, whose small mends came after `1884739`.
 
-The ten fuzzers ran for ten minutes each on `bea7276`, or until they failed. Two did: by [an overflow](../journal/bugs/round-trip-overflows.md) and by [forged frames](../journal/bugs/forged-frames-stop-a-worker.md). Both are fixed.
+The ten fuzzers ran for ten minutes each on `bea7276`, or until they failed. Two did: by [an overflow](bugs/round-trip-overflows.md) and by [forged frames](bugs/forged-frames-stop-a-worker.md). Both are fixed.
 On that build the comparisons with BookSim and the hardware gave the figures of their pages again, all 134 of Ethernet's were within tolerance, and the four kept results came out the same from `--sequential`.
 
 ## Random scenarios
 
-These test the network model against [oracles](../journal/random-scenarios.md) that do not depend on the sequential run, and parallel runs against that one. The seeds from 3,300,360 on draw more mixed bandwidths,
+These test the network model against [oracles](random-scenarios.md) that do not depend on the sequential run, and parallel runs against that one. The seeds from 3,300,360 on draw more mixed bandwidths,
 planes and `rccc`, and one in ten has thousands of steps at one instant. The oracles were worked out on the first 640 of them, and then 5,000 new ones were run:
 
 ```sh
@@ -74,10 +74,10 @@ No parallel run differed, no run hung, and none without a planted bug exited wit
 
 | seed | what it showed | what changed |
 | --- | --- | --- |
-| 3,300,410 | Packets were sent twice with no warning. | [The model](../journal/bugs/packets-sent-twice-in-silence.md) |
-| 3,304,095 | A light load was `saturated`. | [The model](../journal/bugs/n2-idle-network-called-saturated.md) |
+| 3,300,410 | Packets were sent twice with no warning. | [The model](bugs/packets-sent-twice-in-silence.md) |
+| 3,304,095 | A light load was `saturated`. | [The model](bugs/n2-idle-network-called-saturated.md) |
 | 3,300,445 | A million events delivered nothing: 5,664 Ethernet flows were cut off at once, and each had its 100 retries. | The oracle allows 1,000 more events for each flow of such a crowd. |
-| 3,301,632 | The same, in a [collapse under trimmed headers](ethernet.md#the-switch), which `max_trims` ended and the result named. | The oracle allows 20 more events for each trim of such a run. |
+| 3,301,632 | The same, in a [collapse under trimmed headers](../docs/ethernet.md#the-switch), which `max_trims` ended and the result named. | The oracle allows 20 more events for each trim of such a run. |
 | 3,303,150, 3,303,849 and 3,304,392 | RoCE without PFC used up its 8 retries, though no link was lossy. | The oracle allows that, if more retries deliver everything. |
 | 3,302,662 | A lone message took 4 ns more than its idle latency, on another of a dragonfly's shortest paths. | There the oracle tries other seeds, of which one must be exact. |
 | 3,301,616 | The scenario was not valid. | The generator |
@@ -90,12 +90,12 @@ No parallel run differed, and none hung.
 
 | seed | what it showed | what changed |
 | --- | --- | --- |
-| 3,321,372 | A RoCE flow over four planes took a third longer from another endpoint. | [The model](../journal/bugs/roce-over-planes-goes-by-the-senders-number.md) |
+| 3,321,372 | A RoCE flow over four planes took a third longer from another endpoint. | [The model](bugs/roce-over-planes-goes-by-the-senders-number.md) |
 | 3,320,305 | A lone flow under PFC took 0.4% longer, by ties that recur at a fixed period. | The oracle takes the ties out, and the times are then equal. |
 | 3,322,426 | Its folder vanished from the shared machine while it ran. It passed when run again. | Nothing |
 | 3,322,961 | Its parallel run, of 67 million events, was still advancing when the campaign's time ran out, so it was not compared. | Nothing |
 
-On version 25 of the model, the seeds `3342000..3347000` were run. No parallel run differed, and none hung. One failed an oracle, and [still does](../journal/bugs/cut-off-flows-retry-for-long.md).
+On version 25 of the model, the seeds `3342000..3347000` were run. No parallel run differed, and none hung. One failed an oracle, and [still does](bugs/cut-off-flows-retry-for-long.md).
 
 ## On one machine
 
@@ -171,17 +171,17 @@ The check ran on four earlier builds too. No answer was wrong there either, and 
 
 ### Not covered
 
-[The list of promises](promises.md#promises-that-this-harness-does-not-test) says what the harness never tries. Of what is new in this version:
+[The list of promises](../docs/promises.md#promises-that-this-harness-does-not-test) says what the harness never tries. Of what is new in this version:
 
 - No run had more than ten hosts, or about 72 workers. So links among scores of hosts, and hundreds of workers starting at once, met no faults.
 - Checkpoints and frames were small, but for the twelve runs of `corvane-1k`. Nothing measured memory.
 - Stolen time was only reported to the hosts. None was really taken from them.
 - Every what-if's hosts could see the launcher's folder. None used S3, or started from another what-if.
-- This check made no fault on real machines. [Our own trial](performance.md#the-figures-of-010) of 0.1.0 on 100 VMs destroyed one, starved one and froze a rack, and checked only the results.
+- This check made no fault on real machines. [Our own trial](../docs/performance.md) of 0.1.0 on 100 VMs destroyed one, starved one and froze a rack, and checked only the results.
 
 ## On real machines
 
-These runs are of `b5021c1`, before [recovery was rebuilt](../journal/one-authority.md). The faults were made from outside the VMs, by means that are not in this repository. Each run was tried once. No sync can be seen in these records.
+These runs are of `b5021c1`, before [recovery was rebuilt](one-authority.md). The faults were made from outside the VMs, by means that are not in this repository. Each run was tried once. No sync can be seen in these records.
 
 **Six two-core VMs**, 24 ms apart, met 26 random faults in 150 s: 12 power cuts (3 to all machines, 5 with an empty disk after), 11 partitions (3 one way, 6 into halves) and 3 pauses.
 All 56 commits and all six hosts' files were the sequential run's. Every host ended with status 0, and no process was left.
