@@ -10,6 +10,7 @@ mod autoscaling;
 mod graph;
 mod history;
 mod holdings;
+mod islands;
 mod measurement;
 mod regret;
 mod repartitioning;

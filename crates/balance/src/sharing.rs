@@ -7,10 +7,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::{HostId, Profile};
-use warpsim_model::Segment;
+use warpsim_model::{LpId, Segment};
 
 use crate::history::History;
 use crate::holdings::Holdings;
+use crate::islands;
 
 /// When hosts come or go, all LPs are divided afresh only if the busiest host would otherwise take this many times as long.
 const WORTH_AN_UPHEAVAL: f64 = 1.15;
@@ -30,6 +31,9 @@ pub struct Sharing {
     /// It is too large to be sent, so a new leader begins another.
     #[serde(skip)]
     pub(crate) history: Option<Arc<History>>,
+    /// The model's [expected flows](warpsim_model::Model::expected_flows), which only the leader needs.
+    #[serde(skip)]
+    pub(crate) flows: Arc<[[LpId; 2]]>,
     /// The hosts' measured speeds, as percentages of the median's.
     pub(crate) speeds: BTreeMap<HostId, usize>,
     /// The round trip that would explain what exchanges between hosts have cost.
@@ -40,6 +44,12 @@ impl Sharing {
     /// For a run that is to start with this many hosts at most, and has measured only its network's `round_trip`.
     pub fn among(most_working: usize, round_trip: Duration) -> Self {
         Self { most_working: Some(most_working), round_trip, ..Self::default() }
+    }
+
+    /// The same, for a model that [expects](warpsim_model::Model::expected_flows) these `flows`.
+    #[must_use]
+    pub fn expecting(self, flows: &Arc<[[LpId; 2]]>) -> Self {
+        Self { flows: flows.clone(), ..self }
     }
 
     /// Divides the LPs among the `working` hosts, each of which has this many workers.
@@ -73,9 +83,13 @@ impl Sharing {
     }
 
     fn fresh_partition(&self, layout: &[Segment], working: &[(HostId, usize)]) -> Partition {
+        let shape = self.shape(working);
         match &self.profile {
-            Some(profile) => Partition::by_load(layout, &self.shape(working), profile),
-            None => Partition::new(layout, &self.shape(working)),
+            Some(profile) => Partition::by_load(layout, &shape, profile),
+            None if let Some(owners) = islands::deal(layout, &self.flows, &shape.capacities()) => {
+                Partition::given(layout, &shape, &owners, None)
+            }
+            None => Partition::new(layout, &shape),
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use warpsim_model::{Layers, Model};
 
 /// A model's LPs as consecutive ranges, each with the rank of the host that has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +35,11 @@ impl Owners {
     /// How many LPs the model has.
     pub fn all_lps(&self) -> u32 {
         self.ranges.last().map_or(0, |&(end, _)| end)
+    }
+
+    /// A model's layers, if its LPs are on these hosts.
+    pub fn layers(&self, model: &impl Model) -> Option<Layers> {
+        model.layers(&|lp| self.rank_of(lp.0).unwrap_or(self.hosts))
     }
 
     /// Each range and the rank of its host, ascending.

@@ -21,6 +21,8 @@ pub struct Differences<'a> {
     entries: Vec<EntryChange>,
     /// When the measuring windows first differ.
     window: Time,
+    /// A frame that leaves for a sliced switch after this time may be routed there by other faults.
+    foresight: Time,
     /// The LPs that the change may affect, unless it may affect any.
     affected: Option<BTreeSet<LpId>>,
 }
@@ -71,8 +73,14 @@ impl<'a> Differences<'a> {
         }
         let window = new.recording.window.first_difference(old.recording.window);
         let is_local = window == Time::MAX && entries.iter().all(|&change| change == EntryChange::None);
+        let is_local = is_local && new.placement.slicing.is_none();
         let affected = is_local.then(|| old.faults.lps().chain(new.faults.lps()).collect());
-        Ok(Self { old, new, entries, window, affected })
+        let flight = new.links.kinds().iter().map(|link| link.latency + new.router.delay).max();
+        let foresight = match new.hello.and(new.placement.slicing.as_ref()).and(flight) {
+            Some(flight) => new.faults.first_difference(&old.faults).saturating_sub(flight),
+            None => Time::MAX,
+        };
+        Ok(Self { old, new, entries, window, foresight, affected })
     }
 
     /// When an entry begins in either design.
@@ -82,9 +90,15 @@ impl<'a> Differences<'a> {
         starts[0].min(starts[1])
     }
 
-    /// A port books its link ahead, and has then settled whether those packets are lost, and whether they are measured.
+    /// A port books its link ahead, and has then settled whether those packets are lost, whether they are measured, and which slice gets them.
     fn check_booking(&self, Booking { far_end, until }: Booking) -> Result<(), String> {
-        match self.new.faults.first_difference_at(&self.old.faults, far_end).min(self.window) {
+        match self
+            .new
+            .faults
+            .first_difference_at(&self.old.faults, far_end)
+            .min(self.window)
+            .min(self.foresight)
+        {
             change if change < until => {
                 Err(format!("has already booked a link until {until}, past the change at {change}"))
             }

@@ -8,6 +8,7 @@ use warpsim_model::{
 
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
+use crate::ethernet::slices;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::inventory::{Inventory, describe_cost};
@@ -27,6 +28,7 @@ use crate::scale_up::Contention;
 use crate::scenario::FaultKind;
 use crate::servers::Servers;
 use crate::topology::lattice::LatticeKeys;
+use crate::topology::slicing::Slicing;
 use crate::topology::{PlaneKeys, Planes};
 use crate::traffic::{EntryKeys, Fabric, Volume};
 use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic};
@@ -87,7 +89,13 @@ impl FromScenario for Network {
         let overhead = router.least_overhead(&links, transport.wire_bytes(0));
         let hello = given.hello.as_ref().map(|given| Hello::new(given, overhead)).transpose()?;
         let overhead = hello.map_or(overhead, |hello| hello.lead);
-        let placement = Placement::new(&*topology, names, planes, &servers, &links, overhead);
+        let may_slice = slices::are_ports_independent(&given, routing.name) && !given.keeps_switches_whole;
+        let slicing = may_slice.then(|| Slicing::new(&*topology)).flatten();
+        let hello = hello.map(|hello| match slicing {
+            Some(_) => hello.with_lead(slices::layers::lead_of_greetings(&*topology, &links, overhead)),
+            None => hello,
+        });
+        let placement = Placement::new(&*topology, names, planes, &servers, &links, overhead, slicing);
         servers.bridge(&*topology, &placement.numbering, inputs);
         let least_delays = router.least_delays(&links, transport.wire_bytes(0), overhead);
         let [least_delay, least_delay_except_downlinks] =
@@ -130,6 +138,11 @@ impl FromScenario for Network {
         );
         if let Some(hello) = network.hello {
             network.routing.detours = Detours::new(hello.foresee(&network));
+        }
+        if let Some(slicing) = &mut network.placement.slicing {
+            slicing.expect_dead_ports(
+                &network.routing.detours.dead_periods().map(|(router, ..)| router).collect(),
+            );
         }
         network.routing.detours.is_forgetful = inputs.is_for_witness();
         network.add_traffic(&given, inputs)?;

@@ -1,6 +1,6 @@
 //! Which LP each router and endpoint is. A router is followed by its endpoints, and routers come in
 //! the order that their topology finds best for cutting. With several planes, an endpoint's *home* is its router in
-//! plane 0, which the twins of that router come just before.
+//! plane 0, which the twins of that router come just before. A segment ends with its routers' [slices](Slicing), if they have any.
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, LpId, Segment, Time};
@@ -12,12 +12,13 @@ use crate::names::Names;
 use crate::numbering::Numbering;
 use crate::servers::Servers;
 use crate::topology::Topology;
+use crate::topology::slicing::{Slice, Slicing};
 
 /// Cache lines of busy state, beyond one for each port.
 const ROUTER_WEIGHT: u32 = 8;
 const ENDPOINT_WEIGHT: u32 = 11;
 
-/// What an LP stands for.
+/// What an LP stands for. A slice goes by the router that it leads to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Node {
     Router(RouterId),
@@ -61,8 +62,11 @@ pub struct Placement {
     /// A formula for the LPs and the clusters of those, if there is one, since a large table is slow to read.
     regular: Option<Regular>,
     order: Vec<RouterId>,
-    /// A bit for each LP, which is set if it is a router.
+    /// A bit for each LP, which is set if it is a router or a slice.
     router_bits: Vec<u64>,
+    pub slicing: Option<Slicing>,
+    /// By LP, if there are slices: see [`Self::ordinal`].
+    ordinals: Vec<u32>,
     pub numbering: Numbering,
     pub names: Names,
     pub planes: u32,
@@ -75,7 +79,7 @@ pub struct Placement {
     /// Of an endpoint's link.
     shortest_to_endpoint: Time,
     /// Every event between two routers takes at least this much longer than their [separation](Self::separation).
-    overhead: Time,
+    pub overhead: Time,
 }
 
 impl Placement {
@@ -86,6 +90,7 @@ impl Placement {
         servers: &Servers,
         links: &Links,
         overhead: Time,
+        mut slicing: Option<Slicing>,
     ) -> Self {
         let (routers_per_plane, given_numbers) =
             (topology.shape().routers / planes, servers.cabling(topology));
@@ -97,15 +102,32 @@ impl Placement {
             sites.push(Site { first_endpoint, endpoints, ..Site::default() });
             first_endpoint += endpoints;
         }
-        let (mut order, mut lp) = (Vec::new(), 0);
+        let (mut order, mut lp, mut sliced) = (Vec::new(), 0, 0);
         topology.arrange(&mut |router, cluster| {
             let site = &mut sites[router.index()];
             (site.lp, site.cluster) = (LpId(lp), cluster);
             lp += 1 + site.endpoints;
             order.push(router);
+            if let Some(slicing) =
+                slicing.as_mut().filter(|_| site.endpoints == topology.endpoints_at(router))
+            {
+                for &child in &order[std::mem::replace(&mut sliced, order.len())..] {
+                    lp += slicing.add(child, LpId(lp), topology);
+                }
+            }
         });
         let mut router_bits = vec![0; lp.div_ceil(64) as usize];
-        sites.iter().for_each(|site| router_bits[site.lp.index() / 64] |= 1 << (site.lp.0 % 64));
+        let slices = slicing.iter().flat_map(|slicing| &slicing.slices).map(|slice| slice.lp);
+        sites
+            .iter()
+            .map(|site| site.lp)
+            .chain(slices)
+            .for_each(|lp| router_bits[lp.index() / 64] |= 1 << (lp.0 % 64));
+        let mut ordinals = Vec::new();
+        if let Some(slicing) = &mut slicing {
+            slicing.link(lp, |router| sites[router.index()].lp, topology);
+            ordinals.extend((0..lp).map(|lp| lp - slicing.before(LpId(lp)) as u32));
+        }
         let near = links.shortest();
         let to_endpoints = links.kinds().iter().filter(|link| link.tier == Tier::Endpoint);
         Self {
@@ -113,6 +135,8 @@ impl Placement {
             sites,
             order,
             router_bits,
+            slicing,
+            ordinals,
             numbering: Numbering::new(topology, routers_per_plane, given_numbers.as_deref()),
             names,
             planes,
@@ -182,7 +206,7 @@ impl Placement {
 
     /// A router's LP and its cluster.
     #[inline(always)]
-    fn locate(&self, router: RouterId) -> (LpId, u32) {
+    pub fn locate(&self, router: RouterId) -> (LpId, u32) {
         match self.regular {
             Some(formula) => formula.locate(router),
             None => (self.sites[router.index()].lp, self.sites[router.index()].cluster),
@@ -200,6 +224,50 @@ impl Placement {
         self.router_bits[lp.index() / 64] >> (lp.0 % 64) & 1 == 1
     }
 
+    /// How many LPs there are, if any is a slice.
+    pub fn lps(&self) -> usize {
+        self.ordinals.len()
+    }
+
+    /// An LP's place among those that are no slices. Random numbers go by that, so slicing changes none.
+    #[inline]
+    pub fn ordinal(&self, lp: LpId) -> u64 {
+        self.ordinals.get(lp.index()).copied().unwrap_or(lp.0).into()
+    }
+
+    pub fn slice(&self, lp: LpId) -> Option<&Slice> {
+        self.slicing.as_ref()?.slice(lp)
+    }
+
+    /// The LP that has one of a router's outputs, and its number there.
+    pub fn output(&self, router: RouterId, port: PortId, topology: &dyn Topology) -> (LpId, PortId) {
+        let in_slice = self.slicing.as_ref().and_then(|slicing| {
+            slicing.parent(self.router_lp(router))?.fork.child_and_cable(port)?;
+            let far = topology.wire(router, port)?;
+            slicing.output_to(self.router_lp(far.router), far)
+        });
+        in_slice.unwrap_or((self.router_lp(router), port))
+    }
+
+    /// The router or the endpoint that a packet comes to, and its port, from the LP and the port of the packet's event.
+    #[inline]
+    pub fn input(&self, lp: LpId, port: PortId, topology: &dyn Topology) -> (LpId, PortId) {
+        let Some((slicing, slice)) = self.slicing.as_ref().zip(self.slice(lp)) else { return (lp, port) };
+        let [output, input] = Slicing::split(port, slicing.input_bits);
+        (self.router_lp(slice.origin(output, topology).router), input)
+    }
+
+    /// The LP that sends such an event.
+    pub fn sender(&self, lp: LpId, port: PortId, topology: &dyn Topology) -> Option<LpId> {
+        let (lp, port) = self.input(lp, port, topology);
+        match self.node(lp) {
+            Node::Router(router) if port.0 < topology.ports(router) => {
+                topology.wire(router, port).map(|far| self.output(far.router, far.port, topology).0)
+            }
+            _ => self.far_end(lp, port, topology),
+        }
+    }
+
     /// What is wired to a port, if anything is.
     pub fn far_end(&self, lp: LpId, port: PortId, topology: &dyn Topology) -> Option<LpId> {
         Some(match self.node(lp) {
@@ -212,6 +280,9 @@ impl Placement {
     }
 
     pub fn node(&self, lp: LpId) -> Node {
+        if let Some(slice) = self.slice(lp) {
+            return Node::Router(slice.child);
+        }
         let router = self.order[self.order.partition_point(|&router| self.router_lp(router) <= lp) - 1];
         let site = &self.sites[router.index()];
         match lp.0 - site.lp.0 {
@@ -258,10 +329,14 @@ impl Placement {
     pub fn layout(&self, topology: &dyn Topology, servers: &Servers) -> Vec<Segment> {
         let (mut segments, mut segment_of) = (Vec::new(), vec![0; self.sites.len()]);
         let (mut lps, mut weight) = (0, 0);
+        let mut slices = self.slicing.iter().flat_map(|slicing| &slicing.slices).peekable();
         for (place, &router) in self.order.iter().enumerate() {
             let (own, served) = (self.sites[router.index()].endpoints, topology.endpoints_at(router));
-            lps += 1 + own;
-            weight += ROUTER_WEIGHT + u32::from(topology.ports(router)) + served;
+            lps +=
+                1 + own + std::iter::from_fn(|| slices.next_if(|slice| slice.child == router)).count() as u32;
+            let fork = topology.fork(router).filter(|_| self.slicing.is_some());
+            weight +=
+                ROUTER_WEIGHT + fork.map_or(topology.ports(router).into(), |fork| 2 * fork.ports_up) + served;
             weight += own * (ENDPOINT_WEIGHT + 2 * (self.planes - 1));
             segment_of[router.index()] = segments.len();
             if own == served {

@@ -61,6 +61,11 @@ pub struct Scenario {
     pub(crate) expect: Vec<ExpectKeys>,
     /// The price and the power of each part. With this table, the inventory has the network's `price` and `watts`.
     pub(crate) cost: Option<Costs>,
+    /// No file can set this. It gains nothing, and is for the tests that compare sliced switches with whole ones. See
+    /// `journal/switch-slices.md`.
+    #[serde(skip)]
+    #[doc(hidden)]
+    pub keeps_switches_whole: bool,
 }
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]

@@ -12,7 +12,7 @@ use warpsim_engine::what_if::{self, Converter};
 use warpsim_engine::worker::{Checkpoint, Damaged, Shard};
 use warpsim_engine::{Diagnostic, Ledger, Scaling, Totals, catch_hook_panics, count_lps};
 use warpsim_model::kernel::{DeferredRows, Rows, Shares, TableSize};
-use warpsim_model::{Divergence, Model, Segment, Statistics, Summary, Table, TableId, Time};
+use warpsim_model::{Divergence, LpId, Model, Segment, Statistics, Summary, Table, TableId, Time};
 
 use crate::shared::{AddressSpace, SharedHeap};
 use crate::{Template, Witness, WitnessProcess};
@@ -33,6 +33,9 @@ pub trait Simulation: Any + Send + Sync {
 
     /// See [`Model::expected_events`].
     fn expected_events(&self) -> Option<u64>;
+
+    /// See [`Model::expected_flows`].
+    fn expected_flows(&self) -> Vec<[LpId; 2]>;
 
     /// How many machines it can use.
     fn scaling(&self) -> Scaling {
@@ -159,6 +162,10 @@ impl<M: Model> Simulation for M {
 
     fn expected_events(&self) -> Option<u64> {
         Model::expected_events(self)
+    }
+
+    fn expected_flows(&self) -> Vec<[LpId; 2]> {
+        Model::expected_flows(self)
     }
 
     fn replay<'a>(&'a self, check: Option<(&'a dyn Simulation, WitnessProcess)>) -> Box<dyn Replay + 'a> {

@@ -71,9 +71,11 @@ impl Template {
             Box::leak(Box::new(Region::open(&config.region, seats, grid.channels(plan.rank))?));
         let is_roomy = config.options.memory >= ROOMY;
         let heap = SharedHeap::create(seats + 1, AddressSpace::All, is_roomy)?;
-        let pool: &Pool<M> =
-            heap.leak(seats, || Pool::new(&layout, plan, grid, &config.options, config.start))?;
-        drop(layout);
+        let layers = plan.has_peers().then(|| plan.owners.layers(model)).flatten();
+        let pool: &Pool<M> = heap.leak(seats, || {
+            Pool::with_layers((&layout, layers.as_ref()), plan, grid, &config.options, config.start)
+        })?;
+        drop((layout, layers));
         let timeline = Timeline::open(plan.rank)?;
         // All that a seat refers to is made before the fork, and so has the same address in each of its workers.
         let enter_arena = |arena, zone: Option<usize>| match zone.filter(|_| is_roomy) {

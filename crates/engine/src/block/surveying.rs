@@ -27,12 +27,13 @@ impl<M: Model> Turn<'_, M> {
 
     #[cold]
     fn survey(&mut self) {
+        let horizon = self.block.horizon(self.plan);
         let Block { survey, calendar, ids, last_cost, .. } = self.block;
         let mut due = calendar.events();
         survey.count = survey.count.saturating_add(1);
         survey.countdown =
             (due.len() as u64 + FEW_EVENTS) * WORK_FOR_AN_EVENT.min(4_u64.saturating_pow(survey.count));
-        due.retain(|event| event.key < self.plan.horizon.max(self.plan.limit));
+        due.retain(|event| event.key < horizon.max(self.plan.limit));
         if due.is_empty() {
             return;
         }

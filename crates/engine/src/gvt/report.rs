@@ -15,6 +15,8 @@ pub struct Report {
     /// The earliest event at which an LP is suspended. It is kept apart from the floor, which must be
     /// able to pass it.
     pub trigger: Key,
+    /// Each layer has run up to its front, or else up to this time.
+    pub lag: Time,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
     /// Whether someone asked for a checkpoint.
@@ -39,6 +41,7 @@ impl Report {
         floor: Key::MAX,
         exported: Key::MAX,
         trigger: Key::MAX,
+        lag: Time::MAX,
         last_real: Key::ZERO,
         wants_cut: false,
         committed: 0,
@@ -57,6 +60,7 @@ impl Report {
             floor: self.floor.min(other.floor),
             exported: self.exported.min(other.exported),
             trigger: self.trigger.min(other.trigger),
+            lag: self.lag.min(other.lag),
             last_real: self.last_real.max(other.last_real),
             wants_cut: self.wants_cut || other.wants_cut,
             committed: self.committed.wrapping_add(other.committed),

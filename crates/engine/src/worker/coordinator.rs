@@ -8,6 +8,7 @@ use warpsim_model::kernel::{Key, Spacing};
 use warpsim_model::{Model, Segment, Time, prefetch_one};
 
 use super::balancer::{Balancer, EVENT_TIME};
+use super::fronts::{self, Fronts};
 use super::long_window::LongWindows;
 use super::sharing::Sharing;
 use super::stride::Stride;
@@ -44,6 +45,8 @@ pub(super) struct Coordinator {
     exchange: Option<Exchange>,
     /// No other host can send anything before this.
     safe: Key,
+    /// The same for each layer, if that saves exchanges.
+    pub fronts: Option<Fronts>,
     /// The host reports when its own GVT reaches the `goal`, or makes no progress past what it had `reached` in the
     /// round before.
     goal: Key,
@@ -106,6 +109,7 @@ impl Coordinator {
                 base: start,
                 mail_base: start,
                 horizon: Key::ZERO,
+                fronts: Vec::new(),
                 has_advanced: true,
                 long_window: None,
                 verdict: None,
@@ -128,6 +132,7 @@ impl Coordinator {
             host_lookahead: host.host_lookahead,
             exchange: host.has_peers().then(|| Exchange::new(grid, host.rank)),
             safe: Key::ZERO,
+            fronts: None,
             goal: Key::ZERO,
             reached: Key::ZERO,
             work: 0,
@@ -167,6 +172,12 @@ impl Coordinator {
         if let Some(window) = &self.plan.long_window {
             (self.goal, host.last_real) = (window.end(), window.last_real);
         }
+        if let Some(fronts) = &mut self.fronts {
+            if self.plan.long_window.is_none() {
+                fronts.note_round(&self.plan.fronts, round.lag, host.gvt().time());
+            }
+            host.lag = fronts.lag();
+        }
         self.plan.reports.clear();
         let run = match &mut self.exchange {
             Some(exchange) => {
@@ -174,6 +185,8 @@ impl Coordinator {
                 let is_busy =
                     self.plan.is_certain && host.gvt() >= self.safe && self.work >= self.enough_work;
                 let is_done = host.gvt() >= self.goal || host.gvt() <= self.reached || is_busy;
+                let is_done =
+                    is_done && !self.fronts.as_ref().is_some_and(|it| it.can_go_on(&self.plan.fronts));
                 self.reached = host.gvt();
                 if is_done && !exchange.is_waiting() {
                     self.plan.holds_frames = self.plan.long_window.is_some() || !host.window.is_restless;
@@ -203,7 +216,8 @@ impl Coordinator {
             let between_blocks = self.exchange.as_ref().map(|_| horizon(host.gvt(), self.balancer.lookahead));
             self.plan.horizon = window.end().min(between_blocks.unwrap_or(Key::MAX));
         }
-        self.plan.has_advanced = self.plan.horizon > before.0 || self.plan.verdict.is_some();
+        self.plan.has_advanced =
+            self.plan_fronts(run) || self.plan.horizon > before.0 || self.plan.verdict.is_some();
         self.plan.may_send_early = self.exchange.is_some()
             && self.plan.gvt_rounds >= self.anti_messages_gone
             && self.plan.long_window.is_none()
@@ -215,6 +229,24 @@ impl Coordinator {
             self.solo_work = self.sharing.plan_round(is_long);
         }
         Ok(ClosedRound { run, demand: self.demand(&round, has_changed || run.is_some()) })
+    }
+
+    /// Plans the fronts of the next round, after a round that may have ended one of GVT. Says whether there are any.
+    fn plan_fronts(&mut self, run: Option<Report>) -> bool {
+        let Some(fronts) = &mut self.fronts else { return false };
+        if let Some(run) = run {
+            let (gvt, safe) = (run.gvt().time(), self.safe.time());
+            // A stride that is short has work enough.
+            let is_full = self.stride.span() == self.host_lookahead;
+            let furthest = if is_full { fronts::furthest(gvt, self.host_lookahead) } else { safe };
+            fronts.advance(gvt, run.lag, safe..furthest.min(self.plan.barrier.time()));
+        }
+        self.plan.fronts.clear();
+        let has_reported = self.exchange.as_ref().is_some_and(Exchange::is_waiting);
+        if !has_reported && self.plan.long_window.is_none() {
+            self.plan.fronts.extend(fronts.next());
+        }
+        !self.plan.fronts.is_empty()
     }
 
     /// Whether a host that has got to `host_gvt` wants a plain round of GVT next, or may send more in this one.
@@ -306,12 +338,14 @@ impl Coordinator {
         (self.pace.busiest, self.work) = (0, 0);
         self.plan.is_certain = self.is_conservative && least_delay == Time::ZERO;
         self.stride.adapt(run, self.lookahead(), least_delay);
-        let span = self.stride.span().max(self.long_windows.proven_span(run.gvt()));
+        let foremost = self.fronts.as_ref().map_or(Time::ZERO, Fronts::foremost);
+        let safe_span = self.stride.span().max(foremost.saturating_sub(run.gvt().time()));
+        let span = safe_span.max(self.long_windows.proven_span(run.gvt()));
         let decision = self.termination.decide(run, span);
         self.plan.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
             let is_needless = self.long_windows.are_thriving() && !self.window.is_open();
-            self.window.adapt(run, self.stride.span(), decision == Decision::Continue && !is_needless);
+            self.window.adapt(run, safe_span, decision == Decision::Continue && !is_needless);
         }
         self.wants_cut &= !matches!(decision, Decision::Cut(_));
         decision

@@ -1,15 +1,16 @@
 //! All that a host's workers share: its blocks of LPs, its links to other hosts, and the state of the rounds.
 
-use warpsim_model::{Model, Segment, Time};
+use warpsim_model::{Layers, Model, Segment, Time};
 
 use super::balancer::Balancer;
 use super::coordinator::Coordinator;
+use super::fronts::{self, Fronts};
 use super::link::Link;
 use crate::block::{Block, Quota};
 use crate::gvt::Grid;
 use crate::lookahead::Lookaheads;
 use crate::partition::HostPlan;
-use crate::round::options::Options;
+use crate::round::options::{Optimism, Options};
 use crate::round::plan::RoundOutput;
 use crate::round::routes::Routes;
 use crate::round::scheduler::Scheduler;
@@ -41,6 +42,22 @@ pub(super) enum Task<M: Model> {
 impl<M: Model> Pool<M> {
     /// The pool of an epoch that begins at `start`. Its workers build or load the LPs in their first round.
     pub fn new(layout: &[Segment], plan: &HostPlan, grid: Grid, options: &Options, start: Time) -> Self {
+        Self::with_layers((layout, None), plan, grid, options, start)
+    }
+
+    /// The same for a model that may have [layers](Model::layers) under the plan's partition.
+    pub fn with_layers(
+        (layout, layers): (&[Segment], Option<&Layers>),
+        plan: &HostPlan,
+        grid: Grid,
+        options: &Options,
+        start: Time,
+    ) -> Self {
+        let layers = layers.filter(|_| plan.has_peers() && options.optimism == Optimism::Auto);
+        let (fronts, layers) =
+            layers.and_then(|it| Some((Fronts::new(it, plan.host_lookahead)?, it))).unzip();
+        let by_layers = layers.map(|layers| fronts::cut_blocks(plan, layers));
+        let plan = by_layers.as_ref().unwrap_or(plan);
         // Links go to the workers with the fewest blocks first.
         let mut workers = Vec::from_iter(0..plan.workers());
         workers.sort_by_key(|&worker| plan.blocks[worker].len());
@@ -49,13 +66,16 @@ impl<M: Model> Pool<M> {
             links.push((worker, tasks.len()));
             tasks.push((worker, Task::Link(tasks.len(), Link::new(&grid, plan.rank, channel))));
         }
-        let balancer = Balancer::new(layout, plan, tasks.len(), options.tuning, start);
+        let mut balancer = Balancer::new(layout, plan, tasks.len(), options.tuning, start);
+        balancer.may_recut = fronts.is_none();
         let mut routes = Routes::new(plan, &grid);
         routes.set_blocks(balancer.parts.iter().map(|part| part.lps.end).zip(tasks.len()..));
         for (worker, blocks) in plan.blocks.iter().enumerate() {
             let quota = Quota::new(options, blocks.len());
             for ids in blocks {
-                tasks.push((worker, Task::Block(Block::new(tasks.len(), ids.clone(), start, quota))));
+                let mut block = Block::new(tasks.len(), ids.clone(), start, quota);
+                block.layer = layers.map_or(0, |layers| layers.of_lps[ids.start as usize].into());
+                tasks.push((worker, Task::Block(block)));
             }
         }
         let lps = plan.lps();
@@ -64,8 +84,9 @@ impl<M: Model> Pool<M> {
         if tasks.is_empty() {
             tasks.push((0, Task::Block(Block::new(0, 0..0, start, Quota::new(options, 1)))));
         }
-        let coordinator =
+        let mut coordinator =
             Coordinator::new(layout, plan, &grid, options, start, balancer, (routes, tasks.len()));
+        coordinator.fronts = fronts;
         Self {
             scheduler: Scheduler::new(coordinator, plan.workers(), tasks),
             setup: Setup {

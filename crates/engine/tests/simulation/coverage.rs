@@ -68,12 +68,16 @@ pub enum Situation {
 
 /// How many seeds reached each situation that was looked for.
 #[derive(Default)]
-pub struct Coverage(BTreeMap<Situation, u64>);
+pub struct Coverage {
+    situations: BTreeMap<Situation, u64>,
+    /// How many had skewed fronts, as only those with layers can.
+    pub skewed: u64,
+}
 
 impl Coverage {
     /// For the coverage of one seed.
     pub fn note(&mut self, situation: Situation, was_reached: bool) {
-        *self.0.entry(situation).or_default() |= u64::from(was_reached);
+        *self.situations.entry(situation).or_default() |= u64::from(was_reached);
     }
 
     pub fn note_activity(&mut self, activity: &Activity) {
@@ -83,6 +87,7 @@ impl Coverage {
         self.note(Situation::WokenByStraggler, activity.woken_by_straggler > 0);
         self.note(Situation::MemoryLimit, activity.memory_stalls > 0 && activity.speculated > 0);
         self.note(Situation::StolenTask, activity.stolen > 0);
+        self.skewed |= u64::from(activity.skewed > 0);
         self.note(Situation::Recut, activity.recuts > 0);
     }
 
@@ -106,11 +111,19 @@ impl Coverage {
     }
 
     pub fn merge(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(situation, seeds)| *self.0.entry(situation).or_default() += seeds);
+        self.skewed += other.skewed;
+        other
+            .situations
+            .into_iter()
+            .for_each(|(situation, seeds)| *self.situations.entry(situation).or_default() += seeds);
     }
 
     pub fn assert_complete(&self) {
-        assert_eq!(self.0.len(), Situation::Resume as usize + 1, "some situations were never looked for");
+        assert_eq!(
+            self.situations.len(),
+            Situation::Resume as usize + 1,
+            "some situations were never looked for"
+        );
         for (situation, &seeds) in &self.0 {
             assert!(seeds >= ENOUGH, "only {seeds} seeds reached {situation:?}");
         }
@@ -119,6 +132,6 @@ impl Coverage {
 
 impl fmt::Display for Coverage {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.iter().try_for_each(|(situation, seeds)| writeln!(f, "{seeds:>9} {situation:?}"))
+        self.situations.iter().try_for_each(|(situation, seeds)| writeln!(f, "{seeds:>9} {situation:?}"))
     }
 }

@@ -3,9 +3,10 @@
 //! Each feature is absent from many designs and extreme in some, since a bug that needs a quiet run
 //! is hidden by a busy one.
 
-use warpsim_model::{LpId, Random, Segment, Time};
+use warpsim_model::{Layers, LpId, Random, Segment, Time};
 
 use crate::dice::{BALLAST_STREAM, DESIGN_STREAM, Dice, LANES_STREAM};
+use crate::layering::Layering;
 
 /// Earlier seeds have small credits, which often meet a limit exactly. From here on hardly two are alike, so a wallet's
 /// sum is a hash of them all, and one that is lost can't be made up for by another that is counted twice.
@@ -24,6 +25,7 @@ pub struct Design {
     pub packets: f64,
     /// The segment of each LP.
     homes: Vec<usize>,
+    layering: Option<Layering>,
     /// Delays exceed the lookahead by a whole number of `grain`s, up to `slack`. Few grains mean many ties.
     grain: Time,
     slack: u64,
@@ -89,6 +91,8 @@ impl Design {
             least_delay + unit * lanes.pick(&[0, 0, 2, 6]) * switches.min(1).into();
         let longest =
             layout.iter().map(|segment| segment.lookahead).fold(least_delay_except_downlinks, Time::max);
+        let layering = Layering::random(seed, &homes, longest.max(unit));
+        let longest = layering.as_ref().map_or(longest, |layering| layering.longest.max(longest));
         let stride = (longest + grain * slack).max(unit);
         let hops = random.size(32) + random.index(4);
         let mut fuse_time = || stride * random.below(2 * hops as u64 + 2);
@@ -107,6 +111,7 @@ impl Design {
             switches,
             packets: lanes.pick(&[0.0, 0.1, 0.5]),
             homes,
+            layering,
             grain,
             slack,
             haste: random.pick(&[0.0, 0.1, 0.5, 0.9]),
@@ -153,9 +158,13 @@ impl Design {
         self.lookahead(from, to) + self.grain * grains
     }
 
-    /// The most that [`Self::delay`] can be.
+    /// The most that [`Self::delay`] can be, in either direction.
     pub fn longest_delay(&self, from: LpId, to: LpId) -> Time {
-        self.lookahead(from, to) + self.grain * self.slack
+        self.lookahead(from, to).max(self.lookahead(to, from)) + self.grain * self.slack
+    }
+
+    pub fn layers(&self, host_of: &dyn Fn(LpId) -> usize) -> Option<Layers> {
+        Some(self.layering.as_ref()?.layers(host_of, |from, to| self.lookahead(from, to)))
     }
 
     fn lookahead(&self, from: LpId, to: LpId) -> Time {
@@ -165,6 +174,7 @@ impl Design {
             true => self.least_delay,
             false => self.least_delay_except_downlinks,
         };
+        let least = self.layering.as_ref().map_or(least, |layering| layering.least(from, to).max(least));
         crossed.iter().map(|segment| segment.lookahead).fold(least, Time::max)
     }
 }

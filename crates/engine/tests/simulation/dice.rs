@@ -6,6 +6,7 @@ use warpsim_model::Random;
 pub const DESIGN_STREAM: u64 = 1 << 32;
 pub const LANES_STREAM: u64 = DESIGN_STREAM - 1;
 pub const BALLAST_STREAM: u64 = DESIGN_STREAM - 2;
+pub const LAYERS_STREAM: u64 = DESIGN_STREAM - 3;
 pub const TRIAL_STREAM: u64 = DESIGN_STREAM + 1;
 pub const LOAD_STREAM: u64 = DESIGN_STREAM + 2;
 pub const STRIDE_STREAM: u64 = 2 * DESIGN_STREAM;

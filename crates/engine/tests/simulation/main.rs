@@ -14,6 +14,7 @@ mod coverage;
 mod design;
 mod dice;
 mod host;
+mod layering;
 mod network;
 mod progress;
 mod setup;
@@ -57,8 +58,18 @@ fn no_credit_is_lost_or_counted_twice() {
 }
 
 #[test]
+fn skewed_fronts_commit_exactly_what_the_sequential_reference_does() {
+    let (first, seeds) = (layering::SEEDS.start, number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS) / 5);
+    if number_in("WARPSIM_SEED").is_none() {
+        let (coverage, failures) = try_seeds(first..first + seeds);
+        assert_eq!(failures, [0; 0], "replay one with WARPSIM_SEED");
+        assert!(coverage.skewed >= seeds / 5, "only {} seeds had skewed fronts", coverage.skewed);
+    }
+}
+
+#[test]
 fn the_test_model_keeps_the_rules_of_the_model_api() {
-    for seed in 0..1000 {
+    for seed in (0..1000).chain(layering::SEEDS.take(100)) {
         let ending = check::simulate(&tangle::Tangle::new(seed));
         assert!(!matches!(ending, Err(check::Failure::Handler(_))), "seed {seed}: {:?}", ending.err());
     }

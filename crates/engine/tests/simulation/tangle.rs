@@ -11,8 +11,8 @@ use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Cell, Context, Credit, Credits, Event, Header, Hops, Impossible, Link, LpId, Model, Output, PORTS,
-    Packed, Portable, Random, Segment, TableId, Time, Wires, ensure, impossible, mix,
+    Cell, Context, Credit, Credits, Event, Header, Hops, Impossible, Layers, Link, LpId, Model, Output,
+    PORTS, Packed, Portable, Random, Segment, TableId, Time, Wires, ensure, impossible, mix,
 };
 
 use crate::design::Design;
@@ -424,6 +424,10 @@ impl Model for Tangle {
 
     fn far_end(&self, _: LpId, port: u16) -> LpId {
         LpId(u32::from(port) / WALLETS as u32)
+    }
+
+    fn layers(&self, host_of: &dyn Fn(LpId) -> usize) -> Option<Layers> {
+        self.design.layers(host_of)
     }
 
     fn hop(&self, hops: impl Hops<Self>) {

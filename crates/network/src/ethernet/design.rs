@@ -38,6 +38,11 @@ pub struct Terms {
     pub profile: ProfileId,
 }
 
+/// See [`Fabric::is_hashed`].
+pub fn is_hashed(rule: &str) -> bool {
+    matches!(rule, "minimal" | "ecmp" | "spray")
+}
+
 impl Fabric {
     /// Whether the scenario has Ethernet switches. It must then have an Ethernet transport, and otherwise not.
     pub fn is_wanted(given: &Scenario) -> Result<bool, Invalid> {
@@ -84,7 +89,7 @@ impl Fabric {
             nic,
             header: transport.header,
             ack_bytes,
-            is_hashed: matches!(parts.routing.name, "minimal" | "ecmp" | "spray"),
+            is_hashed: is_hashed(parts.routing.name),
             salt: mix(given.seed),
             paths,
             timeout: timeout.transpose()?,

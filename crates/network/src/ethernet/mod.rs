@@ -12,6 +12,8 @@ pub mod parts;
 mod path;
 mod path_cost;
 pub mod port;
+mod routes;
+pub mod slices;
 pub mod switch;
 
 pub type Event = crate::event::Event<frame::Frame>;

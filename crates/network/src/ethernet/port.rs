@@ -10,6 +10,7 @@ use warpsim_model::{Impossible, Link, Portable, Random, Time, ensure};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::frame::{Flag, Frame, Loss, Signal};
+use super::slices::foresight;
 use super::{Context, Event};
 use crate::fabric::AnyPacket;
 use crate::ids::PortId;
@@ -139,24 +140,38 @@ impl Port {
         self.book(start, bytes, network);
         let delay = start + flight - cx.now();
         match frame.header_on_link(self.hops) {
-            Some((header, amend)) if !self.fragile => {
-                cx.send_packet(self.peer, self.peer_port.0, delay, header, amend)
+            Some((header, amend))
+                if !self.fragile
+                    && let Some((to, port)) = self.address(frame, network, cx) =>
+            {
+                cx.send_packet(to, port.0, delay, header, amend)
             }
             _ => self.send_with_care([start, delay], *frame, network, cx),
         }
     }
 
-    /// For a frame that may be lost, or has an extension.
+    /// Where a frame's event goes, unless that takes care.
+    #[inline(always)]
+    fn address(&self, frame: &Frame, network: &Network, cx: &Context) -> Option<(Link, PortId)> {
+        match self.far == Far::Router && self.hops > 0 {
+            true => foresight::address(self, frame, network, cx),
+            false => Some((self.peer, self.peer_port)),
+        }
+    }
+
+    /// For a frame that may be lost or rerouted, or has an extension.
     #[cold]
     #[inline(never)]
     fn send_with_care(&self, [start, delay]: [Time; 2], frame: Frame, network: &Network, cx: &mut Context) {
-        let onward = frame.on_link(self.peer_port, self.hops);
+        let mut onward = frame.on_link(self.peer_port, self.hops);
+        let to;
+        (to, onward.input) = foresight::address_with_care(self, &mut onward, cx.now() + delay, network, cx);
         if self.loses(start, network, |loss| self.random(Draw::Loss, start.0, network).chance(loss)) {
             drop_frame(&frame, start, self.drop_site(), network, cx);
         } else if let Some((port, header)) = onward.to_header() {
-            cx.send_packet(self.peer, port, delay, &header, |_| {});
+            cx.send_packet(to, port, delay, &header, |_| {});
         } else {
-            cx.send_over(self.peer, cx.within_step_limit(delay), || Event::Arrival(onward));
+            cx.send_over(to, cx.within_step_limit(delay), || Event::Arrival(onward));
         }
     }
 
@@ -184,7 +199,7 @@ impl Port {
     /// no other's luck.
     #[inline]
     pub fn random(&self, draw: Draw, occasion: u64, network: &Network) -> Random {
-        let port = u64::from(self.peer.lp().0) << 32 | u64::from(self.peer_port.0) << 16;
+        let port = network.placement.ordinal(self.peer.lp()) << 32 | u64::from(self.peer_port.0) << 16;
         Random::new(network.ethernet().salt ^ port ^ draw as u64, occasion)
     }
 

@@ -111,11 +111,15 @@ impl Links {
     fn output(&mut self, sender: LpId, far_end: FarEnd, network: &Network) -> &mut Output {
         self.outputs.entry(far_end).or_insert_with(|| {
             let Wiring { name, kind } = Wiring::between(sender, far_end, network);
-            self.far_ends.insert((sender, name.port), far_end);
+            let port = match name.from {
+                Node::Router(router) => network.placement.output(router, name.port, &*network.topology).1,
+                Node::Endpoint(_) => name.port,
+            };
+            self.far_ends.insert((sender, port), far_end);
             let (leads_to_router, [full_since, free_at, slack, released_at, shared_until]) =
                 (matches!(name.to, Node::Router(_)), [Time::ZERO; 5]);
             Output {
-                port: name.port,
+                port,
                 kind,
                 leads_to_router,
                 full_since,
@@ -148,7 +152,8 @@ impl Links {
         (cargo, message): (&Cargo, Option<MessageId>),
         network: &Network,
     ) -> Crossing {
-        let link = self.output(here, (sent.to, cargo.input), network);
+        let link =
+            self.output(here, network.placement.input(sent.to, cargo.input, &*network.topology), network);
         let [start, end] = departure(cargo.bytes, sent.key.time(), link.kind, network, link.leads_to_router);
         let most_slack =
             network.links[link.kind].time_for(network.transport.largest_packet()) * SLACK_PACKETS;

@@ -27,12 +27,14 @@ impl Wiring {
     /// The link from `sender` that ends at a port of `receiver`.
     pub fn between(sender: LpId, (receiver, input): (LpId, PortId), network: &Network) -> Self {
         let Network { placement, topology, .. } = network;
-        let (from, to) = (placement.node(sender), placement.node(receiver));
+        let (mut from, to) = (placement.node(sender), placement.node(receiver));
         let (port, kind) = match (from, to) {
-            (Node::Router(from), Node::Router(to)) => {
+            (Node::Router(_), Node::Router(to)) => {
                 let wire = |router, port| topology.wire(router, port).expect("links go both ways");
-                let port = wire(to, input).port;
-                (port, wire(from, port).link)
+                // The sender may be a slice, which has the ports of several routers.
+                let back = wire(to, input);
+                from = Node::Router(back.router);
+                (back.port, wire(back.router, back.port).link)
             }
             (Node::Endpoint(endpoint), Node::Router(router)) => {
                 (PortId(placement.plane_of(router).into()), topology.endpoint_link_at(router, endpoint))

@@ -36,7 +36,9 @@ impl Probe {
             let (lp, target) = match (&given.routers, given.endpoint, given.from.or(given.to)) {
                 (Some(ends), None, None) => {
                     let (router, ports) = cables::between((ends, None), keys, topology, &placement.names)?;
-                    (placement.router_lp(router), Target::Outputs(ports))
+                    let (lps, outputs): (Vec<_>, _) =
+                        ports.iter().map(|&port| placement.output(router, port, topology)).unzip();
+                    (lps[0], Target::Outputs(outputs))
                 }
                 (None, Some(_), None) => {
                     let (router, port, _) =

@@ -1,6 +1,6 @@
 //! What the devices of an Ethernet fabric add to the tables and the totals when a run ends.
 
-use warpsim_model::{Cell, Output, Time};
+use warpsim_model::{Cell, LpId, Output, Time};
 
 use super::bottleneck::LinkName;
 use super::deadlock::Buffer;
@@ -19,10 +19,10 @@ use crate::placement::Node;
 use crate::probe::occupancy::Side;
 use crate::topology::far_end;
 
-pub fn finish(device: &Device, end: Time, network: &Network, output: &mut Output<Tally>) {
+pub fn finish(lp: LpId, device: &Device, end: Time, network: &Network, output: &mut Output<Tally>) {
     let end = output.stopped_at().unwrap_or(end);
     match device {
-        Device::Switch(switch) => finish_switch(switch, end, network, output),
+        Device::Switch(switch) => finish_switch(lp, switch, end, network, output),
         Device::Endpoint(endpoint) => finish_endpoint(endpoint, end, network, output),
     }
 }
@@ -42,14 +42,23 @@ fn measure(
     bytes
 }
 
-fn finish_switch(switch: &Switch, end: Time, network: &Network, output: &mut Output<Tally>) {
+fn finish_switch(lp: LpId, switch: &Switch, end: Time, network: &Network, output: &mut Output<Tally>) {
     let side = if network.ethernet().switch.is_lossless() { Side::Input } else { Side::Output };
-    record_buffers((switch.id, side), switch.occupancy.as_deref(), end, network, output);
-    for (number, port, counters) in switch.ports() {
+    let Network { placement, topology, .. } = network;
+    let origin = |port| {
+        let in_slice = placement.slice(lp).map(|slice| slice.origin(port, &**topology));
+        in_slice.map_or((switch.id, port), |origin| (origin.router, origin.port))
+    };
+    record_buffers((origin, side), switch.occupancy.as_deref(), end, network, output);
+    for (place, port, counters) in switch.ports() {
+        let (router, number) = origin(place);
+        if placement.output(router, number, &**topology).0 != lp {
+            continue;
+        }
         let ([_, to], link) = (node(port.peer.lp(), network), &network.links[port.link]);
-        let measured = measure((Node::Router(switch.id), number), port, network, output);
+        let measured = measure((Node::Router(router), number), port, network, output);
         let row = [
-            network.placement.names.number(switch.id).into(),
+            network.placement.names.number(router).into(),
             Cell(number.0.into()),
             Cell(link.tier as u64),
             to,

@@ -3,7 +3,7 @@
 use warpsim_model::{Cell, LpId, Output, Statistics, TableId, Time};
 
 use super::{Message, Observation};
-use crate::ids::{EntryId, RouterId};
+use crate::ids::{EntryId, PortId, RouterId};
 use crate::placement::Node;
 use crate::probe::occupancy::{Occupancy, Side};
 use crate::probe::readings::Sample;
@@ -110,8 +110,9 @@ pub fn record_sample<S>(sample: Sample, network: &Network, output: &mut Output<S
     output.record(table_of_probes(network), &row);
 }
 
+/// `origin` gives the router that each of the LP's ports belongs to, and its number there.
 pub fn record_buffers<S>(
-    (router, side): (RouterId, Side),
+    (origin, side): (impl Fn(PortId) -> (RouterId, PortId), Side),
     occupancy: Option<&Occupancy>,
     end: Time,
     network: &Network,
@@ -119,8 +120,9 @@ pub fn record_buffers<S>(
 ) {
     let Some(occupancy) = occupancy.filter(|_| network.recording.buffers) else { return };
     let table = TableId(table_of_probes(network).0 + usize::from(!network.probes.is_empty()));
-    let lp = network.placement.router_lp(router);
     for ((port, channel), peak, mean) in occupancy.totals(end, network) {
+        let (router, port) = origin(port);
+        let lp = network.placement.router_lp(router);
         let Some(far) = network.placement.far_end(lp, port, &*network.topology) else { continue };
         let ([_, router], [kind, neighbour]) = (node(lp, network), node(far, network));
         let place = [router, Cell(port.0.into()), Cell(channel.0.into()), Cell(side as u64)];

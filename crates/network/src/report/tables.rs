@@ -153,7 +153,13 @@ fn count_credits(port: &Port, output: &mut Output<Tally>) {
 }
 
 pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut Output<Tally>) {
-    record_buffers((router.id, Side::Input), router.ports.occupancy.as_deref(), end, network, output);
+    record_buffers(
+        (|port| (router.id, port), Side::Input),
+        router.ports.occupancy.as_deref(),
+        end,
+        network,
+        output,
+    );
     for (number, (port, counters)) in
         (0..).zip(router.ports()).filter(|(_, (port, _))| port.far != Far::Nothing)
     {

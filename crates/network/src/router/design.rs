@@ -90,6 +90,10 @@ impl Hello {
         let keys = Keys("hello");
         let dead_after = keys.within("dead_after", Some(given.dead_after), 1..=u32::MAX.into())?;
         let every = keys.period("every", Some(given.every))?;
-        Ok(Self { every, dead_after, lead: wanted_lead.min(Time(every.0 / 2)) })
+        Ok(Self { every, dead_after, lead: Time::ZERO }.with_lead(wanted_lead))
+    }
+
+    pub fn with_lead(self, wanted_lead: Time) -> Self {
+        Self { lead: wanted_lead.min(Time(self.every.0 / 2)), ..self }
     }
 }

@@ -11,9 +11,13 @@ use crate::ids::EndpointId;
 use crate::servers::Servers;
 use crate::traffic::{AnyPattern, Partners, Scope};
 
-/// By sender. One that is left out may be contended from the start.
 #[derive(Default)]
-pub struct Contention(HashMap<EndpointId, Time>);
+pub struct Contention {
+    /// By sender. One that is left out may be contended from the start.
+    begins: HashMap<EndpointId, Time>,
+    /// Whether every message of the run has its ports to itself.
+    pub is_impossible: bool,
+}
 
 /// One direction of a port.
 struct Port {
@@ -61,11 +65,14 @@ impl Contention {
             let in_server = in_server.get(&servers.server_of(sender)).map_or(anywhere, |&start| start);
             (sender, in_server.min(port.shared_from).min(receiving[&port.flow.peer].shared_from))
         };
-        Self(sending.iter().map(begins).collect())
+        let begins: HashMap<_, _> = sending.iter().map(begins).collect();
+        let is_impossible =
+            in_server.is_empty() && begins.values().chain([&anywhere]).all(|&it| it == Time::MAX);
+        Self { begins, is_impossible }
     }
 
     /// No other flow uses a sender's port, or that of the one peer that it has until then, before this time.
     pub fn begins_at(&self, sender: EndpointId) -> Time {
-        self.0.get(&sender).copied().unwrap_or(Time::ZERO)
+        self.begins.get(&sender).copied().unwrap_or(Time::ZERO)
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
 use crate::divisor::Divisor;
-use crate::ids::RouterId;
+use crate::ids::{PortId, RouterId};
 
 /// Its first ports lead up. The rest lead down to its children in turn, each of which has a run of the leaves below it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
@@ -15,7 +15,7 @@ pub struct Fork {
     pub(super) first_leaf: u32,
     pub(super) leaves: u32,
     pub(super) leaves_of_child: Divisor,
-    pub(super) ports_up: u32,
+    pub(crate) ports_up: u32,
     pub(super) ports_to_child: u32,
 }
 
@@ -23,11 +23,27 @@ impl Fork {
     /// The ports towards another leaf: down if it is below the switch, and otherwise up.
     #[inline(always)]
     pub(crate) fn ports_towards(&self, leaf: RouterId) -> Range<u32> {
-        let within = leaf.0.wrapping_sub(self.first_leaf);
-        if within >= self.leaves {
-            return 0..self.ports_up;
-        }
-        let first = self.ports_up + self.leaves_of_child.split(within).0 * self.ports_to_child;
+        let Some(child) = self.child_towards(leaf) else { return 0..self.ports_up };
+        let first = self.ports_up + child * self.ports_to_child;
         first..first + self.ports_to_child
+    }
+
+    /// Which of its children has a leaf below it, if any has.
+    #[inline(always)]
+    pub(crate) fn child_towards(&self, leaf: RouterId) -> Option<u32> {
+        let within = leaf.0.wrapping_sub(self.first_leaf);
+        if within < self.leaves { Some(self.leaves_of_child.split(within).0) } else { None }
+    }
+
+    /// How many ports lead to each child.
+    #[inline(always)]
+    pub(crate) fn cables(&self) -> u32 {
+        self.ports_to_child
+    }
+
+    /// Which child a port leads to, and by which of those, unless it leads up.
+    pub(crate) fn child_and_cable(&self, port: PortId) -> Option<(u32, u32)> {
+        let down = u32::from(port.0).checked_sub(self.ports_up)?;
+        Some((down / self.ports_to_child, down % self.ports_to_child))
     }
 }

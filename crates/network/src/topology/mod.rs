@@ -21,6 +21,7 @@ pub(crate) mod lattice;
 mod path_table;
 mod planes;
 mod shape;
+pub(crate) mod slicing;
 pub(crate) mod slow;
 #[cfg(test)]
 mod tests;

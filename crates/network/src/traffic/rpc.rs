@@ -168,6 +168,10 @@ impl Pattern for Rpc {
 }
 
 impl Workload for Rpc {
+    fn tells(&self) -> bool {
+        false
+    }
+
     fn volume(&self) -> Volume {
         self.volume
     }

@@ -283,6 +283,10 @@ impl<D: Destinations> Pattern for Stream<D> {
 }
 
 impl<D: Destinations> Workload for Stream<D> {
+    fn tells(&self) -> bool {
+        false
+    }
+
     fn volume(&self) -> Volume {
         self.volume
     }

@@ -20,6 +20,7 @@ mod ethernet_defaults;
 mod ethernet_departures;
 mod ethernet_figures;
 mod ethernet_nics;
+mod ethernet_slices;
 mod ethernet_transports;
 mod failures;
 mod graphs;

@@ -98,6 +98,7 @@ pub struct Study {
     pub warnings: Vec<Invalid>,
     /// The keys that were said to have no effect.
     pub ignored: Vec<String>,
+    keeps_switches_whole: bool,
 }
 
 impl Study {
@@ -112,6 +113,7 @@ impl Study {
             named_files: BTreeMap::new(),
             warnings: Vec::new(),
             ignored: Vec::new(),
+            keeps_switches_whole: false,
         }
     }
 
@@ -154,8 +156,14 @@ impl Study {
         self
     }
 
+    pub fn with_whole_switches(&self) -> Self {
+        Self { keeps_switches_whole: true, ..self.clone() }
+    }
+
     pub fn build(&mut self) -> Result<Network, Invalid> {
-        Network::build(self.scenario.clone().try_into().unwrap(), self)
+        let mut scenario: warpsim_network::Scenario = self.scenario.clone().try_into().unwrap();
+        scenario.keeps_switches_whole = self.keeps_switches_whole;
+        Network::build(scenario, self)
     }
 
     pub fn try_run(&self) -> Result<Outcome, Box<Diagnostic>> {
@@ -275,6 +283,15 @@ impl Outcome {
 
     pub fn delivered_everything(&self) -> bool {
         self.count("messages/sent") > 0 && self.count("messages/failed") == 0 && !self.deadlocked()
+    }
+
+    /// Each table's name and its sorted rows.
+    pub fn tables(&self) -> impl Iterator<Item = (&str, Vec<&[u64]>)> {
+        self.tables.iter().map(|(name, headings, cells)| {
+            let mut rows = Vec::from_iter(cells.chunks(headings.len()));
+            rows.sort_unstable();
+            (*name, rows)
+        })
     }
 
     /// Some columns of a table, with the rows sorted by them.

@@ -394,7 +394,9 @@ impl Leader {
                 // A run that has work for all listed hosts has some for any that join.
                 let most = Some(cx.config.most_working.min(uncontended))
                     .filter(|&most| most < cx.config.host_count());
-                Sharing::among(most.unwrap_or(usize::MAX), cx.me.round_trip).into()
+                Sharing::among(most.unwrap_or(usize::MAX), cx.me.round_trip)
+                    .expecting(&cx.config.flows)
+                    .into()
             })
             .clone();
         plan.set_spares_aside(cx.config.may_resize);

@@ -241,6 +241,7 @@ impl World {
             most_working: self.setup.most_working,
             may_resize: false,
             layout: self.layout.clone(),
+            flows: [].into(),
             authority,
             takes_over: self.setup.takes_over,
             lines,

@@ -36,6 +36,8 @@ pub(super) struct Balancer {
     pub lookahead: Time,
     /// A plan that waits for a round outside any long window.
     pub postponed: Option<Vec<Part>>,
+    /// Whether blocks may be cut afresh. Otherwise they are only dealt.
+    pub may_recut: bool,
     planner: Planner,
     workers: usize,
     tuning: Tuning,
@@ -67,6 +69,7 @@ impl Balancer {
             parts,
             lookahead,
             postponed: None,
+            may_recut: true,
             planner,
             workers,
             tuning,
@@ -117,7 +120,8 @@ impl Balancer {
             part.cost = part.cost.midpoint((events * EVENT_TIME) as f64 * relative_cost / rounds);
             part.peak = part.cost.max(part.peak * PEAK_DECAY);
         }
-        let Some((plan, gain)) = self.planner.improve(&self.parts, self.lookahead, kind) else {
+        let better = self.may_recut.then(|| self.planner.improve(&self.parts, self.lookahead, kind));
+        let Some((plan, gain)) = better.flatten() else {
             (self.regret, self.backoff) = (self.regret / 2.0, MOST_BACKOFF.min(2 * self.backoff));
             return None;
         };

@@ -8,6 +8,8 @@
 //! ```
 //!
 //! A data packet that finds its port idle leaves at once. Any other is sent by [`departures`].
+//!
+//! A [slice](crate::topology::slicing) is a switch too, with the outputs of several routers and no routing.
 
 mod control;
 mod departures;
@@ -39,6 +41,7 @@ use crate::report::{DropSite, Observation};
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
 use crate::topology::fork::Fork;
+use crate::topology::slicing::{Slice, Slicing};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
@@ -48,6 +51,8 @@ pub struct Switch {
     twin: RouterId,
     first_endpoint_port: u16,
     plane: u8,
+    /// If it is a slice: see [`Slicing::input_bits`].
+    input_bits: Option<u8>,
     /// Under PFC: how many classes it has paused, at all its neighbours together.
     paused_inputs: u32,
     #[serde(with = "warpsim_model::in_bulk")]
@@ -75,27 +80,37 @@ pub struct Switch {
 
 impl Switch {
     pub fn start(id: RouterId, network: &Network, cx: &mut Context) -> Self {
-        let (Network { topology, placement, .. }, design) = (network, &network.ethernet().switch);
-        let first_endpoint_port = topology.ports(id);
-        let to_routers = (0..first_endpoint_port).map(|port| match topology.wire(id, PortId(port)) {
-            Some(wire) => {
-                let peer = cx.link_to(placement.router_lp(wire.router));
-                Port::new(network, Far::Router, peer, wire.port, wire.link).at_switch()
-            }
-            None => Port::default(),
-        });
+        let Network { topology, placement, .. } = network;
+        if let Some(slice) = placement.slice(cx.me()) {
+            return Self::start_slice(slice, network, cx);
+        }
+        let to_routers = (0..topology.ports(id)).map(|port| port_to_router(id, PortId(port), network, cx));
         let plane = placement.plane_of(id);
         let to_endpoints = placement.endpoints_at(id).map(|endpoint| {
             let (lp, link) = (placement.endpoint_lp(endpoint), topology.endpoint_link_at(id, endpoint));
             Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link).at_switch()
         });
-        let ports = Vec::from_iter(to_routers.chain(to_endpoints));
+        let switch = Self::new(id, to_routers.chain(to_endpoints).collect(), network);
+        Self { hello: HelloState::start(switch.first_endpoint_port, network, cx), ..switch }
+    }
+
+    fn start_slice(slice: &Slice, network: &Network, cx: &Context) -> Self {
+        let origins =
+            (0..slice.ports.len() as u16).map(|output| slice.origin(PortId(output), &*network.topology));
+        let ports = origins.map(|origin| port_to_router(origin.router, origin.port, network, cx));
+        let input_bits = network.placement.slicing.as_ref().map(|slicing| slicing.input_bits as u8);
+        Self { input_bits, ..Self::new(slice.child, ports.collect(), network) }
+    }
+
+    fn new(id: RouterId, ports: Vec<Port>, network: &Network) -> Self {
+        let (Network { topology, placement, .. }, design) = (network, &network.ethernet().switch);
         let inputs = if design.is_lossless() { ports.len() * usize::from(design.classes) } else { 0 };
         Self {
             id,
             occupancy: network.recording.buffers.then(|| Occupancy::new(ports.len())),
-            first_endpoint_port,
-            plane,
+            first_endpoint_port: topology.ports(id),
+            plane: placement.plane_of(id),
+            input_bits: None,
             twin: placement.twin(id),
             paused_inputs: 0,
             fork: topology.fork(id),
@@ -107,7 +122,7 @@ impl Switch {
             reported_queue: (0, Time::ZERO),
             ingress: vec![Ingress::default(); inputs],
             counters: Vec::new(),
-            hello: HelloState::start(first_endpoint_port, network, cx),
+            hello: HelloState::default(),
             routing: network.routing.start(),
         }
     }
@@ -285,13 +300,14 @@ impl Switch {
     ) {
         let (design, port, mut victim) =
             (&network.ethernet().switch, &mut self.ports[output.index()], *frame);
+        let input = self.input_bits.map_or(frame.input, |bits| Slicing::split(frame.input, bits.into())[1]);
         // If it were always the newcomer, a sender whose packets come just as room is made would never lose one.
         // Under PFC it is the newcomer's input that is full, and not the queue.
         if !design.is_lossless()
             && let Some(last) =
                 self.queues.last_bytes(output, frame.class()).filter(|last| bytes <= room + last)
             && port
-                .random(Draw::Victim, cx.now().0.rotate_left(u16::BITS) ^ u64::from(frame.input.0), network)
+                .random(Draw::Victim, cx.now().0.rotate_left(u16::BITS) ^ u64::from(input.0), network)
                 .chance(0.5)
         {
             victim = self.queues.replace_last(output, frame, bytes);
@@ -352,6 +368,13 @@ impl Switch {
     pub fn queued(&self) -> impl Iterator<Item = (PortId, &Frame)> {
         self.queues.iter()
     }
+}
+
+fn port_to_router(router: RouterId, port: PortId, network: &Network, cx: &Context) -> Port {
+    network.topology.wire(router, port).map_or_else(Port::default, |wire| {
+        let peer = cx.link_to(network.placement.router_lp(wire.router));
+        Port::new(network, Far::Router, peer, wire.port, wire.link).at_switch()
+    })
 }
 
 fn counters(all: &mut Vec<PortCounters>, port: PortId) -> &mut PortCounters {

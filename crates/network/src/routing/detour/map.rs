@@ -23,7 +23,10 @@ pub struct Map<'a> {
 
 impl Map<'_> {
     pub fn is_live(&self, wire: Wire) -> bool {
-        let spans = self.dead.get(&(wire.router, wire.port));
-        spans.is_none_or(|spans| !spans.iter().any(|span| span.contains(&self.now)))
+        is_live(self.dead, wire.router, wire.port, self.now)
     }
+}
+
+pub fn is_live(dead: &DeadPorts, router: RouterId, port: PortId, time: Time) -> bool {
+    dead.get(&(router, port)).is_none_or(|spans| !spans.iter().any(|span| span.contains(&time)))
 }

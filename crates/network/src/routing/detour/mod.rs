@@ -56,6 +56,11 @@ impl Detours {
         self.changes.is_empty()
     }
 
+    /// Whether a router trusts the link of one of its ports at this time.
+    pub fn is_live(&self, router: RouterId, port: PortId, time: Time) -> bool {
+        map::is_live(&self.dead, router, port, time)
+    }
+
     /// How many periods begin with the death or the return of a link.
     pub fn periods(&self) -> usize {
         self.changes.partition_point(|&change| change < Time::MAX)

@@ -314,6 +314,11 @@ impl Collective {
         })
     }
 
+    /// No message is smaller. A group that has fewer rings than planned may cut their shares into chunks of half the size.
+    pub fn smallest_message(&self) -> Bytes {
+        Bytes(self.messages().map(|(_, size, _)| size.0 / 2).min().unwrap_or(u64::MAX))
+    }
+
     /// What each rank puts in.
     pub fn input(&self) -> Bytes {
         if matches!(self.operation, Operation::Allgather | Operation::Gather) {

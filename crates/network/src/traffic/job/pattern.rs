@@ -145,6 +145,14 @@ impl<P: Program> Workload for Job<P> {
         Some(self.groups.partners(&self.program, &self.members))
     }
 
+    fn tells(&self) -> bool {
+        false
+    }
+
+    fn smallest_message(&self) -> Bytes {
+        self.program.smallest_message()
+    }
+
     fn sequencing(&self) -> Sequencing {
         Sequencing::Both
     }

@@ -37,6 +37,11 @@ pub trait Program: Send + Sync {
         planned.size
     }
 
+    /// See [`Workload::smallest_message`](crate::traffic::Workload::smallest_message).
+    fn smallest_message(&self) -> Bytes {
+        Bytes::ZERO
+    }
+
     /// Adds what follows from the time of an iteration, which a job that did not finish lacks.
     fn add_figures(&self, _iteration: Option<Time>, _label: &str, _summary: &mut Summary) {}
 

@@ -296,6 +296,12 @@ impl Program for Training {
         Bytes((planned.size.0 as f64 * self.loads[server]).round() as u64)
     }
 
+    fn smallest_message(&self) -> Bytes {
+        let is_uneven = self.backward.iter().any(|work| matches!(work, Work::Collective(.., Some(_))));
+        let sizes = self.collectives().map(|(collective, _)| collective.smallest_message());
+        sizes.fold(if is_uneven { Bytes::ZERO } else { self.activation_slice }, Bytes::min)
+    }
+
     /// It is to the next rank of the widest kind of group that has several.
     fn sample_flow(&self, random: &mut Random) -> Option<(u32, u32)> {
         let axes = [&[Context, Expert, Data][..], &[Pipeline], &[Tensor]].map(|kinds| self.grid.axis(kinds));

@@ -1,0 +1,86 @@
+//! Routing a frame at the switch that it is about to be sent to, in order to send it to the slice that has its output.
+//!
+//! A sender can't see which of that switch's ports are dead. But the verdicts of the hello protocol follow from the
+//! scenario, so it reads them from the table that detours use, and so does the switch itself.
+
+use warpsim_model::{Link, Random, Time};
+
+use crate::ethernet::Context;
+use crate::ethernet::frame::Frame;
+use crate::ethernet::routes;
+use crate::ids::{PortId, RouterId};
+use crate::link_end::LinkEnd;
+use crate::packet::Leg;
+use crate::topology::slicing::Parent;
+use crate::{Network, routing};
+
+/// Where the event goes of a frame that leaves a switch by this link. It is `None` if that takes [care](address_with_care).
+#[inline(always)]
+pub fn address(end: &LinkEnd, frame: &Frame, network: &Network, cx: &Context) -> Option<(Link, PortId)> {
+    if let Some(slicing) = &network.placement.slicing
+        && let Some(parent) = slicing.parent(end.peer.lp())
+    {
+        if parent.may_reroute || frame.leg() != Leg::Direct {
+            return None;
+        }
+        if let Some(child) = parent.fork.child_towards(network.placement.home(frame.destination()).0) {
+            let cable = routes::choose(parent.fork.cables(), parent.router, frame, network);
+            let (slice, port) = slicing.address(parent, end.peer_port, (child, cable));
+            return Some((cx.link_to(slice), port));
+        }
+    }
+    Some((end.peer, end.peer_port))
+}
+
+/// The same for any frame, which will arrive at this `time`. It may begin a detour there.
+pub fn address_with_care(
+    end: &LinkEnd,
+    frame: &mut Frame,
+    time: Time,
+    network: &Network,
+    cx: &Context,
+) -> (Link, PortId) {
+    let at_slice = network.placement.slicing.as_ref().and_then(|slicing| {
+        let parent = slicing.parent(end.peer.lp())?;
+        let way_down = parent.fork.child_and_cable(output_at(parent, frame, time, network)?)?;
+        Some(slicing.address(parent, end.peer_port, way_down))
+    });
+    at_slice.map_or((end.peer, end.peer_port), |(slice, port)| (cx.link_to(slice), port))
+}
+
+/// The port by which a frame that comes to a parent at this `time` goes on, if there is any path.
+pub fn output_at(parent: &Parent, frame: &mut Frame, time: Time, network: &Network) -> Option<PortId> {
+    let (leaf, _) = network.placement.home(frame.destination());
+    let usual = routes::in_tree(&parent.fork, parent.router, leaf, frame, network);
+    if frame.leg() == Leg::Direct && network.routing.detours.is_live(parent.router, usual, time) {
+        return Some(usual);
+    }
+    let view = &mut Foreseen { router: parent.router, time, network, random: Random::new(0, 0) };
+    routes::ask_rule((parent.router, view), &mut network.routing.start(), frame, true, network)
+}
+
+/// A switch as it will be. A hashed rule has no state, and reads neither loads nor random numbers.
+struct Foreseen<'a> {
+    router: RouterId,
+    time: Time,
+    network: &'a Network,
+    random: Random,
+}
+
+impl routing::Switch for Foreseen<'_> {
+    fn now(&self) -> Time {
+        self.time
+    }
+
+    fn random(&mut self) -> &mut Random {
+        &mut self.random
+    }
+
+    fn is_live(&self, port: PortId) -> bool {
+        self.network.routing.detours.is_live(self.router, port, self.time)
+    }
+
+    fn load(&mut self, _: PortId) -> u64 {
+        0
+    }
+}

@@ -1,0 +1,15 @@
+//! What follows for an Ethernet fabric from having its switches in [slices](crate::topology::slicing).
+
+pub mod flows;
+pub mod foresight;
+pub mod layers;
+
+use super::switch::features::Features;
+use crate::scenario::{RouterKind, Scenario};
+
+/// Whether each output of a switch depends on nothing but the packets that are routed to it, under the `rule` of this name.
+pub fn are_ports_independent(given: &Scenario, rule: &str) -> bool {
+    given.router.kind == RouterKind::Ethernet
+        && super::design::is_hashed(rule)
+        && !Features::of(given).is_shared
+}
