@@ -118,7 +118,9 @@ impl Repartitioner {
         measured: &Sharing,
         mut fading: f64,
     ) {
-        if latest.excess(&latest.current.owners) < MARGIN {
+        // It would part those that are expected to talk later.
+        let is_blind = !measured.outlook.flows.is_empty();
+        if is_blind || latest.excess(&latest.current.owners) < MARGIN {
             return (self.profile, self.by_load) = (None, None);
         }
         if let Some(Candidate { division, regret, .. }) = &mut self.by_load {
@@ -152,7 +154,8 @@ impl Repartitioner {
             let last = self.by_history.get(level);
             if last.is_none_or(is_stale) {
                 let units = Units::new(&placement.layout, lookahead);
-                let owners = graph::divide(&self.history, &units, &latest.capacities);
+                let owners =
+                    graph::divide(&self.history, &measured.outlook.flows, &units, &latest.capacities);
                 let sharing = Sharing {
                     profile: Some(self.history.profile(GRAIN)),
                     holdings: Some(Holdings::new(&placement.working, owners)),

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::partition::{ClusterShape, Partition};
+use warpsim_engine::partition::{ClusterShape, Outlook, Partition};
 use warpsim_engine::{HostId, Profile};
-use warpsim_model::{LpId, Segment};
+use warpsim_model::Segment;
 
 use crate::history::History;
 use crate::holdings::Holdings;
@@ -31,9 +31,9 @@ pub struct Sharing {
     /// It is too large to be sent, so a new leader begins another.
     #[serde(skip)]
     pub(crate) history: Option<Arc<History>>,
-    /// The model's [expected flows](warpsim_model::Model::expected_flows), which only the leader needs.
+    /// Only the leader needs it, and each has its own.
     #[serde(skip)]
-    pub(crate) flows: Arc<[[LpId; 2]]>,
+    pub(crate) outlook: Arc<Outlook>,
     /// The hosts' measured speeds, as percentages of the median's.
     pub(crate) speeds: BTreeMap<HostId, usize>,
     /// The round trip that would explain what exchanges between hosts have cost.
@@ -46,10 +46,10 @@ impl Sharing {
         Self { most_working: Some(most_working), round_trip, ..Self::default() }
     }
 
-    /// The same, for a model that [expects](warpsim_model::Model::expected_flows) these `flows`.
+    /// The same, for a model with this `outlook`.
     #[must_use]
-    pub fn expecting(self, flows: &Arc<[[LpId; 2]]>) -> Self {
-        Self { flows: flows.clone(), ..self }
+    pub fn expecting(self, outlook: &Arc<Outlook>) -> Self {
+        Self { outlook: outlook.clone(), ..self }
     }
 
     /// Divides the LPs among the `working` hosts, each of which has this many workers.
@@ -86,7 +86,7 @@ impl Sharing {
         let shape = self.shape(working);
         match &self.profile {
             Some(profile) => Partition::by_load(layout, &shape, profile),
-            None if let Some(owners) = islands::deal(layout, &self.flows, &shape.capacities()) => {
+            None if let Some(owners) = islands::deal(layout, &self.outlook.flows, &shape.capacities()) => {
                 Partition::given(layout, &shape, &owners, None)
             }
             None => Partition::new(layout, &shape),

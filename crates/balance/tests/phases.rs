@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_balance::{Balancer, Placement, Sharing};
+use warpsim_engine::partition::Outlook;
 use warpsim_engine::{HostId, Load, Owners, Profile, Traffic};
 use warpsim_model::{LpId, Random, Segment, Time};
 
@@ -73,4 +74,28 @@ fn rings_end_up_on_one_host_each_whichever_lps_of_a_stage_they_join() {
         assert_eq!(most_of_a_stage(&owners), STAGE / HOSTS);
         assert!((0..STAGES * STAGE).all(|lp| owners.rank_of(lp) == owners.rank_of(before(lp))));
     }
+}
+
+/// The first partition of two pods, each of 16 leaves with a spine after every second one, for a model that expects flows
+/// from each leaf to its `partner`.
+fn first_partition(partner: impl Fn(u32) -> u32) -> Vec<[usize; 3]> {
+    let lookahead = |lp| Time::from_ns(if lp % 24 == 23 { 1000 } else { 700 });
+    let layout = Vec::from_iter((0..48).map(|lp| Segment { lps: 1, weight: 1, lookahead: lookahead(lp) }));
+    let flows = (0..32).map(|leaf| [leaf, partner(leaf)].map(|leaf| LpId(leaf + leaf / 2)));
+    let outlook = Arc::new(Outlook { flows: flows.collect(), ..Outlook::default() });
+    let working = Vec::from_iter((0..HOSTS).map(|host| (HostId(host), 1)));
+    let partition = Sharing::default().expecting(&outlook).partition(&layout, &working);
+    Vec::from_iter((0..48).filter_map(|lp| partition.owners().rank_of(lp))).as_chunks().0.to_vec()
+}
+
+#[test]
+fn each_host_starts_with_one_rail_and_one_spine_of_each_pod() {
+    let hosts = first_partition(|leaf| leaf ^ 8);
+    assert!(hosts.into_iter().enumerate().all(|(nth, it)| it == [2 * nth % 8, (2 * nth + 1) % 8, nth % 8]));
+}
+
+#[test]
+fn flows_that_make_fewer_islands_than_there_are_hosts_leave_neighbours_together() {
+    let hosts = first_partition(|leaf| leaf / 16 * 16 + (leaf + 1) % 16);
+    assert!(hosts.as_flattened().is_sorted());
 }

@@ -143,7 +143,7 @@ impl Settings {
             // With messages held up for a test, the rounds say nothing about the machines.
             may_resize: self.workers.is_none() && self.delay.is_zero() && self.pause_point.is_none(),
             layout: simulation.layout().into(),
-            flows: hosts.map(|_| simulation.expected_flows()).unwrap_or_default().into(),
+            outlook: hosts.map(|_| simulation.outlook()).unwrap_or_default().into(),
             authority,
             takes_over: self.takes_over,
             lines,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Layers, Model};
+use warpsim_model::{Layers, Model, Segment, Time};
 
 /// A model's LPs as consecutive ranges, each with the rank of the host that has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,15 @@ impl Owners {
             }
         }
         Self { hosts, ranges }
+    }
+
+    /// Begins another host at each seam with at `least` this lookahead.
+    pub(crate) fn cut_at(layout: &[Segment], least: Time) -> Self {
+        let ends = layout.iter().scan((0, 0), |(end, host), segment| {
+            *end += segment.lps;
+            Some((*end, std::mem::replace(host, *host + usize::from(segment.lookahead >= least))))
+        });
+        Self::new(layout.len(), ends)
     }
 
     /// How many hosts there are. Some may have no LPs.

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::RunId;
-use warpsim_model::{LpId, Segment, Time};
+use warpsim_engine::partition::Outlook;
+use warpsim_model::{Segment, Time};
 
 use crate::{AuthorityKind, HostId, HostsFile, Memory};
 
@@ -92,8 +93,8 @@ pub struct Config {
     pub may_resize: bool,
     /// The model's LPs, as they may be divided.
     pub layout: Arc<[Segment]>,
-    /// See [`Model::expected_flows`](warpsim_model::Model::expected_flows).
-    pub flows: Arc<[[LpId; 2]]>,
+    /// What else the model can tell of good partitions.
+    pub outlook: Arc<Outlook>,
     /// Where the run's last commit is kept.
     pub authority: AuthorityKind,
     /// Whether to go on though the authority that the disks remember can't be read.

@@ -6,13 +6,14 @@ use std::io;
 use rayon::prelude::*;
 use warpsim_engine::check::{Checker, Failure};
 use warpsim_engine::current_event::Call;
+use warpsim_engine::partition::Outlook;
 use warpsim_engine::retrace::{self, OnProgress, PastEvent};
 use warpsim_engine::sequential::{Pause, Sequential};
 use warpsim_engine::what_if::{self, Converter};
 use warpsim_engine::worker::{Checkpoint, Damaged, Shard};
 use warpsim_engine::{Diagnostic, Ledger, Scaling, Totals, catch_hook_panics, count_lps};
 use warpsim_model::kernel::{DeferredRows, Rows, Shares, TableSize};
-use warpsim_model::{Divergence, LpId, Model, Segment, Statistics, Summary, Table, TableId, Time};
+use warpsim_model::{Divergence, Model, Segment, Statistics, Summary, Table, TableId, Time};
 
 use crate::shared::{AddressSpace, SharedHeap};
 use crate::{Template, Witness, WitnessProcess};
@@ -34,8 +35,8 @@ pub trait Simulation: Any + Send + Sync {
     /// See [`Model::expected_events`].
     fn expected_events(&self) -> Option<u64>;
 
-    /// See [`Model::expected_flows`].
-    fn expected_flows(&self) -> Vec<[LpId; 2]>;
+    /// What it can tell of good partitions.
+    fn outlook(&self) -> Outlook;
 
     /// How many machines it can use.
     fn scaling(&self) -> Scaling {
@@ -164,8 +165,8 @@ impl<M: Model> Simulation for M {
         Model::expected_events(self)
     }
 
-    fn expected_flows(&self) -> Vec<[LpId; 2]> {
-        Model::expected_flows(self)
+    fn outlook(&self) -> Outlook {
+        Outlook::of(self)
     }
 
     fn replay<'a>(&'a self, check: Option<(&'a dyn Simulation, WitnessProcess)>) -> Box<dyn Replay + 'a> {

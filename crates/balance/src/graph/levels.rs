@@ -1,15 +1,22 @@
 //! Going down to the coarsest graph, and back up with an assignment.
 
 use warpsim_engine::Owners;
+use warpsim_model::LpId;
 
 use super::assignment::Assignment;
 use super::{Aim, Graph};
 use crate::history::History;
 use crate::units::Units;
 
-/// Gives the `units` to hosts with these `capacities`.
-pub(crate) fn divide(history: &History, units: &Units, capacities: &[usize]) -> Owners {
-    let ((graph, phases), capacity) = (Graph::new(history, units), capacities.iter().sum::<usize>() as f64);
+/// Gives the `units` to hosts with these `capacities`. Besides the traffic so far, these flows are `expected`.
+pub(crate) fn divide(
+    history: &History,
+    expected: &[[LpId; 2]],
+    units: &Units,
+    capacities: &[usize],
+) -> Owners {
+    let ((graph, phases), capacity) =
+        (Graph::new(history, expected, units), capacities.iter().sum::<usize>() as f64);
     let aim = Aim { phases, hosts: capacities.iter().map(|&own| own as f64 / capacity).collect() };
     let assignment = graph.assign(&aim);
     Owners::new(capacities.len(), units.ends.iter().copied().zip(assignment.hosts))

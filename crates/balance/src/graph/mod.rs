@@ -25,6 +25,8 @@ const REGIONS: usize = 8;
 const PRIOR: f64 = 0.1;
 /// What it costs if no unit is on the host of its neighbour, since each range of LPs needs a block of its own.
 const SCATTERING: f64 = 0.02;
+/// What it costs to part the ends of all flows that the model expects, though they may not have begun.
+const EXPECTED: f64 = 0.25;
 
 struct Graph {
     /// Each node's share of each phase in which it has any, by ascending phase.
@@ -43,18 +45,19 @@ struct Aim {
 
 impl Graph {
     /// The graph, and how much each of its phases counts.
-    fn new(history: &History, units: &Units) -> (Self, Vec<f64>) {
+    fn new(history: &History, expected: &[[LpId; 2]], units: &Units) -> (Self, Vec<f64>) {
         let last_lps = history.units.ends.iter().map(|end| LpId(end.saturating_sub(1)));
         let node_of = Vec::from_iter(last_lps.map(|lp| units.of(lp)));
         let mut graph = Self { shares: vec![Vec::new(); units.len()], edges: vec![Vec::new(); units.len()] };
         let (events, mut phases) = (history.events(), Vec::new());
+        let small = (0..units.len()).map(|node| units.lps(node) / 2).fold(1, u32::max);
         for phase in &history.phases {
             let shares = phase.busy_units().map(|(unit, share)| (node_of[unit], share));
             graph.add_phase(shares.clone(), phase.events / events, &mut phases);
-            // The events of a lone LP, such as a spine, may cost half as much as those of a leaf with its endpoints. If
+            // The events of a small unit, such as a spine, may cost half as much as those of a leaf with its endpoints. If
             // every host has the same mixture, that does not matter.
             graph.add_phase(
-                shares.filter(|&(node, _)| units.lps(node) == 1),
+                shares.filter(|&(node, _)| units.lps(node) <= small),
                 phase.events / events,
                 &mut phases,
             );
@@ -72,7 +75,9 @@ impl Graph {
             .iter()
             .map(|(pair, events)| (pair.map(|unit| node_of[unit as usize]), events * each));
         let seams = (1..units.len()).map(|node| ([node - 1, node], SCATTERING / units.len() as f64));
-        for ([a, b], cost) in flows.chain(seams).filter(|([a, b], _)| a != b) {
+        let ties = expected.iter().map(|flow| flow.map(|lp| units.of(lp)));
+        let ties = ties.map(|ends| (ends, EXPECTED / expected.len() as f64));
+        for ([a, b], cost) in flows.chain(seams).chain(ties).filter(|([a, b], _)| a != b) {
             graph.edges[a].push((b as u32, cost as f32));
             graph.edges[b].push((a as u32, cost as f32));
         }

@@ -1,4 +1,4 @@
-//! A block's part in [skewed fronts](crate::worker::fronts).
+//! A block's part in [skewed fronts](crate::gvt::fronts).
 
 use warpsim_model::kernel::Key;
 use warpsim_model::{Model, Time};

@@ -1,7 +1,7 @@
 //! Holds events to what a model says of its [layers](Model::layers).
 
 use warpsim_model::kernel::Envelope;
-use warpsim_model::{Impossible, Layers, Model, Segment, Time, ensure};
+use warpsim_model::{Impossible, Layers, Model, Time, ensure};
 
 use crate::Owners;
 
@@ -16,10 +16,10 @@ impl LayerCheck {
         let layout = model.layout();
         let longest = layout.iter().map(|segment| segment.lookahead).max().unwrap_or_default();
         let partitions = [Time::ZERO, longest].into_iter().filter_map(|least| {
-            let owners = cut(&layout, least);
+            let owners = Owners::cut_at(&layout, least);
             owners.layers(model).map(|layers| (owners, layers))
         });
-        Self { partitions: partitions.collect(), segments: cut(&layout, Time::ZERO) }
+        Self { partitions: partitions.collect(), segments: Owners::cut_at(&layout, Time::ZERO) }
     }
 
     pub fn check<E: std::fmt::Debug>(
@@ -40,13 +40,4 @@ impl LayerCheck {
         }
         Ok(())
     }
-}
-
-/// Begins another host at each seam with at `least` this lookahead.
-fn cut(layout: &[Segment], least: Time) -> Owners {
-    let ends = layout.iter().scan((0, 0), |(end, host), segment| {
-        *end += segment.lps;
-        Some((*end, std::mem::replace(host, *host + usize::from(segment.lookahead >= least))))
-    });
-    Owners::new(layout.len(), ends)
 }

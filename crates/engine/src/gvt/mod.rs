@@ -17,6 +17,7 @@
 //! `last_real` and the counts, so it can be given more to carry.
 
 mod exchange;
+pub(crate) mod fronts;
 mod grid;
 mod report;
 mod termination;

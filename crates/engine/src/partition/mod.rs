@@ -5,15 +5,17 @@
 //! [given](Partition::given), by a leader that has measured the run.
 
 mod dealing;
+mod outlook;
 mod seams;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use dealing::Deal;
+pub use outlook::Outlook;
 use seams::{Seams, interior};
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Segment, Time};
+use warpsim_model::{Layers, Segment, Time};
 
 use crate::gvt::Grid;
 use crate::owners::at_places;
@@ -243,6 +245,21 @@ impl HostPlan {
             self.owners.iter().count() > self.host_count(),
         );
         if is_dealt { grid.for_workers(self.fewest_workers) } else { grid }
+    }
+
+    /// The same plan, with its blocks cut wherever the layer changes.
+    pub(crate) fn cut_by(&self, Layers { of_lps, passages }: &Layers) -> Self {
+        let cut = |lps: &Range<u32>| {
+            let runs = of_lps[lps.start as usize..lps.end as usize].chunk_by(u8::eq);
+            runs.scan(lps.start, |start, run| {
+                Some(std::mem::replace(start, *start + run.len() as u32)..*start)
+            })
+        };
+        Self {
+            blocks: self.blocks.iter().map(|blocks| blocks.iter().flat_map(cut).collect()).collect(),
+            block_lookahead: passages.iter().map(|it| it.delay).fold(self.block_lookahead, Time::min),
+            ..self.clone()
+        }
     }
 
     /// Whether there are other hosts to talk to.

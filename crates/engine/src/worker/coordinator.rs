@@ -8,12 +8,12 @@ use warpsim_model::kernel::{Key, Spacing};
 use warpsim_model::{Model, Segment, Time, prefetch_one};
 
 use super::balancer::{Balancer, EVENT_TIME};
-use super::fronts::{self, Fronts};
 use super::long_window::LongWindows;
 use super::sharing::Sharing;
 use super::stride::Stride;
 use super::window::Window;
 use crate::Malformed;
+use crate::gvt::fronts::{self, Fronts};
 use crate::gvt::{Decision, Exchange, Grid, Pace, Report, Termination, horizon};
 use crate::partition::HostPlan;
 use crate::round::long_window::Verdict;

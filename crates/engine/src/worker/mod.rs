@@ -12,13 +12,12 @@
 //! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
 //! | whether one worker does a round alone | `sharing`, and `sparse` for the blocks that it may leave out |
-//! | rounds that cover many lookaheads | `long_window` while nothing crosses, and `fronts` while much does |
+//! | rounds that cover many lookaheads | `long_window` while nothing crosses, and `gvt::fronts` while much does |
 //! | other hosts | `link`, and `export` for packets and credits |
 
 mod balancer;
 mod coordinator;
 mod export;
-mod fronts;
 mod link;
 mod long_window;
 mod pool;

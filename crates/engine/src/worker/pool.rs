@@ -4,10 +4,10 @@ use warpsim_model::{Layers, Model, Segment, Time};
 
 use super::balancer::Balancer;
 use super::coordinator::Coordinator;
-use super::fronts::{self, Fronts};
 use super::link::Link;
 use crate::block::{Block, Quota};
 use crate::gvt::Grid;
+use crate::gvt::fronts::Fronts;
 use crate::lookahead::Lookaheads;
 use crate::partition::HostPlan;
 use crate::round::options::{Optimism, Options};
@@ -56,7 +56,7 @@ impl<M: Model> Pool<M> {
         let layers = layers.filter(|_| plan.has_peers() && options.optimism == Optimism::Auto);
         let (fronts, layers) =
             layers.and_then(|it| Some((Fronts::new(it, plan.host_lookahead)?, it))).unzip();
-        let by_layers = layers.map(|layers| fronts::cut_blocks(plan, layers));
+        let by_layers = layers.map(|layers| plan.cut_by(layers));
         let plan = by_layers.as_ref().unwrap_or(plan);
         // Links go to the workers with the fewest blocks first.
         let mut workers = Vec::from_iter(0..plan.workers());

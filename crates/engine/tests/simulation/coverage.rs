@@ -124,7 +124,7 @@ impl Coverage {
             Situation::Resume as usize + 1,
             "some situations were never looked for"
         );
-        for (situation, &seeds) in &self.0 {
+        for (situation, &seeds) in &self.situations {
             assert!(seeds >= ENOUGH, "only {seeds} seeds reached {situation:?}");
         }
     }

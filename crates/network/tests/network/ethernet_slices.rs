@@ -26,8 +26,8 @@ const TREES: [(&str, [[u32; 2]; 2]); 5] = [
     ("kind = 'clos', children = [1, 70], parents = [1, 10]", [[79, 5], [1, 70]]),
     ("kind = 'fat-tree', radix = 4, tiers = 3", [[10, 2], [8, 16]]),
 ];
-/// The number of `wake` in the table of events, and of the kinds from `hello-timer` on that no frame is.
-const TIMERS: [u64; 2] = [3, 7];
+/// The numbers of `wake`, `hello-timer` and `probe` in the table of events.
+const TIMERS: [u64; 3] = [3, 7, 22];
 
 fn tree(keys: &str) -> Study {
     Study::whole(ETHERNET).with(&format!("topology = {{ {keys} }}"))

@@ -395,7 +395,7 @@ impl Leader {
                 let most = Some(cx.config.most_working.min(uncontended))
                     .filter(|&most| most < cx.config.host_count());
                 Sharing::among(most.unwrap_or(usize::MAX), cx.me.round_trip)
-                    .expecting(&cx.config.flows)
+                    .expecting(&cx.config.outlook)
                     .into()
             })
             .clone();

@@ -241,7 +241,7 @@ impl World {
             most_working: self.setup.most_working,
             may_resize: false,
             layout: self.layout.clone(),
-            flows: [].into(),
+            outlook: Arc::default(),
             authority,
             takes_over: self.setup.takes_over,
             lines,

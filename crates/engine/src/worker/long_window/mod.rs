@@ -26,6 +26,8 @@ use crate::round::plan::RoundPlan;
 
 /// An event that crosses with less notice than so many lookaheads ends a quiet spell.
 const LONG_NOTICE: u64 = 4;
+/// A spell of so many rounds shows that a window would have been kept.
+const LONG_SPELL: u64 = 32;
 
 pub(super) struct LongWindows {
     is_allowed: bool,
@@ -102,7 +104,7 @@ impl LongWindows {
         let is_quiet = run.window.notice.0 >= span.0.saturating_mul(LONG_NOTICE);
         (self.own, self.quiet) = (WindowReport::EMPTY, if is_quiet { self.quiet + 1 } else { 0 });
         let Some(window) = plan.long_window.take() else {
-            self.payoff.note_plain_round(run, events);
+            self.payoff.note_plain_round(run, events, self.quiet >= LONG_SPELL);
             return None;
         };
         plan.horizon = window.safe_horizon;

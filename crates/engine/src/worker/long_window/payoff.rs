@@ -46,12 +46,13 @@ impl Payoff {
         self.lead > MOST_SAVED * self.round
     }
 
-    /// Takes the report of a round of so many `events` that was no window.
-    pub fn note_plain_round(&mut self, run: &Report, events: u64) {
+    /// Takes the report of a round of so many `events` that was no window. One that `is_quiet` could have been.
+    pub fn note_plain_round(&mut self, run: &Report, events: u64, is_quiet: bool) {
         let time = self.cost_of_round(run, events) + run.window.work as f64;
         self.lead = (self.lead - time).max(0.0);
         if self.balance < 0.0 {
-            self.balance += time / BACKOFF;
+            let needless_exchange = if is_quiet && self.solo_round.is_none() { self.round } else { 0.0 };
+            self.balance += time / BACKOFF + needless_exchange;
         }
     }
 

@@ -15,16 +15,16 @@ use std::ops::Range;
 
 use warpsim_model::{Layers, Passage, Time};
 
-use crate::partition::HostPlan;
-
 /// No front is more than so many lookaheads past GVT.
 const MOST_SKEW: u64 = 8;
-/// Fronts take more blocks and more of a host's own rounds, so they are used only if so many exchanges then cover so many lookaheads.
-const LEAST_GAIN: (u64, u64) = (64, 80);
+/// Fronts take more blocks and more of a host's own rounds, so they are used only if an exchange then covers more than so many lookaheads.
+const LEAST_GAIN: f64 = 1.25;
+/// Strides repeat after as many exchanges as a way has crossings. This is a multiple of any likely number of those.
+const TRIAL_ROUNDS: u64 = 60;
 
 /// The lists are by layer.
 #[derive(Clone)]
-pub(super) struct Fronts {
+pub(crate) struct Fronts {
     passages: Vec<Passage>,
     /// Nothing that other hosts have yet to send can affect a layer before this time.
     safe: Vec<Time>,
@@ -40,12 +40,20 @@ impl Fronts {
         let [safe, reached, reached_by_all] =
             [usize::from(layers.max()?) + 1; 3].map(|all| vec![Time::ZERO; all]);
         let fronts = Self { passages: passages.clone(), safe, reached, reached_by_all };
-        let (mut trial, mut gvt) = (fronts.clone(), Time::ZERO);
-        for _ in 0..LEAST_GAIN.0 {
-            trial.advance(gvt, Time::MAX, gvt.saturating_add(lookahead)..furthest(gvt, lookahead));
-            gvt = *trial.safe.iter().min()?;
-        }
-        (gvt.0 > lookahead.0.saturating_mul(LEAST_GAIN.1)).then_some(fronts)
+        (fronts.stride(lookahead).0 as f64 > LEAST_GAIN * lookahead.0 as f64).then_some(fronts)
+    }
+
+    /// The virtual time that an exchange covers on average.
+    pub fn stride(&self, lookahead: Time) -> Time {
+        let (mut trial, mut gvt) = (self.clone(), Time::ZERO);
+        let [settled, last] = [(); 2].map(|()| {
+            for _ in 0..TRIAL_ROUNDS {
+                trial.advance(gvt, Time::MAX, gvt.saturating_add(lookahead)..furthest(gvt, lookahead));
+                gvt = trial.safe.iter().copied().min().unwrap_or(gvt);
+            }
+            gvt
+        });
+        Time((last - settled).0 / TRIAL_ROUNDS)
     }
 
     /// Takes a round of GVT, and the least [lag](Self::lag) of any host in it. The new fronts are within the `bounds`, of
@@ -103,21 +111,8 @@ impl Fronts {
 }
 
 /// The latest that a front may be.
-pub(super) fn furthest(gvt: Time, lookahead: Time) -> Time {
+pub(crate) fn furthest(gvt: Time, lookahead: Time) -> Time {
     gvt.saturating_add(Time(lookahead.0.saturating_mul(MOST_SKEW)))
-}
-
-/// The same plan, with its blocks cut wherever the layer changes.
-pub(super) fn cut_blocks(plan: &HostPlan, Layers { of_lps, passages }: &Layers) -> HostPlan {
-    let cut = |lps: &Range<u32>| {
-        let runs = of_lps[lps.start as usize..lps.end as usize].chunk_by(u8::eq);
-        runs.scan(lps.start, |start, run| Some(std::mem::replace(start, *start + run.len() as u32)..*start))
-    };
-    HostPlan {
-        blocks: plan.blocks.iter().map(|blocks| blocks.iter().flat_map(cut).collect()).collect(),
-        block_lookahead: passages.iter().map(|it| it.delay).fold(plan.block_lookahead, Time::min),
-        ..plan.clone()
-    }
 }
 
 #[cfg(test)]
@@ -135,15 +130,7 @@ mod tests {
             });
         let (layers, lookahead) =
             (Layers { of_lps: vec![0], passages: passages.collect() }, Time::from_ns(750));
-        let (mut fronts, mut gvt) = (Fronts::new(&layers, lookahead)?, Time::ZERO);
-        let [first, second] = [(); 2].map(|()| {
-            for _ in 0..12 {
-                fronts.advance(gvt, Time::MAX, gvt + lookahead..furthest(gvt, lookahead));
-                gvt = *fronts.safe.iter().min().unwrap();
-            }
-            gvt
-        });
-        Some((second - first).0 / 12_000)
+        Some(Fronts::new(&layers, lookahead)?.stride(lookahead).0 / 1000)
     }
 
     #[test]
