@@ -51,7 +51,7 @@ pub fn lead_of_greetings(topology: &dyn Topology, links: &Links, overhead: Time)
 pub fn layers(network: &Network, host_of: &dyn Fn(LpId) -> usize) -> Option<Layers> {
     let Network { placement, topology, links, .. } = network;
     // Under go-back-N, any switch may tell any endpoint of a loss.
-    let slicing = placement.slicing.as_ref().filter(|_| network.ethernet().nic.is_selective)?;
+    let slicing = placement.slicing.as_ref().filter(|_| network.nic().is_selective)?;
     let (tiers, latencies) = tiers(&**topology, links);
     let (switches, slices) = (|tier: u8| 2 * tier, |tier: u8| 2 * tier + 1);
     let routers = (0..topology.shape().routers).map(RouterId);
