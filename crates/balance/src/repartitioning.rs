@@ -10,14 +10,13 @@ use std::time::Duration;
 use warpsim_engine::{Load, Profile};
 use warpsim_model::Time;
 
-use crate::graph;
 use crate::history::History;
 use crate::holdings::Holdings;
 use crate::measurement::{MARGIN, Measurement, PartitionSummary};
 use crate::regret::Regret;
 use crate::speeds::Speeds;
 use crate::units::{self, Units};
-use crate::{Placement, Sharing};
+use crate::{Placement, Sharing, graph, islands};
 
 /// The partition by history must have saved this many times as much as the other, since it has more ranges.
 const MARGIN_OF_SCATTERING: f64 = 1.25;
@@ -36,6 +35,9 @@ pub(crate) struct Repartitioner {
     /// The epoch's own partition, once it has been needed.
     current: Option<PartitionSummary>,
     speeds: Speeds,
+    /// Whether most of the work is expected in [`islands`], which may not have begun. No partition is then tried that would
+    /// cut them blindly, or that would give one host a whole group of them.
+    has_islands: bool,
     /// The recent load while it is uneven, and the partition by that.
     profile: Option<Profile>,
     by_load: Option<Candidate>,
@@ -68,13 +70,20 @@ impl Candidate {
 
 impl Repartitioner {
     pub fn new(Placement { layout, working, sharing }: &Placement) -> Self {
+        let has_islands =
+            islands::deal(layout, &sharing.outlook.flows, &sharing.shape(working).capacities()).is_some();
+        let mut lookaheads = units::lookaheads(layout);
+        if has_islands {
+            lookaheads = Vec::from_iter(lookaheads.pop());
+        }
         Self {
+            has_islands,
             current: None,
             speeds: Speeds::new(&sharing.shape(working).speeds),
             profile: None,
             by_load: None,
             history: sharing.history.clone().unwrap_or_else(|| History::new(layout).into()),
-            lookaheads: units::lookaheads(layout),
+            lookaheads,
             by_history: Vec::new(),
             peak: 0.0,
             even_reviews: 0,
@@ -118,9 +127,7 @@ impl Repartitioner {
         measured: &Sharing,
         mut fading: f64,
     ) {
-        // It would part those that are expected to talk later.
-        let is_blind = !measured.outlook.flows.is_empty();
-        if is_blind || latest.excess(&latest.current.owners) < MARGIN {
+        if self.has_islands || latest.excess(&latest.current.owners) < MARGIN {
             return (self.profile, self.by_load) = (None, None);
         }
         if let Some(Candidate { division, regret, .. }) = &mut self.by_load {

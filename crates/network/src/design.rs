@@ -8,8 +8,8 @@ use warpsim_model::{
 
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
-use crate::ethernet::slices;
 use crate::ethernet::nic::design::NicDesign;
+use crate::ethernet::slices;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::inventory::{Inventory, describe_cost};

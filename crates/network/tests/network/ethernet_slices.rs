@@ -59,7 +59,7 @@ fn slices_change_no_figure_and_no_table_under_congestion() {
     let variants = [
         "router.trimming = true",
         "routing.kind = 'spray'",
-        "router.cut_through = true",
+        "router.forwarding = 'cut-through'",
         "links.loss = 0.01",
     ];
     for (number, (keys, links)) in TREES.into_iter().enumerate() {
@@ -79,7 +79,7 @@ fn slices_change_no_figure_and_no_table_under_congestion() {
 fn slices_take_the_detours_that_whole_switches_take() {
     for (keys, [down, up]) in TREES {
         let faults = format!(
-            "faults = [{{ kind = 'link-down', routers = {down:?}, at = '1us', until = '14us' }}, \
+            "faults = [{{ kind = 'link-down', routers = {down:?}, at = '1us', repair_at = '14us' }}, \
              {{ kind = 'link-down', routers = {up:?}, at = '3us' }}, {{ kind = 'link-down', random = 3, at = '5us' }}]"
         );
         let study = tree(keys).with("hello = { every = '1999ns', dead_after = 1 }");

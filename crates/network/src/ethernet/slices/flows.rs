@@ -13,7 +13,7 @@ const MOST_SAMPLES: u32 = 1 << 20;
 const MOST_PARTNERS: usize = 16;
 
 /// See [`Model::expected_flows`](warpsim_model::Model::expected_flows). With whole switches there are none, since a packet between
-/// two leaves would visit the host of their spine all the same.
+/// two leaves would visit the host of their spine all the same. Nor are there any if some packets climb higher than that.
 pub fn expected(Network { placement, topology, servers, traffic, .. }: &Network) -> Vec<[LpId; 2]> {
     let (mut flows, random) = (BTreeSet::new(), &mut Random::new(0, 0));
     let packets: f64 = traffic.iter().map(|pattern| pattern.volume().packets).sum();
@@ -21,10 +21,15 @@ pub fn expected(Network { placement, topology, servers, traffic, .. }: &Network)
     for pattern in traffic.iter().filter(|_| placement.slicing.is_some()) {
         let own = (samples * pattern.volume().packets / packets) as u32;
         for (from, to) in (0..own).filter_map(|_| pattern.sample_flow(random)) {
-            if servers.switch_between(from, to).is_none() {
-                flows.insert([from, to].map(|end| placement.router_lp(placement.home(end).0)));
+            let leaves = [from, to].map(|end| placement.home(end).0);
+            if servers.switch_between(from, to).is_some()
+                || !flows.insert(leaves.map(|it| placement.router_lp(it)))
+            {
+                continue;
             }
-            if flows.len() > MOST_PARTNERS * topology.waypoints() as usize {
+            if topology.distance_bound(leaves[0], leaves[1]) > 2
+                || flows.len() > MOST_PARTNERS * topology.waypoints() as usize
+            {
                 return Vec::new();
             }
         }
