@@ -11,6 +11,7 @@ use super::per_channel::PerChannel;
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::link_end::LinkEnd;
+use crate::link_end::Loan;
 use crate::packet::Packet;
 use crate::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
 use crate::probe::occupancy::Occupancy;
@@ -101,6 +102,15 @@ impl Ports {
             *owed = owed.checked_sub(bytes).ok_or_else(|| excess(*owed))?;
         }
         self[port].credits.refund(channel.0, bytes, cx).map_err(excess)
+    }
+
+    /// [Lends](Port::lend) an output's link, which puts off the wake-up of its egress queues.
+    pub fn lend(&mut self, output: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
+        let loan = self.all[output.index()].lend(bytes, &mut self.counters[output.index()], network, cx);
+        if self.egress.as_ref().is_some_and(|egress| egress.backlog(output) > Time::ZERO) {
+            cx.schedule(loan.end.free_at - cx.now(), Event::Wake(output));
+        }
+        loan
     }
 
     pub fn differ_in_bandwidth(&self, network: &Network) -> bool {

@@ -12,4 +12,5 @@ pub fn are_ports_independent(given: &Scenario, rule: &str) -> bool {
     given.router.kind == RouterKind::Ethernet
         && super::design::is_hashed(rule)
         && !Features::of(given).is_shared
+        && !given.router.reduction
 }

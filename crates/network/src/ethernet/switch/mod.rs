@@ -37,6 +37,7 @@ use crate::event::Greeting;
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
 use crate::probe::occupancy::Occupancy;
+use crate::reduction::Aggregator;
 use crate::report::{DropSite, Observation};
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
@@ -76,6 +77,7 @@ pub struct Switch {
     /// What the routing rule remembers.
     routing: AnyState,
     pub occupancy: Option<Box<Occupancy>>,
+    pub aggregator: Option<Box<Aggregator>>,
 }
 
 impl Switch {
@@ -124,6 +126,7 @@ impl Switch {
             counters: Vec::new(),
             hello: HelloState::default(),
             routing: network.routing.start(),
+            aggregator: None,
         }
     }
 
