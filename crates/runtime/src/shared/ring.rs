@@ -44,10 +44,14 @@ impl<'a, W: Word> Ring<'a, W> {
             self.word(tail).store(u64::from(tag) << 32 | message.len() as u64, Relaxed);
             let ((words, rest), mut last) = (message.as_chunks::<8>(), [0; 8]);
             last[..rest.len()].copy_from_slice(rest);
-            for (position, bytes) in (tail + 1..).zip(words) {
-                self.word(position).store(u64::from_le_bytes(*bytes), Relaxed);
+            let [first, second] = self.words(tail + 1, words.len());
+            // SAFETY: the lock keeps other writers out, and the reader stops at the tail.
+            #[expect(unsafe_code)]
+            unsafe {
+                W::copy_in(first, &words[..first.len()]);
+                W::copy_in(second, &words[first.len()..]);
             }
-            self.word(tail + needed - 1).store(u64::from_le_bytes(last), Relaxed);
+            self.word(tail + needed - 1).store(u64::from_ne_bytes(last), Relaxed);
         }
         // Adding the top bit to itself clears it.
         self.tail.fetch_add(if fits { LOCKED + needed } else { LOCKED }, Release);
@@ -69,13 +73,24 @@ impl<'a, W: Word> Ring<'a, W> {
         let (tag, length) = ((first >> 32) as u32, first as u32 as usize);
         let (buffer, next) = (buffer_for(tag), head + words_for(length));
         let start = buffer.len();
-        buffer.resize(start + 8 * (next - head - 1) as usize, 0);
-        for (position, bytes) in (head + 1..).zip(buffer[start..].as_chunks_mut().0) {
-            *bytes = self.word(position).load(Relaxed).to_le_bytes();
+        for words in self.words(head + 1, (next - head - 1) as usize) {
+            // SAFETY: no writer touches what lies between the head and the tail.
+            #[expect(unsafe_code)]
+            unsafe {
+                W::copy_out(words, buffer);
+            }
         }
         buffer.truncate(start + length);
         self.head.store(next, Release);
         Some(tag)
+    }
+
+    /// So many words from a `position` on: those before the ring's end, and the rest.
+    #[inline]
+    fn words(&self, position: u64, count: usize) -> [&[W]; 2] {
+        let (before, after) = self.data.split_at(position as usize & (self.data.len() - 1));
+        let first = count.min(after.len());
+        [&after[..first], &before[..count - first]]
     }
 
     #[inline]
