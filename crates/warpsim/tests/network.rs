@@ -210,3 +210,46 @@ fn a_what_if_shares_the_scale_up_ports_of_messages_that_were_under_way() {
     let branch = what_if.lines.iter().find(|line| line["type"] == "branched").unwrap();
     assert_eq!(branch["time_ps"], 10_000_000, "{branch}");
 }
+
+/// The exchanges of a run on a sliced tree with four hosts, with no optimism and by default. Both give the sequential result.
+fn exchanges_in_a_tree(keys: &str) -> [u64; 2] {
+    const TREE: &str = r#"
+        links = { bandwidth = "100Gbps", latency = { endpoint = "50ns", local = "250ns", global = "500ns" } }
+        router = { kind = "ethernet", delay = "500ns" }
+        routing.kind = "ecmp"
+        transport.kind = "uet"
+    "#;
+    let folder = TempDir::new().unwrap();
+    fs::write(folder.path().join("scenario.toml"), format!("{TREE}{keys}")).unwrap();
+    let program = Program::warpsim(&folder.path().join("scenario.toml"));
+    let reference = program.run("--sequential");
+    ["none", "auto"].map(|optimism| {
+        let run = program.run(&format!("--hosts 4 --workers 4 --optimism {optimism}"));
+        assert!(
+            run.status == Some(0) && run.file("result.json") == reference.file("result.json"),
+            "{}",
+            run.stderr
+        );
+        run.json("run.json")["gvt_rounds"].as_u64().unwrap()
+    })
+}
+
+#[test]
+fn hosts_that_have_whole_pods_exchange_once_for_a_whole_path() {
+    let [plain, skewed] = exchanges_in_a_tree(
+        "topology = { kind = 'clos', children = [2, 2, 4], parents = [1, 2, 2] }
+         traffic = [{ kind = 'shift', by = 4, messages = 1, size = '4MB', arrivals = 'together' }]",
+    );
+    // A link takes 1 us, and the way from leaf to leaf 3.5.
+    assert!(plain > 320 && 3 * skewed < plain, "{skewed} and {plain}");
+}
+
+#[test]
+fn rings_that_are_sprayed_within_their_rails_need_few_exchanges() {
+    let [plain, in_windows] = exchanges_in_a_tree(
+        "topology = { kind = 'clos', children = [2, 8], parents = [1, 4] }
+         servers = { endpoints = 4, rails = true }
+         traffic = [{ kind = 'shift', by = 4, messages = 1, size = '16MB', arrivals = 'together' }]",
+    );
+    assert!(plain > 1000 && 10 * in_windows < plain, "{in_windows} and {plain}");
+}
