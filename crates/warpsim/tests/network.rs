@@ -240,8 +240,8 @@ fn hosts_that_have_whole_pods_exchange_once_for_a_whole_path() {
         "topology = { kind = 'clos', children = [2, 2, 4], parents = [1, 2, 2] }
          traffic = [{ kind = 'shift', by = 4, messages = 1, size = '4MB', arrivals = 'together' }]",
     );
-    // A link takes 1 us, and the way from leaf to leaf 3.5.
-    assert!(plain > 320 && 3 * skewed < plain, "{skewed} and {plain}");
+    // A link takes 1 us, and the way from leaf to leaf 3.5. Checkpoints and trials of speculation add some.
+    assert!(plain > 320 && 2 * skewed < plain, "{skewed} and {plain}");
 }
 
 #[test]
