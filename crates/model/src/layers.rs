@@ -1,6 +1,6 @@
 //! The order in which events pass through a model, by which hosts can exchange them less often.
 
-use crate::{LpId, Time};
+use crate::Time;
 
 /// A model's LPs in a few *layers*, such as the hops of a path through a tree, and the least delays from one to another.
 ///
@@ -29,9 +29,8 @@ pub struct Passage {
 }
 
 impl Layers {
-    /// Whether an event has a passage.
-    pub fn allow(&self, [from, to]: [LpId; 2], delay: Time, crosses: bool) -> bool {
-        let ends = (self.of_lps[from.index()], self.of_lps[to.index()]);
-        self.passages.iter().any(|it| (it.from, it.to) == ends && it.delay <= delay && it.crosses >= crosses)
+    /// Whether an event between two layers has a passage.
+    pub fn allow(&self, ends: [u8; 2], delay: Time, crosses: bool) -> bool {
+        self.passages.iter().any(|it| [it.from, it.to] == ends && it.delay <= delay && it.crosses >= crosses)
     }
 }

@@ -32,7 +32,7 @@ impl LayerCheck {
         for (owners, layers) in &self.partitions {
             let between = &layers.of_lps[cause.to.min(sent.to).index()..=cause.to.max(sent.to).index()];
             ensure!(
-                layers.allow(ends, delay, parts(owners))
+                layers.allow(ends.map(|lp| layers.of_lps[lp.index()]), delay, parts(owners))
                     || !parts(&self.segments) && between.iter().all(|&layer| layer == between[0]),
                 "{:?} takes {delay}, and `Model::layers` has no passage for it",
                 sent.event
