@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::partition::{ClusterShape, Partition};
+use warpsim_engine::partition::{ClusterShape, Outlook, Partition};
 use warpsim_engine::{HostId, Profile};
 use warpsim_model::Segment;
 
 use crate::history::History;
 use crate::holdings::Holdings;
+use crate::islands;
 
 /// When hosts come or go, all LPs are divided afresh only if the busiest host would otherwise take this many times as long.
 const WORTH_AN_UPHEAVAL: f64 = 1.15;
@@ -30,6 +31,9 @@ pub struct Sharing {
     /// It is too large to be sent, so a new leader begins another.
     #[serde(skip)]
     pub(crate) history: Option<Arc<History>>,
+    /// Only the leader needs it, and each has its own.
+    #[serde(skip)]
+    pub(crate) outlook: Arc<Outlook>,
     /// The hosts' measured speeds, as percentages of the median's.
     pub(crate) speeds: BTreeMap<HostId, usize>,
     /// The round trip that would explain what exchanges between hosts have cost.
@@ -40,6 +44,12 @@ impl Sharing {
     /// For a run that is to start with this many hosts at most, and has measured only its network's `round_trip`.
     pub fn among(most_working: usize, round_trip: Duration) -> Self {
         Self { most_working: Some(most_working), round_trip, ..Self::default() }
+    }
+
+    /// The same, for a model with this `outlook`.
+    #[must_use]
+    pub fn expecting(self, outlook: &Arc<Outlook>) -> Self {
+        Self { outlook: outlook.clone(), ..self }
     }
 
     /// Divides the LPs among the `working` hosts, each of which has this many workers.
@@ -73,9 +83,13 @@ impl Sharing {
     }
 
     fn fresh_partition(&self, layout: &[Segment], working: &[(HostId, usize)]) -> Partition {
+        let shape = self.shape(working);
         match &self.profile {
-            Some(profile) => Partition::by_load(layout, &self.shape(working), profile),
-            None => Partition::new(layout, &self.shape(working)),
+            Some(profile) => Partition::by_load(layout, &shape, profile),
+            None if let Some(owners) = islands::deal(layout, &self.outlook.flows, &shape.capacities()) => {
+                Partition::given(layout, &shape, &owners, None)
+            }
+            None => Partition::new(layout, &shape),
         }
     }
 

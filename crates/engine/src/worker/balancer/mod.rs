@@ -41,6 +41,8 @@ pub(super) struct Balancer {
     /// While the blocks are merged as for one worker: those from before.
     unmerged: Option<Vec<Part>>,
     wants_merged: bool,
+    /// Whether blocks may be cut afresh. Otherwise they are only dealt.
+    pub may_recut: bool,
     planner: Planner,
     workers: usize,
     tuning: Tuning,
@@ -77,6 +79,7 @@ impl Balancer {
             postponed: None,
             unmerged: None,
             wants_merged: false,
+            may_recut: true,
             planner,
             workers,
             tuning,
@@ -166,7 +169,7 @@ impl Balancer {
             (Some(_), true) => return None,
         }
         self.unplanned += 1;
-        if self.unplanned < self.backoff {
+        if self.unplanned < self.backoff || !self.may_recut {
             return None;
         }
         let reviews = std::mem::take(&mut self.unplanned).min(self.backoff) as f64;

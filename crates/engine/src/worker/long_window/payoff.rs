@@ -55,11 +55,15 @@ impl Payoff {
         self.lead > MOST_SAVED * self.round
     }
 
-    /// Takes the report of a round of so many `events` that was no window.
-    pub fn note_plain_round(&mut self, run: &Report, events: u64) {
+    /// Takes the report of a round of so many `events` that was no window. One that `is_quiet` could have been.
+    pub fn note_plain_round(&mut self, run: &Report, events: u64, is_quiet: bool) {
         let time = self.cost_of_round(run, events) + run.window.work as f64;
         self.lead = (self.lead - time).max(0.0);
         self.backoff.wait(time);
+        if is_quiet && self.solo_round.is_none() && !self.backoff.is_over() {
+            // The exchange was needless.
+            self.backoff.add(self.round, 0.0);
+        }
     }
 
     /// The same for a window that stood for so many `rounds`. Returns its overhead, as a share of its work.
