@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use warpsim_model::{Segment, Time};
 
-use super::EVENT_TIME;
 use super::queues::deal;
 use crate::partition::HostPlan;
 use crate::round::options::Tuning;
@@ -22,10 +21,6 @@ const LEAST_PART: f64 = 4.0;
 /// How much more a block's events cost for each factor of two between its weight and the ideal weight. A large block
 /// outgrows the cache, and a small one sends more of its events by mail.
 const MISFIT: f64 = 0.05;
-/// The ideal weight is up to [`MOST_STRETCH`] times the usual one, if a turn would otherwise take less than so many empty
-/// rounds. A block then uses only a part of its state in each.
-const FULL_TURN: f64 = 32.0;
-const MOST_STRETCH: f64 = 8.0;
 /// How much more all events cost in rounds that are shorter than they could be, since a block then has less to do each
 /// time that it is brought into the cache.
 const SHORT_ROUNDS: f64 = 1.1;
@@ -74,8 +69,8 @@ pub(super) struct Planner {
     /// The different lookaheads that they have, ascending.
     lookaheads: Vec<Time>,
     workers: usize,
-    /// Blocks are merged only up to about this weight, unless that makes rounds longer.
-    worker_weight: f64,
+    /// Blocks are merged only up to this weight, unless that makes rounds longer.
+    heaviest: u64,
     block_weight: f64,
     round_time: f64,
     short_rounds: f64,
@@ -118,13 +113,13 @@ impl Planner {
             seams,
             lookaheads,
             workers,
-            worker_weight: 0.0,
+            heaviest: 0,
             block_weight: plan.block_weight.max(1) as f64,
             round_time,
             short_rounds: if plan.has_peers() { SHORT_ROUNDS_IN_A_CLUSTER } else { SHORT_ROUNDS },
         };
         let weight: u64 = plan.lps().into_iter().map(|lps| planner.weight(&planner.part(lps, 0, 0))).sum();
-        planner.worker_weight = (weight / workers as u64) as f64;
+        planner.heaviest = plan.block_weight.min(weight / workers as u64) * 5 / 4;
         planner
     }
 
@@ -145,10 +140,9 @@ impl Planner {
             let round = self.round_time * rounds_in(present, lookahead);
             let least = share.min(LEAST_PART * round).max(TURN * round);
             let grain = least.max(share / BLOCKS_A_WORKER);
-            let heaviest = |weight, cost| self.ideal_weight(weight, cost).min(self.worker_weight);
             let mut plan = Vec::with_capacity(parts.len());
-            for part in self.merge(parts, if keeps_cold { 0.0 } else { grain }, heaviest, lookahead) {
-                let for_cache = self.overweight(&part).min(part.cost / least);
+            for part in self.merge(parts, if keeps_cold { 0.0 } else { grain }, self.heaviest, lookahead) {
+                let for_cache = (self.weight(&part) as f64 / self.block_weight).min(part.cost / least);
                 let count = for_cache.max(part.cost / grain).round().min(MOST_PARTS) as u64;
                 let count = if rounds.are_even && part.task.is_some() { 1 } else { count };
                 self.split(part, count, lookahead, &mut plan);
@@ -166,22 +160,16 @@ impl Planner {
     /// The plan for one worker.
     pub fn merge_all(&self, parts: &[Part]) -> Vec<Part> {
         let longest = self.lookaheads[self.lookaheads.len() - 1];
-        self.merge(parts, f64::INFINITY, |_, _| self.block_weight, longest)
+        self.merge(parts, f64::INFINITY, self.block_weight as u64 * 5 / 4, longest)
     }
 
     /// Joins the neighbours that are closer than `lookahead`, and those that together cost no more than about `grain` and
-    /// weigh no more than about the `heaviest` for their weight and cost.
-    fn merge(
-        &self,
-        parts: &[Part],
-        grain: f64,
-        heaviest: impl Fn(f64, f64) -> f64,
-        lookahead: Time,
-    ) -> Vec<Part> {
+    /// weigh no more than `heaviest`.
+    fn merge(&self, parts: &[Part], grain: f64, heaviest: u64, lookahead: Time) -> Vec<Part> {
         let mut merged = parts.to_vec();
         merged.dedup_by(|next, last| {
-            let (weight, peak) = ((self.weight(last) + self.weight(next)) as f64, last.peak + next.peak);
-            let is_cold = peak < 1.2 * grain && weight <= 1.25 * heaviest(weight, peak);
+            let is_cold =
+                last.peak + next.peak < 1.2 * grain && self.weight(last) + self.weight(next) <= heaviest;
             let joins =
                 last.ends[1] == next.ends[0] && (is_cold || self.seams[next.ends[0]].lookahead < lookahead);
             if joins {
@@ -219,7 +207,7 @@ impl Planner {
 
     /// How long a plan would take to cover the `present` lookahead.
     fn estimate(&self, plan: &[Part], present: Time, rounds: Rounds) -> f64 {
-        let misfit = |part: &Part| 1.0 + MISFIT * self.overweight(part).log2().abs();
+        let misfit = |part: &Part| 1.0 + MISFIT * (self.weight(part) as f64 / self.block_weight).log2().abs();
         let mut blocks = Vec::from_iter(plan.iter().map(|part| (part.cost * misfit(part), part.worker)));
         let share = blocks.iter().map(|&(cost, _)| cost).sum::<f64>() / self.workers as f64;
         let (order, makespan) = deal(&mut blocks, self.workers);
@@ -234,20 +222,6 @@ impl Planner {
     /// The least delay between two blocks.
     pub fn lookahead_of(&self, plan: &[Part]) -> Time {
         plan.iter().map(|part| self.seams[part.ends[0]].lookahead).min().unwrap_or(Time::ZERO)
-    }
-
-    /// The best weight for a block of LPs like some that have this `weight` and `cost`. Idle ones may be busy next.
-    fn ideal_weight(&self, weight: f64, cost: f64) -> f64 {
-        let usual_turn = cost * self.block_weight / weight;
-        let stretch =
-            if usual_turn < EVENT_TIME as f64 { 1.0 } else { FULL_TURN * self.round_time / usual_turn };
-        self.block_weight * stretch.clamp(1.0, MOST_STRETCH)
-    }
-
-    /// A block's weight over the ideal one.
-    fn overweight(&self, part: &Part) -> f64 {
-        let weight = self.weight(part) as f64;
-        weight / self.ideal_weight(weight, part.cost)
     }
 
     pub fn weight(&self, part: &Part) -> u64 {
