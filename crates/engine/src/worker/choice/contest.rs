@@ -15,6 +15,8 @@ const FIRST_TRIAL: f64 = 2.0;
 const WARM_UP: u64 = 4;
 /// That way is kept for so many, or one stall would end it for long.
 const FEWEST_PARALLEL: u64 = 16;
+/// Its loss prolongs a serial spell by at most so many times the last one, since it may have been a stall that does not recur.
+const GROWTH: f64 = 8.0;
 
 #[derive(Clone, Copy)]
 pub(super) struct Contest {
@@ -24,8 +26,9 @@ pub(super) struct Contest {
     age: f64,
     /// What it costs to switch and to switch back.
     pub switching: f64,
-    /// How long the last warm-up took.
+    /// How long the last warm-up took, and the last serial spell.
     warm_up: f64,
+    last_serial: f64,
     own: Record,
     rival: Record,
     backoff: Backoff,
@@ -42,7 +45,17 @@ impl Contest {
     pub fn new(switching: f64) -> Self {
         let (own, rival) = Default::default();
         let backoff = Backoff::after(switching).at_most(FIRST_TRIAL * switching);
-        Self { is_serial: false, rounds: 0, age: 0.0, switching, warm_up: 0.0, own, rival, backoff }
+        Self {
+            is_serial: false,
+            rounds: 0,
+            age: 0.0,
+            switching,
+            warm_up: 0.0,
+            last_serial: 0.0,
+            own,
+            rival,
+            backoff,
+        }
     }
 
     #[inline]
@@ -78,10 +91,13 @@ impl Contest {
     }
 
     fn switch(&mut self, own: Record, loss: f64) {
-        // One stall after a long turn is no reason to stay away for long.
-        let mut backoff = Backoff::after(loss);
-        backoff.wait(self.age);
-        backoff.add(-self.switching.max(self.warm_up), 0.0);
+        let mut backoff = Backoff::after(loss + self.warm_up);
+        if self.is_serial {
+            self.last_serial = self.age;
+        } else {
+            backoff = backoff.at_most(GROWTH * self.last_serial);
+        }
+        backoff.add(-self.switching, 0.0);
         *self =
             Self { is_serial: !self.is_serial, rounds: 0, age: 0.0, own, rival: self.own, backoff, ..*self };
     }
