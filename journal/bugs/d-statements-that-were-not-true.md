@@ -8,7 +8,7 @@
 
 | document | what it says now |
 | --- | --- |
-| [The fault campaigns](../../docs/fault-campaigns.md) | Both faults that it had as open are mended, and it names the build of each campaign. |
+| [The fault campaigns](../campaigns-of-the-first-release.md) | Both faults that it had as open are mended, and it names the build of each campaign. |
 | [The promises](../../docs/promises.md) | Developers who knew the source have changed the checks since they were first written. |
 | [What-ifs](../../docs/what-if.md) | Two checkpoints are kept. |
 | The README and [the comparison](../../docs/comparison.md) | Accuracy is given for the fitted cases and for others. There is no data on Merlin's latencies. The speeds are of a build with no Ethernet switch, and BookSim's 2% holds up to half of saturation. |

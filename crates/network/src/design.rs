@@ -153,7 +153,7 @@ impl FromScenario for Network {
         }
         network.routing.detours.is_forgetful = inputs.is_for_witness();
         let reducing = network.add_traffic(&given, inputs)?;
-        network.forest = Forest::new(reducing, &given, &network, inputs)?;
+        network.forest = Forest::new(reducing, &given, network.parts(), inputs)?;
         network.contention =
             Contention::new(&network.servers, &network.traffic, &network.traffic_scopes, &network.classes);
         if let Some(transport) = transports::of(given.transport.kind) {

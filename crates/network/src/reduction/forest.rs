@@ -3,22 +3,19 @@
 use std::ops::Index;
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Portable, Time, impossible};
+use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Time, impossible};
 
+use super::signal::TreeId;
 use super::tree::{Branch, Planner};
 use crate::endpoint::transport::DEFAULT_RETRIES;
+use crate::ethernet::parts::Parts;
 use crate::ids::{EndpointId, EntryId, RouterId};
 use crate::keys::Keys;
 use crate::link::LinkKind;
-use crate::{Network, Scenario};
+use crate::scenario::Scenario;
 
 /// The default buffer holds what an endpoint sends in so many of the tree's idle round trips.
 const ROUND_TRIPS: u64 = 2;
-
-/// A group's place among those that reduce in the network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Portable)]
-pub struct TreeId(pub u32);
 
 /// Ranks that reduce together.
 #[derive(PartialEq)]
@@ -50,7 +47,7 @@ impl Forest {
     pub fn new(
         groups: Vec<Group>,
         given: &Scenario,
-        network: &Network,
+        network: Parts,
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
         let (mtu, is_enabled) = (Bytes(network.transport.mtu.into()), given.router.reduction);
@@ -63,7 +60,7 @@ impl Forest {
         } else if buffer.is_some() && !is_enabled {
             inputs.ignore("router.reduction_buffer", "`router.reduction` is not set");
         }
-        let mut planner = Planner::new(&*network.topology);
+        let mut planner = Planner::new(network.topology);
         let trees = groups.into_iter().map(|group| {
             let homes = Vec::from_iter(group.endpoints.iter().map(|&it| network.placement.home(it).0));
             let branches = planner.plan(&homes).map_err(|rank| {
@@ -118,14 +115,14 @@ impl Tree {
     }
 
     /// How many full packets a rank can send into one plane before the result of its first is back.
-    fn packets_in_flight(&self, network: &Network) -> u64 {
-        let Network { topology, placement, links, .. } = network;
+    fn packets_in_flight(&self, network: Parts) -> u64 {
+        let Parts { topology, placement, links, .. } = network;
         let on_wire = |link: LinkKind| links[link].time_for(network.transport.largest_packet());
         let hop = |link: LinkKind| on_wire(link) + links[link].latency + network.router.delay;
         let up = |router| topology.wire(router, self.branches[&router].parent?);
         let (mut longest, mut quickest) = (Time::ZERO, Time::MAX);
         for &endpoint in &self.group.endpoints {
-            let (home, _, first) = placement.attachment(endpoint, 0, &**topology);
+            let (home, _, first) = placement.attachment(endpoint, 0, topology);
             let wires = std::iter::successors(up(home), |wire| up(wire.router));
             longest = longest.max(wires.fold(hop(first), |sum, wire| sum + hop(wire.link)));
             quickest = quickest.min(on_wire(first));

@@ -10,15 +10,27 @@ use warpsim_model::{Portable, Time};
 use super::signal::{Piece, Signal};
 use crate::capacity::ReleaseSpare;
 use crate::event::Event;
-use crate::fabric::AnyDevice;
 use crate::ids::PortId;
 use crate::link_end::{Far, Loan};
 use crate::portable_map::PortableMap;
 use crate::report::Observation;
 use crate::{AnyNetwork, Context, Network};
 
+/// A device, as far as lanes need it.
+pub trait Lender {
+    type Model: AnyNetwork;
+
+    fn lend(
+        &mut self,
+        port: PortId,
+        bytes: u32,
+        network: &Network,
+        cx: &mut Context<Self::Model>,
+    ) -> Loan<'_>;
+}
+
 /// A device's links, for one event.
-pub struct Outlet<'a, 'cx, D: AnyDevice> {
+pub struct Outlet<'a, 'cx, D: Lender> {
     pub device: &'a mut D,
     pub network: &'a Network,
     pub cx: &'a mut Context<'cx, D::Model>,
@@ -35,7 +47,7 @@ struct Lane {
 }
 
 impl Lanes {
-    pub fn send(&mut self, piece: Piece, outlet: &mut Outlet<impl AnyDevice<Model: AnyNetwork>>) {
+    pub fn send(&mut self, piece: Piece, outlet: &mut Outlet<impl Lender>) {
         let lane = self.0.entry(piece.port, Lane::default);
         lane.waiting.push_back(piece);
         if lane.waiting.len() == 1 {
@@ -43,7 +55,7 @@ impl Lanes {
         }
     }
 
-    pub fn on_turn(&mut self, port: PortId, outlet: &mut Outlet<impl AnyDevice<Model: AnyNetwork>>) {
+    pub fn on_turn(&mut self, port: PortId, outlet: &mut Outlet<impl Lender>) {
         self.0.entry(port, Lane::default).serve(outlet);
     }
 
@@ -55,7 +67,7 @@ impl Lanes {
 }
 
 impl Lane {
-    fn serve(&mut self, outlet: &mut Outlet<impl AnyDevice<Model: AnyNetwork>>) {
+    fn serve(&mut self, outlet: &mut Outlet<impl Lender>) {
         let now = outlet.cx.now();
         if let Some(piece) = self.waiting.pop_front_if(|_| self.next_turn <= now) {
             self.next_turn = outlet.transmit(piece);
@@ -67,12 +79,12 @@ impl Lane {
     }
 }
 
-impl<D: AnyDevice<Model: AnyNetwork>> Outlet<'_, '_, D> {
+impl<D: Lender> Outlet<'_, '_, D> {
     /// Gives a packet the next free stretch of its link, and returns the lane's next turn.
     fn transmit(&mut self, piece: Piece) -> Time {
         let Self { device, network, cx } = self;
         let (transport, bytes) = (&network.transport, network.transport.wire_bytes(piece.payload));
-        let Loan { end, start, gets_across } = device.lend_link(piece.port, bytes, network, cx);
+        let Loan { end, start, gets_across } = device.lend(piece.port, bytes, network, cx);
         let link = &network.links[end.link];
         let (wait, length) = (start - cx.now(), end.free_at - start);
         if gets_across {

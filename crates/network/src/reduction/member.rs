@@ -5,10 +5,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Impossible, Portable, Time, impossible};
 
-use super::lanes::{Lanes, Outlet};
+use super::lanes::{Lanes, Lender, Outlet};
 use super::signal::{Contribution, Piece, Portion};
 use crate::event::Manifest;
-use crate::fabric::AnyDevice;
 use crate::ids::PortId;
 use crate::packet::Leg;
 use crate::portable_map::PortableMap;
@@ -35,7 +34,7 @@ impl Member {
     }
 
     /// Keeps one packet ready in the lane of each plane, as far as the switches have room.
-    pub fn send(&mut self, lanes: &mut Lanes, outlet: &mut Outlet<impl AnyDevice<Model: AnyNetwork>>) {
+    pub fn send(&mut self, lanes: &mut Lanes, outlet: &mut Outlet<impl Lender>) {
         let (Contribution { tree, tag, rank, vector, .. }, network) = (self.given, outlet.network);
         let mtu = u64::from(network.transport.mtu);
         while !self.has_sent_all(network)

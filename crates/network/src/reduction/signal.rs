@@ -5,7 +5,6 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable};
 
-use super::TreeId;
 use crate::ids::PortId;
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
@@ -19,6 +18,10 @@ pub enum Signal {
     /// A lost packet has timed out.
     Resend(Piece),
 }
+
+/// A group's place among those that reduce in the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Portable)]
+pub struct TreeId(pub u32);
 
 /// One rank's part in one reduction.
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]

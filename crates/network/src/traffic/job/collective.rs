@@ -14,6 +14,7 @@ use super::phase::Order::{FurthestFirst, NearestFirst};
 use super::phase::Share::{MostToFurthest, MostToNearest, Whole};
 use super::phase::{Exchange, Phase};
 use crate::host_costs::HostCosts;
+use crate::reduction::Portion;
 
 /// A vector is shared among no more rings than leave each with blocks of this size. Smaller ones only add messages.
 const SMALLEST_BLOCK: Bytes = Bytes(4 << 10);
@@ -209,7 +210,14 @@ impl Collective {
 
     pub fn in_network(&self) -> Option<in_network::InNetwork> {
         let Self { operation, vector, ranks, spread, .. } = *self;
-        let stages = || in_network::InNetwork::new(operation, vector, ranks, spread.per_server);
+        let portions = match operation {
+            Operation::Allgather => [Portion::OwnBlock, Portion::Whole],
+            Operation::ReduceScatter => [Portion::Whole, Portion::OwnBlock],
+            Operation::Broadcast => [Portion::AtRoot, Portion::Whole],
+            Operation::Reduce => [Portion::Whole, Portion::AtRoot],
+            _ => [Portion::Whole, Portion::Whole],
+        };
+        let stages = || in_network::InNetwork::new(portions, vector, ranks, spread.per_server);
         (self.algorithm == Algorithm::InNetwork).then(stages)
     }
 

@@ -6,7 +6,6 @@
 use smallvec::SmallVec;
 use warpsim_model::Bytes;
 
-use super::collective::Operation;
 use super::part::Part;
 use crate::reduction::Portion;
 
@@ -26,15 +25,7 @@ pub struct InNetwork {
 }
 
 impl InNetwork {
-    pub fn new(operation: Operation, vector: Bytes, ranks: u32, rails: u32) -> Self {
-        use Portion::{AtRoot, OwnBlock, Whole};
-        let portions = match operation {
-            Operation::Allgather => [OwnBlock, Whole],
-            Operation::ReduceScatter => [Whole, OwnBlock],
-            Operation::Broadcast => [AtRoot, Whole],
-            Operation::Reduce => [Whole, AtRoot],
-            _ => [Whole, Whole],
-        };
+    pub fn new(portions: [Portion; 2], vector: Bytes, ranks: u32, rails: u32) -> Self {
         let (share, servers) = (vector.0.div_ceil(rails.into()), ranks / rails);
         let chunks =
             (share / SMALLEST_CHUNK.0).clamp(1, if rails.min(servers) > 1 { MOST_CHUNKS } else { 1 });

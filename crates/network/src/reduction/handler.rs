@@ -1,0 +1,36 @@
+//! Joins a device's aggregator to its links.
+
+use warpsim_model::Impossible;
+
+use super::aggregator::Aggregator;
+use super::lanes::{Lender, Outlet};
+use super::signal::Signal;
+use crate::fabric::AnyDevice;
+use crate::ids::PortId;
+use crate::link_end::Loan;
+use crate::{AnyNetwork, Context, Network};
+
+#[inline(never)]
+pub fn handle<M: AnyNetwork>(
+    signal: Signal,
+    device: &mut impl AnyDevice<Model = M>,
+    network: &Network,
+    cx: &mut Context<M>,
+) -> Result<(), Impossible> {
+    if let (Signal::Arrival(piece), Some(host)) = (signal, device.host()) {
+        host.bytes_received += u64::from(piece.payload);
+    }
+    let new = || Box::new(Aggregator::new(network.placement.node(cx.me()), network));
+    let mut aggregator = device.aggregator().take().unwrap_or_else(new);
+    let outcome = aggregator.handle(signal, &mut Outlet { device, network, cx });
+    *device.aggregator() = Some(aggregator);
+    outcome
+}
+
+impl<M: AnyNetwork, D: AnyDevice<Model = M>> Lender for D {
+    type Model = M;
+
+    fn lend(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context<M>) -> Loan<'_> {
+        self.lend_link(port, bytes, network, cx)
+    }
+}
