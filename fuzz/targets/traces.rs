@@ -18,7 +18,7 @@ const NETWORK: &str = r#"
     output.sample_every = "3600s"
 "#;
 /// Each format's traffic, and a seed.
-const FORMATS: [(&str, &str); 4] = [
+const FORMATS: [(&str, &str); 6] = [
     (
         "kind = 'trace', file = 'a.goal', eager_limit = '99B'",
         "num_ranks 2 // two\nrank 0 {\na: send 100b to 1 tag 1 nic 1\nb: calc 5 cpu 1\nc: recv 8b from -1 tag -1\n\
@@ -33,6 +33,12 @@ const FORMATS: [(&str, &str); 4] = [
     ),
     ("kind = 'trace', file = 'a.csv'", "time_ps,source,destination,bytes\n0,0,1,2000\n1e3,3,2,1 # small"),
     ("kind = 'uniform', messages = 2, load = 0.5, size.cdf = 'a'", "150.5\n0 0\n100 50\n2e3 100"),
+    ("kind = 'trace', file = 'a', format = 'ns3'", "2\n0 1 3 100 2000 0.000001\n3 2 3 9 0"),
+    (
+        "kind = 'trace', file = 'a', format = 'simai'",
+        "HYBRID_TRANSFORMER model_parallel_NPU_group: 2 ep: 2 pp: 1 all_gpus: 4 checkpoints: 1 0 checkpoint_initiates: 1 1\n2\n\
+         a -1 5 ALLGATHER 900 5 ALLTOALL_EP 64 1 ALLREDUCE 3000 1\nb -1 0 BROADCAST 8 0 NONE 0 1 REDUCESCATTER_DP_EP 8 0",
+    ),
 ];
 /// Larger workloads are built, but not run.
 const PACKETS: f64 = 500.0;

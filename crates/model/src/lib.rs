@@ -148,7 +148,7 @@ pub use portable::Portable;
 pub use prefetch::{prefetch, prefetch_at, prefetch_one, touch};
 pub use random::{Random, mix};
 use rows::{Rows, TableSize};
-pub use scenario::{FromScenario, Inputs, Invalid, Malformed, SharedBytes, Warning};
+pub use scenario::{FromScenario, Inputs, Invalid, Malformed, SharedBytes, TextPieces, Warning};
 pub use schema::schema_of;
 pub use snapshot::in_bulk;
 pub use statistics::{

@@ -66,6 +66,9 @@ pub trait FromScenario: Design {
 /// Immutable bytes that are cheap to clone and to slice, and that other processes may share.
 pub type SharedBytes = bytes::Bytes;
 
+/// A file's text, in pieces that each end where a line does.
+pub type TextPieces<'a> = Box<dyn Iterator<Item = std::io::Result<Cow<'a, str>>> + 'a>;
+
 /// A model's surroundings while it is built.
 pub trait Inputs {
     /// Reads a text file that the scenario names. It becomes part of the scenario's identity.
@@ -74,6 +77,11 @@ pub trait Inputs {
     /// The same, but without a copy of the text if that can be avoided. It is for large files.
     fn read_in_place(&mut self, path: &str) -> std::io::Result<Cow<'_, str>> {
         self.read(path).map(Cow::Owned)
+    }
+
+    /// The same, for a file that may be too large to hold. It is part of the scenario's identity once its last piece has been taken.
+    fn read_in_pieces(&mut self, path: &str) -> std::io::Result<TextPieces<'_>> {
+        Ok(Box::new([Ok(self.read_in_place(path)?)].into_iter()))
     }
 
     /// Reads a file that need not be text. It becomes part of the scenario's identity too.

@@ -90,6 +90,16 @@ impl Numbering {
         }
     }
 
+    /// How many endpoints have lower numbers, if this one exists.
+    pub fn position(&self, endpoint: EndpointId) -> Option<u32> {
+        match self {
+            Self::Regular { count, .. } => Some(endpoint.0).filter(|number| number < count),
+            Self::Listed(listing) => {
+                listing.ascending.binary_search(&endpoint).ok().map(|place| place as u32)
+            }
+        }
+    }
+
     pub fn last(&self) -> EndpointId {
         self.nth(self.count() - 1)
     }
@@ -101,7 +111,7 @@ impl Numbering {
     /// The endpoint that a key of the scenario names.
     pub fn named(&self, keys: Keys, key: &str, value: Option<u64>) -> Result<EndpointId, Invalid> {
         let endpoint = EndpointId(keys.member(key, value, "endpoint", self.last().0 + 1)?);
-        if matches!(self, Self::Listed(listing) if listing.ascending.binary_search(&endpoint).is_err()) {
+        if self.position(endpoint).is_none() {
             return Err(keys.invalid(
                 key,
                 format!("there is no {endpoint:?}"),

@@ -13,10 +13,17 @@ pub fn read<'a>(
     path: &str,
     inputs: &'a mut dyn Inputs,
 ) -> Result<Cow<'a, str>, Invalid> {
-    inputs.read_in_place(path).map_err(|error| {
-        let fix = "give the path of a text file, relative to the scenario";
-        keys.invalid(key, format!("can't read {path}: {error}"), fix)
-    })
+    inputs.read_in_place(path).map_err(|error| unreadable(keys, key, path, error))
+}
+
+pub(crate) fn unreadable(keys: Keys, key: &str, path: &str, error: std::io::Error) -> Invalid {
+    let fix = "give the path of a text file, relative to the scenario";
+    keys.invalid(key, format!("can't read {path}: {error}"), fix)
+}
+
+/// The words of a line that blanks part.
+pub(crate) fn words(line: &str) -> impl Iterator<Item = &str> {
+    line.split_whitespace()
 }
 
 /// The numbered lines of a file whose comments begin with `#`, less those that have nothing else.

@@ -2,23 +2,25 @@
 //!
 //! The memory has no name in any file system, so it vanishes with its last user however that one ends. Only
 //! the pages that a process touches count as its own, even if it was forked from one that touched them all.
+//! A large one is on disk if it can be, so that a host keeps in memory only the pages that its own workers use.
 #![allow(unsafe_code)]
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use memmap2::Mmap;
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_create};
+use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_create};
 use serde::{Deserialize, Serialize};
 use warpsim_model::SharedBytes;
 
 const IMMUTABLE: SealFlags = SealFlags::WRITE.union(SealFlags::SHRINK).union(SealFlags::GROW);
 const BYTES_AT_ONCE: usize = 8 << 20;
+const MOST_IN_MEMORY: usize = 64 << 20;
 
 /// A job's compiled files, by the scenario's key that names each. Clones share one list.
 #[derive(Clone, Debug, Default)]
@@ -53,7 +55,14 @@ impl CompiledFiles {
 
     /// Shares the compiled form of the file at `source`. If that fails, workers will compile their own.
     pub fn insert(&self, key: &str, source: &str, mut bytes: Vec<u8>) -> SharedBytes {
-        let Ok(memory) = SealedMemory::create(&mut bytes).map(Arc::new) else { return bytes.into() };
+        let on_disk =
+            (bytes.len() > MOST_IN_MEMORY).then(|| SealedMemory::on_disk(&mut bytes).ok()).flatten();
+        let memory = on_disk.or_else(|| SealedMemory::in_memory(&mut bytes).ok());
+        let Some(memory) = memory.map(Arc::new) else { return bytes.into() };
+        if memory.map.len() > MOST_IN_MEMORY {
+            // Compiling it has taken as much again.
+            crate::memory::release_free_memory();
+        }
         let entry = Entry::Own { source: source.to_owned(), memory: Arc::downgrade(&memory) };
         self.entries().insert(key.to_owned(), entry);
         SharedBytes::from_owner(Owner(memory))
@@ -90,10 +99,19 @@ struct SealedMemory {
 }
 
 impl SealedMemory {
+    fn in_memory(bytes: &mut Vec<u8>) -> io::Result<Self> {
+        let file = memfd_create("warpsim-input", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        Self::fill(file.into(), bytes, |file| Ok(fcntl_add_seals(file, IMMUTABLE)?))
+    }
+
+    /// The file has no name, and can't be opened for writing again.
+    fn on_disk(bytes: &mut Vec<u8>) -> io::Result<Self> {
+        let flags = OFlags::TMPFILE | OFlags::EXCL | OFlags::RDWR | OFlags::CLOEXEC;
+        Self::fill(rustix::fs::open(std::env::temp_dir(), flags, Mode::RUSR)?.into(), bytes, |_| Ok(()))
+    }
+
     /// Moves the bytes in a piece at a time, so that they are never there twice. If that fails, they are put back.
-    fn create(bytes: &mut Vec<u8>) -> io::Result<Self> {
-        let file =
-            File::from(memfd_create("warpsim-input", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+    fn fill(file: File, bytes: &mut Vec<u8>, seal: fn(&File) -> io::Result<()>) -> io::Result<Self> {
         let length = bytes.len();
         let mut fill = || {
             while !bytes.is_empty() {
@@ -102,7 +120,7 @@ impl SealedMemory {
                 bytes.truncate(kept);
                 bytes.shrink_to_fit();
             }
-            fcntl_add_seals(&file, IMMUTABLE)?;
+            seal(&file)?;
             Self::map(file.try_clone()?)
         };
         fill().inspect_err(|_| {
@@ -117,10 +135,13 @@ impl SealedMemory {
     }
 
     fn map(file: File) -> io::Result<Self> {
-        if !fcntl_get_seals(&file)?.contains(IMMUTABLE) {
+        let found = file.metadata()?;
+        if !(found.nlink() == 0 && found.permissions().readonly()
+            || fcntl_get_seals(&file)?.contains(IMMUTABLE))
+        {
             return Err(io::Error::other("a compiled file is not sealed"));
         }
-        // SAFETY: the seals, checked above, keep every process from changing the file's contents or size.
+        // SAFETY: as checked above, the file is sealed, or has no name and may only be read. Its maker writes it no more.
         let map = unsafe { Mmap::map(&file)? };
         Ok(Self { file, map })
     }

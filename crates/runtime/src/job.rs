@@ -1,4 +1,4 @@
-//! A scenario, complete in itself.
+//! A scenario, complete in itself but for very large files.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +18,10 @@ pub struct Job {
     pub scenario: String,
     /// The files that the scenario names. They may be large, so clones of a job share them.
     pub files: Arc<BTreeMap<String, String>>,
-    /// Those of them that the model has compiled on this host.
+    /// Where those of them are that are too large to hold. `files` has only their sizes and hashes.
+    #[serde(default)]
+    pub large_files: BTreeMap<String, String>,
+    /// Those that the model has compiled on this host.
     #[serde(skip)]
     pub compiled: CompiledFiles,
     /// The code and the text of each warning that was found as the scenario was validated, which is done only once.

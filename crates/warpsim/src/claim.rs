@@ -216,12 +216,13 @@ impl Claim {
 impl Claim {
     /// For tests that never touch the folder.
     pub fn unused() -> Self {
-        let (files, compiled) = Default::default();
+        let (files, large_files, compiled) = Default::default();
         let job = Job {
             model: String::new(),
             version: 0,
             scenario: String::new(),
             files,
+            large_files,
             compiled,
             warnings: Vec::new(),
         };

@@ -207,8 +207,51 @@ fn reading_a_file_holds_its_text_and_its_operations_only_once() {
     };
     let peak = std::iter::from_fn(peak_so_far).max().unwrap();
     assert!(check.wait().unwrap().success());
-    // An operation takes about twice the bytes of its two lines, and the program itself takes some.
+    // The text is there once more while it is parsed, and the program itself takes some.
     assert!(peak < goal.len() * 9 / 2, "{peak} bytes, for a file of {}", goal.len());
+}
+
+#[test]
+fn a_file_that_several_entries_name_is_compiled_once() {
+    let (program, folder) = workload(1);
+    let lines = (0..300_000).map(|n| format!("c{n}: calc {n}\n"));
+    let goal = format!("num_ranks 2\nrank 1 {{\nsend 1b to 0\n{}}}", String::from_iter(lines));
+    fs::write(folder.path().join("a.goal"), goal).unwrap();
+    let entry =
+        |nth: &u32| format!("{{kind='trace',file='a.goal',start='{nth}us',endpoints.first={}}}", 2 * nth);
+    let run = |entries: &[u32]| {
+        program.run(&format!(
+            "--workers 2 --set traffic=[{}]",
+            Vec::from_iter(entries.iter().map(entry)).join(",")
+        ))
+    };
+    let result = run(&[0, 1, 2]).json("result.json");
+    assert_eq!(result.to_string().matches("no receive takes").count(), 1, "only the first has a dry run");
+    let end = |entry: usize| result["network"]["traffic"][entry]["trace"]["end_time_ps"].as_u64().unwrap();
+    assert_eq!([0, 1, 2].map(end), [0, 1, 2].map(|nth| 150_000 * 299_999 * 1000 + nth * 1_000_000));
+    let cramped = format!(
+        "--sequential --set traffic=[{},{{kind='trace',file='a.goal',endpoints.count=1}}]",
+        entry(&0)
+    );
+    assert!(program.run(&cramped).stderr.contains("line 1: this needs 2 endpoints"));
+}
+
+#[test]
+fn a_very_large_trace_is_known_by_its_hash_and_is_never_held_whole() {
+    let (program, folder) = workload(2);
+    let (file, clean) = (folder.path().join("a.csv"), program.run("--sequential").json("result.json"));
+    let padded = fs::read_to_string(&file).unwrap() + &format!("{:4095}\n", "").repeat(1 << 16);
+    fs::write(&file, &padded).unwrap();
+    let run = program.run("--workers 2 --hosts 2");
+    assert_eq!(run.json("result.json")["network"], clean["network"]);
+    assert!(run.file("job.json").unwrap().len() < 1 << 20);
+    let verify =
+        || Command::new(env!("CARGO_BIN_EXE_warpsim")).arg("verify").arg(run.folder()).output().unwrap();
+    assert!(verify().status.success());
+    fs::write(&file, padded.replacen("900", "901", 1)).unwrap();
+    assert!(String::from_utf8(verify().stderr).unwrap().contains("is not the file that the run began with"));
+    let refusal = program.run_after(run, "--workers 2");
+    assert!(refusal.stderr.contains("the file a.csv has changed"), "{}", refusal.stderr);
 }
 
 #[test]

@@ -68,9 +68,10 @@ pub struct Layout<'a, 't, const N: usize> {
 
 impl<const N: usize> Layout<'_, '_, N> {
     /// Refuses any comment below the heading that would change the result if it were not meant as one.
-    pub fn check(&self, text: &str, columns: &[Column; N]) -> Result<(), Flaw> {
+    pub fn check(&self, text: &str, lines_before: u32, columns: &[Column; N]) -> Result<(), Flaw> {
         let top = self.heading.map_or(0, |heading| heading.line);
-        for (line, comment) in comments(text).filter(|&(line, _)| line > top) {
+        let comments = comments(text).map(|(line, comment)| (lines_before.saturating_add(line), comment));
+        for (line, comment) in comments.filter(|&(line, _)| line > top) {
             let (problem, fix) = match self.agrees_with_heading(comment, columns) {
                 Some(false) => (
                     "this comment may be a second heading, which has another order of columns or other units",

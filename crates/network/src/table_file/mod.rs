@@ -13,8 +13,8 @@ mod heading;
 mod rows;
 
 pub use self::heading::{Column, Heading, Naming};
-use self::rows::{BLANK, LOOK_AHEAD, Rows, Title, heading_cells};
-pub use self::rows::{Row, is_spreadsheet_error};
+use self::rows::{BLANK, LOOK_AHEAD, Title, heading_cells};
+pub use self::rows::{Row, Rows, is_spreadsheet_error};
 use crate::text_file::{Flaw, at};
 
 const RENAME: &str = "rename the columns, or take out the line";
@@ -66,9 +66,23 @@ impl<'t, const N: usize> Table<'t, N> {
             rows.free_text = heading.others().filter(|place| place + 1 < heading.cells.len()).collect();
         }
         let table = Self { heading, titles: above, rows };
-        comments::Layout { heading: table.heading.as_ref(), rows: &table.rows, places: table.places() }
-            .check(text, columns)?;
+        table.layout().check(text, 0, columns)?;
         Ok(table)
+    }
+
+    /// The rows of a later piece of the same file.
+    pub fn continued<'p>(
+        &self,
+        text: &'p str,
+        lines_before: u32,
+        columns: &[Column; N],
+    ) -> Result<Rows<'p>, Flaw> {
+        self.layout().check(text, lines_before, columns)?;
+        Ok(self.rows.continued(text, lines_before))
+    }
+
+    fn layout(&self) -> comments::Layout<'_, 't, N> {
+        comments::Layout { heading: self.heading.as_ref(), rows: &self.rows, places: self.places() }
     }
 
     /// The same text as a table that has no heading, and whose rows begin on this line.

@@ -61,7 +61,19 @@ pub struct Rows<'t> {
 
 impl<'t> Rows<'t> {
     pub fn new(text: &'t str) -> Self {
-        let separator = separator_of(text);
+        Self::parted_by(separator_of(text), text)
+    }
+
+    /// Those of a later piece of the same file.
+    pub fn continued<'p>(&self, text: &'p str, lines_before: u32) -> Rows<'p> {
+        Rows {
+            line: lines_before,
+            free_text: self.free_text.clone(),
+            ..Rows::parted_by(self.separator, text)
+        }
+    }
+
+    fn parted_by(separator: u8, text: &'t str) -> Self {
         let reader =
             |delimiter| ReaderBuilder::new().delimiter(delimiter).terminator(Terminator::Any(b'\n')).build();
         let (readers, [free_text, ends]) = ([separator, BLANK].map(reader), Default::default());

@@ -13,6 +13,7 @@ use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::keys::Keys;
 use crate::link::{BIT_PICOSECONDS_PER_BYTE, Links};
+use crate::numbering::Numbering;
 use crate::placement::Placement;
 use crate::servers::Servers;
 use crate::shortest_path;
@@ -159,6 +160,10 @@ impl<'a> Blueprint<'a> {
     /// The topology's `dimensions`, if it has them and all its endpoints take part.
     pub(super) fn lattice(&self) -> Option<&[u64]> {
         self.fabric.lattice.filter(|_| self.members.count == self.fabric.topology.shape().endpoints)
+    }
+
+    pub(super) fn numbering(&self) -> &'a Numbering {
+        &self.fabric.placement.numbering
     }
 
     pub(super) fn servers(&self) -> &'a Servers {

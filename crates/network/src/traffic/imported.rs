@@ -1,12 +1,12 @@
-//! The kind `trace`: a Chakra trace is a [job](super::job), and any other file a [schedule](super::trace).
+//! The kind `trace`: the job that a file describes.
 
 use warpsim_model::Invalid;
 
 use super::blueprint::Blueprint;
-use super::job::Job;
 use super::job::chakra::{self, ChakraKeys, Replay};
+use super::job::{Job, simai};
 use super::pattern::{AnyPattern, Pattern};
-use super::trace::{Format, Trace, TraceKeys};
+use super::trace::{Format, Trace, TraceKeys, read};
 use crate::key_set::Both;
 use crate::state::StateType;
 
@@ -15,19 +15,31 @@ pub const ABOUT: &str = "The messages of a `file`, with their dependencies.";
 pub type Keys = Both<TraceKeys, ChakraKeys>;
 
 pub fn new(Both(given, for_chakra): Keys, entry: &mut Blueprint) -> Result<Box<dyn AnyPattern>, Invalid> {
-    let is_chakra = given.format() == Some(Format::Chakra);
-    let reason = format!("{} is {}a Chakra trace", given.file, if is_chakra { "" } else { "not " });
-    let others = match is_chakra {
-        true => vec![("time_unit", given.time_unit.is_some()), ("eager_limit", given.eager_limit.is_some())],
-        false => for_chakra.given().to_vec(),
-    };
-    others.into_iter().filter(|(_, is_given)| *is_given).for_each(|(key, _)| entry.ignore(key, &reason));
-    Ok(match is_chakra {
-        true => Box::new(chakra::job(&given.file, &for_chakra, entry)?),
-        false => Box::new(Trace::new(given, entry)?),
+    let format = read::format(&given, entry)?;
+    let own = [("time_unit", given.time_unit.is_some()), ("eager_limit", given.eager_limit.is_some())];
+    for (key, _) in for_chakra.given().into_iter().chain(own).filter(|&(_, is_given)| is_given) {
+        let what = match (key, format) {
+            ("time_unit" | "eager_limit", Format::Chakra) => "a Chakra trace",
+            ("time_unit", _)
+            | ("eager_limit", Format::Goal)
+            | ("algorithm", Format::Simai)
+            | (_, Format::Chakra) => continue,
+            ("eager_limit", _) => "not a GOAL schedule",
+            _ => "not a Chakra trace",
+        };
+        entry.ignore(key, &format!("{} is {what}", given.file));
+    }
+    Ok(match format {
+        Format::Chakra => Box::new(chakra::job(&given.file, &for_chakra, entry)?),
+        Format::Simai => Box::new(simai::job(&given, for_chakra.algorithm, entry)?),
+        _ => Box::new(Trace::new(given, format, entry)?),
     })
 }
 
-pub fn state_types() -> [StateType; 2] {
-    [StateType::of::<<Trace as Pattern>::State>(), StateType::of::<<Job<Replay> as Pattern>::State>()]
+pub fn state_types() -> [StateType; 3] {
+    [
+        StateType::of::<<Trace as Pattern>::State>(),
+        StateType::of::<<Job<Replay> as Pattern>::State>(),
+        StateType::of::<<Job<simai::Layers> as Pattern>::State>(),
+    ]
 }

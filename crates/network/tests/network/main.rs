@@ -40,6 +40,7 @@ mod routing;
 mod scale_up;
 mod servers;
 mod sign_off;
+mod simai;
 mod sizes;
 mod study;
 mod table_files;

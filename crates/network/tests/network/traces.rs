@@ -533,3 +533,62 @@ fn a_malformed_file_is_refused_with_its_line() {
     }
     assert_eq!(goal_with(&[""], "time_unit = 'cycles'").build().err().unwrap().key, "traffic.0.time_unit");
 }
+
+#[test]
+fn a_schedules_timeline_has_its_computations_and_its_waits_for_messages() {
+    let blocks = [
+        "a: calc 70; calc 90 cpu 1; s: send 1200b to 1; s requires a",
+        "c: calc 20; r: recv 1b from 0; r requires c",
+    ];
+    let rows = goal(&blocks).check().rows("timeline", ["rank", "activity", "from_ps", "to_ps"]);
+    let (compute, receive) = (0, 2);
+    let expected =
+        [[0, compute, 0, 70], [0, compute, 0, 90], [1, compute, 0, 20], [1, receive, 20, 70 + TRIP]];
+    assert_eq!(rows, expected.map(|[rank, activity, start, end]| [rank, activity, start * 1000, end * 1000]));
+}
+
+/// Files are parsed a megabyte at a time.
+#[test]
+fn a_file_of_many_pieces_means_the_same_and_keeps_its_line_numbers() {
+    let texts = |padding: usize| {
+        let (note, each) =
+            ("x".repeat(padding), |line: &dyn Fn(u32) -> String| String::from_iter((1..=200).map(line)));
+        let block = |rank| each(&|n| format!("s{n}: send {n}b to {} // }}\n/* }} {note}\n}} */", 1 - rank));
+        [
+            ("a.goal", format!("num_ranks 2 rank 1 {{{}}} rank 0 {{{}}}\n", block(1), block(0))),
+            (
+                "a.csv",
+                format!(
+                    "bytes;time_ns;src;dst;note\n{}",
+                    each(&|n| format!("{n};{};1;0;\"{note}\n9;9;2;3\"\n", n % 7))
+                ),
+            ),
+            ("a.txt", format!("200\n{}", each(&|n| format!("{} 7 3 100 {n} 0 # {note}\n", n % 3)))),
+            (
+                "a.cm",
+                format!(
+                    "Nodes 3\n0->1 start 0 size 1 send_done_trigger 1\ntrigger id 201 oneshot\n{}",
+                    each(&|n| format!(
+                        "{}->2 trigger {n} size {n} recv_done_trigger {} # {note}\ntrigger id {} oneshot\n",
+                        n % 2,
+                        n + 1,
+                        201 - n
+                    ))
+                ),
+            ),
+        ]
+    };
+    for ((name, short), (_, long)) in texts(0).into_iter().zip(texts(20_000)) {
+        let outcomes = [&short, &long].map(|text| trace(name, text, "").run());
+        assert!(
+            outcomes[0].count("messages/delivered") >= 200 && outcomes[0].totals == outcomes[1].totals,
+            "{name}"
+        );
+        let spoilt = long.replacen("200\n", "201\n", usize::from(name == "a.txt")) + "nonsense";
+        let refusal = trace(name, &spoilt, "").build().err().expect(name);
+        assert!(
+            refusal.problem.starts_with(&format!("{name}, line {}:", spoilt.lines().count())),
+            "{refusal}"
+        );
+    }
+}

@@ -62,6 +62,19 @@ function inferenceCard(entries, settings) {
   return rows.length > 0 && card({ title: "Inference", caption, wide: true }, table(headings, rows));
 }
 
+function tracesCard(entries, settings) {
+  const row = ({ trace }, traffic) =>
+    trace && [
+      distributionName({ traffic }, settings),
+      count(trace.operations),
+      count(trace.unfinished_operations),
+      trace.finished ? time(trace.end_time_ps) : "–",
+    ];
+  const rows = entries.map(row).filter(Boolean);
+  const headings = ["", "operations", "unfinished", "finished at"];
+  return rows.length > 0 && card({ title: "Traces", wide: true }, table(headings, rows));
+}
+
 function tokenRate(job) {
   return job.tokens_per_second ? count(Math.round(job.tokens_per_second)) : "–";
 }
@@ -86,6 +99,7 @@ function jobsSection({ result, settings, network }) {
     "Jobs",
     rows.length > 0 && card({ title: "Iterations", caption, wide: true }, table(headings, rows)),
     inferenceCard(result.network.traffic, settings),
+    tracesCard(result.network.traffic, settings),
     network.timelines.map((timeline) => ranksCard(timeline, settings)),
   );
 }

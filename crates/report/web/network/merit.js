@@ -5,7 +5,7 @@ const COSTS = [
   ["Power", "watts"],
 ];
 /** A job's or a service's own measure, in order of preference. */
-const OWN_MEASURES = ["iteration_time_ps", "time_to_first_token_ps.p99", "response_time_ps.p99"];
+const OWN_MEASURES = ["iteration_time_ps", "time_to_first_token_ps.p99", "response_time_ps.p99", "trace.end_time_ps"];
 
 /** Names as in `results.csv`, the best first: figures that are given a bound, and then what the traffic is judged by. */
 function networkMerits([run]) {
@@ -13,8 +13,7 @@ function networkMerits([run]) {
   const bounded = expectationsOf(run).filter(isMerit).map(({ figure }) => figure.replace(/^network\./, ""));
   const { traffic } = run.result.network;
   const own = OWN_MEASURES.flatMap((name) => traffic.map((_, entry) => `traffic.${entry}.${name}`));
-  const traces = traffic.flatMap((entry, place) => (entry.trace ? [`traffic.${place}.completion_time_ps`] : []));
-  return [...bounded, ...own, ...traces, "message_latency_ps.p99"].map((name) => `network.${name}`);
+  return [...bounded, ...own, "message_latency_ps.p99"].map((name) => `network.${name}`);
 }
 
 function costCard(runs) {

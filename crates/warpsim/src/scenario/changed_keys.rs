@@ -53,6 +53,7 @@ mod tests {
             version: 0,
             scenario: scenario.into(),
             files: Default::default(),
+            large_files: Default::default(),
             compiled: Default::default(),
         };
         changed_keys(&job(old), &job(new))

@@ -2,60 +2,67 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::io::{self, Read};
+use std::fs::File;
+use std::io::{self, Read, Take};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use warpsim_model::{Inputs, Invalid, SharedBytes};
+use warpsim_model::{Inputs, Invalid, SharedBytes, TextPieces};
 use warpsim_runtime::CompiledFiles;
 
 use super::IgnoredKey;
+use super::text::Decoded;
 
 /// The code of a warning about a value which is allowed but probably unwise, unless the model has its own.
 pub(crate) const DOUBTFUL: &str = "doubtful_value";
 /// A file may hold so much more than its size says, as the kernel's own do. Some of those have no end.
 const MOST_BEYOND_SIZE: u64 = 16 << 20;
+/// A job holds no larger trace, whether that is one file of text or many binary ones. It has only its hash and its path.
+const LARGEST_HELD: u64 = 256 << 20;
 
-/// Reads a file or a pipe that the user named. A device, such as `/dev/zero`, might never end.
-fn read_file(path: &Path) -> io::Result<Vec<u8>> {
-    let found = std::fs::metadata(path)?;
-    let kind = found.file_type();
-    if kind.is_char_device() || kind.is_block_device() {
-        return Err(io::Error::other("it is a device"));
+/// A file or a pipe that the user named. A device, such as `/dev/zero`, might never end.
+struct NamedFile(Take<File>);
+
+impl NamedFile {
+    fn open(path: &Path) -> io::Result<Self> {
+        let found = std::fs::metadata(path)?;
+        let kind = found.file_type();
+        if kind.is_char_device() || kind.is_block_device() {
+            return Err(io::Error::other("it is a device"));
+        }
+        Ok(Self(File::open(path)?.take(if kind.is_file() {
+            found.len() + MOST_BEYOND_SIZE
+        } else {
+            u64::MAX
+        })))
     }
-    let most = if kind.is_file() { found.len() + MOST_BEYOND_SIZE } else { u64::MAX };
-    let mut bytes = Vec::new();
-    bytes.try_reserve_exact(found.len() as usize)?;
-    if std::fs::File::open(path)?.take(most).read_to_end(&mut bytes)? as u64 == most {
-        return Err(io::Error::other("it goes on far beyond its size"));
-    }
-    Ok(bytes)
 }
 
-/// The same, for one that must be text: UTF-8, or UTF-16 with a byte order mark. All its lines end in LF or CRLF.
-pub(crate) fn read_text(path: &Path) -> io::Result<String> {
-    let mut bytes = read_file(path)?;
-    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
-    if is_malformed {
-        let line = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default().split('\n').count();
-        return Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            format!("line {line} is not UTF-8; save it as UTF-8 text"),
-        ));
-    }
-    if !text.split('\r').skip(1).all(|rest| rest.starts_with('\n')) {
-        return Ok(text.replace("\r\n", "\n").replace('\r', "\n"));
-    }
-    match text {
-        Cow::Owned(text) => Ok(text),
-        // A trace may be too large to copy. All that it has lost is any byte order mark.
-        Cow::Borrowed(text) => {
-            let mark = bytes.len() - text.len();
-            bytes.drain(..mark);
-            String::from_utf8(bytes).map_err(io::Error::other)
+impl Read for NamedFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.0.limit() {
+            0 => Err(io::Error::other("it goes on far beyond its size")),
+            _ => self.0.read(buffer),
         }
     }
+}
+
+fn size_of_file(path: &Path) -> io::Result<usize> {
+    Ok(std::fs::metadata(path)?.len() as usize)
+}
+
+fn read_file(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(size_of_file(path)?)?;
+    NamedFile::open(path)?.read_to_end(&mut bytes).map(|_| bytes)
+}
+
+pub(crate) fn read_text(path: &Path) -> io::Result<String> {
+    let mut text = String::new();
+    text.try_reserve_exact(size_of_file(path)?)?;
+    Decoded::new(NamedFile::open(path)?).try_for_each(|piece| piece.map(|piece| text += &piece))?;
+    Ok(text)
 }
 
 /// The files that a scenario names: those already read, and those in its folder, if it has one.
@@ -63,6 +70,11 @@ pub(crate) fn read_text(path: &Path) -> io::Result<String> {
 pub(super) struct Files {
     pub folder: Option<PathBuf>,
     pub read: Arc<BTreeMap<String, String>>,
+    /// See [`warpsim_runtime::Job::large_files`].
+    pub large: BTreeMap<String, String>,
+    /// The bytes of the files that are held, and are not text, and how much room was left when each was first asked for.
+    pub binary_bytes: u64,
+    pub rooms: BTreeMap<String, u64>,
     pub compiled: CompiledFiles,
     /// Each with its code.
     pub warnings: Vec<(&'static str, Invalid)>,
@@ -72,6 +84,43 @@ pub(super) struct Files {
     /// Those that have no effect, but must be given.
     pub required_in_vain: Vec<IgnoredKey>,
     pub is_for_witness: bool,
+}
+
+impl Files {
+    /// The full path of a file that is not to be held, since it has more bytes than there is `room` for.
+    fn place_if_large(&mut self, path: &str, room: u64) -> io::Result<Option<String>> {
+        if let Some(file) = self.folder.as_ref().map(|folder| folder.join(path))
+            && size_of_file(&file).is_ok_and(|size| size as u64 > room)
+        {
+            self.large.insert(path.to_owned(), std::path::absolute(file)?.to_string_lossy().into_owned());
+        }
+        Ok(self.large.get(path).cloned())
+    }
+
+    /// Notes the hash of all of a large file, which must be what it was when the job first read it.
+    fn note_hash(&mut self, path: &str, all: &blake3::Hasher) -> io::Result<()> {
+        let found = format!("{} bytes, BLAKE3 {}", all.count(), all.finalize());
+        match self.read.get(path) {
+            None => _ = Arc::make_mut(&mut self.read).insert(path.to_owned(), found),
+            Some(known) if *known == found => {}
+            Some(_) => {
+                return Err(io::Error::other(format!(
+                    "{} is not the file that the run began with",
+                    self.large[path]
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn not_there(place: &str) -> impl Fn(io::Error) -> io::Error {
+    move |error| {
+        let most = LARGEST_HELD >> 20;
+        io::Error::other(format!(
+            "{error}; a run keeps no copy of a trace over {most} MiB, so every machine needs it at {place}"
+        ))
+    }
 }
 
 impl Inputs for Files {
@@ -87,14 +136,37 @@ impl Inputs for Files {
         Ok(Cow::Borrowed(&self.read[path]))
     }
 
+    fn read_in_pieces(&mut self, path: &str) -> io::Result<TextPieces<'_>> {
+        let Some(place) = self.place_if_large(path, LARGEST_HELD)? else {
+            return Ok(Box::new([Ok(self.read_in_place(path)?)].into_iter()));
+        };
+        let mut pieces = Decoded::new(NamedFile::open(place.as_ref()).map_err(not_there(&place))?);
+        let (path, mut all) = (path.to_owned(), Some(blake3::Hasher::new()));
+        Ok(Box::new(std::iter::from_fn(move || {
+            let Some(piece) = pieces.next() else {
+                return self.note_hash(&path, &all.take()?).err().map(Err);
+            };
+            all.as_mut()?.update(piece.as_deref().unwrap_or_default().as_bytes());
+            Some(piece.map(Cow::Owned))
+        })))
+    }
+
     /// A job holds its files as text, so each byte is kept as the character with that number.
     fn read_bytes(&mut self, path: &str) -> io::Result<Vec<u8>> {
+        let room = LARGEST_HELD.saturating_sub(self.binary_bytes);
+        let room = *self.rooms.entry(path.to_owned()).or_insert(room);
+        if let Some(place) = self.place_if_large(path, room)? {
+            let bytes = read_file(place.as_ref()).map_err(not_there(&place))?;
+            return self.note_hash(path, blake3::Hasher::new().update(&bytes)).map(|()| bytes);
+        }
         if !self.read.contains_key(path) {
             let bytes = read_file(&self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?.join(path))?;
             Arc::make_mut(&mut self.read)
                 .insert(path.to_owned(), bytes.into_iter().map(char::from).collect());
         }
-        Ok(self.read[path].chars().map(|byte| byte as u8).collect())
+        let bytes = Vec::from_iter(self.read[path].chars().map(|byte| byte as u8));
+        self.binary_bytes = self.binary_bytes.max(LARGEST_HELD - room + bytes.len() as u64);
+        Ok(bytes)
     }
 
     fn share_compiled(&mut self, key: &str, path: &str, bytes: Vec<u8>) -> SharedBytes {

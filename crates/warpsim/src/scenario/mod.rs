@@ -14,6 +14,7 @@ mod serde_errors;
 pub(crate) mod settings;
 mod source;
 mod table_check;
+mod text;
 
 use std::any::TypeId;
 use std::borrow::Borrow;
@@ -208,6 +209,7 @@ impl Scenario {
             version: kind.version,
             scenario,
             files: inputs.read,
+            large_files: inputs.large,
             warnings: inputs
                 .warnings
                 .iter()
@@ -324,7 +326,7 @@ fn build_job(job: &Job, models: &[ModelKind], inputs: &mut Files) -> Result<Buil
     let kind = models.iter().find(|kind| (kind.name, kind.version) == (&job.model, job.version));
     let kind = kind.ok_or("this program does not have it").while_(&doing)?;
     (inputs.read, inputs.compiled) = (job.files.clone(), job.compiled.clone());
-    inputs.earlier_warnings = job.warnings.clone();
+    (inputs.large, inputs.earlier_warnings) = (job.large_files.clone(), job.warnings.clone());
     (kind.build)(job.scenario.parse().while_(&doing)?, inputs).while_(&doing)
 }
 

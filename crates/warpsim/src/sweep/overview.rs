@@ -29,6 +29,7 @@ const PERFORMANCE: [Column; 7] = [
 /// The same, for each traffic entry that has them. The names are within the entry.
 const OF_JOBS: &[Column] = &[
     ("iteration µs", "iteration_time_ps", 1e6, 3),
+    ("trace µs", "trace.end_time_ps", 1e6, 3),
     ("tokens/s", "tokens_per_second", 1.0, 0),
     ("first token ms", "time_to_first_token_ps.mean", 1e9, 3),
     ("first token p99 ms", "time_to_first_token_ps.p99", 1e9, 3),

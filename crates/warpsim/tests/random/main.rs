@@ -35,13 +35,14 @@ use std::{env, thread};
 use serde_json::Value;
 use trial::Trial;
 
-const DEFAULT_SEEDS: [Range<u64>; 7] = [
+const DEFAULT_SEEDS: [Range<u64>; 8] = [
     0..generator::ETHERNET_SEEDS.end,
     generator::PRIORITY_SEEDS,
     generator::CROWDED_SEEDS,
     generator::MIXED_SEEDS,
     generator::RAIL_SEEDS,
     generator::APPLICATION_SEEDS,
+    generator::IMPORT_SEEDS,
     generator::TRANSPORT_SEEDS,
 ];
 /// No more seeds are begun after this many have failed.

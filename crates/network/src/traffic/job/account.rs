@@ -58,7 +58,7 @@ impl Account {
             Task::Send { size, .. } => {
                 (self.sends, self.send_bytes) = (self.sends + 1, self.send_bytes + size.0)
             }
-            Task::Occupy(..) | Task::Receive { .. } => {}
+            _ => {}
         }
     }
 

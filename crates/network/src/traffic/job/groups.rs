@@ -43,7 +43,7 @@ impl Groups {
         let (mut pairs, mut meshes) = (HashSet::default(), HashSet::default());
         for (rank, task) in program.communications() {
             match task {
-                Task::Send { to, .. } => _ = pairs.insert((rank, to)),
+                Task::Send { to, .. } | Task::Transfer { to, .. } => _ = pairs.insert((rank, to)),
                 Task::Collective { collective: Collective { ranks: 1, .. }, .. } => {}
                 Task::Collective { collective, group, place, .. } => {
                     let pair = |next| (rank, program.member(group, next));
@@ -55,7 +55,7 @@ impl Groups {
                         meshes.insert((group, collective.ranks));
                     }
                 }
-                Task::Compute(_) | Task::Occupy(..) | Task::Receive { .. } => {}
+                _ => {}
             }
         }
         let pairs = pairs.into_iter().map(|(from, to)| Partners::Pair(members.at(from), members.at(to)));

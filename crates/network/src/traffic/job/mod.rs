@@ -4,7 +4,9 @@
 //!  repeated ─┐            ┌─▶ collective ─▶ phase
 //!  training ─┼─▶ program ─▶ rank ─▶ the endpoint
 //!  chakra ───┤            ├─▶ groups ─▶ rings
-//!  inference ┘            └─▶ account
+//!  inference ┤            └─▶ account
+//!  simai ────┤
+//!  trace ────┘
 //! ```
 
 mod account;
@@ -23,9 +25,11 @@ mod program;
 mod rank;
 pub mod repeated;
 mod rings;
+pub mod simai;
 pub mod stencil;
 pub mod training;
 mod transformer;
 mod tuner;
 
-pub use self::pattern::Job;
+pub use self::pattern::{Job, Ranks};
+pub(super) use self::program::{News, Program, Task};

@@ -5,8 +5,8 @@ use warpsim_model::{Bytes, Impossible, Portable, Random, Warning};
 
 use super::account::{self, Extent};
 use super::groups::Groups;
-use super::program::Program;
-use super::rank::{Rank, Turn};
+use super::program::{News, Program};
+use super::rank::{NOTICE_TAGS, Rank, Turn};
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::traffic::blueprint::Blueprint;
@@ -22,8 +22,8 @@ use crate::traffic::workload::{Conclusion, Length, Partners, Sequencing, Workloa
 const SHOWN_RANKS: u32 = 32;
 
 pub struct Job<P> {
-    pub(super) program: P,
-    pub(super) members: Members,
+    pub(in crate::traffic) program: P,
+    pub(in crate::traffic) members: Members,
     groups: Groups,
     costs: HostCosts,
     extent: Extent,
@@ -39,8 +39,12 @@ pub struct Ranks<Progress> {
 }
 
 impl<Progress> Ranks<Progress> {
-    fn iter(&self) -> impl Iterator<Item = &Rank<Progress>> {
+    pub(in crate::traffic) fn iter(&self) -> impl Iterator<Item = &Rank<Progress>> {
         std::iter::once(&self.first).chain(&self.others)
+    }
+
+    fn at(&mut self, slot: usize) -> &mut Rank<Progress> {
+        slot.checked_sub(1).map_or(&mut self.first, |other| &mut self.others[other])
     }
 }
 
@@ -71,8 +75,15 @@ impl<P: Program> Job<P> {
         tag: u32,
         host: &mut dyn Host,
     ) -> Result<(), Impossible> {
+        let news =
+            source.map_or(tag.checked_sub(NOTICE_TAGS).map(News::Notice), |_| Some(News::Message(tag)));
+        if let Some(news) = news
+            && let Some(slot) = self.program.addressee(news)
+        {
+            return self.turn(ranks.at(slot as usize), host).on_news(news);
+        }
         let (tag, slot) = self.members.slots().split(tag);
-        let rank = slot.checked_sub(1).map_or(&mut ranks.first, |other| &mut ranks.others[other]);
+        let rank = ranks.at(slot);
         let mut turn = self.turn(rank, host);
         match source {
             Some(source) => turn.on_message(source, tag)?,
@@ -87,6 +98,7 @@ impl<P: Program> Job<P> {
     pub(super) fn turn<'a>(&'a self, rank: &'a mut Rank<P::Progress>, host: &'a mut dyn Host) -> Turn<'a, P> {
         let is_shown = rank.number().is_multiple_of(self.extent.ranks.div_ceil(SHOWN_RANKS));
         let Self { program, members, groups, costs, .. } = self;
+        program.begin_turn(rank.progress_mut(), host);
         Turn { program, members, groups, costs, is_shown, rank, host }
     }
 }
@@ -96,7 +108,9 @@ impl<P: Program> Pattern for Job<P> {
 
     fn start(&self, host: &mut dyn Host) -> Option<Self::State> {
         let mut ranks = self.ranks_at(host.me()).zip(0..).map(|(number, slot)| {
-            host.set_timer(self.extent.start, slot);
+            if let Some(idle) = self.program.idle_time(number) {
+                host.set_timer(self.extent.start + idle, slot);
+            }
             Rank::new(number, self.program.begin(number))
         });
         Some(Ranks { first: ranks.next()?, others: ranks.collect() })
@@ -114,6 +128,20 @@ impl<P: Program> Pattern for Job<P> {
         host: &mut dyn Host,
     ) -> Result<(), Impossible> {
         self.hand_over(ranks, Some(source), tag, host)
+    }
+
+    fn on_acknowledged(
+        &self,
+        ranks: &mut Self::State,
+        sequence: u32,
+        host: &mut dyn Host,
+    ) -> Result<(), Impossible> {
+        for rank in std::iter::once(&mut ranks.first).chain(&mut ranks.others) {
+            if let Some(transfer) = rank.acknowledge(sequence) {
+                return self.turn(rank, host).end_wait(transfer);
+            }
+        }
+        Ok(())
     }
 
     fn change_length(&self, old: Length, _: EndpointId, ranks: &mut Self::State) -> bool {

@@ -5,6 +5,7 @@ use warpsim_model::{Bytes, Portable, Random, Summary, Time, Warning};
 
 use super::collective::Collective;
 use crate::state::State;
+use crate::traffic::host::{Activity, Host};
 
 /// The order of a job's tasks. It makes them one at a time, so a job of any length takes the same memory.
 pub trait Program: Send + Sync {
@@ -18,6 +19,22 @@ pub trait Program: Send + Sync {
 
     /// The task with this number has finished.
     fn finish(&self, rank: u32, progress: &mut Self::Progress, task: u32);
+
+    /// How long after the job's start a rank begins. One that only reacts to [news](Self::hear) never does.
+    fn idle_time(&self, _rank: u32) -> Option<Time> {
+        Some(Time::ZERO)
+    }
+
+    /// Something has happened at a rank. A program whose order depends on the time looks at the clock here.
+    fn begin_turn(&self, _progress: &mut Self::Progress, _host: &dyn Host) {}
+
+    /// The slot of the rank that is to [hear](Self::hear) of a notice or a message. A message that has none goes to the task
+    /// with its tag.
+    fn addressee(&self, _news: News) -> Option<u32> {
+        None
+    }
+
+    fn hear(&self, _rank: u32, _progress: &mut Self::Progress, _news: News) {}
 
     /// How many iterations a rank has finished, if all that it does before the last has ended is the same for any number.
     fn iterations_done(&self, _progress: &Self::Progress) -> Option<u64> {
@@ -53,6 +70,16 @@ pub trait Program: Send + Sync {
     }
 }
 
+/// What can happen at a rank, besides that a task finishes.
+#[derive(Clone, Copy)]
+pub enum News {
+    Begun,
+    /// All of the message with this tag has arrived.
+    Message(u32),
+    /// From a [`Task::Notify`].
+    Notice(u32),
+}
+
 /// A message, as a collective's algorithm has it.
 #[derive(Clone, Copy)]
 pub struct Planned {
@@ -75,6 +102,10 @@ pub fn take_tags(next: &mut u32, count: u32, all: u32) -> u32 {
 pub enum Task {
     /// A rank computes one thing at a time, in the order in which they become ready.
     Compute(Time),
+    /// A computation on a processor that the program has found free.
+    ComputeAtOnce(Time),
+    /// Even if that is no time, it finishes only after what is already due.
+    Wait(Time),
     /// Work that goes on beside the computations. Each resource does one thing at a time, in that order too.
     Occupy(Resource, Time),
     /// Each step's messages have the next tag.
@@ -90,8 +121,24 @@ pub enum Task {
         size: Bytes,
         tag: u32,
     },
+    /// A send through the fabric that finishes when all its packets have been acknowledged.
+    Transfer {
+        to: u32,
+        size: Bytes,
+        tag: u32,
+    },
     Receive {
         tag: u32,
+    },
+    /// The end of a receive whose message the program has matched by itself.
+    Received {
+        since: Time,
+    },
+    /// Word to a rank, which takes no bandwidth. Notices come in the order of their sending, a picosecond later or more, and
+    /// no later than any message that follows them through the network. They are below 3 × 2²⁹.
+    Notify {
+        to: u32,
+        notice: u32,
     },
 }
 
@@ -120,6 +167,17 @@ impl Bookings {
 }
 
 impl Task {
+    /// What the timeline shows for it.
+    pub fn activity(&self) -> Option<Activity> {
+        match self {
+            Self::Occupy(Resource::Nic | Resource::ScaleUpPort, _) => None,
+            Self::Compute(_) | Self::ComputeAtOnce(_) | Self::Occupy(..) => Some(Activity::Compute),
+            Self::Collective { .. } => Some(Activity::Collective),
+            Self::Receive { .. } | Self::Received { .. } => Some(Activity::Receive),
+            Self::Wait(_) | Self::Send { .. } | Self::Transfer { .. } | Self::Notify { .. } => None,
+        }
+    }
+
     pub fn resource(&self) -> Option<Resource> {
         if let Self::Occupy(resource, _) = *self { Some(resource) } else { None }
     }

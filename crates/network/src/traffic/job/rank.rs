@@ -1,6 +1,7 @@
 //! One rank's way through the tasks of its program. It remembers only those that are under way.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Impossible, Portable, Time, ensure, impossible};
@@ -8,12 +9,12 @@ use warpsim_model::{Bytes, Impossible, Portable, Time, ensure, impossible};
 use super::account::Account;
 use super::collective::Step;
 use super::groups::Groups;
-use super::program::{Bookings, Planned, Program, Resource, Task};
+use super::program::{Bookings, News, Planned, Program, Task};
 use super::rings::Seat;
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
-use crate::traffic::host::{Activity, Host};
+use crate::traffic::host::Host;
 use crate::traffic::members::Members;
 use crate::traffic::slots::{LOCAL, Slots};
 
@@ -22,6 +23,8 @@ const MOST_AT_ONCE: u64 = 1 << 21;
 
 /// The tags of its timers are below this.
 pub const TIMER_TAGS: u32 = 1 << 31;
+/// From this one on, they are notices.
+pub const NOTICE_TAGS: u32 = 1 << 29;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Rank<Progress> {
@@ -30,11 +33,13 @@ pub struct Rank<Progress> {
     progress: Progress,
     /// By their keys.
     tasks: PortableMap<u32, Running>,
-    next_key: u32,
+    keys_drawn: u64,
     /// By the number of a task that has several rings: how many of them it has yet to finish.
     open_rings: PortableMap<u32, u32>,
     /// By tag: those that have messages, or that a task waits at.
     mailboxes: PortableMap<u32, Mailbox>,
+    /// By the sequence number after that of their last packet.
+    transfers: BTreeMap<u32, Unacknowledged>,
     bookings: Bookings,
     /// Rings take turns to reduce what they have received.
     reducing_until: Time,
@@ -82,6 +87,13 @@ struct Mailbox {
     awaited: Option<(u32, u32)>,
 }
 
+#[derive(Debug, Serialize, Deserialize, Portable)]
+struct Unacknowledged {
+    key: u32,
+    first: u32,
+    missing: u32,
+}
+
 impl<Progress> Rank<Progress> {
     pub fn new(number: u32, progress: Progress) -> Self {
         Self {
@@ -89,9 +101,10 @@ impl<Progress> Rank<Progress> {
             has_begun: false,
             progress,
             tasks: PortableMap::default(),
-            next_key: 0,
+            keys_drawn: 0,
             open_rings: PortableMap::default(),
             mailboxes: PortableMap::default(),
+            transfers: BTreeMap::new(),
             bookings: Bookings::default(),
             reducing_until: Time::ZERO,
             account: Account::default(),
@@ -110,9 +123,28 @@ impl<Progress> Rank<Progress> {
         &mut self.progress
     }
 
+    /// The numbers of the tasks that wait for acknowledgements.
+    pub fn transfers(&self) -> impl Iterator<Item = u32> {
+        self.transfers.values().filter_map(|transfer| Some(self.tasks.get(transfer.key)?.id))
+    }
+
+    /// Counts the first acknowledgement of one of the endpoint's packets, and returns the key of any transfer that this ends.
+    pub fn acknowledge(&mut self, sequence: u32) -> Option<u32> {
+        let (&end, transfer) = self.transfers.range_mut(sequence + 1..).next()?;
+        transfer.missing -= u32::from(transfer.first <= sequence);
+        (transfer.missing == 0).then(|| self.transfers.remove(&end))?.map(|transfer| transfer.key)
+    }
+
+    /// Keys are used in turn, and a task may outlast a whole round of them.
     fn new_key(&mut self, slots: Slots) -> u32 {
-        self.next_key = slots.wrap(self.next_key + 1) % TIMER_TAGS;
-        self.next_key
+        let (keys, _) = slots.split(NOTICE_TAGS);
+        loop {
+            self.keys_drawn += 1;
+            let key = self.keys_drawn as u32 & (keys - 1);
+            if self.keys_drawn < keys.into() || self.tasks.get(key).is_none() {
+                return key;
+            }
+        }
     }
 
     /// No program has a cycle, so one with nothing under way has ended.
@@ -137,11 +169,20 @@ impl<P: Program> Turn<'_, P> {
     /// A rank's first timer is the job's start. Each later one ends a task's local work.
     pub fn on_timer(&mut self, key: u32) -> Result<(), Impossible> {
         if std::mem::replace(&mut self.rank.has_begun, true) {
-            let running = self.running(key)?;
-            self.proceed(running)?;
-        } else {
-            self.rank.account.began = Some(self.host.now());
+            return self.end_wait(key);
         }
+        self.rank.account.began = Some(self.host.now());
+        self.on_news(News::Begun)
+    }
+
+    /// The task with this key has had its time, or its acknowledgements.
+    pub fn end_wait(&mut self, key: u32) -> Result<(), Impossible> {
+        self.proceed(self.running(key)?)?;
+        self.start_ready_tasks()
+    }
+
+    pub fn on_news(&mut self, news: News) -> Result<(), Impossible> {
+        self.program.hear(self.rank.number, &mut self.rank.progress, news);
         self.start_ready_tasks()
     }
 
@@ -186,6 +227,10 @@ impl<P: Program> Turn<'_, P> {
                     }
                     is_done
                 }
+                Task::ComputeAtOnce(time) | Task::Wait(time) => {
+                    self.work_for(time, running);
+                    false
+                }
                 Task::Collective { collective, .. } => {
                     self.is_done_at_once(collective.preparation(self.costs), running)
                 }
@@ -193,7 +238,26 @@ impl<P: Program> Turn<'_, P> {
                     self.send(to, size, tag)?;
                     true
                 }
+                Task::Transfer { to, size, tag } => {
+                    let (key, Range { start: first, end }) = (running.key, self.send(to, size, tag)?);
+                    self.rank.transfers.insert(end, Unacknowledged { key, first, missing: end - first });
+                    self.rank.tasks.entry(key, || running);
+                    false
+                }
                 Task::Receive { tag } => self.receive(tag, 1, running)?,
+                Task::Received { since } => {
+                    running.since = since;
+                    true
+                }
+                Task::Notify { to, notice } => {
+                    match self.members.at(to) {
+                        endpoint if self.is_local(endpoint) => {
+                            self.host.set_timer(Time(1), NOTICE_TAGS + notice)
+                        }
+                        endpoint => self.host.tell(endpoint, NOTICE_TAGS + notice),
+                    }
+                    true
+                }
             };
             if goes_on {
                 self.proceed(running)?;
@@ -294,13 +358,20 @@ impl<P: Program> Turn<'_, P> {
         self.host.set_timer(time, self.tag_for(self.rank.number, running.key));
     }
 
-    fn send(&mut self, to: u32, size: Bytes, tag: u32) -> Result<(), Impossible> {
-        let (endpoint, tag) = (self.members.at(to), self.tag_for(to, tag));
-        if self.members.slots().are_several() && endpoint == self.host.me() {
+    /// Returns the sequence numbers of its packets.
+    fn send(&mut self, to: u32, size: Bytes, tag: u32) -> Result<Range<u32>, Impossible> {
+        let is_addressed = self.program.addressee(News::Message(tag)).is_some();
+        let (endpoint, tag) = (self.members.at(to), if is_addressed { tag } else { self.tag_for(to, tag) });
+        if self.is_local(endpoint) {
             self.host.set_timer(self.costs.between_ranks(size), LOCAL | tag);
-            return Ok(());
+            return Ok(0..0);
         }
-        self.host.send(endpoint, size.max(Bytes(1)), tag).map(drop)
+        self.host.send(endpoint, size.max(Bytes(1)), tag)
+    }
+
+    /// Whether what goes there does without the network.
+    fn is_local(&self, endpoint: EndpointId) -> bool {
+        self.members.slots().are_several() && endpoint == self.host.me()
     }
 
     fn tag_for(&self, rank: u32, tag: u32) -> u32 {
@@ -317,13 +388,7 @@ impl<P: Program> Turn<'_, P> {
             return;
         }
         self.rank.account.add(&task, now);
-        let is_sending = matches!(task.resource(), Some(Resource::Nic | Resource::ScaleUpPort));
-        if self.is_shown && since < now && !is_sending {
-            let activity = match task {
-                Task::Compute(_) | Task::Occupy(..) => Activity::Compute,
-                Task::Collective { .. } => Activity::Collective,
-                Task::Send { .. } | Task::Receive { .. } => Activity::Receive,
-            };
+        if let Some(activity) = task.activity().filter(|_| self.is_shown && since < now) {
             self.host.record_activity(self.rank.number, activity, since);
         }
         self.program.finish(self.rank.number, &mut self.rank.progress, id);

@@ -4,6 +4,8 @@ use serde::Serialize;
 
 use super::operation::{Action, Milestone, OpId, Selector};
 use super::outcome::{Outcome, StallReason};
+use super::remains::Remains;
+use super::schedule::Schedule;
 use crate::rounding::roughly;
 
 /// How many waits `result.json` lists, and the terminal.
@@ -37,8 +39,22 @@ struct Wait {
 }
 
 impl Account {
-    pub(super) fn new(outcome: &Outcome) -> Self {
-        let schedule = outcome.schedule;
+    pub(super) fn new(schedule: &Schedule, remains: &Remains) -> Self {
+        let operations = schedule.header().contents.operations;
+        let finished = Self {
+            finished: true,
+            is_stuck: false,
+            operations: operations as usize,
+            unfinished_operations: 0,
+            end_time_ps: remains.end.0,
+            unreceived_messages: remains.unreceived.len(),
+            waiting: Vec::new(),
+        };
+        // That spares going through the whole trace.
+        if remains.started == operations && remains.is_empty() {
+            return finished;
+        }
+        let outcome = &Outcome::new(schedule, remains);
         let unfinished = outcome.unfinished().count();
         let stuck = if unfinished == 0 { Vec::new() } else { outcome.stuck() };
         let wait = |&(reason, op): &(StallReason, OpId)| Wait {
@@ -50,11 +66,9 @@ impl Account {
         Self {
             finished: unfinished == 0,
             is_stuck: outcome.unfinished().any(|op| !outcome.remains.lost.contains(&op)),
-            operations: schedule.operations().filter(|&op| !schedule.action(op).is_trigger()).count(),
             unfinished_operations: unfinished,
-            end_time_ps: outcome.remains.end.0,
-            unreceived_messages: outcome.remains.unreceived.len(),
             waiting: stuck.iter().take(LISTED).map(wait).collect(),
+            ..finished
         }
     }
 

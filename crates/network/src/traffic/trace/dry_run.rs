@@ -1,83 +1,124 @@
-//! Playing a schedule on an ideal network, to tell before the run what can never finish.
+//! Playing a pattern on an ideal network, to tell before the run what can never finish.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use warpsim_model::{Bytes, Impossible, Statistics, Time};
+use foldhash::HashMap;
+use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Statistics, Time};
 
-use super::operation::OpId;
-use super::rank::{Rank, Stimulus, Surroundings};
-use super::remains::Remains;
-use super::schedule::Schedule;
-use super::signal::Signal;
-use crate::traffic::tally::Tally;
+use crate::ids::EndpointId;
 use crate::traffic::volume::LONGEST;
+use crate::traffic::{Activity, Blueprint, Host, Pattern, Tally, Totals};
 
 /// It loses nothing, and a message takes only the time that it needs to leave.
-struct Ideal<F> {
+struct Ideal<'a, 'b> {
+    entry: &'a Blueprint<'b>,
+    acknowledges: bool,
     now: Time,
-    rank: u32,
+    me: EndpointId,
     /// By time, and then in the order of their making.
-    pending: BinaryHeap<Reverse<(Time, u64, u32, Stimulus)>>,
+    pending: BinaryHeap<Reverse<(Time, u64, EndpointId, Event)>>,
     made: u64,
-    wire_time: F,
+    /// Each message counts as one packet.
+    next_sequence: u32,
+    random: Random,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    Timer(u32),
+    Message(EndpointId, u32),
+    Acknowledgement(u32),
 }
 
 /// What is left of it in the end, unless it goes on for longer than a run can.
-pub fn play(schedule: &Schedule, wire_time: impl Fn(Bytes) -> Time) -> Option<Remains> {
-    let mut world = Ideal { now: Time::ZERO, rank: 0, pending: BinaryHeap::new(), made: 0, wire_time };
-    let start = |rank| {
-        world.rank = rank;
-        Rank::new(rank, schedule, &mut world)
+pub fn play(pattern: &impl Pattern, entry: &Blueprint) -> Option<Totals> {
+    let mut host = Ideal {
+        entry,
+        acknowledges: pattern.awaits_acknowledgements(),
+        now: Time::ZERO,
+        me: entry.members.at(0),
+        pending: BinaryHeap::new(),
+        made: 0,
+        next_sequence: 0,
+        random: entry.random,
     };
-    let mut ranks: Vec<_> = (0..schedule.header().ranks).map(start).collect();
-    while let Some(Reverse((time, _, rank, stimulus))) = world.pending.pop() {
-        if time > LONGEST {
-            return None;
+    let mut states = HashMap::default();
+    for endpoint in entry.members.iter() {
+        host.me = endpoint;
+        if !states.contains_key(&endpoint) {
+            states.extend(pattern.start(&mut host).map(|state| (endpoint, Box::new(state))));
         }
-        (world.now, world.rank) = (time, rank);
-        ranks[rank as usize].handle(stimulus, schedule, &mut world).ok()?;
+    }
+    while let Some(Reverse((time, _, endpoint, event))) = host.pending.pop() {
+        (host.now, host.me) = (time, endpoint);
+        let state = states.get_mut(&endpoint).filter(|_| time <= entry.start + LONGEST)?;
+        let outcome = match event {
+            Event::Timer(tag) => pattern.on_timer(state, tag, &mut host),
+            Event::Message(source, tag) => pattern.on_message(state, source, tag, &mut host),
+            Event::Acknowledgement(sequence) => pattern.on_acknowledged(state, sequence, &mut host),
+        };
+        outcome.ok()?;
     }
     let mut tally = Tally::default();
-    ranks.iter().for_each(|rank| rank.leave(&mut tally));
-    Some(Remains::new(&tally.total()))
+    states.values().for_each(|state| pattern.finish(state, &mut tally));
+    Some(tally.total())
 }
 
-impl<F> Ideal<F> {
-    fn plan(&mut self, delay: Time, rank: u32, stimulus: Stimulus) {
+impl Ideal<'_, '_> {
+    fn plan(&mut self, delay: Time, at: EndpointId, event: Event) {
         self.made += 1;
-        self.pending.push(Reverse((self.now + delay, self.made, rank, stimulus)));
+        self.pending.push(Reverse((self.now + delay, self.made, at, event)));
     }
 }
 
-impl<F: Fn(Bytes) -> Time> Surroundings for Ideal<F> {
+impl Host for Ideal<'_, '_> {
+    fn me(&self) -> EndpointId {
+        self.me
+    }
+
     fn now(&self) -> Time {
         self.now
     }
 
-    fn start(&self) -> Time {
-        Time::ZERO
+    fn random(&mut self) -> &mut Random {
+        &mut self.random
     }
 
-    fn wire_time(&self, size: Bytes) -> Time {
-        (self.wire_time)(size)
+    fn bandwidth(&self) -> Bandwidth {
+        self.entry.given_bandwidth()
     }
 
-    fn acknowledges(&self, _: u32) -> bool {
-        false
+    fn send_drawn(
+        &mut self,
+        to: EndpointId,
+        size: Bytes,
+        tag: u32,
+        _: Random,
+    ) -> Result<Range<u32>, Impossible> {
+        let (delay, sequence) = (Time(self.entry.cost(size).wire_time.ceil() as u64), self.next_sequence);
+        self.plan(delay, to, Event::Message(self.me, tag));
+        if self.acknowledges {
+            self.plan(delay + Time(1), self.me, Event::Acknowledgement(sequence));
+        }
+        self.next_sequence += 1;
+        Ok(sequence..self.next_sequence)
     }
 
-    fn send(&mut self, op: OpId, to: u32, size: Bytes) -> Result<Range<u32>, Impossible> {
-        self.plan(self.wire_time(size), to, Stimulus::Message(op));
-        Ok(0..0)
+    fn set_timer(&mut self, delay: Time, tag: u32) {
+        self.plan(delay, self.me, Event::Timer(tag));
     }
 
-    fn set_timer(&mut self, delay: Time, signal: Signal) {
-        self.plan(delay, self.rank, Stimulus::Signal(signal));
+    fn tell(&mut self, to: EndpointId, tag: u32) {
+        self.plan(Time(1), to, Event::Timer(tag));
     }
 
-    fn tell(&mut self, rank: u32, signal: Signal) {
-        self.plan(Time(1), rank, Stimulus::Signal(signal));
-    }
+    fn start_followers(&mut self) {}
+
+    fn record_activity(&mut self, _: u32, _: Activity, _: Time) {}
+
+    fn record_response(&mut self, _: Time) {}
+
+    fn record_wait(&mut self, _: u8, _: Time) {}
 }

@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use schemars::JsonSchema;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::text_file;
 
-#[derive(Clone, Copy, PartialEq, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Format {
     /// A table with the columns `time_ps,source,destination,bytes`.
@@ -18,6 +18,10 @@ pub enum Format {
     Htsim,
     /// A Chakra trace, by rank 0's file (`.0.et`).
     Chakra,
+    /// A list of flows for HPCC's or SimAI's ns-3.
+    Ns3,
+    /// A SimAI workload, as AICB writes it.
+    Simai,
 }
 
 impl Format {
@@ -33,10 +37,15 @@ impl Format {
 
     /// The one that a file's first word suggests.
     pub fn of_text(text: &str) -> Self {
-        let first = text_file::lines(text).next().map_or("", |(_, line)| line);
-        match Vec::from_iter(first.split_whitespace().take(2))[..] {
+        let mut lines =
+            text_file::lines(text).map(|(_, line)| Vec::from_iter(text_file::words(line).take(2)));
+        let [first, second] = [(); 2].map(|()| lines.next().unwrap_or_default());
+        let is_count = |word: &str| word.parse::<u64>().is_ok();
+        match first[..] {
             ["num_ranks", _] => Self::Goal,
-            ["Nodes", count] if count.parse::<u64>().is_ok() => Self::Htsim,
+            ["Nodes", count] if is_count(count) => Self::Htsim,
+            [count] if is_count(count) && second.iter().all(|word| is_count(word)) => Self::Ns3,
+            [policy, ..] if policy.starts_with("HYBRID_") || policy == "MICRO" => Self::Simai,
             _ => Self::Csv,
         }
     }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Time};
 
 /// A schedule's operations are numbered rank by rank, and within a rank in the order of the file or, in GOAL, of their labels.
+/// Triggers follow the flows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
 pub struct OpId(pub u32);
 
@@ -14,6 +15,13 @@ impl OpId {
     pub fn index(self) -> usize {
         self.0 as usize
     }
+}
+
+/// An operation by its rank and its place there, which are known before its number is.
+#[derive(Clone, Copy, Default)]
+pub struct Place {
+    pub rank: u32,
+    pub index: u32,
 }
 
 /// Whom a message is from and its tag, or which messages a receive takes.

@@ -5,9 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
+use warpsim_model::Portable;
+
 use super::operation::OpId;
 
-#[derive(Default)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Starts {
     /// By cpu.
     computations: BTreeMap<u16, OpId>,

@@ -6,10 +6,14 @@ use super::traffic::bytes;
 use super::{Scenario, merge, transformers};
 use crate::dice::Dice;
 
-pub fn add(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
-    // Random endpoints avoid those of other entries, so there might be too few.
+/// Random endpoints avoid those of other entries, so with one more there might be too few.
+pub fn has_random_endpoints(keys: &Value) -> bool {
     let draws = |entry: &Value| ["endpoints", "servers"].iter().any(|key| !entry[key]["random"].is_null());
-    if keys["traffic"].as_array().unwrap().iter().any(draws) {
+    keys["traffic"].as_array().unwrap().iter().any(draws)
+}
+
+pub fn add(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
+    if has_random_endpoints(keys) {
         return;
     }
     let mut entries = phases(dice, scenario);

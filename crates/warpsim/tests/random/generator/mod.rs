@@ -11,6 +11,7 @@ mod fabric;
 mod faults;
 mod graph;
 mod graph_formats;
+mod imports;
 mod jobs;
 mod mixtures;
 mod rails;
@@ -45,6 +46,9 @@ pub const RAIL_SEEDS: Range<u64> = 9_900_376..9_900_424;
 
 /// These seeds have an [application](applications). Half of them are Ethernet's.
 pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
+
+/// These seeds have [`imports`]. Half of them are Ethernet's.
+pub const IMPORT_SEEDS: Range<u64> = 13_200_380..13_200_420;
 
 /// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
 pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
@@ -142,6 +146,9 @@ pub fn generate(seed: u64) -> Scenario {
     }
     if APPLICATION_SEEDS.contains(&seed) {
         applications::add(&mut dice("applications"), &mut keys, &mut scenario);
+    }
+    if IMPORT_SEEDS.contains(&seed) {
+        imports::add(&mut dice("imports"), &mut keys, &mut scenario);
     }
     transformers::vary(&mut dice("transformers"), &mut keys);
     if seed >= PRIORITY_SEEDS.start && keys["router"]["kind"] != "ethernet" {

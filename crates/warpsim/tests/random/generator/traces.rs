@@ -10,7 +10,7 @@ use crate::dice::Dice;
 const STUCK: f64 = 0.1;
 
 /// A source and a different destination.
-fn flow(dice: &mut Dice, ranks: u64) -> (u64, u64) {
+pub fn flow(dice: &mut Dice, ranks: u64) -> (u64, u64) {
     let source = dice.index(ranks);
     (source, (source + dice.number(1..=ranks - 1)) % ranks)
 }

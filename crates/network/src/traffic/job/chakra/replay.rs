@@ -44,7 +44,7 @@ pub fn job(path: &str, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Job<
             }
             Task::Collective { collective, place: 0, .. } => estimate.collective(1.0, &collective, entry),
             Task::Send { size, .. } => estimate.messages(1.0, size, false, entry),
-            Task::Collective { .. } | Task::Occupy(..) | Task::Receive { .. } => {}
+            _ => {}
         }
     }
     let volume = estimate.volume(files.ranks, ["file", "file"], entry)?;
@@ -96,7 +96,7 @@ impl Program for Replay {
                 Task::Collective { collective, group, place, .. } => {
                     self.member(group, collective.step(place, 0)?.peers().next()?)
                 }
-                Task::Compute(_) | Task::Occupy(..) | Task::Receive { .. } => return None,
+                _ => return None,
             };
             Some((self.graph.rank_of(node), to))
         })

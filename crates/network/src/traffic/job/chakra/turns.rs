@@ -52,7 +52,6 @@ pub fn assign(graph: &mut Graph, entry: &Blueprint) {
                     play.give_input(receives[&tag], start + time);
                 }
             }
-            Task::Send { .. } | Task::Receive { .. } => play.finish(node, now),
             Task::Collective { collective, group, first_tag, .. } => {
                 let members = gathered.entry(first_tag).or_default();
                 members.push(node);
@@ -69,6 +68,7 @@ pub fn assign(graph: &mut Graph, entry: &Blueprint) {
                     latest.insert(group.first, (members, end.min(LONGEST)));
                 }
             }
+            _ => play.finish(node, now),
         }
     }
 }

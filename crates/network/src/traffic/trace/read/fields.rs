@@ -3,11 +3,15 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use warpsim_model::{Bytes, Time};
+use warpsim_model::{Bytes, Invalid, Time};
 
 use crate::table_file::cell;
 pub(crate) use crate::text_file::{Flaw, at};
+use crate::traffic::blueprint::Blueprint;
+use crate::traffic::trace::keys::TraceKeys;
 use crate::traffic::volume::LONGEST;
+
+const DEFAULT_EAGER_LIMIT: Bytes = Bytes(65_535);
 
 /// What the scenario says of how a file is to be read.
 #[derive(Clone, Copy)]
@@ -18,9 +22,30 @@ pub struct Terms {
     pub is_time_unit_given: bool,
     pub largest_message: Bytes,
     pub eager_limit: Bytes,
+    pub mtu: Bytes,
 }
 
 impl Terms {
+    pub fn new(given: &TraceKeys, usual_unit: Time, entry: &Blueprint) -> Result<Self, Invalid> {
+        let time_unit = given.time_unit.as_ref().map_or(Ok(usual_unit), |unit| {
+            // A bare unit is one of it.
+            let one = if unit.starts_with(char::is_alphabetic) { "1" } else { "" };
+            let time = format!("{one}{unit}").parse().ok().filter(|&time| time > Time::ZERO);
+            let fix = "write \"ps\", \"ns\", \"us\", \"ms\", \"s\", or a time such as \"2.5ns\"";
+            time.ok_or_else(|| {
+                entry.keys.invalid("time_unit", format!("\"{unit}\" is not a unit of time"), fix)
+            })
+        })?;
+        Ok(Self {
+            endpoints: entry.members.count,
+            time_unit,
+            is_time_unit_given: given.time_unit.is_some(),
+            largest_message: entry.largest_message(),
+            eager_limit: given.eager_limit.unwrap_or(DEFAULT_EAGER_LIMIT),
+            mtu: entry.mtu(),
+        })
+    }
+
     /// Checks that a file's ranks all have endpoints.
     pub fn seat(&self, ranks: u32, line: u32) -> Result<u32, Flaw> {
         if ranks <= self.endpoints {

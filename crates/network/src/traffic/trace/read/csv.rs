@@ -2,10 +2,12 @@
 
 use warpsim_model::{Bytes, Time};
 
+use super::batches;
 use super::draft::Draft;
 use super::fields::{Terms, whole};
-use super::operation::Action;
-use crate::table_file::{Column, Row, Table, cell};
+use super::pieces::{Piece, Text};
+use super::spool::{Flow, Flows};
+use crate::table_file::{Column, Row, Rows, Table, cell};
 use crate::text_file::{Flaw, at};
 
 const FORM: &str =
@@ -39,9 +41,13 @@ const COLUMNS: [Column; 4] = [
     },
 ];
 
-/// The schedule, and whether the heading gave the unit of time.
-pub fn parse(text: &str, terms: &Terms) -> Result<(Draft, bool), Flaw> {
-    let mut table = Table::open(text, &COLUMNS)?;
+pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
+    let mut is_quoted = false;
+    let (first, others) = text.pieces(|run| {
+        is_quoted = ends_in_quotes(run, is_quoted);
+        (!is_quoted).then_some(run.len())
+    });
+    let mut table = Table::open(&first.text, &COLUMNS)?;
     let (mut width, mut time_unit, mut size_unit) = (COLUMNS.len(), None, None);
     if let Some(heading) = &table.heading {
         (width, time_unit, size_unit) = (heading.cells.len(), heading.unit(TIME), heading.unit(SIZE));
@@ -53,23 +59,38 @@ pub fn parse(text: &str, terms: &Terms) -> Result<(Draft, bool), Flaw> {
     } else {
         table.titles.iter().rev().try_for_each(|title| check_title(&title.row()))?;
     }
-    let mut reader = Reader {
+    let reader = Reader {
         terms: Terms { time_unit: time_unit.map_or(terms.time_unit, Time), ..*terms },
         places: table.places().map(|place| place.expect("all columns are required")),
         width,
         size_unit: size_unit.unwrap_or(1),
         has_semicolons: table.has_semicolons(),
-        draft: Draft::default(),
+        heading: table.heading.as_ref().map(|heading| heading.cells.clone()),
     };
-    while let Some(row) = table.rows.next()? {
-        // Files that were joined have a heading each.
-        if table.heading.as_ref().is_some_and(|heading| heading.cells[..] == row.cells[..row.width()]) {
-            continue;
+    let mut flows = Flows::new(terms.endpoints);
+    flows.extend(reader.read(&mut table.rows)?);
+    let read = |piece: Piece| reader.read(&mut table.continued(&piece.text, piece.lines_before, &COLUMNS)?);
+    batches::map(others, Piece::bytes, read, |more| {
+        flows.extend(more);
+        Ok(())
+    })?;
+    let mut draft = flows.compile(terms.mtu)?;
+    draft.has_own_unit = time_unit.is_some();
+    Ok(draft)
+}
+
+/// Whether some whole lines end within a cell's quotes. One that is in the middle of a word, as in `19"`, opens none.
+fn ends_in_quotes(run: &str, mut is_quoted: bool) -> bool {
+    for line in run.contains('"').then(|| run.lines()).into_iter().flatten() {
+        for (before, byte) in b",".iter().copied().chain(line.bytes()).zip(line.bytes()) {
+            match byte {
+                b'"' => is_quoted = !is_quoted && b",; \t\"".contains(&before),
+                b'#' if !is_quoted && line.trim_start().starts_with('#') => break,
+                _ => {}
+            }
         }
-        let highest = reader.add(&row).map_err(at(row.line, FORM))?;
-        reader.draft.ranks = terms.seat(reader.draft.ranks.max(highest + 1), row.line)?;
     }
-    Ok((reader.draft, time_unit.is_some()))
+    is_quoted
 }
 
 /// If a heading that is not understood were passed over, the columns might be mixed up.
@@ -88,12 +109,25 @@ struct Reader {
     width: usize,
     size_unit: u64,
     has_semicolons: bool,
-    draft: Draft,
+    heading: Option<Vec<String>>,
 }
 
 impl Reader {
-    /// Adds a message, and returns the higher of its ranks.
-    fn add(&mut self, row: &Row) -> Result<u32, String> {
+    /// The messages of all the rows that are left, each with its source.
+    fn read(&self, rows: &mut Rows) -> Result<Vec<(u32, Flow)>, Flaw> {
+        let mut flows = Vec::new();
+        while let Some(row) = rows.next()? {
+            // Files that were joined have a heading each.
+            if self.heading.as_ref().is_none_or(|heading| heading[..] != row.cells[..row.width()]) {
+                let (from, flow) = self.flow(&row).map_err(at(row.line, FORM))?;
+                self.terms.seat(from.max(flow.to) + 1, row.line)?;
+                flows.push((from, flow));
+            }
+        }
+        Ok(flows)
+    }
+
+    fn flow(&self, row: &Row) -> Result<(u32, Flow), String> {
         if !(row.width()..=row.cells.len()).contains(&self.width) {
             return Err(format!("it has {} fields, and should have {}", row.width(), self.width));
         }
@@ -110,7 +144,6 @@ impl Reader {
             unit => cell::scaled(&size, unit),
         };
         let size = self.terms.size(Some(&bytes.map_or(size, |bytes| bytes.to_string().into())), 1)?;
-        self.draft.add(Action::Flow { to, size, not_before }, from, row.line, "")?;
-        Ok(from.max(to))
+        Ok((from, Flow { to, size, not_before, line: row.line }))
     }
 }

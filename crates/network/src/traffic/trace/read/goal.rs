@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 use std::iter::Peekable;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use warpsim_model::Bytes;
 
+use super::batches;
 use super::draft::Draft;
 use super::fields::{self, Flaw, Terms, at, unexpected, whole};
 use super::label_order;
-use super::operation::{Action, Dependency, Milestone, OpId, Selector};
+use super::pieces::{Piece, Text};
+use super::section::{Compiler, Operation, Section};
+use crate::traffic::trace::operation::{Action, Milestone, Place, Selector};
 
 const HEAD: &str = "begin with a line such as `num_ranks 16`";
 const BLOCK: &str = "give each rank one block, as `rank 0 { … }`";
@@ -17,21 +20,55 @@ const FORM: &str = "write `a: send 8b to 1 tag 0`, `b: recv 8b from 1 tag 0`, `c
                     or `c irequires b`; `tag`, `cpu` and `nic` are optional";
 const LABEL: &str = "give each operation of a rank its own label, as in `a: calc 100`";
 
-pub fn parse(text: &str, terms: &Terms) -> Result<Draft, Flaw> {
-    let words = Words { rest: text, line: 1 }.peekable();
-    let mut reader = Reader { words, line: 1, terms, draft: Draft::default() };
-    reader.expect("num_ranks").map_err(reader.blame(HEAD))?;
-    let ranks = whole(reader.word(), "a number of ranks", 1..=u32::MAX).map_err(reader.blame(HEAD))?;
-    reader.draft.ranks = terms.seat(ranks, reader.line)?;
-    let mut blocks = BTreeMap::new();
-    while reader.words.peek().is_some() {
-        let rank = reader.opening().map_err(reader.blame(BLOCK))?;
-        if let Some(line) = blocks.insert(rank, reader.line) {
-            return Err(reader.blame(BLOCK)(format!("rank {rank} already has a block, on line {line}")));
+pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
+    let mut is_in_comment = false;
+    let (first, others) = text.pieces(|run| end_of_last_block(run, &mut is_in_comment));
+    let (ranks, line) = Reader::new(&first, 0, terms).head()?;
+    let read = |(nth, piece): (usize, Piece)| {
+        let mut reader = Reader::new(&piece, ranks, terms);
+        if nth == 0 {
+            reader.head()?;
         }
-        reader.block(rank)?;
+        let mut blocks = Vec::new();
+        while reader.words.peek().is_some() {
+            let rank = reader.opening().map_err(reader.blame(BLOCK))?;
+            blocks.push((reader.line, reader.block(rank)?));
+        }
+        Ok(blocks)
+    };
+    let (mut draft, mut lines) = (Draft::new(ranks, line), BTreeMap::new());
+    let mut add = |(line, section @ Section { rank, .. })| match lines.insert(rank, line) {
+        Some(other) => Err(at(line, BLOCK)(format!("rank {rank} already has a block, on line {other}"))),
+        None => draft.add(section),
+    };
+    let pieces = [first].into_iter().chain(others).enumerate();
+    batches::map(
+        pieces,
+        |(_, piece)| piece.bytes(),
+        read,
+        |blocks| blocks.into_iter().try_for_each(&mut add),
+    )?;
+    Ok(draft)
+}
+
+/// The place after the last `}` in some whole lines that is not in a comment.
+fn end_of_last_block(run: &str, is_in_comment: &mut bool) -> Option<usize> {
+    let (mut rest, mut end) = (run, None);
+    loop {
+        if *is_in_comment {
+            let Some((_, after)) = rest.split_once("*/") else { return end };
+            (rest, *is_in_comment) = (after, false);
+        }
+        let Some(place) = memchr::memchr2(b'}', b'/', rest.as_bytes()) else { return end };
+        let found = &rest.as_bytes()[place..];
+        rest = &rest[place + 1..];
+        match found {
+            [b'}', ..] => end = Some(run.len() - rest.len()),
+            [_, b'/', ..] => rest = rest.split_once('\n').unwrap_or_default().1,
+            [_, b'*', ..] => (rest, *is_in_comment) = (&rest[1..], true),
+            _ => {}
+        }
     }
-    Ok(reader.draft)
 }
 
 /// Words and their lines. Each of `:{}` is a word, and so is a `/*` that is never closed.
@@ -72,10 +109,22 @@ struct Reader<'a> {
     /// That of the last word.
     line: u32,
     terms: &'a Terms,
-    draft: Draft,
+    ranks: u32,
 }
 
 impl<'a> Reader<'a> {
+    fn new(piece: &'a Piece, ranks: u32, terms: &'a Terms) -> Self {
+        let line = piece.lines_before.saturating_add(1);
+        Self { words: Words { rest: &piece.text, line }.peekable(), line, terms, ranks }
+    }
+
+    /// The number of ranks, and its line.
+    fn head(&mut self) -> Result<(u32, u32), Flaw> {
+        self.expect("num_ranks").map_err(self.blame(HEAD))?;
+        let ranks = whole(self.word(), "a number of ranks", 1..=u32::MAX).map_err(self.blame(HEAD))?;
+        Ok((self.terms.seat(ranks, self.line)?, self.line))
+    }
+
     fn blame(&self, fix: &'static str) -> impl Fn(String) -> Flaw + use<> {
         at(self.line, fix)
     }
@@ -98,11 +147,11 @@ impl<'a> Reader<'a> {
 
     fn opening(&mut self) -> Result<u32, String> {
         self.expect("rank")?;
-        let rank = fields::rank(self.word(), self.draft.ranks)?;
+        let rank = fields::rank(self.word(), self.ranks)?;
         self.expect("{").map(|()| rank)
     }
 
-    fn block(&mut self, rank: u32) -> Result<(), Flaw> {
+    fn block(&mut self, rank: u32) -> Result<Section, Flaw> {
         let unclosed = self.blame("end it with `}`");
         let (mut operations, mut orderings) = (Vec::new(), Vec::new());
         loop {
@@ -126,31 +175,14 @@ impl<'a> Reader<'a> {
                     continue;
                 }
             };
-            operations.push((label, self.action(verb).map_err(self.blame(FORM))?, line));
+            operations.push(Operation { label, action: self.action(verb).map_err(self.blame(FORM))?, line });
         }
         label_order::sort(&mut operations, rank);
-        let mut labels = HashMap::<&str, OpId>::default();
-        for (label, action, line) in operations {
-            let op = self.draft.add(action, rank, line, label).map_err(at(line, "split it"))?;
-            if let Some(other) = labels.insert(label, op).filter(|_| !label.is_empty()) {
-                let other = self.draft.line(other);
-                return Err(at(line, LABEL)(format!("line {other} already has the label `{label:.40}`")));
-            }
-        }
-        let first = self.draft.dependencies.len();
-        for (line, waiter, milestone, on) in orderings {
-            let find = |label: &str| {
-                let unknown = || at(line, LABEL)(format!("rank {rank} has no operation `{label:.40}`"));
-                labels.get(label).copied().ok_or_else(unknown)
-            };
-            self.draft.dependencies.push(Dependency { waiter: find(waiter)?, milestone, on: find(on)? });
-        }
-        self.draft.dependencies[first..].sort_by_key(|dependency| dependency.waiter);
-        Ok(())
+        compile(rank, &operations, orderings, self.terms.mtu)
     }
 
     fn action(&mut self, verb: Option<&str>) -> Result<Action, String> {
-        let ranks = self.draft.ranks;
+        let ranks = self.ranks;
         match verb {
             Some("calc") => {
                 let time = self.terms.time(self.word())?;
@@ -203,4 +235,41 @@ impl<'a> Reader<'a> {
         }
         Ok((tag, cpu, nic))
     }
+}
+
+/// Each of the `orderings` has its line, the label of the waiter, and what that waits for.
+fn compile(
+    rank: u32,
+    operations: &[Operation],
+    orderings: Vec<(u32, &str, Milestone, &str)>,
+    mtu: Bytes,
+) -> Result<Section, Flaw> {
+    let mut labels = HashMap::<&str, u32>::with_capacity(operations.len());
+    for (index, &Operation { label, line, .. }) in (0..).zip(operations) {
+        if let Some(other) = labels.insert(label, index).filter(|_| !label.is_empty()) {
+            let other = operations[other as usize].line;
+            return Err(at(line, LABEL)(format!("line {other} already has the label `{label:.40}`")));
+        }
+    }
+    let (mut inputs, mut dependencies) = (vec![0; operations.len()], Vec::with_capacity(orderings.len()));
+    for (line, waiter, milestone, on) in orderings {
+        let find = |label: &str| {
+            let unknown = || at(line, LABEL)(format!("rank {rank} has no operation `{label:.40}`"));
+            labels.get(label).copied().ok_or_else(unknown)
+        };
+        let waiter = find(waiter)?;
+        inputs[waiter as usize] += 1;
+        dependencies.push((find(on)?, waiter, milestone));
+    }
+    dependencies.sort_unstable_by_key(|&(on, waiter, milestone)| (on, waiter, milestone as u8));
+    let (mut compiler, mut dependencies) = (Compiler::new(rank, mtu), dependencies.into_iter().peekable());
+    for (own, (&operation, inputs)) in (0..).zip(operations.iter().zip(inputs)) {
+        let waiters = std::iter::from_fn(|| dependencies.next_if(|&(on, ..)| on == own));
+        compiler.add(
+            operation,
+            inputs,
+            waiters.map(|(_, index, milestone)| (milestone, Place { rank, index })),
+        );
+    }
+    Ok(compiler.finish())
 }

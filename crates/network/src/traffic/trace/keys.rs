@@ -1,0 +1,28 @@
+//! What a scenario says of a trace in any format.
+
+use schemars::JsonSchema;
+use serde::Deserialize;
+use warpsim_model::Bytes;
+
+use super::format::Format;
+
+#[derive(Deserialize, JsonSchema)]
+pub struct TraceKeys {
+    /// A file in one of the `format`s, relative to the scenario. Rank i is the i-th of `endpoints`.
+    pub file: String,
+    /// The file's format. Default: the one that its name suggests, or else its first word.
+    pub format: Option<Format>,
+    /// The unit of the file's times, such as `"us"` or `"2.5ns"`. A connection matrix needs it if a flow starts after
+    /// time 0. Default: `"ns"` for GOAL and SimAI; `"s"` for ns-3; for CSV the unit in its heading, or `"ps"` if it has no heading.
+    pub time_unit: Option<String>,
+    /// A GOAL send of up to this size finishes at once, and a larger one only when a receive has taken its message.
+    /// Default: `"65535B"`.
+    pub eager_limit: Option<Bytes>,
+}
+
+impl TraceKeys {
+    /// The format, unless only the file's text can tell.
+    pub fn format(&self) -> Option<Format> {
+        self.format.or(Format::of_name(&self.file))
+    }
+}
