@@ -9,7 +9,7 @@ use warpsim_model::{Bytes, Time};
 use super::batches;
 use super::draft::Draft;
 use super::fields::Flaw;
-use super::section::{Compiler, Operation, Section};
+use super::section::{Compiler, Operation};
 use crate::traffic::trace::operation::{Action, Place};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
