@@ -22,15 +22,19 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "rail-cluster.toml",
     "two-jobs.toml",
     "llama3.toml",
+    "in-network.toml",
     "inference.toml",
     "mpi.toml",
+    "simai.toml",
     "failing-link.toml",
+    "bad-cable.toml",
     "fifo-switch.toml",
     "torus.toml",
     "protocol-bug.toml",
     "sign-off.toml",
     "probes.toml",
     "topologies.designs",
+    "simai-workload.txt",
 ];
 /// The examples point editors at this schema, which is written beside them.
 const SCHEMA: (&str, &str) = ("network.json", include_str!("../../../schemas/network.json"));

@@ -72,9 +72,8 @@ pub(super) struct Files {
     pub read: Arc<BTreeMap<String, String>>,
     /// See [`warpsim_runtime::Job::large_files`].
     pub large: BTreeMap<String, String>,
-    /// The bytes of the files that are held, and are not text, and how much room was left when each was first asked for.
-    pub binary_bytes: u64,
-    pub rooms: BTreeMap<String, u64>,
+    /// The files that are not text: the names of those that are held, and the bytes of all.
+    pub binary: (Vec<String>, u64),
     pub compiled: CompiledFiles,
     /// Each with its code.
     pub warnings: Vec<(&'static str, Invalid)>,
@@ -87,14 +86,32 @@ pub(super) struct Files {
 }
 
 impl Files {
-    /// The full path of a file that is not to be held, since it has more bytes than there is `room` for.
-    fn place_if_large(&mut self, path: &str, room: u64) -> io::Result<Option<String>> {
-        if let Some(file) = self.folder.as_ref().map(|folder| folder.join(path))
-            && size_of_file(&file).is_ok_and(|size| size as u64 > room)
-        {
-            self.large.insert(path.to_owned(), std::path::absolute(file)?.to_string_lossy().into_owned());
+    /// Where a file is, unless the job has been validated.
+    fn find(&self, path: &str) -> io::Result<PathBuf> {
+        Ok(self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?.join(path))
+    }
+
+    fn note_as_large(&mut self, path: &str) -> io::Result<()> {
+        let place = std::path::absolute(self.find(path)?)?;
+        self.large.insert(path.to_owned(), place.to_string_lossy().into_owned());
+        Ok(())
+    }
+
+    /// Holds one more binary file, or else lets go of them all. A job holds its files as text, so each byte is kept as the
+    /// character with that number.
+    fn add_binary(&mut self, path: &str) -> io::Result<()> {
+        let file = self.find(path)?;
+        self.binary.1 += size_of_file(&file)? as u64;
+        self.binary.0.push(path.to_owned());
+        if self.binary.1 <= LARGEST_HELD {
+            let text = read_file(&file)?.into_iter().map(char::from).collect();
+            Arc::make_mut(&mut self.read).insert(path.to_owned(), text);
+            return Ok(());
         }
-        Ok(self.large.get(path).cloned())
+        std::mem::take(&mut self.binary.0).iter().try_for_each(|held| {
+            Arc::make_mut(&mut self.read).remove(held);
+            self.note_as_large(held)
+        })
     }
 
     /// Notes the hash of all of a large file, which must be what it was when the job first read it.
@@ -130,17 +147,20 @@ impl Inputs for Files {
 
     fn read_in_place(&mut self, path: &str) -> io::Result<Cow<'_, str>> {
         if !self.read.contains_key(path) {
-            let folder = self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?;
-            Arc::make_mut(&mut self.read).insert(path.to_owned(), read_text(&folder.join(path))?);
+            let text = read_text(&self.find(path)?)?;
+            Arc::make_mut(&mut self.read).insert(path.to_owned(), text);
         }
         Ok(Cow::Borrowed(&self.read[path]))
     }
 
     fn read_in_pieces(&mut self, path: &str) -> io::Result<TextPieces<'_>> {
-        let Some(place) = self.place_if_large(path, LARGEST_HELD)? else {
+        if self.find(path).and_then(|file| size_of_file(&file)).is_ok_and(|size| size as u64 > LARGEST_HELD) {
+            self.note_as_large(path)?;
+        }
+        let Some(place) = self.large.get(path) else {
             return Ok(Box::new([Ok(self.read_in_place(path)?)].into_iter()));
         };
-        let mut pieces = Decoded::new(NamedFile::open(place.as_ref()).map_err(not_there(&place))?);
+        let mut pieces = Decoded::new(NamedFile::open(place.as_ref()).map_err(not_there(place))?);
         let (path, mut all) = (path.to_owned(), Some(blake3::Hasher::new()));
         Ok(Box::new(std::iter::from_fn(move || {
             let Some(piece) = pieces.next() else {
@@ -151,22 +171,15 @@ impl Inputs for Files {
         })))
     }
 
-    /// A job holds its files as text, so each byte is kept as the character with that number.
     fn read_bytes(&mut self, path: &str) -> io::Result<Vec<u8>> {
-        let room = LARGEST_HELD.saturating_sub(self.binary_bytes);
-        let room = *self.rooms.entry(path.to_owned()).or_insert(room);
-        if let Some(place) = self.place_if_large(path, room)? {
-            let bytes = read_file(place.as_ref()).map_err(not_there(&place))?;
-            return self.note_hash(path, blake3::Hasher::new().update(&bytes)).map(|()| bytes);
+        if !self.read.contains_key(path) && !self.large.contains_key(path) {
+            self.add_binary(path)?;
         }
-        if !self.read.contains_key(path) {
-            let bytes = read_file(&self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?.join(path))?;
-            Arc::make_mut(&mut self.read)
-                .insert(path.to_owned(), bytes.into_iter().map(char::from).collect());
-        }
-        let bytes = Vec::from_iter(self.read[path].chars().map(|byte| byte as u8));
-        self.binary_bytes = self.binary_bytes.max(LARGEST_HELD - room + bytes.len() as u64);
-        Ok(bytes)
+        let Some(place) = self.large.get(path) else {
+            return Ok(self.read[path].chars().map(|byte| byte as u8).collect());
+        };
+        let bytes = read_file(place.as_ref()).map_err(not_there(place))?;
+        self.note_hash(path, blake3::Hasher::new().update(&bytes)).map(|()| bytes)
     }
 
     fn share_compiled(&mut self, key: &str, path: &str, bytes: Vec<u8>) -> SharedBytes {

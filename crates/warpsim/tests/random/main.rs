@@ -35,15 +35,17 @@ use std::{env, thread};
 use serde_json::Value;
 use trial::Trial;
 
-const DEFAULT_SEEDS: [Range<u64>; 8] = [
+const DEFAULT_SEEDS: &[Range<u64>] = &[
     0..generator::ETHERNET_SEEDS.end,
     generator::PRIORITY_SEEDS,
     generator::CROWDED_SEEDS,
     generator::MIXED_SEEDS,
     generator::RAIL_SEEDS,
+    generator::REDUCING_SEEDS,
     generator::APPLICATION_SEEDS,
     generator::IMPORT_SEEDS,
     generator::TRANSPORT_SEEDS,
+    generator::HARDWARE_SEEDS,
 ];
 /// No more seeds are begun after this many have failed.
 const MAX_FAILURES: usize = 10;
@@ -208,6 +210,13 @@ fn every_run_can_be_explained() {
     for_each_seed(|trial| {
         let reference = trial.run("sequential", "--sequential");
         let run = trial.explain("sequential");
+        if reference
+            .json("result.json")
+            .is_some_and(|it| it["network"]["reduction"]["trees"].as_u64() > Some(0))
+        {
+            assert!(run.status == Some(2) && run.stderr.contains("switches reduce"), "{}", run.stderr);
+            return "has reductions".into();
+        }
         assert_eq!(run.status, Some(0), "{}", run.stderr);
         let explanation = run.json("explanation.json").unwrap();
         if let Some(bug) = reference.json("diagnostic.json") {
@@ -251,7 +260,7 @@ fn packets_do_what_they_do_in_another_build() {
 #[test]
 fn the_default_seeds_use_every_key_and_every_kind_in_the_schema() {
     let mut used = BTreeSet::new();
-    for seed in DEFAULT_SEEDS.into_iter().flatten() {
+    for seed in DEFAULT_SEEDS.iter().cloned().flatten() {
         words_in_scenario(&generator::generate(seed).keys, &mut used);
     }
     let mut known = BTreeSet::new();
