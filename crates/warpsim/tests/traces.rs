@@ -249,7 +249,8 @@ fn a_very_large_trace_is_known_by_its_hash_and_is_never_held_whole() {
         || Command::new(env!("CARGO_BIN_EXE_warpsim")).arg("verify").arg(run.folder()).output().unwrap();
     assert!(verify().status.success());
     fs::write(&file, padded.replacen("900", "901", 1)).unwrap();
-    assert!(String::from_utf8(verify().stderr).unwrap().contains("is not the file that the run began with"));
+    let refusal = String::from_utf8(verify().stderr).unwrap();
+    assert!(refusal.contains("can't read") && refusal.contains("began"), "{refusal}");
     let refusal = program.run_after(run, "--workers 2");
     assert!(refusal.stderr.contains("the file a.csv has changed"), "{}", refusal.stderr);
 }

@@ -4,6 +4,7 @@
 //! [`Kinds::traffic`](crate::Kinds::traffic). One that differs from `uniform` only in where its messages go needs
 //! just [`Destinations`], and is listed as a [`Stream`] of those.
 
+mod batches;
 mod blueprint;
 pub(crate) mod destinations;
 mod endpoint_list;

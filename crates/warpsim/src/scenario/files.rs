@@ -92,6 +92,8 @@ impl Files {
     }
 
     fn note_as_large(&mut self, path: &str) -> io::Result<()> {
+        // All cores are about to parse it.
+        warpsim_runtime::use_a_heap_for_each_thread();
         let place = std::path::absolute(self.find(path)?)?;
         self.large.insert(path.to_owned(), place.to_string_lossy().into_owned());
         Ok(())

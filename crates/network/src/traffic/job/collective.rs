@@ -18,7 +18,7 @@ use crate::host_costs::HostCosts;
 /// A vector is shared among no more rings than leave each with blocks of this size. Smaller ones only add messages.
 const SMALLEST_BLOCK: Bytes = Bytes(4 << 10);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema, Portable)]
 #[serde(rename_all = "kebab-case")]
 pub enum Operation {
     /// Every rank gets the sum of all ranks' vectors.
@@ -43,7 +43,7 @@ pub enum Operation {
     Barrier,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema, Portable)]
 #[serde(rename_all = "kebab-case")]
 pub enum Algorithm {
     /// A block at a time to the next rank.
@@ -118,7 +118,7 @@ impl Algorithm {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub struct Collective {
     pub operation: Operation,
     /// One of the operation's, which suits the group.
@@ -130,7 +130,7 @@ pub struct Collective {
 }
 
 /// How the groups that do a collective lie in servers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub struct Spread {
     /// Each run of so many of a group's ranks is in one server.
     pub per_server: u32,

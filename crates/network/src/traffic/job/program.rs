@@ -98,7 +98,7 @@ pub fn take_tags(next: &mut u32, count: u32, all: u32) -> u32 {
 }
 
 /// Messages find their tasks by their tags. Tasks that can be under way at a rank together have different ones.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub enum Task {
     /// A rank computes one thing at a time, in the order in which they become ready.
     Compute(Time),
@@ -143,7 +143,7 @@ pub enum Task {
 }
 
 /// What a rank has besides the processor that computes.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub enum Resource {
     /// The CPU that drives a GPU.
     Host,

@@ -9,11 +9,11 @@ use crate::traffic::job::program::Task;
 ///
 /// A collective waits for all that any of its members waits for, and a receive waits for its send.
 pub fn find(graph: &Graph) -> Option<Vec<u32>> {
-    let count = graph.nodes.len();
+    let count = graph.nodes().len();
     // The members of a collective are merged into the first of them.
     let (mut merged, mut by_tag) = (Vec::with_capacity(count), BTreeMap::new());
-    for (node, vertex) in (0..).zip(&graph.nodes) {
-        merged.push(match vertex.task {
+    for (node, task) in graph.tasks() {
+        merged.push(match task {
             Task::Collective { first_tag, .. } => *by_tag.entry(first_tag).or_insert(node),
             Task::Send { tag, .. } => {
                 by_tag.insert(tag, node);
@@ -27,9 +27,9 @@ pub fn find(graph: &Graph) -> Option<Vec<u32>> {
         waits_for[merged[waiter as usize] as usize].push(merged[on as usize]);
         waiters[merged[on as usize] as usize].push(merged[waiter as usize]);
     };
-    for (node, vertex) in (0..).zip(&graph.nodes) {
+    for (node, task) in graph.tasks() {
         graph.waiters_of(node).for_each(|waiter| add(node, waiter));
-        if let Task::Receive { tag } = vertex.task {
+        if let Task::Receive { tag } = task {
             add(by_tag[&tag], node);
         }
     }

@@ -5,7 +5,6 @@ use std::io::ErrorKind;
 
 use warpsim_model::Invalid;
 
-use super::format::{self, Node};
 use crate::traffic::blueprint::Blueprint;
 
 /// So many ranks past the last file are looked for, in case one in the middle is missing.
@@ -83,17 +82,14 @@ impl Files {
         format!("{}.json", self.stem)
     }
 
-    pub fn nodes(&self, rank: u32, entry: &mut Blueprint) -> Result<Vec<Node>, Invalid> {
+    pub fn bytes(&self, rank: u32, entry: &mut Blueprint) -> Result<Vec<u8>, Invalid> {
         let (path, keys) = (self.path(rank), entry.keys);
-        let bytes = entry.inputs.read_bytes(&path).map_err(|error| {
+        entry.inputs.read_bytes(&path).map_err(|error| {
             keys.invalid(
                 "file",
                 format!("can't read {path}: {error}"),
                 "give its path relative to the scenario",
             )
-        })?;
-        format::decode(&bytes).map_err(|problem| {
-            keys.invalid("file", format!("{path}: {problem}"), "copy or export the trace again")
         })
     }
 

@@ -1,7 +1,6 @@
 //! The protobuf messages of a rank's file, as far as a simulation needs them.
 
-use std::collections::BTreeMap;
-
+use foldhash::HashMap;
 use prost::Message;
 
 use crate::traffic::job::collective::Operation;
@@ -144,6 +143,11 @@ pub fn operation(comm_type: u64) -> Option<Operation> {
 }
 
 impl Node {
+    pub fn describe(&self) -> String {
+        let name = if self.name.is_empty() { String::new() } else { format!(" ({:.80})", self.name) };
+        format!("node {}{name}", self.id)
+    }
+
     fn attribute(&self, name: &str) -> Option<&Attribute> {
         self.attributes.iter().find(|attribute| attribute.name == name)
     }
@@ -200,9 +204,8 @@ impl Node {
 
 /// A rank's nodes, and where each id is among them.
 pub struct RankFile<'a> {
-    pub rank: u32,
     pub nodes: &'a [Node],
-    pub places: BTreeMap<u64, usize>,
+    pub places: HashMap<u64, usize>,
 }
 
 /// The nodes of a file, or what is wrong with it.

@@ -4,16 +4,18 @@
 //! of ranks, and by default all of them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Index;
+use std::ops::{Index, IndexMut};
 
-use warpsim_model::Invalid;
+use foldhash::HashMap;
+use warpsim_model::{Bytes, Invalid};
 
 use super::files::Files;
 use super::format::Node;
 use super::keys::Flaw;
-use super::pytorch;
+use super::pytorch::ProcessGroup;
 use crate::keys::Keys;
 use crate::traffic::blueprint::Blueprint;
+use crate::traffic::job::collective::Collective;
 use crate::traffic::job::layout::Layout;
 use crate::traffic::job::program::Group;
 
@@ -40,6 +42,8 @@ pub struct Members {
     /// By rank.
     pub places: BTreeMap<u32, u32>,
     pub layout: Layout,
+    /// The collectives that have been chosen for it, by their `comm_type` and vector.
+    pub chosen: HashMap<(u64, Bytes), Collective>,
 }
 
 pub struct Groups<'a> {
@@ -69,9 +73,9 @@ impl<'a> Groups<'a> {
     }
 
     /// Reads the groups that the next rank's trace declares.
-    pub fn begin_rank<'n>(&mut self, nodes: &'n [Node]) -> Result<(), (&'n Node, Flaw)> {
+    pub fn begin_rank(&mut self, groups: Vec<(String, ProcessGroup)>) -> Result<(), (String, Flaw)> {
         self.declared.clear();
-        for (node, group) in pytorch::groups(nodes) {
+        for (node, group) in groups {
             let is_whole = group.ranks.is_empty();
             let last = group.group_size.filter(|_| is_whole).and_then(|size| size.checked_sub(1));
             let checked = self.files.check_group(&group.pg_name, last.as_slice());
@@ -180,6 +184,7 @@ impl<'a> Groups<'a> {
             group: Group { first: self.members.len() as u32, stride: 1 },
             places: ranks.iter().copied().zip(0..).collect(),
             layout: Layout::new([ranks.iter().copied()], entry),
+            chosen: HashMap::default(),
         });
         self.members.extend(ranks);
         self.ids.insert(identity, id);
@@ -192,6 +197,12 @@ impl Index<GroupId> for Groups<'_> {
 
     fn index(&self, id: GroupId) -> &Members {
         &self.used[id.0]
+    }
+}
+
+impl IndexMut<GroupId> for Groups<'_> {
+    fn index_mut(&mut self, id: GroupId) -> &mut Members {
+        &mut self.used[id.0]
     }
 }
 

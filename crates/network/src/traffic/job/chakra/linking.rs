@@ -3,24 +3,29 @@
 //! The k-th collective of a group is the same one in each member's file. Likewise the k-th send from one rank to
 //! another with some tag is for the k-th such receive. Neither need be the k-th to run.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use warpsim_model::{Bytes, Invalid};
 
 use super::files::Files;
-use super::format::{self, Node, RankFile};
-use super::graph::{Graph, Vertex};
-use super::groups::{GroupId, Groups};
+use super::format::{self, Node};
+use super::graph::Graph;
+use super::groups::{GroupId, Groups, Members};
 use super::keys::{ChakraKeys, Flaw};
+use super::rank_trace::{Part, RankTrace, Step};
 use super::work::Work;
-use super::{cycles, pytorch};
+use super::{cycles, turns};
+use crate::traffic::batches;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::choice::{self, quoted};
-use crate::traffic::job::collective::{Algorithm, Collective, Operation};
+use crate::traffic::job::collective::{Algorithm, Operation};
 use crate::traffic::job::program::Task;
 
 /// How many nodes of a cycle a refusal names.
 const NAMED_IN_CYCLE: usize = 6;
+/// Decoding a byte takes so many times the memory that parsing one of text does.
+const SWELLING: usize = 2;
 
 /// Ranks that list the same collectives, or the two ends of the same messages.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,7 +70,7 @@ pub fn link(files: &Files, given: &ChakraKeys, entry: &mut Blueprint) -> Result<
     let mut linker = Linker {
         files,
         algorithm: given.algorithm,
-        work: Work::new(given, keys)?,
+        work: Work::new(given, *entry.host_costs(), keys)?,
         groups: Groups::new(files, given.dimensions.as_deref(), keys)?,
         graph: Graph::default(),
         ids: Vec::new(),
@@ -73,93 +78,74 @@ pub fn link(files: &Files, given: &ChakraKeys, entry: &mut Blueprint) -> Result<
         listed: BTreeMap::new(),
         next_tag: 0,
     };
-    for rank in 0..files.ranks {
-        let nodes = files.nodes(rank, entry)?;
-        linker.add_rank(rank, &nodes, entry).map_err(|(node, flaw)| {
-            let name = if node.name.is_empty() { String::new() } else { format!(" ({:.80})", node.name) };
-            flaw.at(&format!("{}, node {}{name}", files.path(rank), node.id)).refusal(keys)
-        })?;
-    }
-    let checked = linker.check_meetings().and_then(|()| linker.check_cycles());
+    let (work, entry) = (linker.work, RefCell::new(entry));
+    batches::map(
+        (0..files.ranks).map(|rank| (rank, files.bytes(rank, &mut entry.borrow_mut()))),
+        |(_, bytes)| SWELLING * bytes.as_ref().map_or(0, Vec::len),
+        |(rank, bytes)| {
+            RankTrace::new(rank, &files.path(rank), &bytes?, files.ranks == 1, work)
+                .map_err(|flaw| flaw.refusal(keys))
+        },
+        |trace| linker.add_rank(trace, &entry.borrow()).map_err(|flaw| flaw.refusal(keys)),
+    )?;
+    let entry = entry.into_inner();
+    let checked = linker.check_meetings().and_then(|()| match turns::assign(&mut linker.graph, entry) {
+        true => Ok(()),
+        false => linker.check_cycles(),
+    });
     checked.map_err(|problem| Flaw::from(problem).refusal(keys))?;
     files.check_count(linker.groups.tell_the_count(), entry)?;
     linker.work.check_rates(entry)?;
-    Ok(Graph { members: linker.groups.members, ..linker.graph })
-}
-
-impl RankFile<'_> {
-    /// The places of the nodes that one depends on.
-    fn dependencies(&self, node: &Node, is_from_pytorch: bool) -> Result<Vec<usize>, String> {
-        // Chakra's converter hangs its roots on a node 0 that it never writes. Its other control dependencies are on
-        // callers: it may have left them out, and older versions name later nodes, which would make cycles.
-        let is_real = |&id: &&u64| match is_from_pytorch {
-            true => *id < node.id && self.places.contains_key(id),
-            false => *id != 0 || self.places.contains_key(id),
-        };
-        let place =
-            |id| self.places.get(id).ok_or_else(|| format!("it depends on node {id}, which is not there"));
-        node.ctrl_deps.iter().filter(is_real).chain(&node.data_deps).map(|id| place(id).copied()).collect()
-    }
+    linker.graph.outline.members = linker.groups.members;
+    Ok(linker.graph)
 }
 
 impl Linker<'_> {
-    fn add_rank<'n>(
-        &mut self,
-        rank: u32,
-        nodes: &'n [Node],
-        entry: &Blueprint,
-    ) -> Result<(), (&'n Node, Flaw)> {
-        let mut file = RankFile { rank, nodes, places: BTreeMap::new() };
-        for (place, node) in nodes.iter().enumerate() {
-            if file.places.insert(node.id, place).is_some() {
-                return Err((node, "an earlier node has the same id".to_owned().into()));
-            }
-        }
-        if self.files.ranks > 1 {
-            pytorch::check_kernels(nodes)?;
-        }
-        self.groups.begin_rank(nodes)?;
-        let (first, is_from_pytorch) = (self.graph.nodes.len(), pytorch::has_made(nodes));
-        // By place in the file: the number of its first vertex, and those of its waiters.
-        let (mut starts, mut waiters) = (Vec::new(), vec![Vec::new(); nodes.len()]);
-        let mut last_in_stream = BTreeMap::new();
-        for (place, node) in nodes.iter().enumerate() {
-            let number = self.graph.nodes.len() as u32;
-            let mut inputs = file.dependencies(node, is_from_pytorch).map_err(|flaw| (node, flaw.into()))?;
-            inputs.extend(pytorch::stream(node).and_then(|stream| last_in_stream.insert(stream, place)));
-            inputs.iter().for_each(|&on| waiters[on].push(number));
-            starts.push(number);
-            self.ids.push(node.id);
-            let task = self.task(&file, node, entry).map_err(|flaw| (node, flaw))?;
-            self.graph.nodes.push(Vertex::new(task, inputs.len() as u32));
+    fn add_rank(&mut self, trace: RankTrace, entry: &Blueprint) -> Result<(), Flaw> {
+        let (RankTrace { rank, steps, dependencies, groups, work }, files) = (trace, self.files);
+        let blame = |node: String, flaw: Flaw| flaw.at(&format!("{}, {node}", files.path(rank)));
+        self.groups.begin_rank(groups).map_err(|(node, flaw)| blame(node, flaw))?;
+        self.work.merge(&work);
+        // By place in the file: the number of its first vertex.
+        let mut next = self.ids.len() as u32;
+        let starts = Vec::from_iter(steps.iter().map(|step| {
+            let start = next;
+            next += 1 + u32::from(matches!(&step.part, Part::Communication(it) if it.0.kind == format::SEND));
+            start
+        }));
+        let mut dependencies = dependencies.into_iter().peekable();
+        for (place, Step { id, inputs, part }) in (0..).zip(steps) {
+            self.ids.push(id);
+            let task = match part {
+                Part::Local(task) => task,
+                Part::Communication(call) => match *call {
+                    (ref node, _) if node.kind == format::COLLECTIVE => self.collective(rank, node, entry),
+                    (ref node, peer) => self.message(rank, node, peer, entry),
+                }
+                .map_err(|flaw| blame(call.0.describe(), flaw))?,
+            };
+            let waiters = std::iter::from_fn(|| dependencies.next_if(|&(on, _)| on == place));
+            let waiters = waiters.map(|(_, waiter)| starts[waiter as usize]);
             if let Task::Send { to, size, .. } = task {
-                self.ids.push(node.id);
-                self.graph.nodes.push(Vertex::new(Work::sending([rank, to], size, entry), 1));
+                self.graph.add(task, inputs, [self.ids.len() as u32]);
+                self.ids.push(id);
+                self.graph.add(Work::sending([rank, to], size, entry), 1, waiters);
+            } else {
+                self.graph.add(task, inputs, waiters);
             }
         }
-        let graph = &mut self.graph;
-        for (mut number, waiters) in starts.into_iter().zip(waiters) {
-            if let Task::Send { .. } = graph.nodes[number as usize].task {
-                graph.add_waiters(number, [number + 1]);
-                number += 1;
-            }
-            graph.add_waiters(number, waiters);
-        }
-        graph.ranks.push(first as u32..graph.nodes.len() as u32);
+        self.graph.end_rank();
         Ok(())
     }
 
-    fn task(&mut self, file: &RankFile, node: &Node, entry: &Blueprint) -> Result<Task, Flaw> {
-        match node.kind {
-            format::COLLECTIVE if node.communicates() => self.collective(file.rank, node, entry),
-            _ if node.communicates() => self.message(file, node, entry),
-            format::INVALID..=format::DATA_OPERATION => self.work.local(node, entry),
-            other => Err(format!("its type, {other}, is not one of Chakra's").into()),
-        }
-    }
-
-    fn message(&mut self, file: &RankFile, node: &Node, entry: &Blueprint) -> Result<Task, Flaw> {
-        let (rank, is_receive) = (file.rank, node.kind == format::RECEIVE);
+    fn message(
+        &mut self,
+        rank: u32,
+        node: &Node,
+        in_call: Option<(String, u32)>,
+        entry: &Blueprint,
+    ) -> Result<Task, Flaw> {
+        let is_receive = node.kind == format::RECEIVE;
         let (own_key, peer_key) =
             if is_receive { ("comm_dst", "comm_src") } else { ("comm_src", "comm_dst") };
         if let Some(own) = node.number(own_key)?.filter(|&own| own != u64::from(rank)) {
@@ -171,7 +157,7 @@ impl Linker<'_> {
             None => {
                 let unknown =
                     || Flaw::new(format!("it has no `{peer_key}`"), "add that: it is the peer's rank");
-                let (name, place) = pytorch::peer(node, file).ok_or_else(unknown)?;
+                let (name, place) = in_call.ok_or_else(unknown)?;
                 let group = self.groups.named(&name, entry)?;
                 let peer = self.groups.rank_at(group, place);
                 (peer.ok_or_else(|| format!("its group, {name}, has no place {place}"))?, Some(group))
@@ -192,15 +178,15 @@ impl Linker<'_> {
         let operation =
             format::operation(comm_type).ok_or(format!("its `comm_type`, {comm_type}, is unknown"))?;
         let (id, place) = self.groups.of_collective(rank, node, entry)?;
-        let members = &self.groups[id];
-        let (group, layout) = (members.group, &members.layout);
+        let &mut Members { group, ref layout, ref mut chosen, .. } = &mut self.groups[id];
         // A trace gives the size of a rank's input.
         let (algorithm, vector) = match operation {
             _ if comm_type == format::BARRIER => (Some(Algorithm::Bruck), Bytes::ZERO),
             Operation::Allgather | Operation::Gather => (self.algorithm, self.work.size(node, layout.ranks)?),
             _ => (self.algorithm, self.work.size(node, 1)?),
         };
-        let collective: Collective = choice::preferring(algorithm, operation, vector, layout, entry);
+        let choose = || choice::preferring(algorithm, operation, vector, layout, entry);
+        let collective = *chosen.entry((comm_type, vector)).or_insert_with(choose);
         let own = (Channel::Group(id), rank, false);
         let first_tag = self.meet(own, (Some(operation), collective.input()), collective.steps().max(1))?;
         Ok(Task::Collective { collective, group, place, first_tag })

@@ -1,8 +1,8 @@
 //! Chakra execution traces: a graph of computations, collectives, sends and receives for each rank.
 //!
 //! ```text
-//!  files ─▶ format ─┬─▶ groups ─┬─▶ linking ─▶ graph ─▶ cycles ─▶ turns ─▶ replay
-//!        pytorch ───┴─▶ work ───┘
+//!  files ─▶ format ─▶ rank_trace ─▶ linking ─▶ graph ─▶ turns ─▶ replay
+//!            pytorch, work ─┘   groups ─┘                 └─▶ cycles
 //! ```
 
 mod cycles;
@@ -13,6 +13,7 @@ mod groups;
 mod keys;
 mod linking;
 mod pytorch;
+mod rank_trace;
 mod replay;
 mod turns;
 mod work;

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Invalid, Portable, Random};
+use warpsim_model::{Bytes, Invalid, Portable, Random, SharedBytes};
 
 use super::files::Files;
 use super::graph::Graph;
 use super::keys::ChakraKeys;
-use super::{linking, turns};
+use super::linking;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::choice;
 use crate::traffic::job::estimate::Estimate;
@@ -16,7 +16,7 @@ use crate::traffic::job::pattern::Job;
 use crate::traffic::job::program::{Group, Program, Resource, Task};
 
 pub struct Replay {
-    graph: Graph,
+    graph: Graph<SharedBytes>,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -28,17 +28,28 @@ pub struct Progress {
 
 /// The job of the trace whose first file is at `path`.
 pub fn job(path: &str, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Job<Replay>, Invalid> {
+    let keys = entry.keys;
+    let unmapped = |error| keys.invalid("file", format!("can't map {path}: {error}"), "free some memory");
+    let graph = match Graph::shared(keys.0, entry.inputs).map_err(unmapped)? {
+        Some(graph) => graph,
+        None => compile(path, given, entry)?.share(keys.0, path, entry.inputs),
+    };
+    let (ranks, volume) = (graph.outline.ranks.len() as u32, graph.outline.volume);
+    Ok(Job::new(Replay { graph }, ranks, 1, volume, entry))
+}
+
+fn compile(path: &str, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Graph, Invalid> {
     choice::check_servers(given.algorithm, entry)?;
     let files = Files::find(path, entry)?;
     let mut graph = linking::link(&files, given, entry)?;
-    let taken = graph.nodes.iter().filter_map(|node| match node.task {
+    let taken = graph.outline.forms.iter().filter_map(|(_, task)| match task {
         Task::Collective { collective, .. } => Some(collective.algorithm),
         _ => None,
     });
     choice::ignore_unless_taken(given.algorithm, taken, entry);
     let mut estimate = Estimate::default();
-    for node in &graph.nodes {
-        match node.task {
+    for (_, task) in graph.tasks() {
+        match task {
             Task::Compute(time) | Task::Occupy(Resource::Host | Resource::Storage, time) => {
                 estimate.compute(time.0 as f64)
             }
@@ -47,28 +58,27 @@ pub fn job(path: &str, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Job<
             _ => {}
         }
     }
-    let volume = estimate.volume(files.ranks, ["file", "file"], entry)?;
-    turns::assign(&mut graph, entry);
-    Ok(Job::new(Replay { graph }, files.ranks, 1, volume, entry))
+    graph.outline.volume = estimate.volume(files.ranks, ["file", "file"], entry)?;
+    Ok(graph)
 }
 
 impl Program for Replay {
     type Progress = Progress;
 
     fn begin(&self, rank: u32) -> Progress {
-        let nodes = self.graph.ranks[rank as usize].clone();
-        let ready = nodes.filter(|&node| self.graph.nodes[node as usize].inputs == 0).collect();
+        let nodes = self.graph.outline.ranks[rank as usize].clone();
+        let ready = nodes.filter(|&node| self.graph.nodes()[node as usize].inputs == 0).collect();
         Progress { ready, inputs: BTreeMap::new() }
     }
 
     fn next(&self, _: u32, progress: &mut Progress) -> Option<(u32, Task)> {
-        progress.ready.pop_front().map(|node| (node, self.graph.nodes[node as usize].task))
+        progress.ready.pop_front().map(|node| (node, self.graph.task(node)))
     }
 
     fn finish(&self, _: u32, progress: &mut Progress, node: u32) {
         for waiter in self.graph.waiters_of(node) {
             let inputs = progress.inputs.remove(&waiter).unwrap_or(0) + 1;
-            if inputs == self.graph.nodes[waiter as usize].inputs {
+            if inputs == self.graph.nodes()[waiter as usize].inputs {
                 progress.ready.push_back(waiter);
             } else {
                 progress.inputs.insert(waiter, inputs);
@@ -77,21 +87,18 @@ impl Program for Replay {
     }
 
     fn communications(&self) -> impl Iterator<Item = (u32, Task)> {
-        let ranks = (0..).zip(&self.graph.ranks);
-        ranks.flat_map(move |(rank, nodes)| {
-            nodes.clone().map(move |node| (rank, self.graph.nodes[node as usize].task))
-        })
+        self.graph.outline.forms.iter().copied()
     }
 
     fn member(&self, group: Group, place: u32) -> u32 {
-        self.graph.members[(group.first + place) as usize]
+        self.graph.outline.members[(group.first + place) as usize]
     }
 
     fn sample_flow(&self, random: &mut Random) -> Option<(u32, u32)> {
-        let count = self.graph.nodes.len() as u64;
+        let count = self.graph.nodes().len() as u64;
         (0..count.min(32)).find_map(|_| {
             let node = random.below(count) as u32;
-            let to = match self.graph.nodes[node as usize].task {
+            let to = match self.graph.task(node) {
                 Task::Send { to, .. } => to,
                 Task::Collective { collective, group, place, .. } => {
                     self.member(group, collective.step(place, 0)?.peers().next()?)
@@ -103,6 +110,6 @@ impl Program for Replay {
     }
 
     fn footprint(&self) -> Bytes {
-        Bytes((size_of_val(&self.graph.nodes[..]) + size_of_val(&self.graph.waiters[..])) as u64)
+        Bytes(self.graph.bytes() as u64)
     }
 }

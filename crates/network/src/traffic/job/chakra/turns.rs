@@ -5,8 +5,9 @@
 //! and the order is that in which they become ready there. It is one in which all can run, so it adds no cycle.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 
+use foldhash::HashMap;
 use warpsim_model::Time;
 
 use super::graph::Graph;
@@ -18,20 +19,20 @@ use crate::traffic::job::program::{Bookings, Task};
 use crate::traffic::volume::LONGEST;
 
 struct Play<'a> {
-    graph: &'a mut Graph,
+    graph: &'a Graph,
     /// By node: how many inputs it lacks, and when it had the latest.
     missing: Vec<(u32, Time)>,
     /// By time. Collectives go after all else of their moment, so that those of one moment keep the order of the file.
     ready: BinaryHeap<Reverse<(Time, bool, u32)>>,
 }
 
-/// The graph must have no cycle.
-pub fn assign(graph: &mut Graph, entry: &Blueprint) {
-    let mut bookings = vec![Bookings::default(); graph.ranks.len()];
-    let (mut missing, mut receives) = (Vec::with_capacity(graph.nodes.len()), BTreeMap::new());
-    for (node, vertex) in (0..).zip(&graph.nodes) {
+/// It returns false, and changes nothing, if the graph has a cycle.
+pub fn assign(graph: &mut Graph, entry: &Blueprint) -> bool {
+    let mut bookings = vec![Bookings::default(); graph.outline.ranks.len()];
+    let (mut missing, mut receives) = (Vec::with_capacity(graph.nodes().len()), HashMap::default());
+    for ((node, task), vertex) in graph.tasks().zip(graph.nodes()) {
         missing.push((vertex.inputs, Time::ZERO));
-        if let Task::Receive { tag } = vertex.task {
+        if let Task::Receive { tag } = task {
             receives.insert(tag, node);
             missing[node as usize].0 += 1;
         }
@@ -39,16 +40,16 @@ pub fn assign(graph: &mut Graph, entry: &Blueprint) {
     let mut play = Play { graph, missing, ready: BinaryHeap::new() };
     (0..play.missing.len() as u32).for_each(|node| play.offer(node));
     // The members that have come to each collective, by its tag. And each group's latest collective, with its end.
-    let (mut gathered, mut latest) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, (Vec<u32>, Time)>::new());
+    let (mut gathered, mut latest) =
+        (HashMap::<_, Vec<_>>::default(), HashMap::<_, (Vec<u32>, Time)>::default());
+    let mut turns = Vec::new();
     while let Some(Reverse((now, _, node))) = play.ready.pop() {
-        let task = play.graph.nodes[node as usize].task;
+        let task = play.graph.task(node);
         match task {
             Task::Compute(time) | Task::Occupy(_, time) => {
                 let start = bookings[play.graph.rank_of(node) as usize].book(task.resource(), now, time);
                 play.finish(node, start + time);
-                if let Some(&Task::Send { tag, .. }) =
-                    node.checked_sub(1).map(|it| &play.graph.nodes[it as usize].task)
-                {
+                if let Some(Task::Send { tag, .. }) = node.checked_sub(1).map(|it| play.graph.task(it)) {
                     play.give_input(receives[&tag], start + time);
                 }
             }
@@ -61,16 +62,16 @@ pub fn assign(graph: &mut Graph, entry: &Blueprint) {
                     let (before, free_at) = latest.remove(&group.first).unwrap_or_default();
                     let end = now.max(free_at) + duration(&collective, entry);
                     members.iter().for_each(|&member| play.finish(member, end));
-                    for (earlier, &member) in before.into_iter().zip(&members) {
-                        play.graph.nodes[earlier as usize].next_in_group = Some(member);
-                        play.graph.nodes[member as usize].inputs += 1;
-                    }
+                    turns.extend(before.into_iter().zip(members.iter().copied()));
                     latest.insert(group.first, (members, end.min(LONGEST)));
                 }
             }
             _ => play.finish(node, now),
         }
     }
+    let has_ended = play.missing.iter().all(|&(inputs, _)| inputs == 0);
+    turns.into_iter().filter(|_| has_ended).for_each(|(earlier, later)| graph.put_in_turn(earlier, later));
+    has_ended
 }
 
 fn duration(collective: &Collective, entry: &Blueprint) -> Time {
@@ -81,7 +82,7 @@ fn duration(collective: &Collective, entry: &Blueprint) -> Time {
 
 impl Play<'_> {
     fn finish(&mut self, node: u32, time: Time) {
-        for waiter in Vec::from_iter(self.graph.waiters_of(node)) {
+        for waiter in self.graph.waiters_of(node) {
             self.give_input(waiter, time);
         }
     }
@@ -94,7 +95,7 @@ impl Play<'_> {
 
     fn offer(&mut self, node: u32) {
         if let (0, time) = self.missing[node as usize] {
-            let is_collective = matches!(self.graph.nodes[node as usize].task, Task::Collective { .. });
+            let is_collective = matches!(self.graph.task(node), Task::Collective { .. });
             self.ready.push(Reverse((time, is_collective, node)));
         }
     }

@@ -4,18 +4,22 @@ use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
 
 use super::format::{self, Node};
 use super::keys::{ChakraKeys, Flaw};
+use crate::host_costs::HostCosts;
 use crate::keys::{Keys, LONGEST_DELAY};
 use crate::link::{BANDWIDTHS, BIT_PICOSECONDS_PER_BYTE};
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::program::{Resource, Task};
 
+#[derive(Clone, Copy)]
 pub struct Work {
+    costs: HostCosts,
     element: Bytes,
     memory: Rate,
     storage: Rate,
     needs_flops: bool,
 }
 
+#[derive(Clone, Copy)]
 struct Rate {
     key: &'static str,
     given: Option<Bandwidth>,
@@ -37,8 +41,9 @@ impl Rate {
 }
 
 impl Work {
-    pub fn new(given: &ChakraKeys, keys: Keys) -> Result<Self, Invalid> {
+    pub fn new(given: &ChakraKeys, costs: HostCosts, keys: Keys) -> Result<Self, Invalid> {
         Ok(Self {
+            costs,
             element: keys.within("element", given.element.unwrap_or(Bytes(1)), Bytes(1)..=Bytes(1 << 20))?,
             memory: Rate::new("memory_bandwidth", given.memory_bandwidth, keys)?,
             storage: Rate::new("storage_bandwidth", given.storage_bandwidth, keys)?,
@@ -53,10 +58,10 @@ impl Work {
     }
 
     /// The task of a node that does not communicate.
-    pub fn local(&mut self, node: &Node, entry: &Blueprint) -> Result<Task, Flaw> {
+    pub fn local(&mut self, node: &Node) -> Result<Task, Flaw> {
         let picoseconds = match node.duration_micros {
             _ if node.kind == format::INVALID => 0.0,
-            0 => self.reckon(node, entry)?,
+            0 => self.reckon(node)?,
             micros => micros as f64 * 1e6,
         };
         let time = Time(picoseconds.round() as u64);
@@ -71,7 +76,7 @@ impl Work {
     }
 
     /// The picoseconds of a node that has no duration: those of its operations or of its bytes, whichever are more.
-    fn reckon(&mut self, node: &Node, entry: &Blueprint) -> Result<f64, Flaw> {
+    fn reckon(&mut self, node: &Node) -> Result<f64, Flaw> {
         let operations = node.number("num_ops")?.unwrap_or(0);
         self.needs_flops |= operations > 0;
         let tensor = node.number("tensor_size")?.unwrap_or(0) as f64 * self.element.0 as f64;
@@ -85,7 +90,7 @@ impl Work {
                     .of_key(self.storage.key)
             })?
         };
-        Ok(moving.max(entry.host_costs().computing(operations as f64)))
+        Ok(moving.max(self.costs.computing(operations as f64)))
     }
 
     /// What a send does once it has handed its message over: it lasts for as long as that takes to leave on an idle link.
@@ -99,6 +104,13 @@ impl Work {
             }
         };
         Task::Occupy(port, time.min(LONGEST_DELAY))
+    }
+
+    /// Notes the rates that a copy of it has needed.
+    pub fn merge(&mut self, other: &Self) {
+        self.memory.is_used |= other.memory.is_used;
+        self.storage.is_used |= other.storage.is_used;
+        self.needs_flops |= other.needs_flops;
     }
 
     /// Asks for the rates that the trace has needed, and reports those that it has not.

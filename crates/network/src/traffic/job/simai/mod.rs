@@ -11,7 +11,7 @@ use warpsim_model::{Bytes, Invalid, Portable, Random, Time};
 
 use self::file::{Among, File, Layer, Phase};
 use super::choice;
-use super::collective::{Algorithm, Collective};
+use super::collective::{Algorithm, Collective, Operation};
 use super::estimate::Estimate;
 use super::layout::Layout;
 use super::pattern::Job;
@@ -94,7 +94,7 @@ struct Builder<'a, 'b> {
     /// By [`Among`].
     layouts: [Option<Layout>; 4],
     /// The place of each collective, by its operation, its group and its size.
-    known: HashMap<(u8, u8, u64), usize>,
+    known: HashMap<(Operation, u8, Bytes), usize>,
 }
 
 impl Builder<'_, '_> {
@@ -129,7 +129,7 @@ impl Builder<'_, '_> {
         if dimension.ranks == 1 {
             return;
         }
-        let place = *self.known.entry((operation as u8, among as u8, size.0)).or_insert_with(|| {
+        let place = *self.known.entry((operation, among as u8, size)).or_insert_with(|| {
             let firsts = (0..*ranks).filter(|&rank| dimension.place(rank) == 0);
             let groups =
                 firsts.map(|first| (0..dimension.ranks).map(move |place| dimension.ahead(first, place)));

@@ -2,13 +2,13 @@
 
 use warpsim_model::{Bytes, Time};
 
-use super::batches;
 use super::draft::Draft;
 use super::fields::{Terms, whole};
 use super::pieces::{Piece, Text};
 use super::spool::{Flow, Flows};
 use crate::table_file::{Column, Row, Rows, Table, cell};
 use crate::text_file::{Flaw, at};
+use crate::traffic::batches;
 
 const FORM: &str =
     "write a message a line, as `time_ps,source,destination,bytes`, or name the file's `format`";

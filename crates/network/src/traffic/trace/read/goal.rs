@@ -6,12 +6,12 @@ use std::iter::Peekable;
 use foldhash::{HashMap, HashMapExt};
 use warpsim_model::Bytes;
 
-use super::batches;
 use super::draft::Draft;
 use super::fields::{self, Flaw, Terms, at, unexpected, whole};
 use super::label_order;
 use super::pieces::{Piece, Text};
 use super::section::{Compiler, Operation, Section};
+use crate::traffic::batches;
 use crate::traffic::trace::operation::{Action, Milestone, Place, Selector};
 
 const HEAD: &str = "begin with a line such as `num_ranks 16`";

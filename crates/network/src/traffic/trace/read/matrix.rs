@@ -4,12 +4,12 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::batches;
 use super::draft::Draft;
 use super::fields::{self, Flaw, Terms, at, unexpected, whole};
 use super::pieces::{Piece, Text, at_any_line};
 use super::section::Operation;
 use super::spool::{Flow, Spool};
+use crate::traffic::batches;
 use crate::traffic::trace::operation::{Action, Milestone, Place};
 
 const HEAD: &str = "begin with `Nodes N` and `Connections C`, and then `Triggers T` if there are any";

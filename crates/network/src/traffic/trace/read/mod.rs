@@ -6,7 +6,6 @@
 //!            └─▶ csv, matrix, ns3 ─▶ spool ─┘
 //! ```
 
-mod batches;
 mod csv;
 mod draft;
 pub(in crate::traffic) mod fields;

@@ -2,7 +2,6 @@
 
 use smallvec::SmallVec;
 
-use super::batches;
 use super::draft::Draft;
 use super::fields::{Flaw, Terms, at, whole};
 use super::pieces::{Piece, Text, at_any_line};
@@ -10,6 +9,7 @@ use super::spool::{Flow, Flows};
 use crate::ids::EndpointId;
 use crate::numbering::Numbering;
 use crate::text_file;
+use crate::traffic::batches;
 
 const HEAD: &str = "begin with a line that has only the number of flows";
 const FORM: &str = "write a flow as `2 1 3 100 4096 2.0`: its source, destination, priority group, port, bytes and \

@@ -6,10 +6,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Time};
 
-use super::batches;
 use super::draft::Draft;
 use super::fields::Flaw;
 use super::section::{Compiler, Operation};
+use crate::traffic::batches;
 use crate::traffic::trace::operation::{Action, Place};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

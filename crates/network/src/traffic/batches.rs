@@ -3,21 +3,19 @@
 use std::sync::Mutex;
 use std::thread;
 
-use super::fields::Flaw;
-
 /// The bytes of the items that are held at once, and the least that are worth a thread.
 const BATCH: usize = 128 << 20;
 const FOR_A_THREAD: usize = 256 << 10;
 /// A batch that has this much for each core is large enough, if it has an item for each too.
 const FOR_A_CORE: usize = 2 << 20;
 
-/// Has `work` done on each item, and gives `take` the results in the items' order. It stops at the first flaw in that order.
-pub fn map<T: Send, U: Send>(
+/// Has `work` done on each item, and gives `take` the results in the items' order. It stops at the first error in that order.
+pub fn map<T: Send, U: Send, E: Send>(
     mut items: impl Iterator<Item = T>,
     bytes_of: impl Fn(&T) -> usize,
-    work: impl Fn(T) -> Result<U, Flaw> + Sync,
-    mut take: impl FnMut(U) -> Result<(), Flaw>,
-) -> Result<(), Flaw> {
+    work: impl Fn(T) -> Result<U, E> + Sync,
+    mut take: impl FnMut(U) -> Result<(), E>,
+) -> Result<(), E> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     loop {
         let (mut batch, mut bytes) = (Vec::new(), 0);
