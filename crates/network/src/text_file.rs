@@ -21,11 +21,6 @@ pub(crate) fn unreadable(keys: Keys, key: &str, path: &str, error: std::io::Erro
     keys.invalid(key, format!("can't read {path}: {error}"), fix)
 }
 
-/// The words of a line that blanks part.
-pub(crate) fn words(line: &str) -> impl Iterator<Item = &str> {
-    line.split_whitespace()
-}
-
 /// The numbered lines of a file whose comments begin with `#`, less those that have nothing else.
 pub fn lines(text: &str) -> impl Iterator<Item = (u32, &str)> {
     let bare = text.lines().map(|line| line.split('#').next().unwrap_or(line).trim());

@@ -38,7 +38,7 @@ impl Format {
     /// The one that a file's first word suggests.
     pub fn of_text(text: &str) -> Self {
         let mut lines =
-            text_file::lines(text).map(|(_, line)| Vec::from_iter(text_file::words(line).take(2)));
+            text_file::lines(text).map(|(_, line)| Vec::from_iter(line.split_whitespace().take(2)));
         let [first, second] = [(); 2].map(|()| lines.next().unwrap_or_default());
         let is_count = |word: &str| word.parse::<u64>().is_ok();
         match first[..] {

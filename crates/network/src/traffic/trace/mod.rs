@@ -1,9 +1,9 @@
 //! Traffic from a file. `docs/importing.md` says what each format means.
 //!
 //! ```text
-//!                                        ┌─▶ at endpoints, in the run ──┐
-//!  read ─▶ schedule ─▶ order ─▶ replay ─▶ job                           ├─▶ outcome ─▶ account
-//!                                        └─▶ in a dry run, before it ───┘
+//!                                                   ┌─▶ at endpoints, in the run ──┐
+//!  read ─▶ schedule ─▶ replay ─▶ order ─▶ program ─▶ job                           ├─▶ outcome ─▶ account
+//!                                                   └─▶ in a dry run, before it ───┘
 //! ```
 
 mod account;
@@ -16,6 +16,7 @@ mod operation;
 mod order;
 mod outcome;
 mod packed;
+mod program;
 pub(super) mod read;
 mod remains;
 mod replay;
@@ -67,7 +68,7 @@ impl Trace {
             let problem = format!("{path} has nothing to run");
             entry.inputs.warn(entry.keys.invalid("file", problem, "check that it was written in full"));
         }
-        let trace = Self { job: Replay::job(schedule, entry), path, is_first };
+        let trace = Self { job: program::job(schedule, entry), path, is_first };
         let may_wait = matches!(format, Format::Goal | Format::Htsim);
         if is_first && may_wait && header.contents.operations <= MOST_PLAYED && !entry.inputs.was_validated()
         {

@@ -80,7 +80,7 @@ pub fn parse(text: &str, terms: &Terms) -> Result<File, Flaw> {
 
 /// It also gives the number of ranks, which older files leave out.
 fn header(line: u32, text: &str) -> Result<(File, Option<u32>), String> {
-    let mut words = text_file::words(text).flat_map(|word| word.split(':')).filter(|word| !word.is_empty());
+    let mut words = text.split_whitespace().flat_map(|word| word.split(':')).filter(|word| !word.is_empty());
     let policy = words.next();
     if !matches!(policy, Some("HYBRID_TRANSFORMER_FWD_IN_BCKWD" | "HYBRID_TRANSFORMER" | "MICRO")) {
         return Err(unexpected(policy, "`HYBRID_TRANSFORMER_FWD_IN_BCKWD`, `HYBRID_TRANSFORMER` or `MICRO`"));
@@ -127,7 +127,7 @@ fn data_parallelism(file: &File, ranks: Option<u32>, terms: &Terms) -> Result<u3
 }
 
 fn layer(text: &str, terms: &Terms) -> Result<Layer, String> {
-    let words = Vec::from_iter(text_file::words(text));
+    let words = Vec::from_iter(text.split_whitespace());
     if words.len() != 12 {
         return Err(format!("it has {} fields, and should have 12", words.len()));
     }

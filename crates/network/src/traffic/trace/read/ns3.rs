@@ -8,7 +8,6 @@ use super::pieces::{Piece, Text, at_any_line};
 use super::spool::{Flow, Flows};
 use crate::ids::EndpointId;
 use crate::numbering::Numbering;
-use crate::text_file;
 use crate::traffic::batches;
 
 const HEAD: &str = "begin with a line that has only the number of flows";
@@ -61,7 +60,7 @@ pub fn parse(text: &mut Text, terms: &Terms, numbering: &Numbering) -> Result<Dr
 fn flow(line: u32, text: &str, terms: &Terms, numbering: &Numbering) -> Result<(u32, Flow, u32), Flaw> {
     let blame = at(line, FORM);
     // Some of HPCC's descendants leave the port out.
-    let words = SmallVec::<[_; 6]>::from_iter(text_file::words(text));
+    let words = SmallVec::<[_; 6]>::from_iter(text.split_whitespace());
     let ([from, to, group, _, size, start] | [from, to, group, size, start]) = words[..] else {
         return Err(blame(format!(
             "it has {} fields, and should have 6, or 5 without the port",
