@@ -12,7 +12,7 @@ use crate::traffic::volume::LONGEST;
 
 pub struct Replay {
     pub schedule: Schedule,
-    members: Members,
+    pub members: Members,
     servers: Servers,
     costs: HostCosts,
     /// Of the transport.
