@@ -19,6 +19,11 @@ pub struct Fabric {
     pub salt: u64,
 }
 
+/// See [`Fabric::is_hashed`].
+pub fn is_hashed(rule: &str) -> bool {
+    matches!(rule, "minimal" | "ecmp" | "spray")
+}
+
 impl Fabric {
     /// Whether the scenario has Ethernet switches. It must then have an Ethernet transport, and otherwise not.
     pub fn is_wanted(given: &Scenario) -> Result<bool, Invalid> {
@@ -62,7 +67,7 @@ impl Fabric {
             switch,
             header: parts.transport.header,
             ack_bytes: nic.ack_bytes,
-            is_hashed: matches!(parts.routing.name, "minimal" | "ecmp" | "spray"),
+            is_hashed: is_hashed(parts.routing.name),
             salt: mix(given.seed),
         };
         fabric.warn_of_mismatches(given, nic, parts, inputs);

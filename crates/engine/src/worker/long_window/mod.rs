@@ -26,6 +26,8 @@ use crate::round::plan::RoundPlan;
 
 /// An event that crosses with less notice than so many lookaheads ends a quiet spell.
 const LONG_NOTICE: u64 = 4;
+/// A spell of so many rounds shows that a window would have been kept.
+const LONG_SPELL: u64 = 32;
 
 pub(super) struct LongWindows {
     is_allowed: bool,
@@ -81,7 +83,8 @@ impl LongWindows {
         let before = self.own;
         self.own = WindowReport { is_restless: round.window.is_restless, ..before.merge(round.window) };
         if self.has_peers {
-            self.own.note_crossing(plan.horizon, round.exported);
+            let sent_before = plan.fronts.iter().copied().map(Key::at).fold(plan.horizon, Key::max);
+            self.own.note_crossing(sent_before, round.exported);
             self.own.rounds = before.rounds + u64::from(round.processed > 0);
             self.own.work = before.work + round.window.work;
             self.own.saving = before.saving + round.window.saving;
@@ -101,7 +104,7 @@ impl LongWindows {
         let is_quiet = run.window.notice.0 >= span.0.saturating_mul(LONG_NOTICE);
         (self.own, self.quiet) = (WindowReport::EMPTY, if is_quiet { self.quiet + 1 } else { 0 });
         let Some(window) = plan.long_window.take() else {
-            self.payoff.note_plain_round(run, events);
+            self.payoff.note_plain_round(run, events, self.quiet >= LONG_SPELL);
             return None;
         };
         plan.horizon = window.safe_horizon;
