@@ -29,6 +29,19 @@ impl<T: Copy> ByTier<T> {
         matches!(self, Self::Each(_)) && self.entries("")[tier].1.is_some()
     }
 
+    /// With the values of `other` for the tiers that it leaves out.
+    pub fn or(self, other: Self) -> Self {
+        let (Self::Each(own), [endpoint, local, global]) = (self, other.entries("").map(|(_, value)| value))
+        else {
+            return self;
+        };
+        Self::Each(Tiers {
+            endpoint: own.endpoint.or(endpoint),
+            local: own.local.or(local),
+            global: own.global.or(global),
+        })
+    }
+
     /// For each tier: the key that gives its value, where the whole is called `name`, and that value.
     pub fn entries(self, name: &str) -> [(String, Option<T>); 3] {
         match self {

@@ -44,18 +44,14 @@ impl FromScenario for Network {
         let classes = priority_classes(&given)?;
         let priorities = Priorities::new(if is_ethernet { &[] } else { &classes });
         let mut router = RouterDesign::new(&given.router, transport.largest_packet(), &priorities)?;
-        let buffers = Tier::ALL.map(|tier| router.buffers.assured(tier));
-        let mut links = Links::new(
-            given.links.clone(),
-            buffers,
-            router.delay + router.credit_delay,
-            transport.largest_packet(),
-        )?;
+        let mut links =
+            Links::new(given.links.clone(), router.usual().receiver(), transport.largest_packet())?;
         let kinds = Kinds::installed();
         let (routing, rule_keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
         let rule = |router: &RouterDesign| {
-            let buffer = Bytes(router.buffers.smallest().into());
+            let buffer =
+                Bytes(router.buffers().map(|buffers| buffers.smallest()).min().unwrap_or_default().into());
             (routing.build)(&rule_keys, &routing::Blueprint { largest_packet, buffer })
         };
         let routing::Traits { paths, reconsiders, .. } = rule(&router)?.traits();
@@ -76,13 +72,16 @@ impl FromScenario for Network {
         let topology = Planes::of((kind.build)(&keys, &mut blueprint)?, planes)?;
         let topology::Blueprint { names, servers, .. } = blueprint;
         let topology = topology::slow::apply(topology, &names, &mut links)?;
+        let topology = router.fit_to((topology, &names), &mut links, &priorities, inputs)?;
         let mut servers = Servers::new(servers, kind.name, &*topology)?;
         links.report_unused_keys(given.router.buffer.filter(|_| !is_ethernet), inputs);
-        if !is_ethernet && given.router.dynamic_threshold.is_some() && router.buffers.shared == 0 {
-            inputs.ignore("router.dynamic_threshold", "no buffer is shared");
+        if !is_ethernet && !router.has_pools {
+            let usual = given.router.dynamic_threshold.map(|_| "router.dynamic_threshold".to_owned());
+            for key in router.overrides.paths_of("dynamic_threshold").chain(usual) {
+                inputs.ignore(&key, "no buffer is shared");
+            }
         }
         // The topology needed the rule's paths, and the rule needs the buffers of the topology's links.
-        router.buffers.fit_to(&links);
         let rule = rule(&router)?;
         let overhead = router.least_overhead(&links, transport.wire_bytes(0));
         let hello = given.hello.as_ref().map(|given| Hello::new(given, overhead)).transpose()?;
@@ -248,7 +247,6 @@ impl Network {
                 servers: &self.servers,
                 host: &self.host,
                 lattice: lattice.as_deref(),
-                router_delay: self.router.delay,
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,

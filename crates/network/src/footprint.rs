@@ -116,8 +116,8 @@ impl<'a> Footprint<'a> {
             self.sum(|volume| volume.wire_time) * self.network.injection_bandwidth.0 as f64 / 8e12;
         let mean_size = (wire_bytes / self.sum(|volume| volume.packets)).max(1.0);
         let channels = f64::from(routing.channels.count) * self.network.priorities.count() as f64;
-        let each = channels * f64::from(router.buffers.largest());
-        self.ports() * (each + f64::from(router.buffers.shared)) / mean_size
+        let inputs = router.buffers().map(|it| channels * f64::from(it.largest()) + f64::from(it.shared));
+        self.ports() * inputs.fold(0.0, f64::max) / mean_size
     }
 
     fn time_series(&self) -> f64 {

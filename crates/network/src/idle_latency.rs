@@ -106,6 +106,6 @@ fn hop(input: Stage, output: Stage, bytes: Bytes, network: &Network) -> Time {
         }
     };
     network.links[input.link].latency
-        + network.router.delay
+        + network.links[input.link].delay
         + input.rate.time_for(bytes).saturating_sub(head_start)
 }

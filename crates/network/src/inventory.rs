@@ -73,7 +73,8 @@ pub fn describe_cost(network: &Network) -> Option<String> {
 
 /// All of a credit router's buffers. An unused port counts as having the largest.
 fn buffer_bytes(router: RouterId, channels: u16, network: &Network) -> u64 {
-    let (Network { topology, links, .. }, buffers) = (network, &network.router.buffers);
+    let (Network { topology, links, .. }, buffers) =
+        (network, &network.router[network.router.overrides.variant_of(router)].buffers);
     let between_routers = wires(&**topology, router).map(|(_, wire)| links[wire.link].tier);
     let tiers = between_routers.chain((0..topology.endpoints_at(router)).map(|_| Tier::Endpoint));
     let own = tiers.filter_map(|tier| buffers.own(tier).ok()).chain(std::iter::repeat(buffers.largest()));

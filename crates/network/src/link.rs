@@ -55,6 +55,27 @@ impl LinkKind {
     }
 }
 
+/// One of the kinds of router that `[[router.overrides]]` makes. The default is that of `[router]` itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct VariantId(pub u8);
+
+impl VariantId {
+    #[inline(always)]
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// What a link takes from the router that it leads to.
+pub struct Receiver {
+    /// By tier: what [`Link::buffer`] is, or why a link of that tier can't be had.
+    pub buffers: [Result<u32, Invalid>; 3],
+    /// The most that a channel can have of a pool.
+    pub most_shared: u32,
+    pub delay: Time,
+    pub credit_delay: Time,
+}
+
 /// Which of the keys of `links.latency` a link goes by, and what the results call it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
@@ -82,11 +103,20 @@ pub struct Link {
     pub pipe: u32,
     /// The bytes that one virtual channel can count on at its far end.
     pub buffer: u32,
+    /// The most that a channel of the link back can have in the near router.
+    pub most_held: u32,
+    /// The variants of the routers at its ends. An endpoint's link has its one router at both.
+    pub near: VariantId,
+    pub far: VariantId,
+    /// The far router's delay.
+    pub delay: Time,
     /// A byte's time on the wire, times two to the power of [`TIME_FRACTION`] and rounded down: the low and high words.
     byte_time: [u64; 2],
     /// Its rate, times two to the power of [`FRACTION`].
     bytes_per_picosecond: u64,
 }
+
+const _: () = assert!(size_of::<Link>() == 64);
 
 impl Link {
     /// How long a packet of so many `bytes` takes to transmit, rounded up to a picosecond.
@@ -113,23 +143,23 @@ pub struct Condition {
     pub bit_error_rate: f64,
 }
 
+type Identity = (Tier, Time, Bandwidth, [u64; 2], [VariantId; 2]);
+
 /// All the kinds of link that a topology asked for.
 pub struct Links {
     kinds: Vec<Link>,
     /// Of each kind.
     conditions: Vec<Condition>,
-    /// By tier, latency, bandwidth and the bits of that condition.
-    numbers: BTreeMap<(Tier, Time, Bandwidth, [u64; 2]), LinkKind>,
+    /// By tier, latency, bandwidth, the bits of that condition, and the ends.
+    numbers: BTreeMap<Identity, LinkKind>,
     pub given: scenario::Links,
-    /// By tier: what [`Link::buffer`] is, or why a link of that tier can't be had.
-    buffers: [Result<u32, Invalid>; 3],
+    /// By variant.
+    pub receivers: Vec<Receiver>,
     /// For each tier, whether any link has the latency that the scenario gives it.
     uses_latency: [bool; 3],
     /// The same for its bandwidth.
     uses_bandwidth: [bool; 3],
-    /// What a router adds to the round trip of a credit.
-    router_delay: Time,
-    largest_packet: u32,
+    pub(crate) largest_packet: u32,
     /// No link of an endpoint is faster than this, which is all that its host can keep up with.
     pub endpoint_limit: Bandwidth,
     /// Whether any two differ in bandwidth.
@@ -139,12 +169,7 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(
-        given: scenario::Links,
-        buffers: [Result<u32, Invalid>; 3],
-        router_delay: Time,
-        largest_packet: u32,
-    ) -> Result<Self, Invalid> {
+    pub fn new(given: scenario::Links, receiver: Receiver, largest_packet: u32) -> Result<Self, Invalid> {
         for (key, bandwidth) in given.bandwidth.entries("bandwidth").iter().filter(|(_, it)| it.is_some()) {
             Keys("links").within(key, *bandwidth, BANDWIDTHS)?;
         }
@@ -155,10 +180,9 @@ impl Links {
             conditions: Vec::new(),
             numbers: BTreeMap::new(),
             given,
-            buffers,
+            receivers: vec![receiver],
             uses_latency: [false; 3],
             uses_bandwidth: [false; 3],
-            router_delay,
             largest_packet,
             endpoint_limit: *BANDWIDTHS.end(),
             mixed: false,
@@ -242,12 +266,13 @@ impl Links {
             latency,
             bandwidth,
             Condition { share: 1.0, bit_error_rate: self.given.bit_error_rate },
+            Default::default(),
         )
     }
 
     /// The same kind of link in another `condition`.
     pub fn flawed(&mut self, kind: LinkKind, condition: Condition) -> Result<LinkKind, Invalid> {
-        let Link { tier, latency, bandwidth, .. } = self[kind];
+        let Link { tier, latency, bandwidth, near, far, .. } = self[kind];
         let slower =
             Bandwidth((bandwidth.0 as f64 * condition.share).round() as u64).max(*BANDWIDTHS.start());
         self.add(
@@ -255,7 +280,14 @@ impl Links {
             latency,
             slower,
             Condition { share: slower.0 as f64 / bandwidth.0 as f64, ..condition },
+            [near, far],
         )
+    }
+
+    /// The same kind of link between other variants of router.
+    pub fn between(&mut self, kind: LinkKind, ends: [VariantId; 2]) -> Result<LinkKind, Invalid> {
+        let Link { tier, latency, bandwidth, .. } = self[kind];
+        self.add(tier, latency, bandwidth, self.condition(kind), ends)
     }
 
     fn add(
@@ -264,8 +296,15 @@ impl Links {
         latency: Time,
         bandwidth: Bandwidth,
         condition: Condition,
+        [near, far]: [VariantId; 2],
     ) -> Result<LinkKind, Invalid> {
-        let key = (tier, latency, bandwidth, [condition.share, condition.bit_error_rate].map(f64::to_bits));
+        let key = (
+            tier,
+            latency,
+            bandwidth,
+            [condition.share, condition.bit_error_rate].map(f64::to_bits),
+            [near, far],
+        );
         if let Some(&kind) = self.numbers.get(&key) {
             return Ok(kind);
         }
@@ -277,9 +316,24 @@ impl Links {
         let byte_time = [byte_time as u64, (byte_time >> 64) as u64];
         let bytes_per_picosecond =
             (u128::from(bandwidth.0) << FRACTION).div_ceil(BIT_PICOSECONDS_PER_BYTE.into()) as u64;
-        let buffer = self.buffers[tier as usize].clone()?;
-        let mut link = Link { tier, latency, bandwidth, pipe: 0, buffer, byte_time, bytes_per_picosecond };
-        let pipe = link.bytes_in(latency * 2 + self.router_delay) + u64::from(self.largest_packet);
+        let Receiver { ref buffers, delay, credit_delay, .. } = self.receivers[far.index()];
+        let buffer = buffers[tier as usize].clone()?;
+        let own = &self.receivers[near.index()];
+        let most_held = own.buffers[tier as usize].clone()? + own.most_shared;
+        let mut link = Link {
+            tier,
+            latency,
+            bandwidth,
+            pipe: 0,
+            buffer,
+            most_held,
+            near,
+            far,
+            delay,
+            byte_time,
+            bytes_per_picosecond,
+        };
+        let pipe = link.bytes_in(latency * 2 + delay + credit_delay) + u64::from(self.largest_packet);
         link.pipe = pipe.try_into().unwrap_or(u32::MAX);
         self.mixed |= self.kinds.first().is_some_and(|first| first.bandwidth != bandwidth);
         self.longest_packet_time = self.longest_packet_time.max(link.time_for(self.largest_packet));
@@ -341,8 +395,13 @@ mod tests {
     #[test]
     fn a_packets_time_is_exact_at_any_bandwidth() {
         let given = toml::from_str("bandwidth = '1Gbps'\nlatency = {}").unwrap();
-        let (mut links, mut random) =
-            (Links::new(given, [Ok(1), Ok(1), Ok(1)], Time::ZERO, 1).unwrap(), Random::new(1, 0));
+        let receiver = Receiver {
+            buffers: [Ok(1), Ok(1), Ok(1)],
+            most_shared: 0,
+            delay: Time::ZERO,
+            credit_delay: Time::ZERO,
+        };
+        let (mut links, mut random) = (Links::new(given, receiver, 1).unwrap(), Random::new(1, 0));
         let (least, most) = (BANDWIDTHS.start().0, BANDWIDTHS.end().0);
         let drawn = Vec::from_iter((0..300).map(|nth| (random.below(most) >> (nth % 30)).max(least)));
         for bandwidth in

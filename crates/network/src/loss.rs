@@ -60,7 +60,7 @@ pub fn tell<M: AnyNetwork>(
         Node::Router(router) => placement.twin(router),
         Node::Endpoint(endpoint) => placement.home(endpoint).0,
     };
-    let delay = network.router.delay + placement.separation(here, placement.home(endpoint).0) + Time(1);
+    let delay = network.router.least_delay + placement.separation(here, placement.home(endpoint).0) + Time(1);
     cx.send(
         placement.endpoint_lp(endpoint),
         delay.max(longer_than + Time(1)).max(network.least_delay),

@@ -145,10 +145,10 @@ impl Port {
         self.credits.spend(hop.channel.0, select_unpredictable(self.far == Far::Router, hop.bytes, 0));
     }
 
-    /// How long from now a packet that has its slot takes to arrive, but for the link's latency. A router takes its head, and an endpoint its last bit.
+    /// How long from now a packet that has its slot takes to arrive, but for the link's latency. A router with this `delay` takes its head, and an endpoint its last bit.
     #[inline(always)]
-    pub fn flight(&self, slot: Slot, network: &Network) -> Time {
-        let head = slot.wait.wrapping_add(network.router.delay.0);
+    pub fn flight(&self, slot: Slot, delay: Time) -> Time {
+        let head = slot.wait.wrapping_add(delay.0);
         Time(select_unpredictable(self.far == Far::Router, head, slot.gone_after))
     }
 
@@ -177,7 +177,8 @@ impl Port {
         cx: &mut Context,
     ) -> Time {
         if let Some(slot) = self.launch(packet, hop, counters, network, cx) {
-            let delay = self.flight(slot, network) + network.links[self.link].latency;
+            let link = &network.links[self.link];
+            let delay = self.flight(slot, link.delay) + link.latency;
             cx.send_packet(self.peer, self.peer_port.0, delay, &packet.words(), |words| hop.amend(words));
         }
         self.free_at
@@ -196,7 +197,7 @@ impl Port {
         let (length, was_free_at) = (network.links[self.link].time_for(hop.bytes), self.free_at);
         let (slot, start) = (self.next_slot(length, cx.now()), was_free_at.max(cx.now()));
         // Unlike the slot's, these sums are checked.
-        let _ = (start + length, start + network.router.delay);
+        let _ = (start + length, start + network.links[self.link].delay);
         let is_uneventful = self.is_uneventful(slot, network);
         self.book(slot, hop);
         if !is_uneventful {
@@ -254,8 +255,9 @@ impl Port {
         if self.far == Far::Router {
             let credit =
                 Event::Signal(Signal::Credit { port: hop.output, channel: hop.channel, bytes: hop.bytes });
+            let link = &network.links[self.link];
             cx.schedule(
-                self.free_at - cx.now() + network.links[self.link].latency * 2 + network.router.credit_delay,
+                self.free_at - cx.now() + link.latency * 2 + network.router[link.far].credit_delay,
                 credit,
             );
         }

@@ -29,7 +29,7 @@ pub struct Scenario {
     pub(crate) topology: KindTable,
     /// The wires. Each carries data both ways at once.
     pub(crate) links: Links,
-    /// All routers are alike.
+    /// What all routers are like, but for their `overrides`.
     pub(crate) router: Router,
     /// How a router picks the link by which a packet goes on.
     #[serde(default)]
@@ -183,6 +183,43 @@ pub struct Router {
     pub resume_offset: Option<Bytes>,
     /// For `ethernet`: under PFC, the size of a pause or a resume. Default: `"64B"`.
     pub pause_frame: Option<Bytes>,
+    /// Routers that differ from the others. Where entries name the same router and key, the last one counts.
+    #[serde(default)]
+    pub overrides: Vec<Override>,
+}
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Override {
+    /// The routers that are so many links from the nearest one with endpoints, so 0 is the leaves. Give this or `routers`.
+    /// Default: none.
+    pub tier: Option<u64>,
+    /// These routers, by their numbers or their names in `topology.file`. Default: none.
+    pub routers: Option<Vec<NumberOrText>>,
+    /// Their own `router.delay`. Default: the others'.
+    pub delay: Option<Time>,
+    /// For `credit`: their own `router.credit_delay`. Default: the others'.
+    pub credit_delay: Option<Time>,
+    /// For `credit`: their own `router.buffer`. Default: the others'.
+    pub buffer: Option<ByTier<Bytes>>,
+    /// For `credit`: their own `router.speedup`. Default: the others'.
+    pub speedup: Option<f64>,
+    /// For `ethernet`: their own `router.queue`. Default: the others'.
+    pub queue: Option<Bytes>,
+    /// Their own `router.shared_buffer`. Default: the others'.
+    pub shared_buffer: Option<Bytes>,
+    /// Their own `router.dynamic_threshold`. Default: the others'.
+    pub dynamic_threshold: Option<f64>,
+    /// For `ethernet`: their own `router.control_queue`. Default: the others'.
+    pub control_queue: Option<Bytes>,
+    /// For `ethernet`: their own `router.ecn`. Default: the others'.
+    pub ecn: Option<EcnChoice>,
+    /// For `ethernet`: their own `router.headroom`. Default: the others'.
+    pub headroom: Option<Bytes>,
+    /// For `ethernet`: their own `router.reserved`. Default: the others'.
+    pub reserved: Option<Bytes>,
+    /// For `ethernet`: their own `router.resume_offset`. Default: the others'.
+    pub resume_offset: Option<Bytes>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]

@@ -26,6 +26,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "mpi.toml",
     "failing-link.toml",
     "bad-cable.toml",
+    "deep-spines.toml",
     "fifo-switch.toml",
     "torus.toml",
     "protocol-bug.toml",

@@ -253,7 +253,7 @@ impl Nic {
         if !self.port.is_uneventful(slot, network) {
             return self.transmit_eventfully(&{ packet }, hop, network, cx);
         }
-        let delay = self.port.flight(slot, network) + link.latency;
+        let delay = self.port.flight(slot, link.delay) + link.latency;
         self.port.spend_credit(hop);
         self.port.book(slot, hop);
         cx.send_packet(self.port.peer, self.port.peer_port.0, delay, &packet.words(), |_| {});

@@ -23,7 +23,7 @@ pub fn send_ahead<M: AnyNetwork>(
 /// parallel run. It is never less than [`least_delay`].
 #[inline]
 pub fn delay_ahead(ends: [EndpointId; 2], network: &Network) -> Time {
-    let ([from, to], delay) = (ends.map(|end| network.placement.home(end).0), network.router.delay);
+    let ([from, to], delay) = (ends.map(|end| network.placement.home(end).0), network.router.least_delay);
     let links = if from == to { 0 } else { network.topology.distance_bound(from, to).max(1) };
     let way = delay * (u64::from(links) + 1) + network.placement.least_latency(from, to, links);
     way.saturating_sub(Time(1)).max(least_delay(ends, network))
@@ -33,5 +33,5 @@ pub fn delay_ahead(ends: [EndpointId; 2], network: &Network) -> Time {
 #[inline]
 pub fn least_delay(ends: [EndpointId; 2], network: &Network) -> Time {
     let [from, to] = ends.map(|end| network.placement.home(end).0);
-    network.least_delay.max(network.router.delay + network.placement.separation(from, to))
+    network.least_delay.max(network.router.least_delay + network.placement.separation(from, to))
 }

@@ -3,7 +3,7 @@
 use warpsim_model::{Bytes, Time};
 
 use super::parts::Parts;
-use crate::link::LinkKind;
+use crate::link::{Link, LinkKind, Tier};
 
 /// The round trip of some links, each with a router; and the part of that which is spent in transmitting.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,9 +25,11 @@ impl Costs {
         let bytes = Bytes((transport.largest_packet() + ack_bytes).into());
         let cost = |link| {
             let on_wires = links.full_rate(link).time_for(bytes);
-            Cost { total: (links[link].latency + router.delay) * 2 + on_wires, on_wires }
+            let Link { tier, latency, near, delay, .. } = links[link];
+            let near = if tier == Tier::Endpoint { router.usual() } else { &router[near] };
+            Cost { total: latency * 2 + near.delay + delay + on_wires, on_wires }
         };
-        Self { links: links.numbers().map(cost).collect(), router_delay: router.delay, cuts_through }
+        Self { links: links.numbers().map(cost).collect(), router_delay: router.usual().delay, cuts_through }
     }
 
     pub fn least(&self) -> Cost {
@@ -47,7 +49,7 @@ impl Costs {
         }
     }
 
-    /// A path has one router fewer than it has links.
+    /// Its links have counted its two endpoints as usual routers.
     pub fn round_trip(&self, path: Cost) -> Time {
         path.total.saturating_sub(self.router_delay * 2).max(Time(1))
     }

@@ -135,7 +135,7 @@ impl Port {
     #[inline(always)]
     fn send(&mut self, start: Time, frame: &Frame, bytes: u32, network: &Network, cx: &mut Context) {
         // A packet's time and a scenario's delays are far too short to overflow.
-        let delay = u64::from(self.far == Far::Router) * network.router.delay.0;
+        let delay = u64::from(self.far == Far::Router) * network.links[self.link].delay.0;
         let flight = Time(self.slack(bytes, network).0 + network.links[self.link].latency.0 + delay);
         self.book(start, bytes, network);
         let delay = start + flight - cx.now();
@@ -219,7 +219,7 @@ impl Port {
         let wait =
             self.data_gone_at.saturating_sub(cx.now()).min(link.time_for(network.transport.largest_packet()));
         let delay = wait + link.time_for(bytes) + link.latency;
-        let delay = if self.far == Far::Router { delay + network.router.delay } else { delay };
+        let delay = if self.far == Far::Router { delay + link.delay } else { delay };
         let port = self.peer_port;
         let signal = if pauses { Signal::Pause { port, class } } else { Signal::Resume { port, class } };
         cx.send_over(self.peer, delay, || Event::Signal(signal));

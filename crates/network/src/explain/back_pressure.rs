@@ -243,7 +243,7 @@ impl Links {
         }
         // With too small a buffer, a link idles for this long in each round trip even if nothing waits beyond it.
         let design = &network.links[crossing.kind];
-        let pool = network.router.buffers.unassured(design.tier);
+        let pool = network.router.unassured(design);
         let lacking =
             if network.ethernet.is_some() { 0 } else { design.pipe.saturating_sub(design.buffer + pool) };
         let blocker = self.inputs.get(&crossing.link).and_then(|input| input.blocker);

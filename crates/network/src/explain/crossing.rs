@@ -72,7 +72,7 @@ pub struct Crossing {
 /// When the first bit and the last bit left, of so many `bytes` whose event at the far end of a link is due at `arrival`.
 #[inline]
 pub fn departure(bytes: u32, arrival: Time, kind: LinkKind, network: &Network, to_router: bool) -> [Time; 2] {
-    let (length, delay) = (network.links[kind].time_for(bytes), network.router.delay);
+    let (length, delay) = (network.links[kind].time_for(bytes), network.links[kind].delay);
     let after_head = match &network.ethernet {
         _ if !to_router => length,
         None => delay,

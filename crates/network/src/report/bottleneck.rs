@@ -97,7 +97,7 @@ impl BottleneckTally {
         let link = &network.links[port.link];
         let is_full = self.add_busy(name, link, [measured_bytes, port.bytes_sent], window);
         let in_all = sending_time(port.bytes_sent, link);
-        let buffer = link.buffer + network.router.buffers.unassured(link.tier);
+        let buffer = link.buffer + network.router.unassured(link);
         let rate = credit_rate(buffer, link.pipe, network);
         // A router counts each packet that waits. An endpoint counts only the first of those that the credits of one
         // round trip let go.

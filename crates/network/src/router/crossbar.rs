@@ -162,9 +162,9 @@ impl Crossbar {
         network: &Network,
         cx: &Context,
     ) -> Time {
-        let on_link = network.links[ports[hop.output].link].time_for(hop.bytes);
-        let crossed_at =
-            cx.now() + Time((on_link.0 as f64 / network.router.speedup.unwrap_or(1.0)).ceil() as u64);
+        let link = &network.links[ports[hop.output].link];
+        let speedup = network.router[link.near].speedup.unwrap_or(1.0);
+        let crossed_at = cx.now() + Time((link.time_for(hop.bytes).0 as f64 / speedup).ceil() as u64);
         self.points[packet.input.index()].input_free_at = crossed_at;
         self.points[hop.output.index()].output_free_at = crossed_at;
         crossed_at

@@ -1,46 +1,131 @@
-//! What all routers have in common, as the scenario sets it.
+//! What routers are like, as the scenario sets it.
 
-use warpsim_model::{Bytes, Invalid, Time};
+use std::ops::Index;
+
+use warpsim_model::{Bytes, Inputs, Invalid, Time};
 
 use super::buffers::Buffers;
+use super::overrides::Overrides;
 use crate::keys::Keys;
-use crate::link::{Link, Links, Tier};
+use crate::link::{Link, Links, Receiver, Tier, VariantId};
+use crate::names::Names;
 use crate::priority::Priorities;
 use crate::scenario::{self, Queueing, RouterKind};
+use crate::topology::Topology;
 
-/// What all routers have in common.
 pub struct RouterDesign {
     pub kind: RouterKind,
+    pub queueing: Queueing,
+    /// The least of any router. Each [link](Link::delay) has that of its own.
+    pub least_delay: Time,
+    /// Whether any has a shared buffer.
+    pub has_pools: bool,
+    pub overrides: Overrides,
+    variants: Vec<Variant>,
+}
+
+/// What may differ from router to router.
+pub struct Variant {
     pub delay: Time,
     pub credit_delay: Time,
     pub buffers: Buffers,
-    pub queueing: Queueing,
     /// The crossbar's rate over a link's, if it has a limit.
     pub speedup: Option<f64>,
 }
 
+impl Variant {
+    fn new(given: &scenario::Router, largest_packet: u32, priorities: &Priorities) -> Result<Self, Invalid> {
+        let keys = Keys("router");
+        let speedup = given.speedup.or((given.queueing == Queueing::Fifo).then_some(1.0));
+        Ok(Self {
+            delay: keys.delay("delay", Some(given.delay))?,
+            credit_delay: keys.delay("credit_delay", Some(given.credit_delay))?,
+            buffers: Buffers::new(given, Bytes(largest_packet.into()), priorities)?,
+            speedup: speedup.map(|speedup| keys.within("speedup", speedup, 1.0..=1000.0)).transpose()?,
+        })
+    }
+
+    pub fn receiver(&self) -> Receiver {
+        let buffers = Tier::ALL.map(|tier| self.buffers.assured(tier));
+        Receiver {
+            buffers,
+            most_shared: self.buffers.most_shared,
+            delay: self.delay,
+            credit_delay: self.credit_delay,
+        }
+    }
+}
+
+impl Index<VariantId> for RouterDesign {
+    type Output = Variant;
+
+    #[inline(always)]
+    fn index(&self, variant: VariantId) -> &Variant {
+        &self.variants[variant.index()]
+    }
+}
+
 impl RouterDesign {
+    /// It has only the [usual](Self::usual) variant until it is [fitted](Self::fit_to) to a topology.
     pub fn new(
         given: &scenario::Router,
         largest_packet: u32,
         priorities: &Priorities,
     ) -> Result<Self, Invalid> {
-        let keys = Keys("router");
-        let speedup = given.speedup.or((given.queueing == Queueing::Fifo).then_some(1.0));
+        let usual = Variant::new(given, largest_packet, priorities)?;
         Ok(Self {
             kind: given.kind,
-            delay: keys.delay("delay", Some(given.delay))?,
-            credit_delay: keys.delay("credit_delay", Some(given.credit_delay))?,
-            buffers: Buffers::new(given, Bytes(largest_packet.into()), priorities)?,
-            speedup: speedup.map(|speedup| keys.within("speedup", speedup, 1.0..=1000.0)).transpose()?,
             queueing: given.queueing,
+            least_delay: usual.delay,
+            has_pools: usual.buffers.shared > 0,
+            overrides: Overrides::new(given),
+            variants: vec![usual],
         })
     }
 
-    /// How long the credit takes to be back, once a packet that came in by a link is gone.
+    /// Applies the overrides to a topology's routers and links.
+    pub fn fit_to(
+        &mut self,
+        (mut topology, names): (Box<dyn Topology>, &Names),
+        links: &mut Links,
+        priorities: &Priorities,
+        inputs: &mut dyn Inputs,
+    ) -> Result<Box<dyn Topology>, Invalid> {
+        if !self.overrides.are_none() {
+            self.overrides.resolve(&*topology, names, inputs)?;
+            self.variants =
+                self.overrides.each(|_, given| Variant::new(given, links.largest_packet, priorities))?;
+            links.receivers = self.variants.iter().map(Variant::receiver).collect();
+            topology = self.overrides.relink(topology, links)?;
+        }
+        for variant in &mut self.variants {
+            variant.buffers.fit_to(links);
+            self.least_delay = self.least_delay.min(variant.delay);
+            self.has_pools |= variant.buffers.shared > 0;
+        }
+        Ok(topology)
+    }
+
+    /// That of `[router]` itself.
+    pub fn usual(&self) -> &Variant {
+        &self[VariantId::default()]
+    }
+
+    /// Those of each variant.
+    pub fn buffers(&self) -> impl Iterator<Item = &Buffers> {
+        self.variants.iter().map(|variant| &variant.buffers)
+    }
+
+    /// How much more than its [buffer](Link::buffer) a channel of a link may get of a pool.
+    #[inline]
+    pub fn unassured(&self, link: &Link) -> u32 {
+        self[link.far].buffers.unassured(link.tier)
+    }
+
+    /// How long the credit takes to be back, once a packet is gone that came in by the port which sends on this `link`.
     #[inline(always)]
     pub fn credit_lag(&self, link: &Link) -> Time {
-        self.credit_delay + link.latency
+        self[link.near].credit_delay + link.latency
     }
 
     /// The least time that anything takes from one router to the next, beyond the link's latency. A packet has
@@ -48,9 +133,11 @@ impl RouterDesign {
     pub fn least_overhead(&self, links: &Links, smallest_packet: u32) -> Time {
         match self.kind {
             RouterKind::Credit => {
-                self.delay.min(least_time_on_wire(links, smallest_packet) + self.credit_delay)
+                let credit_delay =
+                    self.variants.iter().map(|variant| variant.credit_delay).min().unwrap_or_default();
+                self.least_delay.min(least_time_on_wire(links, smallest_packet) + credit_delay)
             }
-            RouterKind::Ethernet => self.delay,
+            RouterKind::Ethernet => self.least_delay,
         }
     }
 
@@ -67,7 +154,7 @@ impl RouterDesign {
             RouterKind::Ethernet => over_links(Time::ZERO),
         };
         // An out-of-band event between two endpoints of one router takes only that router's delay, or the least of all.
-        [least, over_links(self.delay).min(self.delay.max(least))]
+        [least, over_links(self.least_delay).min(self.least_delay.max(least))]
     }
 }
 

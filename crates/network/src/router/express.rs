@@ -161,7 +161,7 @@ impl Router {
         }
         let was_free_at = port.free_at;
         // An uneventful wait, a packet's time and a scenario's delays are all far too short to overflow.
-        let flight = Time(port.flight(slot, network).0 + link.latency().0);
+        let flight = Time(port.flight(slot, link.delay()).0 + link.latency().0);
         port.spend_credit(hop);
         port.book(slot, hop);
         if COUNTS {

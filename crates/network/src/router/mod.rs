@@ -11,6 +11,7 @@ pub mod design;
 mod egress;
 pub mod express;
 pub mod hello;
+mod overrides;
 mod per_channel;
 mod ports;
 mod reading;
@@ -116,7 +117,8 @@ impl Router {
         let mut ports = Ports::new(to_routers.chain(to_endpoints).collect()).with_egress_queues(network);
         let is_watched = network.recording.buffers || network.probes.iter().any(|probe| probe.lp == cx.me());
         ports.occupancy = is_watched.then(|| Occupancy::new(ports.all.len()));
-        let queues = match network.router.speedup {
+        let speedup = network.router[network.router.overrides.variant_of(id)].speedup;
+        let queues = match speedup {
             None => Queues::Voq(OutputQueues::new(ports.all.len())),
             Some(_) => Queues::Crossbar(Crossbar::new(ports.all.len(), network)),
         };
@@ -125,7 +127,7 @@ impl Router {
             id,
             first_endpoint_port,
             is_express: ports.fit_wires(network)
-                && network.router.speedup.is_none()
+                && speedup.is_none()
                 && !has_mixed_links
                 && !is_watched
                 && !network.priorities.are_several(),
@@ -157,7 +159,7 @@ impl Router {
                     match &mut self.queues {
                         Queues::Voq(queues) => {
                             queues.drain(port, channel, &mut self.ports, network, cx);
-                            if network.router.buffers.shared > 0 {
+                            if network.router.has_pools {
                                 queues.drain_all(port, &mut self.ports, network, cx);
                             }
                         }
@@ -290,7 +292,7 @@ impl Router {
                 occupancy.enter(
                     (packet.input, packet.channel),
                     hop.bytes,
-                    cx.now() - network.router.delay,
+                    cx.now() - network.router[network.router.overrides.variant_of(self.id)].delay,
                     network,
                 );
             }

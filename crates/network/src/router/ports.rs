@@ -64,19 +64,20 @@ impl Ports {
             true => self[output].has_credit(channel, bytes, link, cx),
             false => *self.more_owed.at(output, channel) + bytes <= link.buffer,
         };
-        fits || (network.router.buffers.shared > 0 && self.fits_in_pool(hop, network, cx))
+        fits || (network.router.has_pools && self.fits_in_pool(hop, network, cx))
     }
 
     /// Whether the far input's pool has room for what its channel's own buffer has none for.
     #[inline(never)]
     fn fits_in_pool(&self, Hop { output, channel, bytes, .. }: Hop, network: &Network, cx: &Context) -> bool {
         let (port, mut wanted, mut others) = (&self[output], 0, 0);
-        if network.router.buffers.unassured(port.tier(network)) == 0 {
+        let link = &network.links[port.link];
+        if network.router.unassured(link) == 0 {
             return false;
         }
         let counted = (0..Credits::CHANNELS).map(|channel| port.credits.owed(channel as u8, cx));
         let owed = counted.chain(self.more_owed.of_port(output).skip(Credits::CHANNELS).copied());
-        let in_pool = |bytes: u32| bytes.saturating_sub(network.links[port.link].buffer);
+        let in_pool = |bytes: u32| bytes.saturating_sub(link.buffer);
         for (number, owed) in owed.enumerate() {
             if number == channel.index() {
                 wanted = in_pool(owed + bytes);
@@ -84,7 +85,7 @@ impl Ports {
                 others += in_pool(owed);
             }
         }
-        network.router.buffers.allows(wanted, others)
+        network.router[link.far].buffers.allows(wanted, others)
     }
 
     #[inline]
@@ -215,7 +216,7 @@ impl Ports {
     pub fn fit_wires(&self, network: &Network) -> bool {
         let fits = |port: &Port| {
             let is_instant = port.far == Far::Router
-                && network.links[port.link].latency + network.router.delay == Time::ZERO;
+                && network.links[port.link].latency + network.links[port.link].delay == Time::ZERO;
             !is_instant
                 && (port.far == Far::Nothing || network.timings.has(port.link))
                 && Credit::new(port.peer_port.0, 0, network.transport.largest_packet()).is_some()
@@ -254,7 +255,7 @@ impl Ports {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         let (input, input_channel, Hop { bytes, output, .. }) = (packet.input, packet.channel, hop);
-        let buffer = network.links[self[input].link].buffer + network.router.buffers.most_shared;
+        let buffer = network.links[self[input].link].most_held;
         let held = self.held.at(input, input_channel);
         ensure!(
             *held + bytes <= buffer,

@@ -16,6 +16,7 @@ pub struct Timings {
     /// Rounded down; or zero, for a link that is not [listed](Self::has).
     byte_time: [u64; KINDS],
     latency: [Time; KINDS],
+    delay: [Time; KINDS],
     credit_lag: [Time; KINDS],
     buffer: [u64; KINDS],
     settled_below: [u64; KINDS],
@@ -28,7 +29,14 @@ pub struct Timing<'a>(&'a Timings, usize);
 impl Default for Timings {
     fn default() -> Self {
         let (zeros, times) = ([0; KINDS], [Time::ZERO; KINDS]);
-        Self { byte_time: zeros, latency: times, credit_lag: times, buffer: zeros, settled_below: zeros }
+        Self {
+            byte_time: zeros,
+            latency: times,
+            delay: times,
+            credit_lag: times,
+            buffer: zeros,
+            settled_below: zeros,
+        }
     }
 }
 
@@ -39,6 +47,7 @@ impl Timings {
         for (kind, link) in links.kinds().iter().enumerate().take(KINDS) {
             table.byte_time[kind] = byte_time(link.bandwidth, largest_packet).unwrap_or(0);
             table.latency[kind] = link.latency;
+            table.delay[kind] = link.delay;
             table.credit_lag[kind] = router.credit_lag(link);
             table.buffer[kind] = link.buffer.into();
             table.settled_below[kind] = match waypoints_from {
@@ -71,6 +80,11 @@ impl Timing<'_> {
     #[inline(always)]
     pub fn latency(self) -> Time {
         self.0.latency[self.1]
+    }
+
+    #[inline(always)]
+    pub fn delay(self) -> Time {
+        self.0.delay[self.1]
     }
 
     /// See [`RouterDesign::credit_lag`].

@@ -37,7 +37,7 @@ pub trait Topology: Send + Sync {
         self.shape().endpoint_link
     }
 
-    /// The same at one of its routers, of which it has one in each plane. Only `links.slow` makes them differ.
+    /// The same at one of its routers, of which it has one in each plane. Only `links.slow` and `router.overrides` make them differ.
     fn endpoint_link_at(&self, _router: RouterId, endpoint: EndpointId) -> LinkKind {
         self.endpoint_link(endpoint)
     }

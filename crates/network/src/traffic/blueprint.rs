@@ -31,7 +31,6 @@ pub struct Fabric<'a> {
     pub host: &'a HostCosts,
     /// The topology's `dimensions`, if it has that key.
     pub lattice: Option<&'a [u64]>,
-    pub router_delay: Time,
     pub mtu: u32,
     pub header: u32,
     pub acknowledges: bool,
@@ -226,13 +225,13 @@ impl<'a> Blueprint<'a> {
 
     /// Where the fabric has no path, it is that from the server's endpoint on the rail of the destination.
     pub(super) fn distance(&self, from: EndpointId, to: EndpointId) -> Distance {
-        let Fabric { topology, placement, links, servers, router_delay, .. } = self.fabric;
+        let Fabric { topology, placement, links, servers, .. } = self.fabric;
         let forwarder = servers.through_switch(from, to).filter(|&forwarder| forwarder != to);
         let path =
             shortest_path::links([forwarder.unwrap_or(from), to], topology, placement).unwrap_or_default();
         let forwarding = forwarder.and(servers.scale_up).map_or(Time::ZERO, |switch| switch.latency);
         let in_links: f64 = path.iter().map(|&link| links[link].latency.0 as f64).sum();
-        let in_routers = path.len().saturating_sub(1) as f64 * router_delay.0 as f64;
+        let in_routers: f64 = path.iter().rev().skip(1).map(|&link| links[link].delay.0 as f64).sum();
         let (shape, hops) = (topology.shape(), path.len().saturating_sub(2) as f64);
         let flows_on_link = f64::from(shape.endpoints) * hops / (2.0 * shape.links.max(1) as f64);
         let crowding = flows_on_link * f64::from(placement.planes);

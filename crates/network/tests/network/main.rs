@@ -33,6 +33,7 @@ mod memory;
 mod multi_ring;
 mod notices;
 mod outcomes;
+mod overrides;
 mod physics;
 mod priorities;
 mod probes;

@@ -120,6 +120,12 @@ pub fn design(trial: &Trial) -> Value {
     for key in ["loss", "bit_error_rate", "slow"] {
         keys["links"][key] = Value::Null;
     }
+    // Other wirings are put in the topology's place, and all of those have a router 0.
+    for entry in
+        keys["router"]["overrides"].as_array_mut().into_iter().flatten().filter(|it| it["tier"].is_null())
+    {
+        entry["routers"] = json!(Vec::from_iter((trial.scenario.router_number(0) == 0).then_some(0)));
+    }
     if keys["transport"]["kind"] != "none" {
         keys["transport"]["retransmit_after"] = json!("10s");
     }
@@ -135,6 +141,9 @@ fn keep_to_one_path(keys: &mut Value) {
 
 /// Leaves no window, credit or pause to wait for.
 fn make_roomy(keys: &mut Value) {
+    for entry in keys["router"]["overrides"].as_array_mut().into_iter().flatten() {
+        entry.as_object_mut().unwrap().retain(|key, _| ["tier", "routers", "delay"].contains(&key.as_str()));
+    }
     if keys["transport"]["kind"] != "none" && keys["transport"]["kind"] != "roce" {
         keys["transport"]["window"] = json!("64MiB");
     }
@@ -148,7 +157,7 @@ fn make_roomy(keys: &mut Value) {
 
 fn make_switches_roomy(keys: &mut Value) {
     let Value::Object(router) = &mut keys["router"] else { panic!("`router` is a table") };
-    router.retain(|key, _| ["kind", "delay", "forwarding", "trimming"].contains(&key.as_str()));
+    router.retain(|key, _| ["kind", "delay", "forwarding", "trimming", "overrides"].contains(&key.as_str()));
     router.insert("queue".into(), json!("64MiB"));
     // Go-back-N discards what has been overtaken.
     if keys["transport"]["kind"] == "roce" {

@@ -34,6 +34,9 @@ pub fn check(trial: &Trial) {
         // A buffer of a given size must have room for the link's headroom, and the default one adds it.
         if keys["router"]["pfc"] == true || keys["transport"]["kind"] == "roce" {
             keys["router"]["shared_buffer"] = json!(null);
+            for entry in keys["router"]["overrides"].as_array_mut().into_iter().flatten() {
+                (entry["shared_buffer"], entry["dynamic_threshold"]) = (json!(null), json!(null));
+            }
         }
         let run = run(trial, &name, keys.clone());
         let (messages, result) = (run.table("messages").unwrap(), run.json("result.json").unwrap());

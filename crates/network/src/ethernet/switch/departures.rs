@@ -10,7 +10,6 @@
 
 use warpsim_model::Time;
 
-use super::design::Buffer;
 use super::pfc::Input;
 use super::{Switch, counters};
 use crate::Network;
@@ -100,15 +99,15 @@ impl Switch {
             port.send_data_from(start, frame, network, cx);
             self.control.after_data(output, port, network, cx);
             start = port.free_at;
-            if let Buffer::Lossless(pfc) = &design.buffer {
+            if design.is_lossless() {
                 let (input, ingress) = (frame.input, design.ingress_of(frame));
                 let input = Input {
-                    threshold: design.threshold(self.unused()),
+                    threshold: self.pool.threshold(self.unused()),
                     port: &mut self.ports[input.index()],
                     class,
                 };
                 self.paused_inputs -=
-                    u32::from(self.ingress[ingress].release(bytes, input, pfc, network, cx));
+                    u32::from(self.ingress[ingress].release(bytes, input, &self.pool, network, cx));
             }
         }
         self.queues.release_spare();

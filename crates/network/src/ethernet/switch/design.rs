@@ -1,6 +1,7 @@
-//! What all Ethernet switches have in common, from the keys of `[router]`.
+//! What Ethernet switches are like, from the keys of `[router]`.
 
-use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Random, Time};
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Random, Time};
 
 use super::features::Features;
 use crate::ethernet::frame::Frame;
@@ -8,7 +9,7 @@ use crate::ethernet::parts::Parts;
 use crate::ethernet::path::{Paths, bytes_in};
 use crate::ids::RouterId;
 use crate::keys::Keys;
-use crate::link::{Link, LinkKind, Tier};
+use crate::link::{Link, LinkKind, Tier, VariantId};
 use crate::scenario::{self, Forwarding};
 use crate::topology::wires;
 
@@ -29,10 +30,8 @@ pub struct SwitchDesign {
     /// One more than the highest priority class of any traffic.
     pub classes: u8,
     pub buffer: Buffer,
-    /// `router.shared_buffer`.
-    shared_size: Option<u64>,
-    /// `router.dynamic_threshold`, times two to the power of [`FRACTION`].
-    threshold_factor: u64,
+    /// By variant of router.
+    sizes: Vec<Sizes>,
     /// By kind of link.
     limits: Vec<Limits>,
     pub trims: bool,
@@ -55,11 +54,67 @@ pub enum Buffer {
 pub struct Pfc {
     /// By kind of link.
     pub headroom: Vec<Headroom>,
-    /// What is kept out of the pool for each class of each input, besides its headroom.
-    reserved: u64,
-    /// What an input may hold when nothing of the pool is unused.
-    pub guaranteed: u64,
+    /// By variant of router: what is kept out of the pool for each class of each input, besides its headroom; and
+    /// `router.resume_offset`.
+    reserves: Vec<(u64, u64)>,
+}
+
+/// The keys of one variant of switch that its outputs' [`Limits`] follow from.
+#[derive(Clone, Copy)]
+struct Sizes {
+    /// Of a private queue, or of the shared buffer, if it is given.
+    size: Option<u64>,
+    /// `router.dynamic_threshold`.
+    factor: f64,
+    control_queue: Option<u64>,
+    ecn: Option<scenario::Ecn>,
+}
+
+impl Sizes {
+    fn new(given: &scenario::Router, features: Features, packet: u64) -> Result<Self, Invalid> {
+        let size = given_size(given, packet)?;
+        let (own, other, other_size) = match features.is_shared {
+            true => ("shared_buffer", "queue", given.queue),
+            false => ("queue", "shared_buffer", given.shared_buffer),
+        };
+        if other_size.is_some() {
+            let problem = "either all switches share their buffers, or none does";
+            return Err(KEYS.invalid(
+                other,
+                problem,
+                format!("give `{own}` here, or `{other}` in [router] too"),
+            ));
+        }
+        let factor = given.dynamic_threshold.unwrap_or(if features.pfc { 1.0 / 16.0 } else { 1.0 });
+        let control_queue =
+            given.control_queue.map(|bytes| KEYS.within("control_queue", bytes, Bytes(1)..=LARGEST_BUFFER));
+        Ok(Self {
+            size,
+            factor: KEYS.within("dynamic_threshold", factor, 1e-6..=1000.0)?,
+            control_queue: control_queue.transpose()?.map(|bytes| bytes.0),
+            ecn: Features::ecn_of(given),
+        })
+    }
+}
+
+/// One switch's shared buffer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+pub struct Pool {
+    /// What is left of it when each input has had its headroom and its reserve.
+    pub bytes: u64,
+    /// `router.dynamic_threshold`, times two to the power of [`FRACTION`].
+    factor: u64,
+    /// Under PFC: what an input may hold when nothing is unused.
+    guaranteed: u64,
     pub resume_offset: u64,
+}
+
+impl Pool {
+    /// The dynamic threshold, while so many of its bytes are unused.
+    #[inline(always)]
+    pub fn threshold(&self, unused: u64) -> u64 {
+        self.guaranteed + ((unused * self.factor) >> FRACTION)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -138,7 +193,8 @@ impl SwitchDesign {
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
         let (links, packet) = (parts.links, u64::from(parts.transport.largest_packet()));
-        let size = given_size(given, packet)?;
+        let overrides = &parts.router.overrides;
+        let sizes = overrides.each(|_, given| Sizes::new(given, features, packet))?;
         let pause_frame = given.pause_frame.unwrap_or(DEFAULT_PAUSE_FRAME);
         let pause_frame =
             KEYS.within("pause_frame", pause_frame, Bytes(1)..=Bytes(u16::MAX.into()))?.0 as u32;
@@ -153,17 +209,13 @@ impl SwitchDesign {
             }
             (false, false) => Buffer::Private,
             (true, false) => Buffer::Shared,
-            (true, true) => Buffer::Lossless(Pfc::new(given, pause_frame, parts, inputs)?),
+            (true, true) => Buffer::Lossless(Pfc::new(pause_frame, parts, inputs)?),
         };
-        report_unused_keys(given, features, inputs);
-        let factor = given.dynamic_threshold.unwrap_or(if features.pfc { 1.0 / 16.0 } else { 1.0 });
-        let factor = KEYS.within("dynamic_threshold", factor, 1e-6..=1000.0)?;
-        let marks_last_hop = features.ecn.and_then(|ecn| ecn.last_hop).unwrap_or(!receivers_grant);
-        let control_queue =
-            given.control_queue.map(|bytes| KEYS.within("control_queue", bytes, Bytes(1)..=LARGEST_BUFFER));
-        let control_queue = control_queue.transpose()?.map(|bytes| bytes.0);
+        report_unused_keys(given, features, parts, inputs);
         let limits = |kind: LinkKind| {
             let (link, rate, share) = (&links[kind], links.full_rate(kind), links.condition(kind).share);
+            let Sizes { size, factor, control_queue, ecn } = sizes[link.near.index()];
+            let marks_last_hop = ecn.and_then(|ecn| ecn.last_hop).unwrap_or(!receivers_grant);
             let round_trip = bytes_in(paths.standard_round_trip(kind, parts), rate);
             let round_trip = round_trip.clamp(1, LARGEST_QUEUE.0).next_multiple_of(packet);
             let round_trips = if features.trims { 1 } else { ROUND_TRIPS_WITHOUT_TRIMMING };
@@ -174,24 +226,29 @@ impl SwitchDesign {
             };
             let private = |bytes| (!features.is_shared).then_some(bytes);
             let range = private(size.unwrap_or(round_trip)).or((!features.is_roce).then_some(round_trip));
-            let marking = |ecn| Marking::new(ecn, range, rate, packet);
+            let marking =
+                |ecn| Marking::new(ecn, range, rate, packet).map_err(|it| overrides.blame(link.near, it));
             Ok(Limits {
                 queue: ((queue as f64 * share) as u32).max(packet as u32),
                 queue_time: rate.time_for(Bytes(queue)),
                 control_backlog: control_queue.or(private(2 * queue)).map_or(Time::MAX, |bytes| {
                     link.bandwidth.time_for(Bytes((bytes as f64 * share).ceil() as u64))
                 }),
-                marking: (features.ecn.map(marking).transpose()?)
+                marking: (ecn.map(marking).transpose()?)
                     .filter(|_| marks_last_hop || link.tier != Tier::Endpoint)
                     .map_or(Marking::NEVER, |marking| marking.scaled(share)),
             })
         };
         let limits = links.numbers().map(limits).collect::<Result<Vec<_>, Invalid>>()?;
-        let largest_queue = Bytes(limits.iter().map(|limits| limits.queue.into()).max().unwrap_or(0));
-        if !features.is_shared && features.ecn.and_then(|ecn| ecn.min).is_some_and(|min| min >= largest_queue)
-        {
-            let problem = format!("a queue holds only {largest_queue}, so no packet will be marked");
-            inputs.warn(Keys("router.ecn").invalid("min", problem, "lower it, or raise `router.queue`"));
+        for (variant, sizes) in (0..=u8::MAX).map(VariantId).zip(&sizes).filter(|_| !features.is_shared) {
+            let own = limits.iter().zip(links.kinds()).filter(|(_, link)| link.near == variant);
+            if let Some(largest) = own.map(|(limits, _)| Bytes(limits.queue.into())).max()
+                && sizes.ecn.and_then(|ecn| ecn.min).is_some_and(|min| min >= largest)
+            {
+                let problem = format!("a queue holds only {largest}, so no packet will be marked");
+                let warning = Keys("router.ecn").invalid("min", problem, "lower it, or raise `router.queue`");
+                inputs.warn(overrides.blame(variant, warning));
+            }
         }
         let control_weight =
             given.control_weight.map(|weight| KEYS.within("control_weight", weight, 1..=u32::MAX.into()));
@@ -200,8 +257,7 @@ impl SwitchDesign {
         let design = Self {
             classes: parts.classes.iter().max().map_or(1, |highest| highest + 1),
             buffer,
-            shared_size: size.filter(|_| features.is_shared),
-            threshold_factor: (factor * f64::from(1 << FRACTION)) as u64,
+            sizes,
             limits,
             trims: features.trims,
             control_weight: if features.pfc { Some(u32::MAX) } else { control_weight },
@@ -217,12 +273,6 @@ impl SwitchDesign {
         &self.limits[link.index()]
     }
 
-    /// The dynamic threshold, while so many bytes of the pool are unused.
-    #[inline(always)]
-    pub fn threshold(&self, unused: u64) -> u64 {
-        (unused * self.threshold_factor) >> FRACTION
-    }
-
     /// The place of a frame's input and class in a list of them all.
     #[inline(always)]
     pub fn ingress_of(&self, frame: &Frame) -> usize {
@@ -230,7 +280,7 @@ impl SwitchDesign {
     }
 
     pub fn describe(&self, parts: Parts) -> String {
-        let size = self.shared_size.map_or(DEFAULT_POOL, Bytes);
+        let size = span(self.sizes.iter().map(|sizes| sizes.size.map_or(DEFAULT_POOL, Bytes)));
         match self.buffer {
             Buffer::Private => {
                 let unslowed = self
@@ -238,14 +288,10 @@ impl SwitchDesign {
                     .iter()
                     .zip(parts.links.numbers())
                     .filter(|&(_, kind)| parts.links.condition(kind).share == 1.0);
-                let sizes = unslowed.map(|(limits, _)| Bytes(limits.queue.into()));
-                match (sizes.clone().min().unwrap_or_default(), sizes.max().unwrap_or_default()) {
-                    (least, most) if least == most => format!("queues of {most}"),
-                    (least, most) => format!("queues of {least} to {most}"),
-                }
+                format!("queues of {}", span(unslowed.map(|(limits, _)| Bytes(limits.queue.into()))))
             }
             Buffer::Shared => format!("a shared buffer of {size}"),
-            Buffer::Lossless(_) if self.shared_size.is_none() => {
+            Buffer::Lossless(_) if self.sizes.iter().all(|sizes| sizes.size.is_none()) => {
                 format!("PFC in a shared buffer of {size} besides its headroom")
             }
             Buffer::Lossless(_) => format!("PFC in a shared buffer of {size}"),
@@ -259,40 +305,58 @@ impl SwitchDesign {
     /// The data that a switch can hold. An unused port counts as having the largest queues.
     pub fn buffer_bytes(&self, router: RouterId, parts: Parts) -> u64 {
         if !matches!(self.buffer, Buffer::Private) {
-            return self.pool(router, parts) + self.set_aside(router, parts);
+            return self.pool(router, parts).bytes + self.set_aside(router, parts);
         }
         let queues = Vec::from_iter(links_at(router, parts).map(|link| u64::from(self.limits(link).queue)));
         let unused = u64::from(parts.topology.radix(router)).saturating_sub(queues.len() as u64);
         (queues.iter().sum::<u64>() + unused * queues.iter().max().unwrap_or(&0)) * classes_in_use(parts)
     }
 
-    /// What is left of a switch's shared buffer when each input has had its headroom and its reserve.
-    pub fn pool(&self, router: RouterId, parts: Parts) -> u64 {
-        self.shared_size.map_or(DEFAULT_POOL.0, |size| size.saturating_sub(self.set_aside(router, parts)))
+    pub fn pool(&self, router: RouterId, parts: Parts) -> Pool {
+        let variant = parts.router.overrides.variant_of(router).index();
+        let Sizes { size, factor, .. } = self.sizes[variant];
+        let (reserved, resume_offset) =
+            if let Buffer::Lossless(pfc) = &self.buffer { pfc.reserves[variant] } else { (0, 0) };
+        Pool {
+            bytes: size.map_or(DEFAULT_POOL.0, |size| size.saturating_sub(self.set_aside(router, parts))),
+            factor: (factor * f64::from(1 << FRACTION)) as u64,
+            guaranteed: reserved / 4,
+            resume_offset,
+        }
     }
 
     fn set_aside(&self, router: RouterId, parts: Parts) -> u64 {
         let Buffer::Lossless(pfc) = &self.buffer else { return 0 };
-        let each =
-            links_at(router, parts).map(|link| u64::from(pfc.headroom[link.index()].given) + pfc.reserved);
+        let (reserved, _) = pfc.reserves[parts.router.overrides.variant_of(router).index()];
+        let each = links_at(router, parts).map(|link| u64::from(pfc.headroom[link.index()].given) + reserved);
         each.sum::<u64>() * classes_in_use(parts)
     }
 
     fn check_pools(&self, parts: Parts) -> Result<(), Invalid> {
-        let Some(size) = self.shared_size else { return Ok(()) };
+        let overrides = &parts.router.overrides;
         let routers = (0..parts.topology.shape().routers).map(RouterId);
-        match routers.map(|router| (self.set_aside(router, parts), std::cmp::Reverse(router))).max() {
-            Some((most, std::cmp::Reverse(router))) if most >= size => {
+        let without = routers.filter(|&router| self.pool(router, parts).bytes == 0);
+        match without.map(|router| (self.set_aside(router, parts), std::cmp::Reverse(router))).max() {
+            Some((most, std::cmp::Reverse(router))) => {
+                let variant = overrides.variant_of(router);
                 let problem = format!(
                     "{} leaves no pool: {} sets {} aside as its inputs' headroom and reserve",
-                    Bytes(size),
+                    Bytes(self.sizes[variant.index()].size.unwrap_or_default()),
                     parts.placement.names.router(router),
                     Bytes(most)
                 );
-                Err(KEYS.invalid("shared_buffer", problem, "make it well above that"))
+                Err(overrides
+                    .blame(variant, KEYS.invalid("shared_buffer", problem, "make it well above that")))
             }
-            _ => Ok(()),
+            None => Ok(()),
         }
+    }
+}
+
+fn span(sizes: impl Iterator<Item = Bytes> + Clone) -> String {
+    match (sizes.clone().min().unwrap_or_default(), sizes.max().unwrap_or_default()) {
+        (least, most) if least == most => most.to_string(),
+        (least, most) => format!("{least} to {most}"),
     }
 }
 
@@ -323,7 +387,7 @@ fn given_size(given: &scenario::Router, packet: u64) -> Result<Option<u64>, Inva
     Ok(Some(KEYS.within(key, size, Bytes(packet)..=largest)?.0))
 }
 
-fn report_unused_keys(given: &scenario::Router, features: Features, inputs: &mut dyn Inputs) {
+fn report_unused_keys(given: &scenario::Router, features: Features, parts: Parts, inputs: &mut dyn Inputs) {
     let (no_pfc, no_sharing) =
         ((!features.pfc, "`pfc` is off"), (!features.is_shared, "no buffer is shared"));
     for (key, is_given, (is_unused, reason)) in [
@@ -339,26 +403,21 @@ fn report_unused_keys(given: &scenario::Router, features: Features, inputs: &mut
         ),
         ("trimming", given.trimming, (features.pfc, "under PFC no queue overflows")),
     ] {
-        if is_given && is_unused {
-            inputs.ignore(&format!("router.{key}"), reason);
+        if is_unused {
+            let usual = is_given.then(|| format!("router.{key}"));
+            parts.router.overrides.paths_of(key).chain(usual).for_each(|key| inputs.ignore(&key, reason));
         }
     }
 }
 
 impl Pfc {
-    fn new(
-        given: &scenario::Router,
-        pause_frame: u32,
-        parts: Parts,
-        inputs: &mut dyn Inputs,
-    ) -> Result<Self, Invalid> {
+    fn new(pause_frame: u32, parts: Parts, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let (kinds, packet) = (parts.links.kinds(), parts.transport.largest_packet());
         let size = |key, bytes| Ok(KEYS.within(key, bytes, Bytes(0)..=LARGEST_QUEUE)?.0);
-        let headroom = given.headroom.map(|bytes| size("headroom", bytes)).transpose()?;
         // A pause waits for one packet to leave, and crosses the link. The neighbour finishes one more packet, and
         // that crosses it back. In a graph the two directions may differ.
         let needs = |out: &Link, back: &Link| {
-            let crossings = out.latency + back.latency + parts.router.delay * 2;
+            let crossings = out.latency + back.latency + out.delay + parts.router[out.near].delay;
             let bytes = back.bytes_in(out.time_for(packet) + out.time_for(pause_frame) + crossings);
             (bytes + u64::from(packet) + 1).min(LARGEST_BUFFER.0) as u32
         };
@@ -369,29 +428,29 @@ impl Pfc {
             let most = &mut needed[wire.link.index()];
             *most = needs(&parts.links[wire.link], &parts.links[back]).max(*most);
         }
-        let most = Bytes(needed.iter().copied().max().unwrap_or(0).into());
-        if let Some(headroom) = given.headroom.filter(|&headroom| headroom < most) {
-            let problem = format!(
-                "{headroom} can't hold what is on the way when a pause is sent, so packets may be dropped"
-            );
-            inputs.warn(KEYS.invalid(
-                "headroom",
-                problem,
-                format!("use {most} or more, or leave the key out"),
-            ));
-        }
-        let reserved = size("reserved", given.reserved.unwrap_or(Bytes(8 * u64::from(packet))))?;
-        let headroom = needed
-            .into_iter()
-            .map(|needed| Headroom { given: headroom.map_or(needed, |given| given as u32), needed });
-        Ok(Self {
-            headroom: headroom.collect(),
-            reserved,
-            guaranteed: reserved / 4,
-            resume_offset: size(
-                "resume_offset",
-                given.resume_offset.unwrap_or(Bytes(2 * u64::from(packet))),
-            )?,
-        })
+        let (overrides, mut headroom) = (
+            &parts.router.overrides,
+            Vec::from_iter(needed.iter().map(|&needed| Headroom { given: needed, needed })),
+        );
+        let reserves = overrides.each(|variant, given| {
+            if let Some(bytes) = given.headroom {
+                let (given, mut most) = (size("headroom", bytes)? as u32, Bytes::ZERO);
+                for (headroom, _) in headroom.iter_mut().zip(kinds).filter(|(_, link)| link.near == variant) {
+                    (headroom.given, most) = (given, most.max(Bytes(headroom.needed.into())));
+                }
+                if bytes < most {
+                    let problem =
+                        format!("{bytes} can't hold what is on the way when a pause is sent, so packets may be dropped");
+                    let fix = format!("use {most} or more, or leave the key out");
+                    inputs.warn(overrides.blame(variant, KEYS.invalid("headroom", problem, fix)));
+                }
+            }
+            let packets = |count: u64| Bytes(count * u64::from(packet));
+            Ok((
+                size("reserved", given.reserved.unwrap_or(packets(8)))?,
+                size("resume_offset", given.resume_offset.unwrap_or(packets(2)))?,
+            ))
+        })?;
+        Ok(Self { headroom, reserves })
     }
 }

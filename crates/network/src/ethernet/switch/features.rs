@@ -1,6 +1,6 @@
 //! What Ethernet switches can do. Where a scenario does not say, they do what its transport is deployed with.
 
-use crate::scenario::{Ecn, EcnChoice, Scenario, TransportKind};
+use crate::scenario::{Ecn, EcnChoice, Router, Scenario, TransportKind};
 
 #[derive(Clone, Copy)]
 pub struct Features {
@@ -23,10 +23,14 @@ impl Features {
             is_shared: router.shared_buffer.is_some() || (router.queue.is_none() && (is_roce || pfc)),
             pfc,
             trims: router.trimming && !pfc,
-            ecn: match router.ecn.unwrap_or(EcnChoice::Flag(true)) {
-                EcnChoice::Flag(is_on) => is_on.then(Ecn::default),
-                EcnChoice::Table(thresholds) => Some(thresholds),
-            },
+            ecn: Self::ecn_of(router),
+        }
+    }
+
+    pub fn ecn_of(router: &Router) -> Option<Ecn> {
+        match router.ecn.unwrap_or(EcnChoice::Flag(true)) {
+            EcnChoice::Flag(is_on) => is_on.then(Ecn::default),
+            EcnChoice::Table(thresholds) => Some(thresholds),
         }
     }
 }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, prefetch_one};
 
 use self::control::ControlQueues;
-use self::design::{Buffer, Pfc};
+use self::design::{Buffer, Pfc, Pool};
 use self::pfc::{Ingress, Input};
 use self::queues::Queues;
 use self::sweeps::Sweeps;
@@ -57,8 +57,8 @@ pub struct Switch {
     queues: Queues,
     sweeps: Sweeps,
     control: ControlQueues,
-    /// The bytes that its queues share, if they do.
-    pool: u64,
+    /// What its queues share, if they do.
+    pool: Pool,
     /// The longest queue that it has reported in an interval of the time series, and when that interval ends.
     reported_queue: (u32, Time),
     /// Under PFC: for each class of each input.
@@ -207,8 +207,9 @@ impl Switch {
                 design.limits(port.link).queue.saturating_sub(queued + port.leaving_bytes_of(class, cx.now()))
             }
             Buffer::Shared => {
+                let pool = self.pool;
                 let room =
-                    |unused| if u64::from(queued) < design.threshold(unused) { unused as u32 } else { 0 };
+                    |unused| if u64::from(queued) < pool.threshold(unused) { unused as u32 } else { 0 };
                 if bytes > room(self.unused()) {
                     self.sweep(network, cx);
                 }
@@ -248,8 +249,8 @@ impl Switch {
     ) -> Result<bool, Impossible> {
         let design = &network.ethernet().switch;
         let ingress = design.ingress_of(frame);
-        let threshold = |switch: &Self| design.threshold(switch.unused().saturating_sub(bytes.into()));
-        let pauses = |switch: &Self| switch.ingress[ingress].would_pause(bytes, threshold(switch), pfc);
+        let threshold = |switch: &Self| switch.pool.threshold(switch.unused().saturating_sub(bytes.into()));
+        let pauses = |switch: &Self| switch.ingress[ingress].would_pause(bytes, threshold(switch));
         if pauses(self) {
             // It may show that there is room after all.
             self.sweep(network, cx);
@@ -270,7 +271,7 @@ impl Switch {
     /// The bytes of the pool that no packet has.
     #[inline(always)]
     fn unused(&self) -> u64 {
-        self.pool.saturating_sub(self.queues.total_bytes())
+        self.pool.bytes.saturating_sub(self.queues.total_bytes())
     }
 
     /// Drops or trims a packet of so many `bytes`, for which there is only so much `room`.

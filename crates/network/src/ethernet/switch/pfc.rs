@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, ensure};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::design::Pfc;
+use super::design::{Pfc, Pool};
 use crate::Network;
 use crate::ethernet::Context;
 use crate::ethernet::port::Port;
@@ -29,8 +29,8 @@ pub struct Input<'a> {
 impl Ingress {
     /// Whether so many `bytes` more would make it pause its neighbour.
     #[inline(always)]
-    pub fn would_pause(&self, bytes: u32, threshold: u64, pfc: &Pfc) -> bool {
-        self.limit == 0 && u64::from(self.charge + bytes) > pfc.guaranteed + threshold
+    pub fn would_pause(&self, bytes: u32, threshold: u64) -> bool {
+        self.limit == 0 && u64::from(self.charge + bytes) > threshold
     }
 
     /// Takes a packet of so many `bytes` in, if there is room for it.
@@ -44,7 +44,7 @@ impl Ingress {
         cx: &mut Context,
     ) -> Result<bool, Impossible> {
         let (charge, headroom) = (self.charge + bytes, pfc.headroom[port.link.index()]);
-        if self.would_pause(bytes, threshold, pfc) {
+        if self.would_pause(bytes, threshold) {
             self.limit = charge + headroom.given;
             port.send_pause(class, true, network, cx);
         } else if self.limit != 0 && charge > self.limit {
@@ -67,12 +67,12 @@ impl Ingress {
         &mut self,
         bytes: u32,
         input: Input,
-        pfc: &Pfc,
+        pool: &Pool,
         network: &Network,
         cx: &mut Context,
     ) -> bool {
         self.charge -= bytes;
-        let has_room = u64::from(self.charge) + pfc.resume_offset <= pfc.guaranteed + input.threshold;
+        let has_room = u64::from(self.charge) + pool.resume_offset <= input.threshold;
         let resumes = self.limit != 0 && (has_room || self.charge == 0);
         if resumes {
             self.limit = 0;

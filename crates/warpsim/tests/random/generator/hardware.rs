@@ -1,6 +1,7 @@
 //! Links and switches that are not the plain ones.
 
 use serde_json::{Value, json};
+use warpsim_model::Bytes;
 
 use super::Scenario;
 use crate::dice::Dice;
@@ -16,4 +17,31 @@ pub fn add_bit_errors(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario
     }
     links["slow"] = slow.into();
     scenario.may_drop |= links["retry"] != true;
+}
+
+/// Gives some routers other values of the keys that all have, and other delays.
+pub fn add_overrides(dice: &mut Dice, keys: &mut Value, scenario: &Scenario) {
+    let router = &mut keys["router"];
+    let entry = |_| {
+        let mut entry = match dice.chance(0.3) {
+            true => json!({ "tier": 0 }),
+            false => {
+                json!({ "routers": ([(); 3].map(|()| scenario.router_number(dice.index(scenario.routers)))) })
+            }
+        };
+        entry["delay"] = json!(dice.maybe(0.7, |dice| dice.time(0..=300)));
+        for (key, value) in router.as_object().unwrap() {
+            let size = value.as_str().and_then(|size| size.parse::<Bytes>().ok());
+            entry[key] = match (key.as_str(), size) {
+                _ if value.is_null() || dice.chance(0.4) => continue,
+                ("credit_delay", _) => json!(dice.time(0..=200)),
+                ("speedup" | "dynamic_threshold", _) => json!(value.as_f64().unwrap() * 2.0),
+                ("ecn", _) => dice.pick(&[json!(false), json!({ "probability": 0.5 })]),
+                ("pause_frame" | "flit", _) | (_, None) => continue,
+                (_, Some(Bytes(size))) => json!(format!("{}B", dice.number(size..=3 * size))),
+            };
+        }
+        entry
+    };
+    router["overrides"] = [(); 2].map(entry).into();
 }

@@ -162,6 +162,9 @@ pub fn generate(seed: u64) -> Scenario {
     if has("has bit errors") {
         hardware::add_bit_errors(&mut dice("bit errors"), &mut keys, &mut scenario);
     }
+    if has("has overrides") {
+        hardware::add_overrides(&mut dice("overrides"), &mut keys, &scenario);
+    }
     if dice("is probed").chance(0.2) {
         sign_off::add_probes(&mut dice("probes"), topology.neighbours, &mut keys, &scenario);
     }
