@@ -150,7 +150,9 @@ impl RouterDesign {
             links.kinds().iter().map(over).min().unwrap_or_default()
         };
         let least = match self.kind {
-            RouterKind::Credit => over_links(least_time_on_wire(links, smallest_packet)).min(self.delay),
+            RouterKind::Credit => {
+                over_links(least_time_on_wire(links, smallest_packet)).min(self.least_delay)
+            }
             RouterKind::Ethernet => over_links(Time::ZERO),
         };
         // An out-of-band event between two endpoints of one router takes only that router's delay, or the least of all.

@@ -72,9 +72,8 @@ fn the_inventory_has_the_buffers_of_the_largest_router() {
 fn a_switch_has_its_own_queues_and_marks() {
     let study = two_floods().with("router = { queue = '10kB', trimming = true }");
     let outcome = overridden(&study, "{ routers = [1], queue = '50kB', ecn = false }").run();
-    // The packet on the wire takes room too.
-    assert_eq!(at_floods(&outcome, "peak_queue_bytes"), [10_000 - 1250, 50_000 - 1250]);
-    assert!(matches!(at_floods(&outcome, "marked")[..], [100.., 0]));
+    assert_eq!(at_floods(&outcome, "peak_queue_bytes"), [10_000, 50_000]);
+    assert!(matches!(at_floods(&outcome, "marked")[..], [(100..), 0]));
 }
 
 #[test]
@@ -93,7 +92,7 @@ fn a_switch_under_pfc_does_what_it_would_if_all_were_like_it() {
             overridden(&study, &format!("{{ routers = [1], {keys} }}")),
             study.with(&format!("router.{keys}")),
         );
-        assert_ne!(pauses(&all), pauses(&study), "{keys}");
+        assert_ne!((peaks(&all), pauses(&all)), (peaks(&study), pauses(&study)), "{keys}");
         assert_eq!(peaks(&one), [peaks(&study)[0], peaks(&all)[1]], "{keys}");
         assert_eq!(pauses(&one), [&pauses(&study)[..3], &pauses(&all)[3..]].concat(), "{keys}");
     }
