@@ -25,7 +25,7 @@ use crate::router::design::{Hello, RouterDesign};
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Detours, Routing};
 use crate::scale_up::Contention;
-use crate::scenario::FaultKind;
+use crate::scenario::{FaultKind, Queueing};
 use crate::servers::Servers;
 use crate::topology::lattice::LatticeKeys;
 use crate::topology::{PlaneKeys, Planes};
@@ -45,8 +45,11 @@ impl FromScenario for Network {
         let classes = priority_classes(&given)?;
         let priorities = Priorities::new(if is_ethernet { &[] } else { &classes });
         let mut router = RouterDesign::new(&given.router, transport.largest_packet(), &priorities)?;
-        let mut links =
-            Links::new(given.links.clone(), router.usual().receiver(), transport.largest_packet())?;
+        let mut links = Links::new(
+            given.links.clone(),
+            router.usual().receiver(),
+            [transport.largest_packet(), router.credit_unit],
+        )?;
         let kinds = Kinds::installed();
         let (routing, rule_keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
@@ -81,6 +84,9 @@ impl FromScenario for Network {
             for key in router.overrides.paths_of("dynamic_threshold").chain(usual) {
                 inputs.ignore(&key, "no buffer is shared");
             }
+        }
+        if router.is_wormhole && given.router.queueing == Some(Queueing::Voq) {
+            inputs.ignore("router.queueing", "under wormhole switching each channel is a FIFO");
         }
         // The topology needed the rule's paths, and the rule needs the buffers of the topology's links.
         let rule = rule(&router)?;
@@ -193,7 +199,9 @@ impl FromScenario for Network {
                 self.total(|volume| volume.packets)
             ),
         ];
-        lines.into_iter().chain(describe_cost(self)).collect()
+        let flit = Bytes(self.router.credit_unit.into());
+        let wormhole = self.router.is_wormhole.then(|| format!("wormhole switching, with flits of {flit}"));
+        lines.into_iter().chain(wormhole).chain(describe_cost(self)).collect()
     }
 
     fn inventory(&self) -> Option<Value> {

@@ -26,7 +26,7 @@ use crate::{Context, CreditModel, Network};
 pub enum Device {
     Router(Router),
     Endpoint(Endpoint),
-    /// An endpoint of a network with several planes or priority classes.
+    /// An endpoint of a network with several planes or priority classes, or with flits.
     MultiQueue(Box<Endpoint<MultiQueueNic>>),
 }
 
@@ -50,7 +50,11 @@ impl AnyDevice for Device {
     fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
         match node {
             Node::Router(id) => Self::Router(Router::start(id, network, cx)),
-            Node::Endpoint(id) if network.placement.planes > 1 || network.priorities.are_several() => {
+            Node::Endpoint(id)
+                if network.placement.planes > 1
+                    || network.priorities.are_several()
+                    || network.router.is_wormhole =>
+            {
                 Self::MultiQueue(Box::new(Endpoint::start(id, network, cx)))
             }
             Node::Endpoint(id) => Self::Endpoint(Endpoint::start(id, network, cx)),

@@ -5,6 +5,7 @@
 
 use warpsim_model::Random;
 
+use crate::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::traffic::Workload;
 use crate::{Network, round_trip};
 
@@ -27,7 +28,11 @@ pub fn expected_events(network: &Network) -> u64 {
             None => trips * (2.0 * routers + 1.0),
         };
         let volume = pattern.volume();
-        volume.messages + volume.packets * per_packet
+        // Each flit behind a head causes an arrival and a credit at each router too.
+        let bytes = volume.wire_time * network.injection_bandwidth.0 as f64 / BIT_PICOSECONDS_PER_BYTE as f64;
+        let flits =
+            if network.router.is_wormhole { bytes / f64::from(network.router.credit_unit) } else { 0.0 };
+        volume.messages + volume.packets * per_packet + (flits - volume.packets).max(0.0) * 2.0 * routers
     });
     events.sum::<f64>() as u64
 }

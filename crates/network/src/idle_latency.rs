@@ -44,6 +44,9 @@ pub fn last_packet(size: Bytes, network: &Network) -> (u64, Bytes) {
 
 /// From when a message begins to leave until a packet of it, of so many wire `bytes`, has all arrived.
 pub fn along(path: impl IntoIterator<Item = Stage>, bytes: Bytes, network: &Network) -> Time {
+    if network.router.is_wormhole {
+        return along_in_flits(path, bytes, network);
+    }
     let full = Bytes(network.transport.largest_packet().into());
     // When the message's first packet and this one start on the link, and how much later than the first the one before
     // this one does. The slowest link so far decides that.
@@ -65,7 +68,27 @@ pub fn along(path: impl IntoIterator<Item = Stage>, bytes: Bytes, network: &Netw
         .map_or(own, |last| own.saturating_add(last.rate.time_for(bytes) + network.links[last.link].latency))
 }
 
-/// The same for a packet with so many `ahead` of it, of which only a window's worth may be unacknowledged. Each full window before
+/// The same under wormhole switching. Where bandwidths differ, it can be short by a flit's time on each link.
+fn along_in_flits(path: impl IntoIterator<Item = Stage>, bytes: Bytes, network: &Network) -> Time {
+    let (full, flit) =
+        (Bytes(network.transport.largest_packet().into()), u64::from(network.router.credit_unit));
+    // When the message's first bit starts on the link, and when this packet's last has left.
+    let (mut first, mut last, mut previous) = (Time::ZERO, Time::ZERO, None::<Stage>);
+    for stage in path {
+        if let Some(previous) = previous {
+            let (head, link) =
+                (Bytes(flit).min(if stage.ahead > 0 { full } else { bytes }), &network.links[previous.link]);
+            first = first.saturating_add(hop(previous, stage, head, network));
+            last = last.saturating_add(link.latency + link.delay);
+        }
+        let ahead = Time(stage.rate.time_for(full).0.saturating_mul(stage.ahead));
+        last = last.max(first.saturating_add(ahead).saturating_add(stage.rate.time_for(bytes)));
+        previous = Some(stage);
+    }
+    previous.map_or(last, |stage| last.saturating_add(network.links[stage.link].latency))
+}
+
+/// [`along`] for a packet with so many `ahead` of it, of which only a window's worth may be unacknowledged. Each full window before
 /// its own then takes a round trip.
 pub fn within_window(
     path: impl DoubleEndedIterator<Item = Stage> + Clone,

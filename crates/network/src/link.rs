@@ -159,7 +159,9 @@ pub struct Links {
     uses_latency: [bool; 3],
     /// The same for its bandwidth.
     uses_bandwidth: [bool; 3],
-    pub(crate) largest_packet: u32,
+    largest_packet: u32,
+    /// The most that one credit returns.
+    credit_unit: u32,
     /// No link of an endpoint is faster than this, which is all that its host can keep up with.
     pub endpoint_limit: Bandwidth,
     /// Whether any two differ in bandwidth.
@@ -169,7 +171,11 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(given: scenario::Links, receiver: Receiver, largest_packet: u32) -> Result<Self, Invalid> {
+    pub fn new(
+        given: scenario::Links,
+        receiver: Receiver,
+        [largest_packet, credit_unit]: [u32; 2],
+    ) -> Result<Self, Invalid> {
         for (key, bandwidth) in given.bandwidth.entries("bandwidth").iter().filter(|(_, it)| it.is_some()) {
             Keys("links").within(key, *bandwidth, BANDWIDTHS)?;
         }
@@ -184,6 +190,7 @@ impl Links {
             uses_latency: [false; 3],
             uses_bandwidth: [false; 3],
             largest_packet,
+            credit_unit,
             endpoint_limit: *BANDWIDTHS.end(),
             mixed: false,
             longest_packet_time: Time::ZERO,
@@ -333,7 +340,7 @@ impl Links {
             byte_time,
             bytes_per_picosecond,
         };
-        let pipe = link.bytes_in(latency * 2 + delay + credit_delay) + u64::from(self.largest_packet);
+        let pipe = link.bytes_in(latency * 2 + delay + credit_delay) + u64::from(self.credit_unit);
         link.pipe = pipe.try_into().unwrap_or(u32::MAX);
         self.mixed |= self.kinds.first().is_some_and(|first| first.bandwidth != bandwidth);
         self.longest_packet_time = self.longest_packet_time.max(link.time_for(self.largest_packet));
@@ -401,7 +408,7 @@ mod tests {
             delay: Time::ZERO,
             credit_delay: Time::ZERO,
         };
-        let (mut links, mut random) = (Links::new(given, receiver, 1).unwrap(), Random::new(1, 0));
+        let (mut links, mut random) = (Links::new(given, receiver, [1; 2]).unwrap(), Random::new(1, 0));
         let (least, most) = (BANDWIDTHS.start().0, BANDWIDTHS.end().0);
         let drawn = Vec::from_iter((0..300).map(|nth| (random.below(most) >> (nth % 30)).max(least)));
         for bandwidth in

@@ -216,7 +216,7 @@ impl Port {
     /// See [`errors::cross`].
     #[cold]
     #[inline(never)]
-    fn cross(
+    pub fn cross(
         &mut self,
         booked: (Time, u32),
         counters: &mut PortCounters,

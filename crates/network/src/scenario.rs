@@ -130,12 +130,16 @@ pub struct Router {
     /// For `credit`: from the departure of a packet's last bit until its credit is sent back. Default: none.
     #[serde(default)]
     pub credit_delay: Time,
-    /// For `credit`: the room in each virtual channel of each input, or by the kind of its link. It must hold a packet:
-    /// `mtu` + `header`. Default: one packet, if there is a `shared_buffer`.
+    /// For `credit`: the room in each virtual channel of each input, or by the kind of its link. One that is smaller
+    /// than a packet, which is `mtu` + `header`, turns on wormhole switching. Default: one packet or flit, if there is a `shared_buffer`.
     pub buffer: Option<ByTier<Bytes>>,
-    /// For `credit`: where packets wait. Default: `"voq"`.
-    #[serde(default)]
-    pub queueing: Queueing,
+    // It models buffers that are smaller than a packet. It is off since each flit costs about what a whole packet otherwise
+    // does. Turn it on for networks on a chip or in a package. See journal/wormhole.md.
+    /// For `credit`: the unit of wormhole switching, which giving it turns on. Default: `"16B"` if any `buffer` is smaller than
+    /// a packet, and otherwise none.
+    pub flit: Option<Bytes>,
+    /// For `credit`: where packets wait. Flits always wait in FIFOs. Default: `"voq"`.
+    pub queueing: Option<Queueing>,
     /// For `credit`: the crossbar's rate over a link's. Default: no limit under `voq`, and 1 under `fifo`.
     pub speedup: Option<f64>,
     /// For `credit`: from 1 to 255 for each link and priority class. Too few get a warning, and may deadlock.
@@ -225,7 +229,7 @@ pub struct Override {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum RouterKind {
-    /// Virtual cut-through, with credit flow control.
+    /// Virtual cut-through or wormhole switching, with credit flow control.
     #[default]
     Credit,
     /// An output-queued Ethernet switch, for the transports `uet` and `roce`.

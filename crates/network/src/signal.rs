@@ -20,6 +20,8 @@ pub enum Signal {
     Abandonment { source: EndpointId, sequence: u32 } = 17,
     /// A watched transmission of this endpoint's has been [dropped](crate::loss), or the answer to it has.
     OwnLoss { destination: EndpointId, sequence: u32 } = 18,
+    /// Under wormhole switching, a flit behind a packet's head has come through a router's delay.
+    Flit { port: PortId, channel: Channel } = 29,
 }
 
 impl AnySignal for Signal {
@@ -27,6 +29,7 @@ impl AnySignal for Signal {
         match self {
             Self::Credit { .. } => 2,
             Self::Timeout => 6,
+            Self::Flit { .. } => 23,
             Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. } => 10,
         }
     }

@@ -27,6 +27,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "failing-link.toml",
     "bad-cable.toml",
     "deep-spines.toml",
+    "on-chip.toml",
     "fifo-switch.toml",
     "torus.toml",
     "protocol-bug.toml",

@@ -278,8 +278,7 @@ impl AnyNic for MultiQueueNic {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        self.uplinks.ports.refund(port, channel, bytes, cx)?;
-        self.uplinks.ports[port].credits.stop_awaiting();
+        self.uplinks.refund((port, channel), bytes, network, cx)?;
         self.uplinks.send_highest_acks(port.index(), network, cx);
         if self.schedulers[port.index()].is_stalled {
             self.serve(port.index(), network, cx);

@@ -3,14 +3,15 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time};
+use warpsim_model::{Impossible, Portable, Time};
 
 use crate::capacity::ReleaseSpare;
-use crate::ids::{EndpointId, PortId};
+use crate::ids::{Channel, EndpointId, PortId};
 use crate::packet::Packet;
 use crate::port::{Far, Hop, Port};
 use crate::priority::Priority;
 use crate::router::Ports;
+use crate::router::wormhole::worm::{Worm, choose_channel};
 use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -18,6 +19,8 @@ pub struct Uplinks {
     pub ports: Ports,
     /// By plane, then by priority.
     acks: Vec<VecDeque<Packet>>,
+    /// Likewise under wormhole switching: the packet whose next flit waits for a credit.
+    worms: Vec<Option<Worm>>,
 }
 
 impl Uplinks {
@@ -28,10 +31,11 @@ impl Uplinks {
             Port::new(network, Far::Router, cx.link_to(placement.router_lp(router)), port, link)
         };
         let acks = vec![VecDeque::new(); placement.planes as usize * priorities.count()];
-        Self { ports: Ports::new((0..placement.planes).map(port).collect()), acks }
+        let worms = vec![None; if network.router.is_wormhole { acks.len() } else { 0 }];
+        Self { ports: Ports::new((0..placement.planes).map(port).collect()), acks, worms }
     }
 
-    /// Whether the router has room for a packet. If not, the next credit is awaited.
+    /// Whether the router has room for a packet, or for its head if that is all that it needs. If not, the next credit is awaited.
     #[inline]
     pub fn has_credit(
         &mut self,
@@ -41,14 +45,21 @@ impl Uplinks {
         network: &Network,
         cx: &mut Context,
     ) -> bool {
-        let fits = self.ports.has_credit(hop(plane, priority, payload, network), network, cx);
+        let hop = hop(plane, priority, payload, network);
+        let fits = match self.worms.is_empty() {
+            true => self.ports.has_credit(hop, network, cx),
+            false => {
+                self.worms[place(plane, priority, network)].is_none()
+                    && self.channel_for_head(hop, network, cx).is_some()
+            }
+        };
         if !fits {
             self.ports.all[plane].credits.await_credit(cx);
         }
         fits
     }
 
-    /// Books a packet that has its credit, and says when its last bit will have left.
+    /// Books a packet that has its credit, and says when its last bit will have left; or of its flits, the last that has credit.
     pub fn transmit(
         &mut self,
         plane: usize,
@@ -58,8 +69,58 @@ impl Uplinks {
         cx: &mut Context,
     ) -> Time {
         let hop = hop(plane, priority, packet.payload(), network);
+        if !self.worms.is_empty() {
+            let channel = self.channel_for_head(hop, network, cx).unwrap_or(hop.channel);
+            let worm = Worm::new(packet, Hop { channel, ..hop }, network.router.credit_unit);
+            self.worms[place(plane, priority, network)] = Some(worm);
+            self.send_flits(plane, network, cx);
+            return self.ports[hop.output].free_at;
+        }
         self.ports.spend_credit(hop);
         self.ports.transmit(packet, hop, network, cx)
+    }
+
+    /// Takes a credit. No other is awaited until something lacks one again.
+    pub fn refund(
+        &mut self,
+        (port, channel): (PortId, Channel),
+        bytes: u32,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        self.ports.refund(port, channel, bytes, cx)?;
+        self.ports[port].credits.stop_awaiting();
+        if !self.worms.is_empty() {
+            self.send_flits(port.index(), network, cx);
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn channel_for_head(&mut self, hop: Hop, network: &Network, cx: &Context) -> Option<Channel> {
+        choose_channel(
+            Hop { bytes: network.router.credit_unit, ..hop },
+            |_| true,
+            &mut self.ports,
+            network,
+            cx,
+        )
+    }
+
+    /// Books all the flits into a plane that there is credit for.
+    #[inline(never)]
+    fn send_flits(&mut self, plane: usize, network: &Network, cx: &mut Context) {
+        for priority in network.priorities.highest_first() {
+            let waiting = &mut self.worms[place(plane, priority, network)];
+            while let Some(worm) = waiting {
+                if !self.ports.has_credit(worm.flit_hop(), network, cx) {
+                    self.ports.all[plane].credits.await_credit(cx);
+                    break;
+                }
+                worm.send_flit(&mut self.ports, network, cx);
+                waiting.take_if(|worm| worm.flits_left() == 0);
+            }
+        }
     }
 
     pub fn queue_ack(&mut self, plane: usize, priority: Priority, ack: Packet, network: &Network) {

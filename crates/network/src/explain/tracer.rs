@@ -168,9 +168,12 @@ impl<'a> Tracer<'a> {
         seen: &[Observation],
     ) {
         let (here, now) = (event.to, event.key.time());
+        // Whatever a credit makes a wormhole router send to others is a flit, or that flit's own credit.
+        let has_left = |sent: &Envelope<Event<P>>| {
+            matches!(sent.event, Event::Arrival(_)) || self.network.router.is_wormhole && sent.to != here
+        };
         if let Event::Signal(signal) = event.event
-            && let Some(port) =
-                signal.released_port(sends.iter().any(|sent| matches!(sent.event, Event::Arrival(_))))
+            && let Some(port) = signal.released_port(sends.iter().any(has_left))
         {
             self.links.release((here, port), now);
         }

@@ -102,7 +102,7 @@ impl BottleneckTally {
         // A router counts each packet that waits. An endpoint counts only the first of those that the credits of one
         // round trip let go.
         let per_stall = match name.from {
-            Node::Router(_) => network.transport.largest_packet(),
+            Node::Router(_) => network.router.credit_unit,
             Node::Endpoint(_) => buffer,
         };
         let stalled = f64::from(stalls) * f64::from(per_stall) / port.bytes_sent.max(1) as f64;
@@ -127,7 +127,7 @@ impl Bottleneck {
     pub fn warning(&self, network: &Network) -> Option<Warning> {
         let link = self.most_starved.filter(|link| link.needs > self.most_sending)?;
         let longest = network.links.kinds().iter().map(|link| link.pipe).max()?;
-        let enough = u64::from(longest).next_multiple_of(network.transport.largest_packet().into());
+        let enough = u64::from(longest).next_multiple_of(network.router.credit_unit.into());
         Some(Warning {
             code: "buffer_limited",
             text: format!(
@@ -145,7 +145,7 @@ impl Bottleneck {
 
 /// The share of a link's rate that one buffer's credits allow full packets, if a round trip holds `pipe` bytes.
 fn credit_rate(buffer: u32, pipe: u32, network: &Network) -> f64 {
-    let packet = network.transport.largest_packet();
+    let packet = network.router.credit_unit;
     f64::from(buffer / packet * packet) / f64::from(pipe)
 }
 

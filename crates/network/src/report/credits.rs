@@ -33,7 +33,7 @@ impl AuditTally {
     }
 
     pub fn add_router(&mut self, router: &Router, network: &Network) {
-        for stuck in router.buffered() {
+        for stuck in router.held() {
             self.inputs.at((network.placement.router_lp(router.id), stuck.packet.input)).held +=
                 stuck.hop.bytes.into();
         }

@@ -13,6 +13,8 @@ use crate::scenario::{self, RouterKind};
 
 const KEYS: Keys = Keys("router");
 const LARGEST: Bytes = Bytes(1 << 30);
+const DEFAULT_FLIT: Bytes = Bytes(16);
+const LARGEST_FLIT: Bytes = Bytes(1 << 16);
 /// For estimates, an Ethernet switch whose queues have no given size is taken to hold so many packets in each.
 const TYPICAL_QUEUE: u64 = 64;
 
@@ -26,22 +28,28 @@ pub struct Buffers {
     threshold: f64,
     /// So it never has more of the pool than this.
     pub most_shared: u32,
-    /// Whether an endpoint's link has only one channel, as it does unless there are priority classes.
+    /// Whether an endpoint's link has only one channel, as it does unless there are priority classes or flits.
     endpoint_channel_is_alone: bool,
 }
 
 impl Buffers {
-    pub fn new(given: &scenario::Router, packet: Bytes, priorities: &Priorities) -> Result<Self, Invalid> {
+    /// Each must hold a `unit`: a packet, or under wormhole switching a flit.
+    pub fn new(
+        given: &scenario::Router,
+        (unit, is_wormhole): (u32, bool),
+        priorities: &Priorities,
+    ) -> Result<Self, Invalid> {
+        let unit = Bytes(unit.into());
         if given.kind == RouterKind::Ethernet {
             return Ok(Self::all(
-                given.queue.unwrap_or(packet * TYPICAL_QUEUE).min(LARGEST).max(packet).0 as u32,
+                given.queue.unwrap_or(unit * TYPICAL_QUEUE).min(LARGEST).max(unit).0 as u32,
             ));
         }
-        let beside_pool = given.shared_buffer.map(|_| ByTier::All(packet));
+        let beside_pool = given.shared_buffer.map(|_| ByTier::All(unit));
         let buffer = KEYS.required("buffer", given.buffer.or(beside_pool))?;
         let mut own = [None; 3];
         for (own, (key, size)) in own.iter_mut().zip(buffer.entries("buffer")) {
-            *own = size.map(|size| checked(&key, size, packet)).transpose()?;
+            *own = size.map(|size| checked(&key, size, unit)).transpose()?;
         }
         let shared =
             KEYS.within("shared_buffer", given.shared_buffer.unwrap_or_default(), Bytes::ZERO..=LARGEST)?.0;
@@ -53,7 +61,7 @@ impl Buffers {
             shared: shared as u32,
             threshold,
             most_shared,
-            endpoint_channel_is_alone: !priorities.are_several(),
+            endpoint_channel_is_alone: !priorities.are_several() && !is_wormhole,
         })
     }
 
@@ -99,14 +107,19 @@ impl Buffers {
     }
 }
 
-fn checked(key: &str, size: Bytes, packet: Bytes) -> Result<u32, Invalid> {
-    if size < packet {
-        let problem = format!("a buffer of {size} is smaller than a packet");
-        return Err(KEYS.invalid(
-            key,
-            problem,
-            format!("make it at least `mtu` + `header`, which is {packet}"),
-        ));
+/// The size of a flit, if the scenario gives one or has a buffer that is smaller than a `packet`.
+pub fn flit(given: &scenario::Router, packet: u32) -> Result<Option<u32>, Invalid> {
+    let buffers = given.overrides.iter().filter_map(|entry| entry.buffer).chain(given.buffer);
+    let mut sizes = buffers.flat_map(|buffer| buffer.entries("")).filter_map(|(_, size)| size);
+    let flit = given.flit.or(sizes.any(|size| size.0 < packet.into()).then_some(DEFAULT_FLIT));
+    let flit = flit.filter(|_| given.kind == RouterKind::Credit);
+    flit.map(|flit| Ok(KEYS.within("flit", flit, Bytes(1)..=LARGEST_FLIT)?.0 as u32)).transpose()
+}
+
+fn checked(key: &str, size: Bytes, unit: Bytes) -> Result<u32, Invalid> {
+    if size < unit {
+        let problem = format!("a buffer of {size} is smaller than a flit");
+        return Err(KEYS.invalid(key, problem, format!("make it at least `router.flit`, which is {unit}")));
     }
-    Ok(KEYS.within(key, size, packet..=LARGEST)?.0 as u32)
+    Ok(KEYS.within(key, size, unit..=LARGEST)?.0 as u32)
 }

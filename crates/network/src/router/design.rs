@@ -2,9 +2,9 @@
 
 use std::ops::Index;
 
-use warpsim_model::{Bytes, Inputs, Invalid, Time};
+use warpsim_model::{Inputs, Invalid, Time};
 
-use super::buffers::Buffers;
+use super::buffers::{self, Buffers};
 use super::overrides::Overrides;
 use crate::keys::Keys;
 use crate::link::{Link, Links, Receiver, Tier, VariantId};
@@ -16,6 +16,9 @@ use crate::topology::Topology;
 pub struct RouterDesign {
     pub kind: RouterKind,
     pub queueing: Queueing,
+    pub is_wormhole: bool,
+    /// The most that one credit returns: a full packet, or under wormhole switching a flit.
+    pub credit_unit: u32,
     /// The least of any router. Each [link](Link::delay) has that of its own.
     pub least_delay: Time,
     /// Whether any has a shared buffer.
@@ -34,13 +37,18 @@ pub struct Variant {
 }
 
 impl Variant {
-    fn new(given: &scenario::Router, largest_packet: u32, priorities: &Priorities) -> Result<Self, Invalid> {
+    fn new(
+        given: &scenario::Router,
+        unit @ (_, is_wormhole): (u32, bool),
+        priorities: &Priorities,
+    ) -> Result<Self, Invalid> {
         let keys = Keys("router");
-        let speedup = given.speedup.or((given.queueing == Queueing::Fifo).then_some(1.0));
+        let speedup =
+            given.speedup.or((is_wormhole || given.queueing == Some(Queueing::Fifo)).then_some(1.0));
         Ok(Self {
             delay: keys.delay("delay", Some(given.delay))?,
             credit_delay: keys.delay("credit_delay", Some(given.credit_delay))?,
-            buffers: Buffers::new(given, Bytes(largest_packet.into()), priorities)?,
+            buffers: Buffers::new(given, unit, priorities)?,
             speedup: speedup.map(|speedup| keys.within("speedup", speedup, 1.0..=1000.0)).transpose()?,
         })
     }
@@ -72,10 +80,14 @@ impl RouterDesign {
         largest_packet: u32,
         priorities: &Priorities,
     ) -> Result<Self, Invalid> {
-        let usual = Variant::new(given, largest_packet, priorities)?;
+        let flit = buffers::flit(given, largest_packet)?;
+        let (credit_unit, is_wormhole) = (flit.unwrap_or(largest_packet), flit.is_some());
+        let usual = Variant::new(given, (credit_unit, is_wormhole), priorities)?;
         Ok(Self {
             kind: given.kind,
-            queueing: given.queueing,
+            queueing: if is_wormhole { Queueing::Fifo } else { given.queueing.unwrap_or_default() },
+            is_wormhole,
+            credit_unit,
             least_delay: usual.delay,
             has_pools: usual.buffers.shared > 0,
             overrides: Overrides::new(given),
@@ -93,8 +105,9 @@ impl RouterDesign {
     ) -> Result<Box<dyn Topology>, Invalid> {
         if !self.overrides.are_none() {
             self.overrides.resolve(&*topology, names, inputs)?;
-            self.variants =
-                self.overrides.each(|_, given| Variant::new(given, links.largest_packet, priorities))?;
+            self.variants = self
+                .overrides
+                .each(|_, given| Variant::new(given, (self.credit_unit, self.is_wormhole), priorities))?;
             links.receivers = self.variants.iter().map(Variant::receiver).collect();
             topology = self.overrides.relink(topology, links)?;
         }
@@ -135,7 +148,7 @@ impl RouterDesign {
             RouterKind::Credit => {
                 let credit_delay =
                     self.variants.iter().map(|variant| variant.credit_delay).min().unwrap_or_default();
-                self.least_delay.min(least_time_on_wire(links, smallest_packet) + credit_delay)
+                self.least_delay.min(self.least_time_on_wire(links, smallest_packet) + credit_delay)
             }
             RouterKind::Ethernet => self.least_delay,
         }
@@ -151,17 +164,21 @@ impl RouterDesign {
         };
         let least = match self.kind {
             RouterKind::Credit => {
-                over_links(least_time_on_wire(links, smallest_packet)).min(self.least_delay)
+                over_links(self.least_time_on_wire(links, smallest_packet)).min(self.least_delay)
             }
             RouterKind::Ethernet => over_links(Time::ZERO),
         };
         // An out-of-band event between two endpoints of one router takes only that router's delay, or the least of all.
         [least, over_links(self.least_delay).min(self.least_delay.max(least))]
     }
-}
 
-fn least_time_on_wire(links: &Links, bytes: u32) -> Time {
-    links.kinds().iter().map(|link| link.time_for(bytes)).min().unwrap_or_default()
+    /// A packet's last flit may have only a byte, and its time may be rounded down.
+    fn least_time_on_wire(&self, links: &Links, smallest_packet: u32) -> Time {
+        let time = |link: &Link| {
+            if self.is_wormhole { link.time_for(1) - Time(1) } else { link.time_for(smallest_packet) }
+        };
+        links.kinds().iter().map(time).min().unwrap_or_default()
+    }
 }
 
 /// The settings of the [hello protocol](super::hello).

@@ -24,9 +24,9 @@ pub struct EgressQueues {
 }
 
 impl EgressQueues {
-    /// A router has them only if its traffic has several classes.
+    /// A router has them only if its traffic has several classes, and it sends whole packets.
     pub fn if_needed(ports: usize, network: &Network) -> Option<Box<Self>> {
-        network.priorities.are_several().then(|| {
+        (network.priorities.are_several() && !network.router.is_wormhole).then(|| {
             let queues = vec![VecDeque::new(); ports * network.priorities.count()];
             Box::new(Self { queues, backlogs: vec![Time::ZERO; ports] })
         })

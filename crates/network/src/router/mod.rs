@@ -1,4 +1,4 @@
-//! A virtual cut-through router with credit flow control.
+//! A router with credit flow control. It uses virtual cut-through, or else [`wormhole`] switching.
 //!
 //! ```text
 //!  Arrival ─▶ routing ─▶ queues and crossbar ─▶ output port ══▶ Arrival
@@ -18,6 +18,7 @@ mod reading;
 mod route_view;
 pub mod timings;
 mod voq;
+pub mod wormhole;
 
 use std::fmt;
 
@@ -30,6 +31,8 @@ pub use self::per_channel::PerChannel;
 pub use self::ports::Ports;
 use self::route_view::RouteView;
 use self::voq::OutputQueues;
+use self::wormhole::FlitQueues;
+use self::wormhole::worm::Worm;
 use crate::event::{Event, Fault, Greeting};
 use crate::ids::{Channel, PortId, RouterId};
 use crate::loss::drop_packet;
@@ -70,6 +73,7 @@ enum Queues {
     Voq(OutputQueues),
     /// Where the crossbar has a limit.
     Crossbar(Crossbar),
+    Wormhole(Box<FlitQueues>),
 }
 
 /// What routing has chosen for a packet.
@@ -119,6 +123,7 @@ impl Router {
         ports.occupancy = is_watched.then(|| Occupancy::new(ports.all.len()));
         let speedup = network.router[network.router.overrides.variant_of(id)].speedup;
         let queues = match speedup {
+            _ if network.router.is_wormhole => Queues::Wormhole(FlitQueues::new(ports.all.len())),
             None => Queues::Voq(OutputQueues::new(ports.all.len())),
             Some(_) => Queues::Crossbar(Crossbar::new(ports.all.len(), network)),
         };
@@ -164,12 +169,20 @@ impl Router {
                             }
                         }
                         Queues::Crossbar(crossbar) => crossbar.arbitrate(port, &mut self.ports, network, cx),
+                        Queues::Wormhole(queues) => queues.allocate(&mut self.ports, network, cx),
                     }
                 }
             }
+            Event::Signal(Signal::Flit { port, channel })
+                if let Queues::Wormhole(queues) = &mut self.queues =>
+            {
+                queues.on_flit((port, channel), &mut self.ports, network, cx)?
+            }
             Event::Wake(port) => {
-                if let Queues::Crossbar(crossbar) = &mut self.queues {
-                    crossbar.on_wake(port, &mut self.ports, network, cx);
+                match &mut self.queues {
+                    Queues::Voq(_) => {}
+                    Queues::Crossbar(crossbar) => crossbar.on_wake(port, &mut self.ports, network, cx),
+                    Queues::Wormhole(queues) => queues.on_wake(&mut self.ports, network, cx),
                 }
                 self.ports.on_wake(port, network, cx);
             }
@@ -287,6 +300,10 @@ impl Router {
     ) -> Result<(), Impossible> {
         let mut hop = exit.hop(packet, network);
         if !self.is_express {
+            hop.channel =
+                network.priorities.copy_of(hop.channel, network.priorities.of_channel(packet.channel));
+        }
+        if !self.is_express && !network.router.is_wormhole {
             // A packet that has lagged comes again from the router itself.
             if let Some(occupancy) = self.ports.occupancy.as_mut().filter(|_| !cx.is_own()) {
                 occupancy.enter(
@@ -305,14 +322,18 @@ impl Router {
                     return Ok(());
                 }
             }
-            hop.channel =
-                network.priorities.copy_of(hop.channel, network.priorities.of_channel(packet.channel));
         }
         match &mut self.queues {
             Queues::Voq(queues) => queues.admit(packet, hop, &mut self.ports, network, cx),
             Queues::Crossbar(crossbar) => {
                 crossbar.admit(Buffered { packet: *packet, hop }, &mut self.ports, network, cx)
             }
+            Queues::Wormhole(queues) => queues.on_head(
+                Worm::new(packet, hop, network.router.credit_unit),
+                &mut self.ports,
+                network,
+                cx,
+            ),
         }
     }
 
@@ -320,12 +341,14 @@ impl Router {
     #[cold]
     fn discard(&mut self, packet: &Packet, network: &Network, cx: &mut Context) {
         drop_packet(*packet, cx.now(), DropSite::NoPath, network, cx);
-        let bytes = network.transport.wire_bytes(packet.payload());
-        let gone_at = cx.now() + network.links[self.ports[packet.input].link].time_for(bytes);
-        if let Some(occupancy) = self.ports.occupancy.as_mut().filter(|_| cx.is_own()) {
-            occupancy.leave((packet.input, packet.channel), None, bytes, gone_at);
+        let (lane, bytes) = ((packet.input, packet.channel), network.transport.wire_bytes(packet.payload()));
+        if let Queues::Wormhole(queues) = &mut self.queues {
+            return queues.discard(lane, bytes, &mut self.ports, network, cx);
         }
-        self.ports.return_unusual_credit(packet, bytes, gone_at, network, cx);
+        let gone_at = self.ports.discard(lane, bytes, network, cx);
+        if let Some(occupancy) = self.ports.occupancy.as_mut().filter(|_| cx.is_own()) {
+            occupancy.leave(lane, None, bytes, gone_at);
+        }
     }
 
     #[inline(always)]
@@ -369,6 +392,15 @@ impl Router {
         match &self.queues {
             Queues::Voq(queues) => queues.buffered().collect(),
             Queues::Crossbar(crossbar) => crossbar.buffered().collect(),
+            Queues::Wormhole(queues) => queues.heads().collect(),
+        }
+    }
+
+    /// All that takes room there, which may be only a part of a packet.
+    pub fn held(&self) -> Vec<Buffered> {
+        match &self.queues {
+            Queues::Wormhole(queues) => queues.held().collect(),
+            _ => self.buffered().into_iter().copied().collect(),
         }
     }
 
@@ -377,6 +409,7 @@ impl Router {
         match &self.queues {
             Queues::Voq(queues) => queues.buffered().collect(),
             Queues::Crossbar(crossbar) => crossbar.heads().collect(),
+            Queues::Wormhole(queues) => queues.fronts().collect(),
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::ids::{Channel, PortId};
 use crate::link_end::LinkEnd;
 use crate::packet::Packet;
 use crate::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
-use crate::probe::occupancy::Occupancy;
+use crate::probe::occupancy::{Lane, Occupancy};
 use crate::signal::Signal;
 use crate::{Context, Network};
 
@@ -65,6 +65,14 @@ impl Ports {
             false => *self.more_owed.at(output, channel) + bytes <= link.buffer,
         };
         fits || (network.router.has_pools && self.fits_in_pool(hop, network, cx))
+    }
+
+    /// What a channel has spent, and not been credited.
+    pub fn owed(&self, output: PortId, channel: Channel, cx: &Context) -> u32 {
+        match channel.index() < Credits::CHANNELS {
+            true => self[output].credits.owed(channel.0, cx),
+            false => self.more_owed.get(output, channel).copied().unwrap_or(0),
+        }
     }
 
     /// Whether the far input's pool has room for what its channel's own buffer has none for.
@@ -162,6 +170,19 @@ impl Ports {
     #[inline(always)]
     fn depart(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) {
         let gone_at = self.transmit(packet, hop, network, cx);
+        self.free_room(packet, hop, gone_at, network, cx);
+    }
+
+    /// Returns the credit for what leaves its input's buffer by this `hop`, and will be gone at that time.
+    #[inline(always)]
+    pub fn free_room(
+        &mut self,
+        packet: &Packet,
+        hop: Hop,
+        gone_at: Time,
+        network: &Network,
+        cx: &mut Context,
+    ) {
         if let Some(occupancy) = &mut self.occupancy {
             occupancy.leave(
                 (packet.input, packet.channel),
@@ -177,7 +198,7 @@ impl Ports {
             let delay = input.credit_due(gone_at, network) - cx.now();
             input.return_credit((packet.channel, hop), delay, &mut cx.wires());
         } else {
-            self.return_unusual_credit(packet, hop.bytes, gone_at, network, cx);
+            self.return_unusual_credit((packet.input, packet.channel), hop.bytes, gone_at, network, cx);
         }
     }
 
@@ -224,23 +245,28 @@ impl Ports {
         self.all.len() <= PORTS.into() && self.all.iter().all(fits)
     }
 
+    /// Returns the credit for so many `bytes` that are dropped as they come in, and says when they are gone.
+    pub fn discard(&mut self, lane: Lane, bytes: u32, network: &Network, cx: &mut Context) -> Time {
+        let gone_at = cx.now() + network.links[self[lane.0].link].time_for(bytes);
+        self.return_unusual_credit(lane, bytes, gone_at, network, cx);
+        gone_at
+    }
+
     /// Tells a packet's sender that it leaves its buffer at `gone_at`, where the [usual way](Port::return_credit) will not do.
     #[cold]
     #[inline(never)]
-    pub fn return_unusual_credit(
+    fn return_unusual_credit(
         &mut self,
-        packet: &Packet,
+        (input, channel): Lane,
         bytes: u32,
         gone_at: Time,
         network: &Network,
         cx: &mut Context,
     ) {
-        let LinkEnd { peer, peer_port, .. } = *self[packet.input];
-        let delay = self[packet.input].credit_due(gone_at, network) - cx.now();
+        let LinkEnd { peer, peer_port, .. } = *self[input];
+        let delay = self[input].credit_due(gone_at, network) - cx.now();
         for _ in 0..1 + u8::from(std::mem::take(&mut self.duplicates_next_credit)) {
-            cx.send_over(peer, delay, || {
-                Event::Signal(Signal::Credit { port: peer_port, channel: packet.channel, bytes })
-            });
+            cx.send_over(peer, delay, || Event::Signal(Signal::Credit { port: peer_port, channel, bytes }));
         }
     }
 
@@ -272,12 +298,17 @@ impl Ports {
     /// [Forwards](Self::forward) a packet that was [held](Self::hold).
     #[inline(always)]
     pub fn release(&mut self, Buffered { packet, hop }: &Buffered, network: &Network, cx: &mut Context) {
+        self.stop_holding(packet, *hop);
+        self.forward(packet, *hop, network, cx);
+    }
+
+    #[inline(always)]
+    pub fn stop_holding(&mut self, packet: &Packet, hop: Hop) {
         *self.held.at(packet.input, packet.channel) -= hop.bytes;
         let (port, _) = self.add_waiting(hop.output, -i64::from(hop.bytes));
         if port.waiting == 0 {
             port.credits.stop_awaiting();
         }
-        self.forward(packet, *hop, network, cx);
     }
 
     /// Brings into the cache what only packets that wait need.

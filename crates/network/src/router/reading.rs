@@ -12,10 +12,16 @@ use crate::probe::readings::OutputReading;
 impl Router {
     pub fn read_output(&self, output: PortId, now: Time, network: &Network) -> OutputReading {
         let waiting =
-            self.buffered().into_iter().chain(self.ports.egress.iter().flat_map(|egress| egress.iter()));
+            self.held().into_iter().chain(self.ports.egress.iter().flat_map(|egress| egress.iter().copied()));
         let waiting = waiting.map(|it| ((it.hop.output, it.hop.channel), it.hop.bytes));
         let booked = self.ports.occupancy.iter().flat_map(|occupancy| occupancy.booked(now));
-        let channels = if output.0 < self.first_endpoint_port { network.routing.channels.count } else { 1 };
+        let channels = if output.0 < self.first_endpoint_port {
+            network.routing.channels.count
+        } else if network.router.is_wormhole {
+            network.routing.channels.without_detours().end
+        } else {
+            1
+        };
         let priorities = &network.priorities;
         let copies = |channel| {
             priorities.highest_first().map(move |priority| priorities.copy_of(Channel(channel), priority))

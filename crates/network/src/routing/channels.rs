@@ -1,5 +1,7 @@
 //! From the classes that routing asks for to the virtual channels that the routers have.
 
+use std::ops::Range;
+
 use warpsim_model::{Invalid, Warning, mix};
 
 use crate::ids::Channel;
@@ -68,6 +70,17 @@ impl Channels {
             None => class * self.copies,
         };
         Channel(channel.min(self.last))
+    }
+
+    /// All that it may take.
+    pub fn all_of(&self, class: u8) -> Range<u8> {
+        let Channel(first) = self.first_of(class);
+        first..first + if class < self.classes { self.copies } else { 1 }
+    }
+
+    /// Those of all classes but the detours'.
+    pub fn without_detours(&self) -> Range<u8> {
+        0..self.all_of(self.classes - 1).end
     }
 
     /// How many channels routers need for a detour to have this class to itself.

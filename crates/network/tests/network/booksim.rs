@@ -2,15 +2,20 @@
 
 use crate::study::*;
 
-/// How long endpoints go on sending: past the end of the scenarios' measuring window. A packet takes a cycle.
+/// How long endpoints go on sending: past the end of the scenarios' measuring window. A flit takes a cycle.
 const CYCLES: f64 = 11_000.0;
 
 /// BookSim's mean latency in cycles at about half of saturation, and its accepted load when full.
-fn agrees(study: &Study, (load, latency): (f64, f64), saturation: f64) {
+fn agrees(study: &Study, at_half: (f64, f64), saturation: f64) {
+    agrees_in_flits(study, 1, at_half, saturation);
+}
+
+/// The same for packets of so many `flits`.
+fn agrees_in_flits(study: &Study, flits: u32, (load, latency): (f64, f64), saturation: f64) {
     let at = |load: f64| {
-        let messages = (load * CYCLES) as u32;
+        let (messages, size) = ((load * CYCLES) as u32 / flits, 125 * flits);
         study
-            .traffic(&format!("kind = 'uniform', size = '125B', messages = {messages}, load = {load:?}"))
+            .traffic(&format!("kind = 'uniform', size = '{size}B', messages = {messages}, load = {load:?}"))
             .run()
     };
     assert_near(at(load).real("packet_latency_ps/mean"), 1000.0 * latency, 0.05);
@@ -52,4 +57,21 @@ fn the_fat_tree_has_one_buffer_at_each_port_as_booksims_does() {
 #[test]
 fn a_dragonfly_agrees() {
     agrees(&Study::whole(include_str!("../../../../scenarios/booksim/dragonfly72.toml")), (0.3, 113.4), 0.70);
+}
+
+#[test]
+fn wormhole_switching_agrees() {
+    let mesh = Study::whole(include_str!("../../../../scenarios/booksim/mesh8x8.toml"));
+    let torus = Study::whole(include_str!("../../../../scenarios/booksim/torus8x8.toml"));
+    for (study, [channels, buffer_flits, packet_flits], (load, latency), saturation) in [
+        (&mesh, [1, 4, 8], (0.08, 31.6), 0.20),
+        (&mesh, [4, 4, 8], (0.18, 35.6), 0.366),
+        (&torus, [2, 8, 16], (0.2, 40.2), 0.378),
+    ] {
+        let [buffer, packet] = [buffer_flits, packet_flits].map(|flits| format!("'{}B'", 125 * flits));
+        let study = study.with(&format!(
+            "router = {{ flit = '125B', buffer = {buffer}, virtual_channels = {channels} }}\ntransport.mtu = {packet}"
+        ));
+        agrees_in_flits(&study, packet_flits, (load, latency), saturation);
+    }
 }

@@ -54,3 +54,4 @@ mod trees;
 mod utilisation;
 mod warnings;
 mod warnings_at_the_margin;
+mod wormhole;

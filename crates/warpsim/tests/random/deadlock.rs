@@ -1,6 +1,6 @@
 //! What `warpsim check` calls free of deadlock never deadlocks.
 //!
-//! A seed's topology and routing are jammed: buffers hold about one packet, channels are few, links fail, and every
+//! A seed's topology and routing are jammed: buffers hold one packet or a few flits, channels are few, links fail, and every
 //! endpoint sends all it can.
 
 use serde_json::{Value, json};
@@ -77,6 +77,10 @@ fn jam(trial: &Trial, has_pfc: bool, dice: &mut Dice) -> Value {
         "faults": faults,
         "traffic": [{ "kind": pattern, "arrivals": "together", "messages": 100, "size": "4000B" }],
     });
+    if !has_pfc && !given["router"]["flit"].is_null() {
+        let buffer = format!("{}B", 210 * dice.number(1..=3));
+        keys["router"] = merge(keys["router"].take(), json!({ "flit": "210B", "buffer": buffer }));
+    }
     remove_nulls(&mut keys);
     keys
 }

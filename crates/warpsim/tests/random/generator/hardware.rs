@@ -45,3 +45,12 @@ pub fn add_overrides(dice: &mut Dice, keys: &mut Value, scenario: &Scenario) {
     };
     router["overrides"] = [(); 2].map(entry).into();
 }
+
+/// Packets have a few flits, and most buffers hold fewer.
+pub fn add_flits(dice: &mut Dice, keys: &mut Value) {
+    let flit = keys["transport"]["mtu"].as_str().unwrap().parse::<Bytes>().unwrap().0 / dice.number(1..=6);
+    keys["router"]["flit"] = json!(format!("{flit}B"));
+    if dice.chance(0.8) {
+        keys["router"]["buffer"] = json!(format!("{}B", dice.number(flit..=5 * flit)));
+    }
+}

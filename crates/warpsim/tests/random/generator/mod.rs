@@ -162,6 +162,9 @@ pub fn generate(seed: u64) -> Scenario {
     if has("has bit errors") {
         hardware::add_bit_errors(&mut dice("bit errors"), &mut keys, &mut scenario);
     }
+    if has("has flits") && keys["router"]["kind"] != "ethernet" {
+        hardware::add_flits(&mut dice("flits"), &mut keys);
+    }
     if has("has overrides") {
         hardware::add_overrides(&mut dice("overrides"), &mut keys, &scenario);
     }
