@@ -15,6 +15,7 @@ use crate::inventory::{Inventory, describe_cost};
 use crate::keys::Keys;
 use crate::kinds::Kinds;
 use crate::link::{BANDWIDTHS, Links, Tier};
+use crate::link_layer::circuits::Circuits;
 use crate::names::Names;
 use crate::placement::Placement;
 use crate::priority::Priorities;
@@ -104,6 +105,7 @@ impl FromScenario for Network {
             deadlock: Deadlock::new(kind.is_built_in, routing.is_built_in),
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
+            circuits: Circuits::new(&given.circuits, &*topology, &placement)?,
             recording: Recording::new(&given.output)?,
             probes: Probe::all(&given.output.probes, is_ethernet, &*topology, &placement)?,
             expectations: Vec::new(),
@@ -135,9 +137,9 @@ impl FromScenario for Network {
             network.transport.largest_packet(),
             network.routing.waypoints_from,
         );
-        if let Some(hello) = network.hello {
-            network.routing.detours = Detours::new(hello.foresee(&network));
-        }
+        let mut dead = network.hello.map(|hello| hello.foresee(&network)).unwrap_or_default();
+        network.circuits.foresee(&mut dead);
+        network.routing.detours = Detours::new(dead);
         network.routing.detours.is_forgetful = inputs.is_for_witness();
         network.add_traffic(&given, inputs)?;
         network.contention =
@@ -171,7 +173,8 @@ impl FromScenario for Network {
 
     fn describe(&self) -> Vec<String> {
         let shape = self.topology.shape();
-        let detours = if self.hello.is_some() { ", and more for detours" } else { "" };
+        let detours =
+            if self.hello.is_some() || !self.circuits.are_none() { ", and more for detours" } else { "" };
         let classes = match self.priorities.count() {
             1 => String::new(),
             count => format!(", in each of {count} priority classes"),

@@ -285,6 +285,8 @@ pub enum Fault {
     DuplicateAck,
     DuplicateCredit,
     StaleHello,
+    /// Circuits light some of the router's links, or are about to darken them.
+    Reconfiguration,
 }
 
 #[cfg(test)]

@@ -83,9 +83,7 @@ impl Faults {
     }
 
     pub fn is_down(&self, lp: LpId, port: PortId, time: Time) -> bool {
-        self.outages.get(&(lp, port)).is_some_and(|outages| {
-            outages.get(outages.partition_point(|it| it.end <= time)).is_some_and(|it| it.start <= time)
-        })
+        self.outages.get(&(lp, port)).is_some_and(|outages| is_within(outages, time))
     }
 
     /// The first time at which a fault happens in one timetable and not in the other, or [`Time::MAX`].
@@ -119,6 +117,11 @@ impl Faults {
     pub fn outages(&self) -> impl Iterator<Item = (LpId, PortId, &[Range<Time>])> {
         self.outages.iter().map(|(&(lp, port), outages)| (lp, port, &outages[..]))
     }
+}
+
+/// Whether a time is in any of some `spans`, which are in order and apart.
+pub fn is_within(spans: &[Range<Time>], time: Time) -> bool {
+    spans.get(spans.partition_point(|span| span.end <= time)).is_some_and(|span| span.start <= time)
 }
 
 struct Planner<'a> {

@@ -47,9 +47,9 @@ pub struct LinkEnd {
     pub peer_port: PortId,
     pub link: LinkKind,
     pub far: Far,
-    /// Whether the link can lose or delay a packet: by corrupting it, or through one of the scenario's faults.
+    /// Whether the link can lose or delay a packet: by corrupting it, or through one of the scenario's faults or circuits.
     pub fragile: bool,
-    /// Whether the hello protocol has given up on it.
+    /// Whether the hello protocol has given up on it, or its circuit is dark or about to be.
     pub dead: bool,
     /// At how many edges of the measuring window its [meter](crate::meter) has been read.
     pub edges_passed: u8,
@@ -65,17 +65,24 @@ impl LinkEnd {
     pub fn new(network: &Network, far: Far, peer: Link, peer_port: PortId, link: LinkKind) -> Self {
         let mut end = Self { far, peer, peer_port, link, ..Self::default() };
         end.refit(network);
+        end.dead = network.circuits.is_avoided(end.far_end(), Time::ZERO);
         end
     }
 
     /// Fits it to a network's faults, and returns how far it is booked. One that is not wired has no need.
     pub fn refit(&mut self, network: &Network) -> Option<Booking> {
         let (lp, port) = (self.far != Far::Nothing).then(|| (self.peer.lp(), self.peer_port))?;
-        self.fragile = network.links.corruption(self.link, 1) > 0.0 || network.faults.ever_down(lp, port);
+        self.fragile = network.links.corruption(self.link, 1) > 0.0
+            || network.faults.ever_down(lp, port)
+            || network.circuits.has((lp, port));
         Some(Booking { far_end: (lp, port), until: self.free_at })
     }
 
-    /// Whether the link loses all that is sent on it at `time`.
+    pub fn far_end(&self) -> (LpId, PortId) {
+        (self.peer.lp(), self.peer_port)
+    }
+
+    /// Whether a fault makes the link lose all that is sent on it at `time`.
     #[inline]
     pub fn is_down(&self, time: Time, network: &Network) -> bool {
         self.fragile && network.faults.is_down(self.peer.lp(), self.peer_port, time)

@@ -21,7 +21,7 @@ use crate::{AnyNetwork, Context, Network};
 impl Network {
     /// Whether a link may have lost a packet by this time, however light the load: it is lossy, or has been down.
     pub fn may_have_lost_packets(&self, time: Time) -> bool {
-        let mut outages = self.faults.outages().flat_map(|(.., outages)| outages);
+        let mut outages = self.outages().flat_map(|(.., outages)| outages);
         self.loss() > 0.0 || outages.any(|outage| outage.start <= time)
     }
 }

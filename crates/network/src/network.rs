@@ -1,6 +1,8 @@
 //! The parts of a network that every handler may read. `model.rs` gives each event to its handler.
 
-use warpsim_model::{Bandwidth, Time};
+use std::ops::Range;
+
+use warpsim_model::{Bandwidth, LpId, Time};
 
 use crate::endpoint::transport::Transport;
 use crate::ethernet::design::Fabric;
@@ -8,8 +10,9 @@ use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::parts::Parts;
 use crate::faults::Faults;
 use crate::host_costs::HostCosts;
-use crate::ids::EntryId;
+use crate::ids::{EntryId, PortId};
 use crate::link::Links;
+use crate::link_layer::circuits::Circuits;
 use crate::placement::Placement;
 use crate::priority::Priorities;
 use crate::probe::design::Probe;
@@ -42,6 +45,7 @@ pub struct Network {
     pub(crate) contention: Contention,
     pub(crate) host: HostCosts,
     pub(crate) faults: Faults,
+    pub(crate) circuits: Circuits,
     pub(crate) traffic: Vec<Box<dyn AnyPattern>>,
     /// What the scenario calls each of those, if anything.
     pub(crate) traffic_names: Vec<Option<String>>,
@@ -91,6 +95,16 @@ impl Network {
             planes: self.planes(),
             classes,
         }
+    }
+
+    /// Each port whose link is ever down or dark, and when.
+    pub(crate) fn outages(&self) -> impl Iterator<Item = (LpId, PortId, &[Range<Time>])> {
+        self.faults.outages().chain(self.circuits.darkness())
+    }
+
+    /// Whether a port's link loses all the packets that start at this time.
+    pub(crate) fn is_out(&self, (lp, port): (LpId, PortId), time: Time) -> bool {
+        self.faults.is_down(lp, port, time) || self.circuits.is_dark((lp, port), time)
     }
 
     pub(crate) fn planes(&self) -> u16 {

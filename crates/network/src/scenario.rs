@@ -53,6 +53,10 @@ pub struct Scenario {
     /// happens, and gets a warning.
     #[serde(default)]
     pub(crate) faults: Vec<Fault>,
+    /// Settings of optical circuit switches. A link of the topology that any of them names is dark unless the latest one does.
+    /// Routing knows, and needs no `[hello]`.
+    #[serde(default)]
+    pub(crate) circuits: Vec<Circuit>,
     /// What is measured and written.
     #[serde(default)]
     pub(crate) output: Output,
@@ -395,6 +399,23 @@ pub struct Hello {
     pub every: Time,
     /// How many missed greetings make a link dead.
     pub dead_after: u64,
+}
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Circuit {
+    /// When the links that it does not name go dark. Default: `"0ns"`.
+    #[serde(default)]
+    pub at: Time,
+    /// How much later those that it names are lit. One that is lit already stays so. Default: `"0ns"`.
+    #[serde(default)]
+    pub reconfiguration: Time,
+    /// The pairs of routers whose links it lights, as in `[[0, 2], [1, 3]]`, by their numbers or their names.
+    pub connect: Vec<Vec<NumberOrText>>,
+    /// For how long before `at` routing avoids the links that go dark. Packets that still wait for them at `at` are lost.
+    /// Default: `"0ns"`.
+    #[serde(default)]
+    pub drain: Time,
 }
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]

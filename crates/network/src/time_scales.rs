@@ -28,7 +28,7 @@ impl Network {
 
     /// The last time at which a link goes down or comes up again.
     pub fn last_link_change(&self) -> Time {
-        let outages = self.faults.outages().flat_map(|(.., outages)| outages);
+        let outages = self.outages().flat_map(|(.., outages)| outages);
         let edges = outages.flat_map(|outage| [outage.start, outage.end]);
         edges.filter(|&edge| edge != Time::MAX).max().unwrap_or(Time::ZERO)
     }

@@ -28,6 +28,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "bad-cable.toml",
     "deep-spines.toml",
     "on-chip.toml",
+    "circuits.toml",
     "fifo-switch.toml",
     "torus.toml",
     "protocol-bug.toml",

@@ -259,9 +259,7 @@ impl<'a> Tracer<'a> {
         let network = self.network;
         let mut to = |lp, port| self.links.enter(here, (lp, port), network);
         let (link, reason) = match (site, flight.hops.last()) {
-            (DropSite::Link(lp, port), _) if network.faults.is_down(lp, port, time) => {
-                (to(lp, port), Reason::Down)
-            }
+            (DropSite::Link(lp, port), _) if network.is_out((lp, port), time) => (to(lp, port), Reason::Down),
             (DropSite::Link(lp, port), _) => (to(lp, port), Reason::Corrupting),
             (DropSite::Queue(lp, port), _) => (to(lp, port), Reason::Congested),
             (DropSite::NoPath, Some(hop)) => (hop.link, Reason::NoPath),

@@ -26,7 +26,7 @@ pub fn cross(
 ) -> Option<Time> {
     let (link, chance) = (&network.links[end.link], network.links.corruption(end.link, bytes));
     let (each, mut replays) = (link.time_for(bytes) + link.latency * 2, 0);
-    while !end.is_down(start + each * replays.into(), network) {
+    while !network.is_out(end.far_end(), start + each * replays.into()) {
         if chance == 0.0 || !random.chance(chance) {
             return Some(each * replays.into());
         } else if !network.links.given.retry || replays == MOST_REPLAYS {
@@ -39,7 +39,7 @@ pub fn cross(
         end.free_at += each;
         end.bytes_sent += u64::from(wasted);
         meter.update(end, was_free_at, wasted, network);
-        cx.observe(Observation::Replayed { far_end: (end.peer.lp(), end.peer_port), took: each });
+        cx.observe(Observation::Replayed { far_end: end.far_end(), took: each });
         replays += 1;
     }
     None

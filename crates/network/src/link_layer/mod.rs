@@ -1,3 +1,4 @@
 //! What can happen to a packet on a link, in any kind of fabric.
 
+pub mod circuits;
 pub mod errors;

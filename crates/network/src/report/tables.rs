@@ -297,7 +297,7 @@ pub(super) fn record_names(network: &Network, output: &mut Output<Totals>) {
 
 /// The routers' ports that went down before the run's `end`.
 pub(super) fn record_outages(end: Time, network: &Network, output: &mut Output<Totals>) {
-    for (lp, port, outages) in network.faults.outages() {
+    for (lp, port, outages) in network.outages() {
         let Node::Router(router) = network.placement.node(lp) else { continue };
         for outage in outages.iter().filter(|outage| outage.start <= end) {
             let up = (outage.end <= end).then_some(outage.end.0);

@@ -40,11 +40,15 @@ pub fn all(
         Some("The transport's window is too small for this load: raise `transport.window`.")
     } else if (packets.dropped as f64) < HEAVY_LOSS * packets.sent as f64 {
         None
-    } else if network.ethernet.is_some() && network.loss() == 0.0 && network.faults.due.is_empty() {
+    } else if network.ethernet.is_some()
+        && network.loss() == 0.0
+        && network.faults.due.is_empty()
+        && network.circuits.are_none()
+    {
         Some("Many packets found their queues full and were dropped: see `dropped` in the `links` table.")
     } else {
         Some(
-            "Many packets were lost, so the cause may be the faults, `links.loss` or bit errors, and not the load.",
+            "Many packets were lost, so the cause may be the faults, dark circuits, `links.loss` or bit errors, and not the load.",
         )
     };
     // Acknowledgements and retries follow the last delivery, and idle timers outlast those.

@@ -125,7 +125,14 @@ impl HelloState {
         }
     }
 
-    pub fn on_greeting(&mut self, id: PortId, sequence: u64, port: &mut LinkEnd) -> Result<(), Impossible> {
+    pub fn on_greeting(
+        &mut self,
+        id: PortId,
+        sequence: u64,
+        port: &mut LinkEnd,
+        network: &Network,
+        now: Time,
+    ) -> Result<(), Impossible> {
         let heard = &mut self.heard[id.index()];
         ensure!(
             sequence > *heard,
@@ -133,9 +140,32 @@ impl HelloState {
         );
         *heard = sequence;
         if self.has_given_up {
-            port.dead = false;
+            port.dead = port.dead && network.circuits.is_avoided(port.far_end(), now);
         }
         Ok(())
+    }
+
+    /// Holds dead the ports whose circuits are to be avoided, beside those that have fallen silent.
+    #[cold]
+    pub fn on_reconfiguration(
+        &mut self,
+        me: RouterId,
+        ports: &mut [impl DerefMut<Target = LinkEnd>],
+        network: &Network,
+        now: Time,
+    ) {
+        for (id, port) in (0..).map(PortId).zip(ports) {
+            let Some(latency) =
+                slower_direction(me, id, network).filter(|_| network.circuits.has(port.far_end()))
+            else {
+                continue;
+            };
+            let is_silent = network
+                .hello
+                .is_some_and(|it| now.0 / it.every.0 >= it.verdict_round(self.heard[id.index()], latency));
+            port.dead = is_silent || network.circuits.is_avoided(port.far_end(), now);
+            self.has_given_up |= is_silent;
+        }
     }
 
     #[inline]

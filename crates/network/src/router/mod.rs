@@ -188,10 +188,13 @@ impl Router {
             }
             Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports.all, network, cx),
             Event::Greeting(Greeting { port, sequence }) => {
-                self.hello.on_greeting(port, sequence, &mut self.ports[port])?
+                self.hello.on_greeting(port, sequence, &mut self.ports[port], network, cx.now())?
             }
             Event::Fault(Fault::DuplicateCredit) => {
                 (self.ports.duplicates_next_credit, self.is_express) = (true, false)
+            }
+            Event::Fault(Fault::Reconfiguration) => {
+                self.hello.on_reconfiguration(self.id, &mut self.ports.all, network, cx.now())
             }
             Event::Fault(Fault::Failure | Fault::Repair | Fault::StaleHello) => {}
             _ => return Err(event.unexpected_at("a router")),

@@ -10,7 +10,7 @@ use crate::packet::Header;
 use crate::priority::Priorities;
 use crate::scenario::Scenario;
 
-/// The channels that are set aside for detours when a scenario with `[hello]` says how many there
+/// The channels that are set aside for detours when a scenario with `[hello]` or circuits says how many there
 /// are. That is enough for any detour of five links, and for most longer ones.
 const FOR_DETOURS: u8 = 3;
 
@@ -30,7 +30,7 @@ pub struct Channels {
 
 impl Channels {
     pub fn new(given: &Scenario, rule: &str, classes: u8, priorities: &Priorities) -> Result<Self, Invalid> {
-        let spare = if given.hello.is_some() { FOR_DETOURS } else { 0 };
+        let spare = if given.hello.is_some() || !given.circuits.is_empty() { FOR_DETOURS } else { 0 };
         let with_detours = classes.saturating_add(spare);
         // Classes stop rising at the highest number, so that one never has a channel to itself.
         let (keys, last) = (Keys("router"), priorities.last_channel().0.min(u8::MAX - 1));

@@ -8,6 +8,7 @@ mod chakra;
 mod chakra_from_pytorch;
 mod chakra_resources;
 mod chakra_writer;
+mod circuits;
 mod collectives;
 mod deadlock;
 mod deadlock_proofs;

@@ -1,12 +1,13 @@
 //! What `warpsim check` calls free of deadlock never deadlocks.
 //!
-//! A seed's topology and routing are jammed: buffers hold one packet or a few flits, channels are few, links fail, and every
+//! A seed's topology and routing are jammed: buffers hold one packet or a few flits, channels are few, links fail or go dark, and every
 //! endpoint sends all it can.
 
 use serde_json::{Value, json};
 
 use crate::dice::Dice;
-use crate::generator::{merge, remove_nulls};
+use crate::generator::{circuits, merge, remove_nulls};
+use crate::idle::run;
 use crate::trial::Trial;
 
 pub const LABELS: [&str; 3] = ["free", "has a cycle, and deadlocked", "has a cycle, and drained"];
@@ -81,6 +82,25 @@ fn jam(trial: &Trial, has_pfc: bool, dice: &mut Dice) -> Value {
         let buffer = format!("{}B", 210 * dice.number(1..=3));
         keys["router"] = merge(keys["router"].take(), json!({ "flit": "210B", "buffer": buffer }));
     }
+    if !given["circuits"].is_null() {
+        keys["circuits"] = circuits(dice, &links_between_routers(trial, &keys, links));
+    }
     remove_nulls(&mut keys);
     keys
+}
+
+/// They are read from a run in which all of them, which are so many, fail.
+fn links_between_routers(trial: &Trial, keys: &Value, count: u64) -> Vec<[u64; 2]> {
+    let faults = json!([{ "kind": "link-down", "random": count, "at": "0us" }]);
+    let traffic = json!([{ "kind": "uniform", "arrivals": "together", "messages": 1, "size": "1B" }]);
+    let run = run(
+        trial,
+        "wiring",
+        merge(keys.clone(), json!({ "faults": faults, "traffic": traffic, "hello": null })),
+    );
+    let [links, outages] = ["links", "outages"].map(|name| run.table(name).unwrap());
+    let failed = Vec::from_iter(outages.values("router").zip(outages.values("port")));
+    let ports = links.values("router").zip(links.values("port")).zip(links.values("to"));
+    let links = ports.filter(|(port, to)| failed.contains(port) && port.0 < *to);
+    links.map(|((from, _), to)| [from as u64, to as u64]).collect()
 }

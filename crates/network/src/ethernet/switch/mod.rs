@@ -31,7 +31,7 @@ use super::frame::{Flag, Frame, Kind, Loss, Signal};
 use super::port::{Draw, Port, PortCounters, drop_frame, report_loss};
 use super::{Context, Event};
 use crate::Network;
-use crate::event::Greeting;
+use crate::event::{Fault, Greeting};
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
 use crate::probe::occupancy::Occupancy;
@@ -144,7 +144,10 @@ impl Switch {
             }
             Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports, network, cx),
             Event::Greeting(Greeting { port, sequence }) => {
-                self.hello.on_greeting(port, sequence, &mut self.ports[port.index()])?;
+                self.hello.on_greeting(port, sequence, &mut self.ports[port.index()], network, cx.now())?;
+            }
+            Event::Fault(Fault::Reconfiguration) => {
+                self.hello.on_reconfiguration(self.id, &mut self.ports, network, cx.now())
             }
             Event::Fault(_) => {}
             _ => return Err(event.unexpected_at("an Ethernet switch")),

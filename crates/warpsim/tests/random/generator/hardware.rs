@@ -54,3 +54,16 @@ pub fn add_flits(dice: &mut Dice, keys: &mut Value) {
         keys["router"]["buffer"] = json!(format!("{}B", dice.number(flit..=5 * flit)));
     }
 }
+
+/// Lights some of these `links` at each of a few times.
+pub fn circuits(dice: &mut Dice, links: &[[u64; 2]]) -> Value {
+    let circuit = |nth: u64| {
+        json!({
+            "at": dice.time(5000 * nth..=6000 * nth),
+            "reconfiguration": dice.maybe(0.7, |dice| dice.time(0..=1000)),
+            "drain": dice.maybe(0.3, |dice| dice.time(0..=12_000)),
+            "connect": Vec::from_iter(links.iter().filter(|_| dice.chance(0.6))),
+        })
+    };
+    [0, 1, 2, 3].map(circuit).into()
+}

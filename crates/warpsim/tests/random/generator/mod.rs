@@ -26,6 +26,7 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 
+pub use self::hardware::circuits;
 pub use self::rails::rail_only;
 use crate::dice::Dice;
 
@@ -164,6 +165,10 @@ pub fn generate(seed: u64) -> Scenario {
     }
     if has("has flits") && keys["router"]["kind"] != "ethernet" {
         hardware::add_flits(&mut dice("flits"), &mut keys);
+    }
+    if let Some(ends) = topology.neighbours.filter(|_| has("has circuits")) {
+        keys["circuits"] = circuits(&mut dice("circuits"), &[ends.map(|end| scenario.router_number(end))]);
+        scenario.may_drop = true;
     }
     if has("has overrides") {
         hardware::add_overrides(&mut dice("overrides"), &mut keys, &scenario);
