@@ -88,6 +88,8 @@ Some things that the entries take for granted:
 - [Verdicts on deadlock](deadlock-verdicts.md): the fewest classes, the graph of channel dependencies, and when it is not built.
 - [Replay on a link](link-retry.md): go-back-N with no event and no state, for both fabrics.
 - [Switches that differ](router-overrides.md): a router's delay and buffers become part of its links' kinds.
+- [Wormhole switching](wormhole.md): an event for each flit, a fair allocator with no clock, and BookSim.
+- [Optical circuits](circuits.md): dark links as outages that routers know of.
 - [One list of warnings](one-list-of-warnings.md): how a warning about the scenario reaches every result, and what `window_limited` can honestly say.
 - [Ethernet](ethernet.md): few events a packet, and how the last case came to agree with htsim.
 - [Lasting connections](connections.md): how a frame finds its connection, a round trip for each path, and the defaults of real fabrics.

@@ -78,7 +78,8 @@ fn a_switch_has_its_own_queues_and_marks() {
 
 #[test]
 fn a_switch_under_pfc_does_what_it_would_if_all_were_like_it() {
-    let study = two_floods().with("transport.kind = 'roce'\nrouter.shared_buffer = '1MB'");
+    let study = two_floods()
+        .with("transport.kind = 'roce'\nrouter = { shared_buffer = '1MB', dynamic_threshold = 0.125 }");
     let peaks = |study: &Study| at_floods(&study.run(), "peak_queue_bytes");
     let pauses = |study: &Study| study.run().rows("endpoints", ["endpoint", "stalls"]);
     for keys in [

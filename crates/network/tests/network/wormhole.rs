@@ -64,7 +64,8 @@ fn packets_on_two_channels_share_a_link_flit_by_flit_unless_one_has_priority() {
     let study = switch(3).with(CHIP).with("router.virtual_channels = 2");
     let mut ends = Vec::from_iter(replay(&study, "0,0,2,128\n0,1,2,128").iter().map(|message| message[1]));
     ends.sort();
-    assert_eq!(ends, [4000 + 15_000, 4000 + 16_000]);
+    // The winner has sent a flit and taken its next turn before the other head is seen.
+    assert_eq!(ends, [4000 + 14_000, 4000 + 16_000]);
     let entry = |source, start| {
         format!(
             "{{ kind = 'incast', endpoints = {{ list = [{source}] }}, to = [2], messages = 1, size = '128B', \

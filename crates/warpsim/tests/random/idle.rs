@@ -125,11 +125,12 @@ pub fn design(trial: &Trial) -> Value {
     for key in ["loss", "bit_error_rate", "slow"] {
         keys["links"][key] = Value::Null;
     }
-    // Other wirings are put in the topology's place, and all of those have a router 0.
+    // Other wirings are put in the topology's place, and all of those have a router 0. Planes are kept alike.
+    let has_own_router = trial.scenario.router_number(0) == 0 && keys["topology"]["planes"].is_null();
     for entry in
         keys["router"]["overrides"].as_array_mut().into_iter().flatten().filter(|it| it["tier"].is_null())
     {
-        entry["routers"] = json!(Vec::from_iter((trial.scenario.router_number(0) == 0).then_some(0)));
+        entry["routers"] = json!(Vec::from_iter(has_own_router.then_some(0)));
     }
     if keys["transport"]["kind"] != "none" {
         keys["transport"]["retransmit_after"] = json!("10s");
