@@ -94,6 +94,7 @@ Some things that the entries take for granted:
 - [Ethernet](ethernet.md): few events a packet, and how the last case came to agree with htsim.
 - [Lasting connections](connections.md): how a frame finds its connection, a round trip for each path, and the defaults of real fabrics.
 - [Jobs, servers and planes](jobs.md): one executor for all jobs, and how well real machines can be predicted.
+- [Reduction and multicast in switches](in-network.md): a protocol from hop to hop, for both fabrics.
 - [A ring through each NIC](multi-ring.md): the default collectives among servers.
 - [Choosing a collective's algorithm](choosing-algorithms.md): by an estimate of its time.
 - [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
@@ -125,6 +126,7 @@ Some things that the entries take for granted:
 - [Fuzzing](fuzzing.md): bad input, hostile connections and the ends of virtual time.
 - [What the fault campaigns found](fault-findings.md): each bug, and why the other tests had missed it.
 - [The fault campaigns on earlier versions](earlier-campaigns.md): what was run, on which commit.
+- [The campaigns up to release 0.1.0](campaigns-of-the-first-release.md), and [how each promise stood then](promises-of-the-first-release.md).
 - [What the fixes before 0.1.0 cost](cost-of-fixes.md): a few per cent, on four hosts and for Ethernet.
 - [The kept results at version 22](version-22.md): which figures the fixes moved, and why.
 - [Version 23](version-23.md): likewise.

@@ -9,10 +9,11 @@ use crate::endpoint::{Endpoint, HostInterface, HostState, MultiQueueNic};
 use crate::event::Event;
 use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
-use crate::link_end::Booking;
+use crate::link_end::{Booking, Loan};
 use crate::packet::Packet;
 use crate::placement::Node;
 use crate::probe::readings::OutputReading;
+use crate::reduction::Aggregator;
 use crate::router::Router;
 use crate::{Context, CreditModel, Network};
 
@@ -111,6 +112,22 @@ impl AnyDevice for Device {
         if let Self::Router(router) = self { Some(router.read_output(output, now, network)) } else { None }
     }
 
+    fn aggregator(&mut self) -> &mut Option<Box<Aggregator>> {
+        match self {
+            Self::Router(router) => &mut router.aggregator,
+            Self::Endpoint(endpoint) => endpoint.host.aggregator(),
+            Self::MultiQueue(endpoint) => endpoint.host.aggregator(),
+        }
+    }
+
+    fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
+        match self {
+            Self::Router(router) => router.ports.lend(port, bytes, network, cx),
+            Self::Endpoint(Endpoint { nic, .. }) => nic.port.lend(bytes, &mut nic.counters.port, network, cx),
+            Self::MultiQueue(endpoint) => endpoint.nic.ports_mut().lend(port, bytes, network, cx),
+        }
+    }
+
     fn endpoint(&self) -> Option<EndpointId> {
         match self {
             Self::Endpoint(endpoint) => Some(endpoint.nic.id()),
@@ -134,7 +151,7 @@ impl AnyDevice for Device {
             }
             Self::Endpoint(endpoint) => Vec::from_iter(endpoint.nic.port.refit(network)),
             Self::MultiQueue(endpoint) => {
-                endpoint.nic.ports_mut().iter_mut().filter_map(|port| port.refit(network)).collect()
+                endpoint.nic.ports_mut().all.iter_mut().filter_map(|port| port.refit(network)).collect()
             }
         }
     }

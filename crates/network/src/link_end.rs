@@ -61,6 +61,13 @@ pub struct Booking {
     pub until: Time,
 }
 
+/// The last stretch of a link that is booked, for a packet of a [reduction](crate::reduction).
+pub struct Loan<'a> {
+    pub end: &'a LinkEnd,
+    pub start: Time,
+    pub gets_across: bool,
+}
+
 impl LinkEnd {
     pub fn new(network: &Network, far: Far, peer: Link, peer_port: PortId, link: LinkKind) -> Self {
         let mut end = Self { far, peer, peer_port, link, ..Self::default() };

@@ -13,7 +13,7 @@ use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::link::{self, LinkKind, Tier};
 pub use crate::link_end::Far;
-use crate::link_end::{Booking, LinkEnd, extends_link_end};
+use crate::link_end::{Booking, LinkEnd, Loan, extends_link_end};
 use crate::link_layer::errors;
 use crate::loss::drop_packet;
 use crate::meter::Meter;
@@ -137,6 +137,22 @@ impl Port {
     pub fn book(&mut self, slot: Slot, hop: Hop) {
         self.free_at = slot.end;
         self.bytes_sent += u64::from(hop.bytes);
+    }
+
+    /// Books the next free stretch of the link for so many bytes that need no credit.
+    pub fn lend(
+        &mut self,
+        bytes: u32,
+        counters: &mut PortCounters,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Loan<'_> {
+        let (was_free_at, start) = (self.free_at, self.free_at.max(cx.now()));
+        self.free_at = start + network.links[self.link].time_for(bytes);
+        self.bytes_sent += u64::from(bytes);
+        self.update_counters(counters, [cx.now(), was_free_at], bytes, network);
+        let gets_across = !self.fragile || self.cross((start, bytes), counters, network, cx).is_some();
+        Loan { end: self, start, gets_across }
     }
 
     /// Claims a packet's room in the far buffer.

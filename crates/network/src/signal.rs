@@ -29,7 +29,7 @@ impl AnySignal for Signal {
         match self {
             Self::Credit { .. } => 2,
             Self::Timeout => 6,
-            Self::Flit { .. } => 23,
+            Self::Flit { .. } => 24,
             Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. } => 10,
         }
     }

@@ -14,7 +14,7 @@ use super::{Context, Event};
 use crate::fabric::AnyPacket;
 use crate::ids::PortId;
 use crate::link::LinkKind;
-use crate::link_end::{Far, LinkEnd, extends_link_end};
+use crate::link_end::{Far, LinkEnd, Loan, extends_link_end};
 use crate::link_layer::errors;
 use crate::meter::Meter;
 use crate::report::{DropSite, Observation, Transmission};
@@ -147,6 +147,14 @@ impl Port {
         }
     }
 
+    /// Books the next free stretch of the link for so many bytes that are no frame.
+    pub fn lend(&mut self, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
+        let start = self.free_at.max(cx.now());
+        self.book(start, bytes, network);
+        let gets_across = !self.fragile || self.cross((start, bytes), false, network, cx).is_some();
+        Loan { end: self, start, gets_across }
+    }
+
     /// For a frame that may be lost, or has an extension.
     #[cold]
     #[inline(never)]
@@ -157,7 +165,8 @@ impl Port {
         network: &Network,
         cx: &mut Context,
     ) {
-        let late = if self.fragile { self.cross(start, &frame, network, cx) } else { Some(Time::ZERO) };
+        let (booked, is_data) = ((start, network.ethernet().wire_bytes(&frame)), frame.kind() == Kind::Data);
+        let late = if self.fragile { self.cross(booked, is_data, network, cx) } else { Some(Time::ZERO) };
         let Some(delay) = late.map(|late| delay + late) else {
             return drop_frame(&frame, start, self.drop_site(), network, cx);
         };
@@ -170,12 +179,17 @@ impl Port {
     }
 
     /// See [`errors::cross`].
-    fn cross(&mut self, start: Time, frame: &Frame, network: &Network, cx: &mut Context) -> Option<Time> {
+    fn cross(
+        &mut self,
+        booked @ (start, _): (Time, u32),
+        is_data: bool,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Option<Time> {
         let (mut random, was_free_at) = (self.random(Draw::Loss, start.0, network), self.free_at);
-        let booked = (start, network.ethernet().wire_bytes(frame));
         let late = errors::cross((&mut self.end, &mut self.meter), booked, &mut random, network, cx);
         // A replay takes no room in the control queue, so its time counts as that of data.
-        if frame.kind() != Kind::Data && self.free_at > was_free_at {
+        if !is_data && self.free_at > was_free_at {
             self.data_bytes = self.leaving_bytes(cx.now()) as u16;
             self.data_gone_at = self.data_gone_at.max(cx.now()) + (self.free_at - was_free_at);
         }

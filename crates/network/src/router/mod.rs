@@ -39,6 +39,7 @@ use crate::loss::drop_packet;
 use crate::packet::{Header, Leg, Packet};
 use crate::port::{Buffered, Far, Hop, Port, PortCounters};
 use crate::probe::occupancy::Occupancy;
+use crate::reduction::Aggregator;
 use crate::report::{DropSite, Observation};
 use crate::routing::Origin;
 use crate::signal::Signal;
@@ -66,6 +67,7 @@ pub struct Router {
     hello: HelloState,
     /// What the routing rule remembers.
     routing: AnyState,
+    pub aggregator: Option<Box<Aggregator>>,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -143,6 +145,7 @@ impl Router {
             queues,
             hello: HelloState::start(first_endpoint_port, network, cx),
             routing: network.routing.start(),
+            aggregator: None,
         }
     }
 
@@ -430,6 +433,7 @@ impl fmt::Debug for Router {
             .field("queues", &self.queues)
             .field("hello", &self.hello)
             .field("routing", &self.routing)
+            .field("aggregator", &self.aggregator)
             .finish()
     }
 }

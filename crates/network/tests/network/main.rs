@@ -26,6 +26,7 @@ mod failures;
 mod graphs;
 mod idle_network;
 mod ignored_keys;
+mod in_network;
 mod inference;
 mod instants;
 mod link_errors;

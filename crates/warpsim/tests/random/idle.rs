@@ -24,8 +24,11 @@ fn lone_message(dice: &mut Dice, trial: &Trial) {
         tree.use_in(&mut keys, &Vec::from_iter(0..endpoints), "lone.csv", trial);
     }
     let size = if dice.chance(0.5) { dice.number(1..=256) } else { dice.number(1..=100_000) };
-    // The first packet waits for no window, and takes the same time on all of the shortest paths.
-    if size > 256 || ["valiant", "ugal", "progressive"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
+    // The first packet waits for no window, and takes the same time on all of the shortest paths. But its flits may wait for credits.
+    if size > 256
+        || !keys["router"]["flit"].is_null()
+        || ["valiant", "ugal", "progressive"].iter().any(|&kind| keys["routing"]["kind"] == kind)
+    {
         keep_to_one_path(&mut keys);
         make_roomy(&mut keys);
     }
