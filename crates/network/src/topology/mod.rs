@@ -22,6 +22,7 @@ mod path_table;
 mod planes;
 pub(crate) mod relinked;
 mod shape;
+pub(crate) mod slicing;
 pub(crate) mod slow;
 #[cfg(test)]
 mod tests;
