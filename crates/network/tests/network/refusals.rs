@@ -14,7 +14,8 @@ fn assert_refused(mut study: Study, key: &str) {
 #[test]
 fn a_bad_value_is_blamed() {
     let settings = [
-        "router.buffer = '1249B'",
+        "router.buffer = '15B'",
+        "router.flit = '0B'",
         "router.buffer = '9TB'",
         "router.delay = '18000000s'",
         "router.virtual_channels = 0",

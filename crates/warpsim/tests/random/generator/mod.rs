@@ -27,6 +27,7 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 
+pub use self::hardware::circuits;
 pub use self::rails::rail_only;
 use crate::dice::Dice;
 
@@ -174,6 +175,16 @@ pub fn generate(seed: u64) -> Scenario {
     let has = |feature| seed >= HARDWARE_SEEDS.start && dice(feature).chance(0.4);
     if has("has bit errors") {
         hardware::add_bit_errors(&mut dice("bit errors"), &mut keys, &mut scenario);
+    }
+    if has("has flits") && keys["router"]["kind"] != "ethernet" {
+        hardware::add_flits(&mut dice("flits"), &mut keys);
+    }
+    if let Some(ends) = topology.neighbours.filter(|_| has("has circuits")) {
+        keys["circuits"] = circuits(&mut dice("circuits"), &[ends.map(|end| scenario.router_number(end))]);
+        scenario.may_drop = true;
+    }
+    if has("has overrides") {
+        hardware::add_overrides(&mut dice("overrides"), &mut keys, &scenario);
     }
     if dice("is probed").chance(0.2) {
         sign_off::add_probes(&mut dice("probes"), topology.neighbours, &mut keys, &scenario);
