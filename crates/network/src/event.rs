@@ -84,6 +84,7 @@ impl Event {
         "scale-up-alarm",
         "probe",
         "reduction",
+        "flit",
     ];
 }
 
@@ -294,6 +295,8 @@ pub enum Fault {
     DuplicateAck,
     DuplicateCredit,
     StaleHello,
+    /// Circuits light some of the router's links, or are about to darken them.
+    Reconfiguration,
 }
 
 #[cfg(test)]

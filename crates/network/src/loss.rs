@@ -21,7 +21,7 @@ use crate::{AnyNetwork, Context, Network};
 impl Network {
     /// Whether a link may have lost a packet by this time, however light the load: it is lossy, or has been down.
     pub fn may_have_lost_packets(&self, time: Time) -> bool {
-        let mut outages = self.faults.outages().flat_map(|(.., outages)| outages);
+        let mut outages = self.outages().flat_map(|(.., outages)| outages);
         self.loss() > 0.0 || outages.any(|outage| outage.start <= time)
     }
 }
@@ -60,7 +60,7 @@ pub fn tell<M: AnyNetwork>(
         Node::Router(router) => placement.twin(router),
         Node::Endpoint(endpoint) => placement.home(endpoint).0,
     };
-    let delay = network.router.delay + placement.separation(here, placement.home(endpoint).0) + Time(1);
+    let delay = network.router.least_delay + placement.separation(here, placement.home(endpoint).0) + Time(1);
     cx.send(
         placement.endpoint_lp(endpoint),
         delay.max(longer_than + Time(1)).max(network.least_delay),

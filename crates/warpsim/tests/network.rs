@@ -181,7 +181,7 @@ fn each_planted_bug_gives_the_sequential_diagnostic_unless_it_is_due_too_late() 
 fn an_impossible_design_is_refused_with_its_key() {
     let program = Program::warpsim("../../scenarios/corvane.toml".as_ref());
     let designs = [
-        ("router.buffer=4KiB", "router.buffer"),
+        ("router.buffer=15B", "router.buffer"),
         ("topology.global_links_per_router=14", "topology.global_links_per_router"),
         ("traffic.1.servers.count=2000", "traffic.1.servers.count"),
         ("topology.groups=1000000000", "topology.groups"),

@@ -14,11 +14,12 @@ use super::phase::Order::{FurthestFirst, NearestFirst};
 use super::phase::Share::{MostToFurthest, MostToNearest, Whole};
 use super::phase::{Exchange, Phase};
 use crate::host_costs::HostCosts;
+use crate::reduction::Portion;
 
 /// A vector is shared among no more rings than leave each with blocks of this size. Smaller ones only add messages.
 const SMALLEST_BLOCK: Bytes = Bytes(4 << 10);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema, Portable)]
 #[serde(rename_all = "kebab-case")]
 pub enum Operation {
     /// Every rank gets the sum of all ranks' vectors.
@@ -43,7 +44,7 @@ pub enum Operation {
     Barrier,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema, Portable)]
 #[serde(rename_all = "kebab-case")]
 pub enum Algorithm {
     /// A block at a time to the next rank.
@@ -118,7 +119,7 @@ impl Algorithm {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub struct Collective {
     pub operation: Operation,
     /// One of the operation's, which suits the group.
@@ -130,7 +131,7 @@ pub struct Collective {
 }
 
 /// How the groups that do a collective lie in servers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub struct Spread {
     /// Each run of so many of a group's ranks is in one server.
     pub per_server: u32,
@@ -209,7 +210,14 @@ impl Collective {
 
     pub fn in_network(&self) -> Option<in_network::InNetwork> {
         let Self { operation, vector, ranks, spread, .. } = *self;
-        let stages = || in_network::InNetwork::new(operation, vector, ranks, spread.per_server);
+        let portions = match operation {
+            Operation::Allgather => [Portion::OwnBlock, Portion::Whole],
+            Operation::ReduceScatter => [Portion::Whole, Portion::OwnBlock],
+            Operation::Broadcast => [Portion::AtRoot, Portion::Whole],
+            Operation::Reduce => [Portion::Whole, Portion::AtRoot],
+            _ => [Portion::Whole, Portion::Whole],
+        };
+        let stages = || in_network::InNetwork::new(portions, vector, ranks, spread.per_server);
         (self.algorithm == Algorithm::InNetwork).then(stages)
     }
 
