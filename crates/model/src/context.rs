@@ -6,7 +6,9 @@ use std::hint::select_unpredictable;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::kernel::{Counters, Effects, STAGES, TRAP, UNFILED, credit_event, packet_event, stage_of};
+use crate::kernel::{
+    Counters, Effects, LazyKey, STAGES, TRAP, UNFILED, credit_event, packet_event, stage_of,
+};
 use crate::{
     Credit, Envelope, Event, Header, Key, LpId, Model, Moment, Output, PORTS, Portable, Random, Time, Wires,
 };
@@ -166,7 +168,7 @@ impl<M: Model> Context<'_, M> {
     /// The event's place among those of its instant.
     #[inline(always)]
     pub fn moment(&self) -> Moment<'_> {
-        Moment { key: self.key, early: &self.effects.quantum.early }
+        Moment { now: LazyKey::of(self.key), early: &self.effects.quantum.early }
     }
 
     /// As [`Wires::send_packet`], for any port and any delay.

@@ -9,8 +9,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::kernel::{Counter, EarlyCredits, Envelope, Quantum, try_hop};
-use crate::{Context, Event, Impossible, Key, Model, Output, Portable, Wires};
+use crate::kernel::{Counter, EarlyCredits, Envelope, LazyKey, Quantum, try_hop};
+use crate::{Context, Event, Impossible, Key, Model, Output, Portable, Time, Wires};
 
 /// Gives back part of what one channel of one of the receiver's ports has [spent](Credits::spend).
 #[derive(
@@ -76,8 +76,16 @@ impl fmt::Debug for Credit {
 /// The point in the order of all events at which a handler or a [hop](Model::hop) reads [`Credits`].
 #[derive(Clone, Copy)]
 pub struct Moment<'a> {
-    pub(crate) key: Key,
+    pub(crate) now: LazyKey<'a>,
     pub(crate) early: &'a EarlyCredits,
+}
+
+impl Moment<'_> {
+    /// Its time.
+    #[inline(always)]
+    pub fn time(self) -> Time {
+        self.now.time
+    }
 }
 
 /// What one port has spent and is still owed, for each of its channels. It belongs in an LP's state, where
@@ -126,7 +134,15 @@ impl Credits {
     /// What a channel is owed now.
     #[inline(always)]
     pub fn owed<M: Model>(&self, channel: u8, cx: &Context<M>) -> u32 {
-        self.owed[usize::from(channel)] + self.not_yet_due(Some(channel), cx.moment())
+        self.owed[usize::from(channel)] + self.not_yet_due(channel, cx.moment())
+    }
+
+    /// Whether a channel is owed no more than the `limit`. It is quicker than asking how much it [is](Self::owed).
+    #[inline(always)]
+    pub fn is_owed_at_most(&self, channel: u8, limit: u32, now: Moment) -> bool {
+        limit
+            .checked_sub(self.owed[usize::from(channel)])
+            .is_some_and(|room| now.early.sum(self.mark.0) <= room || self.not_yet_due(channel, now) <= room)
     }
 
     /// What all channels are owed now. It wraps round.
@@ -138,7 +154,15 @@ impl Credits {
     /// The same for a hop, which has no context.
     #[inline(always)]
     pub fn total_at(&self, now: Moment) -> u32 {
-        self.total.wrapping_add(self.not_yet_due(None, now))
+        self.total_until(&now).0
+    }
+
+    /// For speed only: that total, and a time before which it falls only if a [handler runs](Wires::handlers_run) or the
+    /// offer of [`Hops`](crate::Hops) ends. The time differs between engines.
+    #[inline(always)]
+    pub fn total_until(&self, Moment { now, early }: &Moment) -> (u32, Time) {
+        let pending = early.pending(self.mark.0, now);
+        (self.total.wrapping_add(pending.sum), pending.until)
     }
 
     /// For speed only: no less than a channel [is owed](Self::owed), and no less than [all are](Self::total) unless
@@ -178,7 +202,13 @@ impl Credits {
     /// From now on, every credit goes to the handler. Call it when something waits for a credit.
     #[inline]
     pub fn await_credit<M: Model>(&mut self, cx: &mut Context<M>) {
-        recall(self, cx.key, &mut cx.effects.quantum);
+        self.await_credit_at(&mut cx.wires());
+    }
+
+    /// The same for a hop, which has no context.
+    #[inline]
+    pub fn await_credit_at<M: Model>(&mut self, wires: &mut Wires<M>) {
+        recall(self, wires.now.key(), &mut wires.effects.quantum);
         self.mark = Mark::AWAITED;
     }
 
@@ -205,17 +235,19 @@ impl Credits {
         self.mark != Mark::AWAITED && self.subtract(credit.channel(), credit.amount()).is_ok()
     }
 
-    /// The sum of the credits that were counted early for a channel, or for all, and come after the event in hand.
+    /// The sum of the credits that were counted early for a channel, and come after the event in hand.
     #[inline(always)]
-    fn not_yet_due(&self, channel: Option<u8>, Moment { key, early }: Moment) -> u32 {
+    fn not_yet_due(&self, channel: u8, Moment { now, early }: Moment) -> u32 {
         #[inline(never)]
-        fn sum(early: &EarlyCredits, mark: u64, channel: Option<u8>, now: Key) -> u32 {
+        fn sum(early: &EarlyCredits, mark: u64, channel: u8, now: Key) -> u32 {
             let credits = early.after(mark, now).map(|refund| refund.credit());
-            let own = credits.filter(|credit| channel.is_none_or(|own| own == credit.channel()));
-            own.map(Credit::amount).fold(0, u32::wrapping_add)
+            credits
+                .filter(|credit| credit.channel() == channel)
+                .map(Credit::amount)
+                .fold(0, u32::wrapping_add)
         }
 
-        if early.has(self.mark.0) { sum(early, self.mark.0, channel, key) } else { 0 }
+        if early.has(self.mark.0) { sum(early, self.mark.0, channel, now.key()) } else { 0 }
     }
 }
 

@@ -4,7 +4,7 @@
 //! its sender's events, so the engine holds it in [far fewer bytes](crate::kernel::Narrow), and what one port
 //! sends does not change the order of what another does.
 
-use crate::kernel::{Address, Arrival, Effects, Item, Narrow, Refund, UNFILED};
+use crate::kernel::{Address, Arrival, Effects, Item, LazyKey, Narrow, Refund, UNFILED};
 use crate::{Credit, Envelope, Event, Key, Link, Model, Moment, Time};
 
 /// All that a model knows of a packet, but for the port that it comes to. See [`Event::from_packet`].
@@ -15,33 +15,45 @@ pub const PORTS: u16 = 1 << Credit::PORT_BITS;
 
 /// The part of a [`Context`](crate::Context::wires) that a [hop](Model::hop) needs.
 pub struct Wires<'a, M: Model> {
-    pub(crate) key: Key,
+    pub(crate) now: LazyKey<'a>,
     pub(crate) effects: &'a mut Effects<M>,
 }
 
 /// The wires of a hop at this key.
 #[inline(always)]
 pub fn wires<M: Model>(key: Key, effects: &mut Effects<M>) -> Wires<'_, M> {
-    Wires { key, effects }
+    Wires { now: LazyKey::of(key), effects }
+}
+
+/// The same for a packet that has this `base`.
+#[inline(always)]
+pub fn wires_of<'a, M: Model>(packet: &'a Arrival, base: Time, effects: &'a mut Effects<M>) -> Wires<'a, M> {
+    Wires { now: LazyKey::of_packet(packet, base), effects }
 }
 
 impl<M: Model> Wires<'_, M> {
     /// The event's time.
     #[inline(always)]
     pub fn now(&self) -> Time {
-        self.key.time()
+        self.now.time
     }
 
     /// Its place among the events of that time.
     #[inline(always)]
     pub fn moment(&self) -> Moment<'_> {
-        Moment { key: self.key, early: &self.effects.quantum.early }
+        Moment { now: self.now, early: &self.effects.quantum.early }
+    }
+
+    /// For speed only: a number that changes whenever a handler runs between two hops of one offer of [`Hops`].
+    #[inline(always)]
+    pub fn handlers_run(&self) -> u64 {
+        self.effects.quantum.handlers_run
     }
 
     /// A copy for a function that is out of line. The original can then stay in registers.
     #[inline(always)]
     pub fn reborrow(&mut self) -> Wires<'_, M> {
-        Wires { key: self.key, effects: self.effects }
+        Wires { now: self.now, effects: self.effects }
     }
 
     /// Has a packet come to a `port` of the LP that the link leads to. The port must be below [`PORTS`], and the delay

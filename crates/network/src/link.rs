@@ -103,6 +103,13 @@ impl Link {
         ((u128::from(time.0) * u128::from(self.bytes_per_picosecond) + (1 << FRACTION) / 2) >> FRACTION)
             as u64
     }
+
+    /// The fewest picoseconds for which that is more than so many `bytes`.
+    #[inline]
+    pub fn time_for_more_than(&self, bytes: u32) -> u128 {
+        ((u128::from(bytes) << FRACTION) + (1 << FRACTION) / 2 - 1) / u128::from(self.bytes_per_picosecond)
+            + 1
+    }
 }
 
 /// All the kinds of link that a topology asked for.

@@ -34,7 +34,9 @@ pub struct Header {
     pub sequence: u32,
     /// Its top bit is [`WATCHED`].
     payload: u32,
-    waypoint: [u8; 3],
+    /// The low and the high bits of its waypoint.
+    waypoint_low: u16,
+    waypoint_high: u8,
     pub leg: Leg,
     /// How many routers it has crossed.
     pub hops: u16,
@@ -83,7 +85,8 @@ impl Packet {
             sequence,
             payload,
             leg: Leg::Direct,
-            waypoint: [0; 3],
+            waypoint_low: 0,
+            waypoint_high: 0,
             channel: Channel(0),
             class: 0,
             hops: 0,
@@ -132,20 +135,21 @@ impl AnyPacket for Packet {
             transmission,
             sequence,
             payload,
-            waypoint: [low, middle, high],
+            waypoint_low,
+            waypoint_high,
             leg,
             hops,
             class,
             channel,
         } = Header::of(words)?;
-        let waypoint = [low, middle, high];
         let header = Header {
             source,
             destination,
             transmission,
             sequence,
             payload,
-            waypoint,
+            waypoint_low,
+            waypoint_high,
             leg,
             hops,
             class,
@@ -225,14 +229,13 @@ impl Header {
 
     #[inline]
     pub fn waypoint(&self) -> RouterId {
-        let [low, middle, high] = self.waypoint;
-        RouterId(u32::from_le_bytes([low, middle, high, 0]))
+        RouterId(u32::from(self.waypoint_high) << u16::BITS | u32::from(self.waypoint_low))
     }
 
     #[inline]
     pub fn begin(&mut self, leg: Leg, waypoint: RouterId) {
-        let [low, middle, high, _] = waypoint.0.to_le_bytes();
-        (self.leg, self.waypoint) = (leg, [low, middle, high]);
+        (self.leg, self.waypoint_low, self.waypoint_high) =
+            (leg, waypoint.0 as u16, (waypoint.0 >> u16::BITS) as u8);
     }
 }
 

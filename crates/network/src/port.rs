@@ -34,9 +34,9 @@ use crate::{Context, Network, Wires};
 pub struct Port {
     /// The bytes of each far buffer that are spoken for.
     pub credits: Credits,
-    /// A packet that waits fewer picoseconds than this for the link sets no record, and can't be lost. It is zero while
-    /// any waits for credit.
-    uneventful_wait: u32,
+    /// A packet that is gone within fewer picoseconds than this sets no record, and can't be lost. Nor does one that need
+    /// not wait for the link, unless this is zero, as it is while any waits for credit.
+    uneventful_queue: u32,
     end: LinkEnd,
 }
 
@@ -112,7 +112,7 @@ impl Port {
     pub fn refit(&mut self, network: &Network) -> Option<Booking> {
         let booking = self.end.refit(network);
         if self.fragile {
-            self.uneventful_wait = 0;
+            self.uneventful_queue = 0;
         }
         booking
     }
@@ -128,7 +128,7 @@ impl Port {
     /// Whether there is nothing to a packet's slot but to [book](Self::book) it and send the packet.
     #[inline(always)]
     pub fn is_uneventful(&self, slot: Slot, network: &Network) -> bool {
-        slot.wait < self.uneventful_wait.into()
+        select_unpredictable(slot.wait == 0, 0, slot.gone_after) < self.uneventful_queue.into()
             && slot.end <= network.recording.window.edge(self.edges_passed)
     }
 
@@ -197,7 +197,7 @@ impl Port {
     /// Whether a slot that is not [uneventful](Self::is_uneventful) needs no more than [`Self::update_counters`].
     #[inline(always)]
     pub fn is_only_counted(&self, slot: Slot, now: Time) -> bool {
-        self.waiting == 0 && !self.fragile && slot.wait < u32::MAX.into() && slot.end >= now
+        !self.fragile && slot.wait < u32::MAX.into() && slot.end >= now
     }
 
     /// For the few packets that set a record or pass an edge of the window. The packet has just been booked.
@@ -236,22 +236,28 @@ impl Port {
             link.bytes_in(ahead) + counters.waiting + if ahead > Time::ZERO { bytes.into() } else { 0 };
         counters.peak_queue = counters.peak_queue.max(queue.try_into().unwrap_or(u32::MAX));
         if self.waiting == 0 && !self.fragile {
-            // A larger packet would set a record with less ahead of it.
-            let ahead = ahead.saturating_sub(link.time_for(network.transport.largest_packet() - bytes));
-            self.uneventful_wait =
-                self.uneventful_wait.max(ahead.0.saturating_add(1).try_into().unwrap_or(u32::MAX));
+            self.uneventful_queue =
+                link.time_for_more_than(counters.peak_queue).try_into().unwrap_or(u32::MAX);
         }
     }
 
     #[inline]
     pub fn set_waiting(&mut self, bytes: u64) {
-        (self.waiting, self.uneventful_wait) = (bytes.try_into().unwrap_or(u32::MAX), 0);
+        (self.waiting, self.uneventful_queue) = (bytes.try_into().unwrap_or(u32::MAX), 0);
     }
 
     /// Whether the far buffer of one of the channels that it counts itself has room for so many `bytes`.
     #[inline(always)]
     pub fn has_credit(&self, channel: Channel, bytes: u32, link: &link::Link, cx: &Context) -> bool {
-        self.credits.owed(channel.0, cx) + bytes <= link.buffer
+        self.has_credit_at(channel, bytes, link, cx.moment())
+    }
+
+    /// The same for a hop, which has no context.
+    #[inline(always)]
+    pub fn has_credit_at(&self, channel: Channel, bytes: u32, link: &link::Link, now: Moment) -> bool {
+        link.buffer
+            .checked_sub(bytes)
+            .is_some_and(|limit| self.credits.is_owed_at_most(channel.0, limit, now))
     }
 
     /// How congested it is: the bytes queued here or in the next router, leaving out those that
@@ -264,8 +270,14 @@ impl Port {
     /// The same for a hop, which has no context.
     #[inline(always)]
     pub fn load_at(&self, network: &Network, now: Moment) -> u64 {
-        let pipe = network.links[self.link].pipe;
-        u64::from(self.credits.total_at(now).saturating_sub(pipe)) + u64::from(self.waiting)
+        self.load_until(network, &now).0
+    }
+
+    /// That load, and [how long](Credits::total_until) it will be no lower.
+    #[inline(always)]
+    pub fn load_until(&self, network: &Network, now: &Moment) -> (u64, Time) {
+        let ((owed, until), pipe) = (self.credits.total_until(now), network.links[self.link].pipe);
+        (u64::from(owed.saturating_sub(pipe)) + u64::from(self.waiting), until)
     }
 
     /// For diagnostics.

@@ -103,11 +103,16 @@ impl PortSet {
         self.pages().flat_map(Self::few)
     }
 
+    /// How many ports it has.
+    #[inline]
+    pub(crate) fn len(&self) -> u32 {
+        self.pages().map(|page| page.bits.count_ones()).sum()
+    }
+
     /// The port that is `share` / 2⁶⁴ of the way through the set, if it has any. Given a hash, that is ECMP's choice.
     #[inline]
     pub(crate) fn at_share(&self, share: u64) -> Option<PortId> {
-        let count: u32 = self.pages().map(|page| page.bits.count_ones()).sum();
-        let mut skipped = share_of(count, share);
+        let mut skipped = share_of(self.len(), share);
         self.pages().find_map(|page| {
             let (lowest, ones) = (page.bits.trailing_zeros(), page.bits.count_ones());
             if skipped >= ones {

@@ -14,6 +14,9 @@ use warpsim_model::{LpId, prefetch_at};
 use super::mailbox::{AntiMessage, Bundle, Mailbox, PATIENCE, SPARE_ROOM};
 use super::routes::Routes;
 
+/// Most of a mailbox has left the cache by the time that it is sorted. It is fetched so many items ahead.
+const AHEAD: usize = 48;
+
 pub(super) struct SortedMail<E> {
     /// Every worker reads this, and it changes only when a list needs more room or less.
     lists: CachePadded<Lists<E>>,
@@ -170,7 +173,10 @@ impl Sorter {
         self.tasks.clear();
         if let Some(&filler) = items.first() {
             let task_of = routes.finder();
-            self.tasks.extend(items.iter().map(|item| task_of(receiver(item)) as u32));
+            self.tasks.extend(items.iter().map(|item| {
+                prefetch_at(std::ptr::from_ref(item).wrapping_add(AHEAD));
+                task_of(receiver(item)) as u32
+            }));
             self.allot(lane, &mut filled[lane]);
             grow(sorted, filled[lane] as usize, filler);
             self.scatter(items, sorted);

@@ -16,8 +16,8 @@ pub use buckets::{Buckets, Contents, Item, RING, STAGES, list_of, lists_of};
 pub use early::{Counter, EarlyCredits};
 pub use effects::{Counters, Effects};
 pub(crate) use lists::{TRAP, UNFILED};
-pub(crate) use narrow::packet_event;
 pub use narrow::{Address, Arrival, Narrow, REACH, Refund, credit_event};
+pub(crate) use narrow::{LazyKey, packet_event};
 pub use places::{Places, stage_of};
 pub use quantum::{DOWNLINK, LONGEST_NARROW, Quantum};
 pub use spacing::Spacing;
@@ -34,7 +34,7 @@ pub use crate::rows::{Rows, TableSize};
 pub use crate::statistics::Sealed;
 pub use crate::statistics::{DeferredRows, first_start};
 pub use crate::table::ColumnKind;
-pub use crate::wires::{try_hop, wires};
+pub use crate::wires::{try_hop, wires, wires_of};
 
 /// Saving an LP's state for a rollback.
 pub mod snapshot {

@@ -133,6 +133,35 @@ impl Narrow for Arrival {
     }
 }
 
+/// The key of the event in hand. A packet's takes a dozen instructions, and few hops need more of it than its time.
+#[derive(Clone, Copy)]
+pub(crate) struct LazyKey<'a> {
+    pub time: Time,
+    /// Its low word, unless it is that of the `packet`.
+    order: u64,
+    packet: Option<&'a Arrival>,
+}
+
+impl<'a> LazyKey<'a> {
+    #[inline(always)]
+    pub fn of(key: Key) -> Self {
+        Self { time: key.time(), order: key.to_bits() as u64, packet: None }
+    }
+
+    #[inline(always)]
+    pub fn of_packet(packet: &'a Arrival, base: Time) -> Self {
+        Self { time: packet.address.time(base), order: 0, packet: Some(packet) }
+    }
+
+    #[inline(always)]
+    pub fn key(self) -> Key {
+        match self.packet {
+            Some(packet) => packet.key(self.time),
+            None => Key::from_bits(u128::from(self.time.0) << u64::BITS | u128::from(self.order)),
+        }
+    }
+}
+
 /// A credit that is on its way to a port.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]

@@ -40,6 +40,8 @@ pub struct Quantum<E: Copy> {
     pub(crate) alarms_before: Time,
     /// Set when a handler has made a send that is not routine, or has recalled a credit.
     pub needs_attention: bool,
+    /// How many events have gone to handlers in the midst of hops.
+    pub handlers_run: u64,
 }
 
 /// The longest time that is too short. It is signed, so that the same comparison also refuses one that could overflow.
@@ -75,6 +77,7 @@ impl<E: Copy> Default for Quantum<E> {
             alarm: None,
             alarms_before: Time::ZERO,
             needs_attention: false,
+            handlers_run: 0,
         }
     }
 }

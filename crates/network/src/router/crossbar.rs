@@ -76,7 +76,7 @@ impl Crossbar {
             self.cross(&buffered, ports, network, cx);
             return Ok(());
         }
-        ports.hold(&packet, hop, !has_credit, network, cx)?;
+        ports.hold((packet.input, packet.channel), hop, !has_credit, network, &mut cx.wires())?;
         if std::mem::replace(&mut tail.has_head, network.router.queueing == Queueing::Fifo) {
             tail.packets.push_back(buffered);
         } else {

@@ -1,15 +1,21 @@
-//! The *express* hop: a packet is routed and booked on its output at once, with no handler. Most hops are of that kind.
+//! The *express* hop: a packet is routed, and booked on its output or queued, with no handler. Most hops are of that kind.
 
+use std::cell::RefCell;
 use std::hint::select_unpredictable as select;
 
-use warpsim_model::{Credits, Hops, Moment, PORTS, Time};
+use warpsim_model::{Credits, Hops, PORTS, Time};
 
-use super::{Exit, Queues, Router};
+use super::{Exit, Ports, Queues, Router};
 use crate::device::Device;
 use crate::ids::{Channel, PortId, RouterId};
 use crate::numbering::Numbering;
 use crate::packet::Header;
+use crate::port::Slot;
+use crate::routing::LoadCache;
 use crate::{CreditModel, Network, Wires};
+
+/// A packet's input, and its header as the model and the engine see it.
+type Arrival<'a> = (PortId, &'a Header, &'a warpsim_model::Header);
 
 /// Offers the express hop to the packets at some routers.
 #[inline(always)]
@@ -31,19 +37,23 @@ fn offer_with(
     hops: impl Hops<CreditModel>,
     only_exit: impl Fn(&Router, PortId, &Header) -> Option<Exit>,
 ) {
+    let loads = &RefCell::default();
     hops.each_routed(
         #[inline(always)]
         move |device, input, words| {
             let Device::Router(router) = device else { return UNDECIDED };
             router.fetch_port(PortId(input));
-            if let Some(header) = Header::of_direct(words)
-                && let Some(exit) = only_exit(router, PortId(input), header)
-            {
-                router.fetch_port(exit.output);
-                return exit.to_bits();
+            let exit = match Header::of_direct(words) {
+                Some(header) => only_exit(router, PortId(input), header).map_or(UNDECIDED, Exit::to_bits),
+                None => {
+                    std::hint::cold_path();
+                    router.only_exit_if_indirect(PortId(input), words, network)
+                }
+            };
+            if exit != UNDECIDED {
+                router.fetch_port(Exit::from_bits(exit).output);
             }
-            std::hint::cold_path();
-            UNDECIDED
+            exit
         },
         #[inline(always)]
         move |device, input, words, exit, wires| {
@@ -51,7 +61,7 @@ fn offer_with(
             else {
                 return declined();
             };
-            if let Some(header) = Header::of_direct(words).filter(|_| exit != UNDECIDED) {
+            if let Some(header) = Header::of(words).filter(|_| exit != UNDECIDED) {
                 return router.try_forward(
                     (input, header, words),
                     (Exit::from_bits(exit), false),
@@ -60,7 +70,7 @@ fn offer_with(
                 );
             }
             std::hint::cold_path();
-            router.choose_and_forward(input, words, network, &mut wires.reborrow())
+            router.choose_and_forward((input, words), &mut loads.borrow_mut(), network, &mut wires.reborrow())
         },
     );
 }
@@ -99,102 +109,140 @@ fn only_exit_in_dragonfly(network: &Network) -> Option<impl Fn(&Router, PortId, 
 }
 
 impl Router {
-    /// [Forwards](super::Ports::forward) a packet if its slot is [uneventful](crate::port::Port::is_uneventful), it surely has its
-    /// credit, and its exit is or surely would be [settled](Self::is_settled). It says whether it did. A port that may be dead
-    /// has no such slots.
+    /// The bits of the [only exit](Self::only_exit) of a packet that is not direct.
+    #[inline(never)]
+    fn only_exit_if_indirect(&self, input: PortId, words: &warpsim_model::Header, network: &Network) -> u32 {
+        Header::of(words)
+            .and_then(|header| self.only_exit(input, header, network))
+            .map_or(UNDECIDED, Exit::to_bits)
+    }
+
+    /// [Forwards](super::Ports::forward) a packet or queues it, if its exit is [settled](Self::is_settled) and its link can't
+    /// lose it. It says whether it did.
     #[inline(always)]
     pub(super) fn try_forward(
         &mut self,
-        arrival: (PortId, &Header, &warpsim_model::Header),
-        exit: (Exit, bool),
-        network: &Network,
-        wires: &mut Wires,
-    ) -> bool {
-        self.forward_with::<false>(arrival, exit, network, wires)
-    }
-
-    /// The same for a packet that sets a record, or passes an edge of the measuring window.
-    #[inline(never)]
-    fn forward_and_count(
-        &mut self,
-        (input, exit): (PortId, u32),
-        words: &warpsim_model::Header,
-        network: &Network,
-        wires: &mut Wires,
-    ) -> bool {
-        let exit = (Exit::from_bits(exit), true);
-        Header::of(words)
-            .is_some_and(|header| self.forward_with::<true>((input, header, words), exit, network, wires))
-    }
-
-    #[inline(always)]
-    fn forward_with<const COUNTS: bool>(
-        &mut self,
-        (input, header, words): (PortId, &Header, &warpsim_model::Header),
+        arrival @ (input, header, words): Arrival,
         (exit, is_settled): (Exit, bool),
         network: &Network,
         wires: &mut Wires,
     ) -> bool {
-        let (ports, hop) = (&mut self.ports.all[..], exit.hop(header, network));
+        let (ports, hop) = (&self.ports.all[..], exit.hop(header, network));
         if usize::from(exit.channel.0 | header.channel.0) >= Credits::CHANNELS || input.index() >= ports.len()
         {
             return declined();
         }
-        let Some(port) = ports.get_mut(exit.output.index()) else { return declined() };
+        let Some(port) = ports.get(exit.output.index()) else { return declined() };
         let link = network.timings.of(port.link);
         let [owed, all_owed] = port.credits.bounds(exit.channel.0 % Credits::CHANNELS as u8, wires);
-        if owed + u64::from(hop.bytes) > link.buffer() {
-            return declined();
-        }
-        if !is_settled && all_owed >= link.settled_below() {
+        let is_never_turned = || {
             std::hint::cold_path();
-            if !exit.is_never_turned(input, self.first_endpoint_port) {
-                return declined();
+            exit.is_never_turned(input, self.first_endpoint_port)
+        };
+        // A port that may be dead, or that any packet waits for, has no uneventful slots.
+        if owed + u64::from(hop.bytes) <= link.buffer()
+            && (is_settled || all_owed < link.settled_below() || is_never_turned())
+            && let slot = port.next_slot(link.time_for(hop.bytes), wires.now())
+            && port.is_uneventful(slot, network)
+        {
+            self.send_on(arrival, (exit, slot), network, wires);
+            return true;
+        }
+        std::hint::cold_path();
+        self.forward_or_queue((input, exit.to_bits(), is_settled), words, network, &mut wires.reborrow())
+    }
+
+    /// The same for a packet that may lack its credit, finds others waiting, sets a record, or passes an edge of the
+    /// measuring window.
+    #[inline(never)]
+    fn forward_or_queue(
+        &mut self,
+        (input, exit, is_settled): (PortId, u32, bool),
+        words: &warpsim_model::Header,
+        network: &Network,
+        wires: &mut Wires,
+    ) -> bool {
+        let (Some(header), Queues::Voq(queues)) = (Header::of(words), &mut self.queues) else {
+            return declined();
+        };
+        let (exit, now) = (Exit::from_bits(exit), wires.moment());
+        let (port, hop) = (&self.ports[exit.output], exit.hop(header, network));
+        let is_settled = is_settled
+            || exit.is_never_turned(input, self.first_endpoint_port)
+            || port.load_at(network, now) < network.routing.waypoints_from;
+        if port.fragile || !is_settled {
+            return false;
+        }
+        let has_credit = port.has_credit_at(hop.channel, hop.bytes, &network.links[port.link], now);
+        if !(has_credit && queues.is_clear(hop, &self.ports)) {
+            // The handler looks for room in a pool, and describes a buffer that overflows.
+            let is_held = (has_credit || network.router.buffers.shared == 0)
+                && self.ports.hold((input, header.channel), hop, !has_credit, network, wires).is_ok();
+            if is_held {
+                queues.push(input, header, hop);
             }
+            return is_held;
         }
-        let slot = port.next_slot(link.time_for(hop.bytes), wires.now());
-        if COUNTS && !port.is_only_counted(slot, wires.now()) {
+        let slot = port.next_slot(network.timings.of(port.link).time_for(hop.bytes), now.time());
+        if !port.is_only_counted(slot, now.time()) {
             return declined();
-        } else if !COUNTS && !port.is_uneventful(slot, network) {
-            std::hint::cold_path();
-            return self.forward_and_count((input, exit.to_bits()), words, network, &mut wires.reborrow());
         }
-        let was_free_at = port.free_at;
-        // An uneventful wait, a packet's time and a scenario's delays are all far too short to overflow.
-        let flight = Time(port.flight(slot, network).0 + link.latency().0);
+        let times = [now.time(), port.free_at];
+        self.send_on((input, header, words), (exit, slot), network, wires);
+        let Ports { all, counters, .. } = &mut self.ports;
+        all[hop.output.index()].update_counters(&mut counters[hop.output.index()], times, hop.bytes, network);
+        true
+    }
+
+    /// Books a packet that has its credit, and sends it and the credit for the room that it leaves.
+    #[inline(always)]
+    fn send_on(
+        &mut self,
+        (input, header, words): Arrival,
+        (exit, slot): (Exit, Slot),
+        network: &Network,
+        wires: &mut Wires,
+    ) {
+        let (ports, hop) = (&mut self.ports.all[..], exit.hop(header, network));
+        let port = &mut ports[exit.output.index()];
+        // Such a slot's wait, a packet's time and a scenario's delays are all far too short to overflow.
+        let flight = Time(port.flight(slot, network).0 + network.timings.of(port.link).latency().0);
         port.spend_credit(hop);
         port.book(slot, hop);
-        if COUNTS {
-            let counters = &mut self.ports.counters[exit.output.index()];
-            port.update_counters(counters, [wires.now(), was_free_at], hop.bytes, network);
-        }
         // Read again so late, the count of hops takes no register until then.
         let amend = |words: &mut _| exit.hop(header, network).amend(words);
         wires.send_packet(port.peer, port.peer_port.0 % PORTS, flight, words, amend);
         let input = &ports[input.index()];
         let delay = Time(slot.gone_after + network.timings.of(input.link).credit_lag().0);
         input.return_credit((header.channel, hop), delay, wires);
-        true
     }
 
     #[inline(never)]
     fn choose_and_forward(
         &mut self,
-        input: PortId,
-        words: &warpsim_model::Header,
+        (input, words): (PortId, &warpsim_model::Header),
+        loads: &mut LoadCache,
         network: &Network,
         wires: &mut Wires,
     ) -> bool {
-        // Where packets wait, this one may well have to, and the handler would only make the same choice again.
-        let is_calm = matches!(&self.queues, Queues::Voq(queues) if queues.is_empty());
-        let Some(header) = Header::of(words).filter(|_| is_calm) else { return declined() };
-        let Some(exit) = self.chosen_exit(input, header, network, wires.moment()) else { return declined() };
+        // Where packets wait, a new one may well be turned, and the handler would only make the same choice again.
+        let may_turn = input.0 >= self.first_endpoint_port
+            && network.routing.waypoints_from < u64::MAX
+            && !matches!(&self.queues, Queues::Voq(queues) if queues.is_empty());
+        let Some(header) = Header::of(words).filter(|_| !may_turn) else { return false };
+        let Some(exit) = self.chosen_exit((input, header), loads, network, wires) else { return false };
         self.try_forward((input, header, words), (exit, false), network, wires)
     }
 
     /// The way out of a packet that may have several, if it can be [foreseen](crate::routing::Routing::foresee).
     #[inline(always)]
-    fn chosen_exit(&self, input: PortId, header: &Header, network: &Network, now: Moment) -> Option<Exit> {
+    fn chosen_exit(
+        &self,
+        (input, header): (PortId, &Header),
+        loads: &mut LoadCache,
+        network: &Network,
+        wires: &Wires,
+    ) -> Option<Exit> {
         let (routing, (goal, place)) =
             (&network.routing, network.placement.home_in(self.plane, header.destination));
         if goal == self.id {
@@ -205,7 +253,18 @@ impl Router {
             (self.id, goal),
             (header, input, input.0 < self.first_endpoint_port),
             #[inline(always)]
-            |port| if self.ports[port].dead { u64::MAX } else { self.ports[port].load_at(network, now) },
+            |ports, seed| {
+                let now = &wires.moment();
+                loads.least_loaded(
+                    (self.id, wires.handlers_run(), now.time()),
+                    (ports, seed),
+                    #[inline(always)]
+                    |port| {
+                        let port = &self.ports[port];
+                        if port.dead { (u64::MAX, Time::MAX) } else { port.load_until(network, now) }
+                    },
+                )
+            },
         )?;
         (class < routing.channels.classes).then(|| Exit {
             output,

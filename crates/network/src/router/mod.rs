@@ -39,7 +39,6 @@ use crate::report::{DropSite, Observation};
 use crate::routing::Origin;
 use crate::signal::Signal;
 use crate::state::AnyState;
-use crate::topology::Previous;
 use crate::topology::compass::Seat;
 use crate::{Context, Network};
 
@@ -209,11 +208,9 @@ impl Router {
         let (goal, place) = network.placement.home_in(self.plane, header.destination);
         if goal == self.id {
             return Some(self.exit_to_endpoint(place, header));
-        } else if header.leg != Leg::Direct {
-            return None;
         }
         let (output, class) =
-            network.topology.sole_hop(self.id, goal, Previous { input, class: header.class })?;
+            network.routing.sole_hop(&*network.topology, (self.id, goal), (header, input))?;
         Some(Exit { output, class, channel: network.routing.channels.of(header, class) })
     }
 

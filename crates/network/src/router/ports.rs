@@ -15,7 +15,7 @@ use crate::packet::Packet;
 use crate::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
 use crate::probe::occupancy::Occupancy;
 use crate::signal::Signal;
-use crate::{Context, Network};
+use crate::{Context, Network, Wires};
 
 #[derive(Serialize, Deserialize, Portable)]
 #[repr(C)]
@@ -247,13 +247,12 @@ impl Ports {
     #[inline(always)]
     pub fn hold(
         &mut self,
-        packet: &Packet,
-        hop: Hop,
+        (input, input_channel): (PortId, Channel),
+        Hop { bytes, output, .. }: Hop,
         is_stalled: bool,
         network: &Network,
-        cx: &mut Context,
+        wires: &mut Wires,
     ) -> Result<(), Impossible> {
-        let (input, input_channel, Hop { bytes, output, .. }) = (packet.input, packet.channel, hop);
         let buffer = network.links[self[input].link].buffer + network.router.buffers.most_shared;
         let held = self.held.at(input, input_channel);
         ensure!(
@@ -263,8 +262,8 @@ impl Ports {
         *held += bytes;
         let (port, counters) = self.add_waiting(output, bytes.into());
         counters.stalls = counters.stalls.saturating_add(is_stalled.into());
-        port.credits.await_credit(cx);
-        port.note_queue(counters, port.free_at.saturating_sub(cx.now()), 0, network);
+        port.credits.await_credit_at(wires);
+        port.note_queue(counters, port.free_at.saturating_sub(wires.now()), 0, network);
         Ok(())
     }
 

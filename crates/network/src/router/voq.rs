@@ -7,13 +7,13 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, prefetch_one, touch};
+use warpsim_model::{Impossible, Portable, Time, prefetch_one, touch};
 
 use super::per_channel::PerChannel;
 use super::ports::Ports;
 use crate::capacity::ReleaseSpare;
-use crate::ids::{Channel, PortId};
-use crate::packet::Packet;
+use crate::ids::{Channel, EndpointId, PortId};
+use crate::packet::{Header, Packet};
 use crate::port::{Buffered, Hop};
 use crate::{Context, Network};
 
@@ -49,11 +49,25 @@ impl OutputQueues {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         let has_credit = ports.has_credit(hop, network, cx);
-        if has_credit && (ports[hop.output].waiting == 0 || self.queue(hop.output, hop.channel).is_none()) {
+        if has_credit && self.is_clear(hop, ports) {
             ports.forward(packet, hop, network, cx);
             return Ok(());
         }
-        ports.hold(packet, hop, !has_credit, network, cx)?;
+        ports.hold((packet.input, packet.channel), hop, !has_credit, network, &mut cx.wires())?;
+        self.push(packet.input, packet, hop);
+        Ok(())
+    }
+
+    /// Whether no packet waits for the channel that this one is to take.
+    #[inline(always)]
+    pub fn is_clear(&self, hop: Hop, ports: &Ports) -> bool {
+        ports[hop.output].waiting == 0
+            || self.numbers.get(hop.output, hop.channel).is_none_or(|&number| number == 0)
+    }
+
+    /// Adds a packet that is [held](Ports::hold).
+    #[inline(always)]
+    pub fn push(&mut self, input: PortId, header: &Header, hop: Hop) {
         let number = self.numbers.at(hop.output, hop.channel);
         if *number == 0 {
             *number = self.spare.pop().unwrap_or_else(|| {
@@ -61,11 +75,11 @@ impl OutputQueues {
                 self.queues.len() as u32
             });
         }
-        let queue = &mut self.queues[*number as usize - 1];
-        // With room made first, the packet is written straight to its place.
-        queue.reserve(1);
-        queue.push_back(Buffered { packet: *packet, hop });
-        Ok(())
+        // A whole packet would be put together on the stack, and reading it back from there stalls.
+        let blank = Packet::new(EndpointId(0), EndpointId(0), Time::ZERO, 0, 0);
+        let packet =
+            &mut self.queues[*number as usize - 1].push_back_mut(Buffered { packet: blank, hop }).packet;
+        (packet.header, packet.input) = (*header, input);
     }
 
     /// Sends on whatever a channel now has credit for.

@@ -9,6 +9,7 @@ use super::rule::{AnyRule, Choice, Departure, Traits};
 use super::tie_break;
 use crate::ids::{PortId, RouterId};
 use crate::packet::{Header, Leg, Packet};
+use crate::port_set::PortSet;
 use crate::priority::Priorities;
 use crate::scenario::Scenario;
 use crate::state::AnyState;
@@ -119,36 +120,51 @@ impl Routing {
         self.follow(topology, switch, state, (at, goal), (packet, origin), || self.salt(packet))
     }
 
-    /// The port and the class that [`Self::route`] gives, where they can be had without the rule and the packet's leg goes on.
-    /// They hold only if that port is live and, for a packet that is not `from_router`, less loaded than
-    /// [`Self::waypoints_from`]. A port's `cost` is as in [`Switch::cost`].
+    /// The port and the class that [`Self::route`] gives, where the packet's leg goes on and the topology has just one way.
+    /// They hold only if that port is live and, for a packet from an endpoint, less loaded than [`Self::waypoints_from`].
+    #[inline(always)]
+    pub fn sole_hop(
+        &self,
+        topology: &dyn Topology,
+        (at, goal): (RouterId, RouterId),
+        (header, input): (&Header, PortId),
+    ) -> Option<(PortId, u8)> {
+        if header.leg == Leg::Direct {
+            return topology.sole_hop(at, goal, Previous { input, class: header.class });
+        }
+        let (base, to) = self.leg_under_way(header, at, goal)?;
+        let (output, class) =
+            topology.sole_hop(at, to, Previous { input, class: header.class.saturating_sub(base) })?;
+        (base + class < self.channels.classes).then_some((output, base + class))
+    }
+
+    /// The same where there may be several ways, if the choice can be made without the rule. `least_loaded` is as in
+    /// [`Switch::least_loaded`].
     #[inline(always)]
     pub fn foresee(
         &self,
         topology: &dyn Topology,
         (at, goal): (RouterId, RouterId),
         (header, input, from_router): (&Header, PortId, bool),
-        cost: impl FnMut(PortId) -> u64,
+        least_loaded: impl FnOnce(&PortSet, u64) -> Option<PortId>,
     ) -> Option<(PortId, u8)> {
-        let (base, to) = self.leg(header.leg, header.waypoint(), goal);
-        let previous = Previous { input, class: header.class.saturating_sub(base) };
-        if header.leg == Leg::Detour || to == at || !from_router && self.is_always_indirect() {
-            return None;
-        }
-        let sole = (header.leg != Leg::Direct).then(|| topology.sole_hop(at, to, previous)).flatten();
-        let (output, class) = match sole {
-            Some(sole) => sole,
-            None => {
-                let (choice, trip) = (self.traits.choice?, Trip { at, to, salt: self.salt(header) });
-                let (ports, seed) = (topology.next_hops(trip), tie_break::seed(at, trip.salt));
-                let output = ports.sole().or_else(|| match choice {
-                    Choice::Pick => tie_break::draw(&ports, seed),
-                    Choice::LeastLoaded => tie_break::draw_among_cheapest(&ports, seed, cost),
-                })?;
-                (output, topology.class(trip, from_router.then_some(previous), output))
-            }
-        };
-        Some((output, base + class))
+        let choice = self.traits.choice.filter(|_| from_router || !self.is_always_indirect())?;
+        let (base, to) = self.leg_under_way(header, at, goal)?;
+        let trip = Trip { at, to, salt: self.salt(header) };
+        let (ports, seed) = (topology.next_hops(trip), tie_break::seed(at, trip.salt));
+        let output = ports.sole().or_else(|| match choice {
+            Choice::Pick => tie_break::draw(&ports, seed),
+            Choice::LeastLoaded => least_loaded(&ports, seed),
+        })?;
+        let previous = from_router.then_some(Previous { input, class: header.class.saturating_sub(base) });
+        Some((output, base + topology.class(trip, previous, output)))
+    }
+
+    /// The [leg](Self::leg) that a packet is on, unless that ends here or is a detour.
+    #[inline(always)]
+    fn leg_under_way(&self, header: &Header, at: RouterId, goal: RouterId) -> Option<(u8, RouterId)> {
+        Some(self.leg(header.leg, header.waypoint(), goal))
+            .filter(|&(_, to)| header.leg != Leg::Detour && to != at)
     }
 
     /// The first class of a leg, and the router at which it ends.

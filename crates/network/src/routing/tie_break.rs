@@ -1,7 +1,7 @@
 //! Breaking a tie among ports: each draws a lot, which is a hash of its number, and the lowest wins.
 //!
 //! The hash is one to one, so no two lots are equal, and the winner's number can be had back from its lot. That
-//! leaves a plain minimum, which a processor with wide vectors finds for eight ports at a time.
+//! leaves a plain minimum, which a processor with wide vectors finds for four or eight ports at a time.
 #![allow(
     unsafe_code,
     reason = "a function for wider vectors may be called only where the processor has them"
@@ -15,7 +15,7 @@ use crate::ids::{PortId, RouterId};
 use crate::port_set::{PortSet, bits};
 
 /// With no more ports than this, it is quickest to find the cost and the lot of each.
-const FEW: u32 = 3;
+pub(super) const FEW: u32 = 3;
 
 /// What a router draws its lots with.
 #[inline(always)]
@@ -68,38 +68,59 @@ fn draw_among_cheapest_of_many(
     if cost(winner) == 0 {
         return Some(winner);
     }
+    best_of_words(ports, seed, |first, word| best_in_word((first, word), seed, &mut cost))
+}
+
+/// The winner, given the [`rank`] of the best in each [word](PortSet::for_each_word) of the ports.
+#[inline(always)]
+pub(super) fn best_of_words(
+    ports: &PortSet,
+    seed: u64,
+    mut best_in: impl FnMut(u32, u64) -> u128,
+) -> Option<PortId> {
     let mut best = u128::MAX;
-    ports.for_each_word(|first, word| {
-        let (mut cheapest, mut least) = (0, u64::MAX);
-        // No branch depends on a cost, since among dozens of ports each would be mispredicted now and then.
-        for bit in bits(word) {
-            let cost = cost(PortId((first + bit) as u16));
-            cheapest = select(cost < least, 0, cheapest) | u64::from(cost <= least) << bit;
-            least = least.min(cost);
-        }
-        best = best.min(rank(least, lowest_in_word(cheapest, seed ^ u64::from(first))));
-    });
+    ports.for_each_word(|first, word| best = best.min(best_in(first, word)));
     (best < rank(u64::MAX, 0)).then(|| holder(best as u64, seed))
+}
+
+/// That rank, from the cost of every port.
+#[inline(always)]
+pub(super) fn best_in_word(
+    (first, word): (u32, u64),
+    seed: u64,
+    mut cost: impl FnMut(PortId) -> u64,
+) -> u128 {
+    let (mut cheapest, mut least) = (0, u64::MAX);
+    // No branch depends on a cost, since among dozens of ports each would be mispredicted now and then.
+    for bit in bits(word) {
+        let cost = cost(PortId((first + bit) as u16));
+        cheapest = select(cost < least, 0, cheapest) | u64::from(cost <= least) << bit;
+        least = least.min(cost);
+    }
+    rank(least, lowest_in_word(cheapest, seed ^ u64::from(first)))
 }
 
 /// Orders ports by cost, and then by lot.
 #[inline(always)]
-fn rank(cost: u64, lot: u64) -> u128 {
+pub(super) fn rank(cost: u64, lot: u64) -> u128 {
     u128::from(cost) << 64 | u128::from(lot)
 }
 
 /// The port that has a lot.
 #[inline(always)]
-fn holder(lot: u64, seed: u64) -> PortId {
+pub(super) fn holder(lot: u64, seed: u64) -> PortId {
     PortId((unmix(lot) ^ seed) as u16)
 }
 
 #[inline(always)]
-fn lowest_in_word(word: u64, seed: u64) -> u64 {
+pub(super) fn lowest_in_word(word: u64, seed: u64) -> u64 {
     #[cfg(target_arch = "x86_64")]
     if has_many_bits(word) && is_x86_feature_detected!("avx512dq") {
         // SAFETY: the processor has just been found to have the feature.
         return unsafe { lowest_by_eights(word, seed) };
+    } else if has_many_bits(word) && is_x86_feature_detected!("avx2") {
+        // SAFETY: likewise.
+        return unsafe { lowest_by_fours(word, seed) };
     }
     lowest_one_by_one(word, seed)
 }
@@ -137,6 +158,36 @@ fn lowest_by_eights(mut word: u64, seed: u64) -> u64 {
     _mm512_reduce_min_epu64(lowest)
 }
 
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn lowest_by_fours(word: u64, seed: u64) -> u64 {
+    use std::arch::x86_64::*;
+
+    let all = |value: u64| _mm256_set1_epi64x(value as i64);
+    // The first product is a sum: of one for a port's two lowest bits, and one for the rest.
+    let start = seed ^ (seed >> 30);
+    let [a, b, c, d] = [0, 1, 2, 3].map(|lane| ((start ^ lane) & 3).wrapping_mul(FACTORS[0]) as i64);
+    let (by_lane, lane_bits) = (_mm256_setr_epi64x(a, b, c, d), _mm256_setr_epi64x(1, 2, 4, 8));
+    // Only signed numbers can be compared, so the top bits are flipped.
+    let mut lowest = all(u64::MAX >> 1);
+    for first in (word.trailing_zeros() & !3..u64::BITS - word.leading_zeros()).step_by(4) {
+        let mut x = _mm256_add_epi64(by_lane, all((start & !3 ^ u64::from(first)).wrapping_mul(FACTORS[0])));
+        x = _mm256_xor_si256(x, _mm256_srli_epi64(x, 27));
+        let cross = _mm256_add_epi64(
+            _mm256_mul_epu32(_mm256_srli_epi64(x, 32), all(FACTORS[1])),
+            _mm256_mul_epu32(x, all(FACTORS[1] >> 32)),
+        );
+        x = _mm256_add_epi64(_mm256_mul_epu32(x, all(FACTORS[1])), _mm256_slli_epi64(cross, 32));
+        x = _mm256_xor_si256(x, _mm256_srli_epi64(x, 31));
+        let is_absent = _mm256_cmpeq_epi64(_mm256_and_si256(all(word >> first), lane_bits), all(0));
+        x = _mm256_xor_si256(_mm256_or_si256(x, is_absent), all(1 << 63));
+        lowest = _mm256_blendv_epi8(lowest, x, _mm256_cmpgt_epi64(lowest, x));
+    }
+    // SAFETY: any bits are numbers.
+    let [a, b, c, d]: [i64; 4] = unsafe { std::mem::transmute(lowest) };
+    a.min(b).min(c.min(d)) as u64 ^ 1 << 63
+}
+
 /// What [`mix`] multiplies by.
 const FACTORS: [u64; 2] = [0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb];
 
@@ -162,6 +213,17 @@ mod tests {
     use warpsim_model::Random;
 
     use super::*;
+
+    #[cfg(target_arch = "x86_64")]
+    #[test]
+    fn four_ports_at_a_time_draw_the_lots_that_they_do_alone() {
+        let mut random = Random::new(1, 0);
+        for _ in (0..20_000).filter(|_| is_x86_feature_detected!("avx2")) {
+            let (word, seed) = ((random.bits() >> random.below(64) | 1) << random.below(64), random.bits());
+            // SAFETY: the processor has the feature.
+            assert_eq!(unsafe { lowest_by_fours(word, seed) }, lowest_one_by_one(word, seed));
+        }
+    }
 
     #[test]
     fn the_winner_is_the_port_with_the_lowest_hash() {

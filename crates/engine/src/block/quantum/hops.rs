@@ -123,7 +123,7 @@ impl<M: Model> Run<'_, M> {
                         (arrival.address(), if IS_ROUTED { self.notes[self.in_hand] } else { 0 });
                     let switch =
                         &mut self.lps[address.to().0.wrapping_sub(self.block.start) as usize].process.state;
-                    let wires = &mut kernel::wires(arrival.key(self.order.base), self.call.effects);
+                    let wires = &mut kernel::wires_of(arrival, self.order.base, self.call.effects);
                     hop(switch, address.port(), &arrival.header, way, wires)
                 }
                 None => {

@@ -64,6 +64,7 @@ impl<M: Model> Run<'_, M> {
         let had_alarm = self.call.effects.quantum.alarm.is_some();
         self.handle(self.tickets[self.in_hand].place, &CurrentEvent::installed().marker())?;
         let quantum = &mut self.call.effects.quantum;
+        quantum.handlers_run += 1;
         quantum.needs_attention |= quantum.alarm.is_some() != had_alarm;
         Ok(())
     }
