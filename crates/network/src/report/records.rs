@@ -32,6 +32,8 @@ pub fn record_message(
     if network.recording.messages {
         let &Message { source, destination, entry, tag, size, created, delivered } = message;
         let delivered = (delivered != Time::MAX).then_some(delivered.0);
+        let is_reduction = source == destination && network.reduces();
+        let idle = (!is_reduction).then(|| idle_latency::of([source, destination], size, network));
         record_of(
             Some(entry),
             MESSAGES,
@@ -45,7 +47,7 @@ pub fn record_message(
                 delivered.map(|delivered| delivered - created.0).into(),
                 network.traffic[entry.index()].message_id(tag).into(),
                 (acknowledged != Time::MAX).then_some(acknowledged.0).into(),
-                idle_latency::of([source, destination], size, network).map(|time| time.0).into(),
+                idle.flatten().map(|time| time.0).into(),
             ],
             network,
             output,

@@ -35,6 +35,7 @@ use crate::loss::drop_packet;
 use crate::packet::{Header, Leg, Packet};
 use crate::port::{Buffered, Far, Hop, Port, PortCounters};
 use crate::probe::occupancy::Occupancy;
+use crate::reduction::Aggregator;
 use crate::report::{DropSite, Observation};
 use crate::routing::Origin;
 use crate::signal::Signal;
@@ -61,6 +62,7 @@ pub struct Router {
     hello: HelloState,
     /// What the routing rule remembers.
     routing: AnyState,
+    pub aggregator: Option<Box<Aggregator>>,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -135,6 +137,7 @@ impl Router {
             queues,
             hello: HelloState::start(first_endpoint_port, network, cx),
             routing: network.routing.start(),
+            aggregator: None,
         }
     }
 
@@ -389,6 +392,7 @@ impl fmt::Debug for Router {
             .field("queues", &self.queues)
             .field("hello", &self.hello)
             .field("routing", &self.routing)
+            .field("aggregator", &self.aggregator)
             .finish()
     }
 }
