@@ -5,6 +5,7 @@
 //! handler can't tell, since every way to read [`Credits`] adds back those that are not due yet.
 
 use std::fmt;
+use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -102,7 +103,8 @@ pub struct Credits {
     mark: Mark,
 }
 
-/// [`Mark::AWAITED`], or else the mark of the last credit that was [counted early](crate::kernel::EarlyCredits).
+/// [`Mark::AWAITED`], or else the mark of the last credit that was [counted early](crate::kernel::EarlyCredits). Below
+/// that is the sum of its quantum's early credits, in whole units and a little too high, so that a bound takes no other read.
 #[derive(
     Clone, Copy, Default, PartialEq, Serialize, Deserialize, IntoBytes, FromBytes, Immutable, Portable,
 )]
@@ -113,6 +115,24 @@ struct Mark(u64);
 impl Mark {
     const NONE: Self = Self(0);
     const AWAITED: Self = Self(u64::MAX);
+    const UNIT: u32 = 64;
+
+    /// Its 48 bits last a block for months.
+    #[inline(always)]
+    fn number(self) -> u64 {
+        self.0 >> u16::BITS
+    }
+
+    #[inline(always)]
+    fn units(self) -> u16 {
+        self.0 as u16
+    }
+
+    /// No less than the sum of the credits that were counted early for its port.
+    #[inline(always)]
+    fn bound(self, early: &EarlyCredits) -> u32 {
+        select_unpredictable(early.has(self.number()), u32::from(self.units()) * Self::UNIT, 0)
+    }
 }
 
 impl From<bool> for Mark {
@@ -142,7 +162,7 @@ impl Credits {
     pub fn is_owed_at_most(&self, channel: u8, limit: u32, now: Moment) -> bool {
         limit
             .checked_sub(self.owed[usize::from(channel)])
-            .is_some_and(|room| now.early.sum(self.mark.0) <= room || self.not_yet_due(channel, now) <= room)
+            .is_some_and(|room| self.mark.bound(now.early) <= room || self.not_yet_due(channel, now) <= room)
     }
 
     /// What all channels are owed now. It wraps round.
@@ -154,22 +174,26 @@ impl Credits {
     /// The same for a hop, which has no context.
     #[inline(always)]
     pub fn total_at(&self, now: Moment) -> u32 {
-        self.total_until(&now).0
+        self.total_above(0, &now).0
     }
 
-    /// For speed only: that total, and a time before which it falls only if a [handler runs](Wires::handlers_run) or the
-    /// offer of [`Hops`](crate::Hops) ends. The time differs between engines.
+    /// For speed only: by how much that total exceeds a `floor`, and a time before which that falls only if a
+    /// [handler runs](Wires::handlers_run) or the offer of [`Hops`](crate::Hops) ends. The time differs between engines.
     #[inline(always)]
-    pub fn total_until(&self, Moment { now, early }: &Moment) -> (u32, Time) {
-        let pending = early.pending(self.mark.0, now);
-        (self.total.wrapping_add(pending.sum), pending.until)
+    pub fn total_above(&self, floor: u32, Moment { now, early }: &Moment) -> (u32, Time) {
+        let bound = self.mark.bound(early);
+        if bound <= floor.saturating_sub(self.total) {
+            return (self.total.saturating_sub(floor), Time::MAX);
+        }
+        let pending = early.pending(self.mark.number(), now);
+        (self.total.wrapping_add(pending.sum).saturating_sub(floor), pending.until)
     }
 
     /// For speed only: no less than a channel [is owed](Self::owed), and no less than [all are](Self::total) unless
     /// that has wrapped round. Both differ between engines, so they may only choose between two ways to one result.
     #[inline(always)]
     pub fn bounds<M: Model>(&self, channel: u8, wires: &Wires<M>) -> [u64; 2] {
-        let early = u64::from(wires.effects.quantum.early.sum(self.mark.0));
+        let early = u64::from(self.mark.bound(&wires.effects.quantum.early));
         [self.owed[usize::from(channel)], self.total].map(|owed| u64::from(owed) + early)
     }
 
@@ -247,7 +271,7 @@ impl Credits {
                 .fold(0, u32::wrapping_add)
         }
 
-        if early.has(self.mark.0) { sum(early, self.mark.0, channel, now.key()) } else { 0 }
+        if early.has(self.mark.number()) { sum(early, self.mark.number(), channel, now.key()) } else { 0 }
     }
 }
 
@@ -287,9 +311,12 @@ pub fn deliver<M: Model>(lp: &mut M::Lp, event: &M::Event, cx: &mut Context<M>) 
 /// Counts the `nth` credit of a quantum before it is due. Returns false if it must happen in its turn.
 #[inline(always)]
 pub fn count_early(credits: &mut Credits, credit: Credit, nth: usize, counter: &mut Counter) -> bool {
-    let is_counted = credits.count(credit);
+    let previous = counter.place_of(credits.mark.number());
+    let units = select_unpredictable(previous == 0, 0, credits.mark.units());
+    let units = u32::from(units) + credit.amount() / Mark::UNIT + 1;
+    let is_counted = units <= u16::MAX.into() && credits.count(credit);
     if is_counted {
-        credits.mark = Mark(counter.note(nth, credit.amount(), credits.mark.0));
+        credits.mark = Mark(counter.note(nth, previous) << u16::BITS | u64::from(units));
     }
     is_counted
 }
@@ -300,7 +327,7 @@ pub fn recall<E: Copy>(credits: &mut Credits, now: Key, quantum: &mut Quantum<E>
     #[inline(never)]
     fn take_back<E: Copy>(credits: &mut Credits, now: Key, quantum: &mut Quantum<E>) {
         let mut recalled = std::mem::take(&mut quantum.early.recalled);
-        for refund in quantum.early.after(std::mem::take(&mut credits.mark).0, now) {
+        for refund in quantum.early.after(std::mem::take(&mut credits.mark).number(), now) {
             credits.spend(refund.credit().channel(), refund.credit().amount());
             recalled.push(*refund);
             quantum.needs_attention = true;
@@ -308,7 +335,7 @@ pub fn recall<E: Copy>(credits: &mut Credits, now: Key, quantum: &mut Quantum<E>
         quantum.early.recalled = recalled;
     }
 
-    if quantum.early.has(credits.mark.0) {
+    if quantum.early.has(credits.mark.number()) {
         take_back(credits, now, quantum);
     }
 }

@@ -326,8 +326,8 @@ impl Port {
     /// That load, and [how long](Credits::total_until) it will be no lower.
     #[inline(always)]
     pub fn load_until(&self, network: &Network, now: &Moment) -> (u64, Time) {
-        let ((owed, until), pipe) = (self.credits.total_until(now), network.links[self.link].pipe);
-        (u64::from(owed.saturating_sub(pipe)) + u64::from(self.waiting), until)
+        let (queued, until) = self.credits.total_above(network.links[self.link].pipe, now);
+        (u64::from(queued) + u64::from(self.waiting), until)
     }
 
     /// For diagnostics.

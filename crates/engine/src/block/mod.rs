@@ -55,7 +55,7 @@ pub(crate) use saving_time::SavingTime;
 use survey::Survey;
 use tentative::Tentative;
 use unconfirmed::LazyCancellation;
-use warpsim_model::kernel::{Call, EarlyCredits, Effects, Envelope, Key, Places, STAGES};
+use warpsim_model::kernel::{Call, Effects, Envelope, Key, Places, STAGES};
 use warpsim_model::{Impossible, LpId, Model, Output, Time};
 
 use crate::execution::Process;
@@ -79,9 +79,6 @@ const BUSY_TURN: u64 = 512;
 /// After a turn of so many of a worker's least steps, a block does not look for its very earliest event.
 const BUSY_STEPS: usize = 4;
 
-/// Each worker has so many bits for the marks of its [early credits](warpsim_model::kernel::EarlyCredits).
-const MARK_BITS: u32 = 50;
-
 /// LPs that share a queue, and are few enough that their turn finds much of their state in the cache.
 pub(crate) struct Block<M: Model> {
     /// Its number among the host's tasks.
@@ -97,6 +94,8 @@ pub(crate) struct Block<M: Model> {
     is_trimmed: bool,
     warmth: [Warmth; STAGES],
     census_clock: CensusClock,
+    /// The mark of the last of its [early credits](warpsim_model::kernel::EarlyCredits).
+    last_mark: u64,
     /// No later than its earliest pending event, as of the end of its last turn.
     floor: Key,
     /// Its work in events: in its last turn, since the balancer last looked, and since the host's load was measured.
@@ -186,6 +185,7 @@ impl<M: Model> Block<M> {
             is_trimmed: false,
             warmth: Default::default(),
             census_clock: CensusClock::default(),
+            last_mark: 0,
             floor: Key::ZERO,
             last_cost: 0,
             work: 0,
@@ -289,10 +289,7 @@ pub(crate) struct Workspace<M: Model> {
 }
 
 impl<M: Model> Workspace<M> {
-    /// For the host's worker number `me`.
-    pub fn new(model: &M, setup: &Setup, me: usize) -> Self {
-        let mut effects = Effects::new(setup.all_lps);
-        effects.quantum.early = EarlyCredits::with_marks_after((me as u64 + 1) << MARK_BITS);
+    pub fn new(model: &M, setup: &Setup) -> Self {
         Self {
             ledger: Ledger::default(),
             activity: Activity::default(),
@@ -301,7 +298,7 @@ impl<M: Model> Workspace<M> {
             work: 0,
             failed_start: None,
             lookaheads: setup.lookaheads.by_class(model),
-            effects,
+            effects: Effects::new(setup.all_lps),
             outgoing: Vec::new(),
             calendar_room: Room::default(),
             quantum_room: QuantumRoom::default(),

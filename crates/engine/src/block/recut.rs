@@ -29,10 +29,12 @@ impl<M: Model> Block<M> {
     /// no mail left to read. Both lists are ascending.
     pub fn recut(old: Vec<Self>, parts: &[(usize, Range<u32>)]) -> Vec<Self> {
         let load = old.iter().map(|block| block.load).sum::<u64>() / parts.len() as u64;
+        let last_mark = old.iter().map(|block| block.last_mark).max().unwrap_or(0);
         let earliest = old.iter().map(|block| block.calendar.earliest().time()).min().unwrap_or(Time::MAX);
         let block = |(task, ids): &(usize, Range<u32>)| Self {
             calendar: old[0].calendar.empty_like(earliest),
             load,
+            last_mark,
             event_time: old[0].event_time,
             ..Self::new(*task, ids.clone(), earliest, old[0].quota)
         };

@@ -166,7 +166,7 @@ impl<'p, M: Model> Worker<'p, M> {
             me,
             enter_arena: &|_, _| {},
             phase: Phase::Claiming,
-            workspace: Workspace::new(model, &pool.setup, me),
+            workspace: Workspace::new(model, &pool.setup),
             coders: Box::new(Coders::new(&pool.setup.tuning)),
             origin,
             shards: Vec::new(),

@@ -6,35 +6,30 @@ use std::hint::select_unpredictable;
 use super::{LazyKey, Narrow, Refund};
 use crate::{Key, Time};
 
-/// Each credit has a *mark*, which no other credit of the epoch has. A port's [`Credits`](crate::Credits) keep the mark
+/// Each credit has a *mark*, which no earlier credit for its LP has had. A port's [`Credits`](crate::Credits) keep the mark
 /// of the last that was counted for them, and so need no clearing when the quantum ends.
+#[derive(Default)]
 pub struct EarlyCredits {
     /// The credits.
     pub refunds: Vec<Refund>,
     /// Their base.
     pub base: Time,
-    /// For the mark `zero` and then for each credit.
-    entries: Vec<Entry>,
-    /// For each of those entries, and some more.
+    /// For each credit, the *place* of the one before it at its port: one more than its index, or else zero.
+    previous: Vec<u32>,
+    /// By place. Both lists may be longer than they need be.
     readings: Vec<Cell<Reading>>,
-    /// The mark before the first credit's, which stands for none.
-    zero: u64,
+    /// The mark before the first credit's. Whoever counts credits for other LPs must set it to at least their last.
+    pub zero: u64,
+    /// How many quanta have ended.
+    quanta: u64,
     /// Those that were taken back, to happen in their turn like any other event.
     pub recalled: Vec<Refund>,
-}
-
-/// What a port had been given early, once a credit was counted.
-#[derive(Clone, Copy, Default)]
-struct Entry {
-    /// The place of the entry of its credit before that one, or zero.
-    previous: u32,
-    sum: u32,
 }
 
 /// What was not yet due when a port was last read. Adaptive routing reads each port many times in a quantum.
 #[derive(Clone, Copy, Default)]
 struct Reading {
-    /// The `zero` of the quantum that it is of.
+    /// How many quanta had ended by then.
     quantum: u64,
     pending: Pending,
 }
@@ -50,28 +45,15 @@ impl Pending {
     const NONE: Self = Self { sum: 0, until: Time::MAX };
 }
 
-impl Default for EarlyCredits {
-    fn default() -> Self {
-        Self::with_marks_after(0)
-    }
-}
-
 impl EarlyCredits {
-    /// Nobody else may use marks that are a little above `zero`.
-    pub fn with_marks_after(zero: u64) -> Self {
-        let entries = vec![Entry::default()];
-        let readings = vec![Cell::new(Reading { quantum: zero, pending: Pending::NONE })];
-        Self { refunds: Vec::new(), base: Time::ZERO, entries, readings, zero, recalled: Vec::new() }
-    }
-
     /// Begins to count the refunds.
     #[inline]
     pub fn counter(&mut self) -> (&[Refund], Counter<'_>) {
-        self.entries.resize(1 + self.refunds.len(), Entry::default());
-        if self.readings.len() < self.entries.len() {
-            self.readings.resize_with(self.entries.len(), Cell::default);
+        if self.previous.len() < self.refunds.len() {
+            self.previous.resize(self.refunds.len(), 0);
+            self.readings.resize_with(self.refunds.len() + 1, Cell::default);
         }
-        (&self.refunds, Counter { entries: &mut self.entries, zero: self.zero })
+        (&self.refunds, Counter { previous: &mut self.previous, zero: self.zero })
     }
 
     /// Whether a mark is that of one of these credits.
@@ -80,19 +62,13 @@ impl EarlyCredits {
         mark.wrapping_sub(self.zero + 1) < self.refunds.len() as u64
     }
 
-    /// The sum of the credits that were counted for the port that has this mark.
-    #[inline(always)]
-    pub(crate) fn sum(&self, mark: u64) -> u32 {
-        find(mark, self.zero, &self.entries).1.sum
-    }
-
-    /// Those credits.
+    /// The credits that were counted for the port that [has](Self::has) this mark.
     #[inline(always)]
     fn counted(&self, mark: u64) -> impl Iterator<Item = &Refund> {
-        let mut place = find(mark, self.zero, &self.entries).0;
+        let mut place = (mark - self.zero) as usize;
         std::iter::from_fn(move || {
             let refund = self.refunds.get(place.wrapping_sub(1))?;
-            place = self.entries[place].previous as usize;
+            place = self.previous[place - 1] as usize;
             Some(refund)
         })
     }
@@ -106,9 +82,9 @@ impl EarlyCredits {
     /// What those come to. A port is read in the order of its LP's events.
     #[inline(always)]
     pub(crate) fn pending(&self, mark: u64, now: &LazyKey) -> Pending {
-        let reading = &self.readings[find(mark, self.zero, &self.entries).0];
+        let reading = &self.readings[(mark - self.zero) as usize];
         match reading.get() {
-            Reading { quantum, pending } if (quantum == self.zero) & (now.time < pending.until) => pending,
+            Reading { quantum, pending } if (quantum == self.quanta) & (now.time < pending.until) => pending,
             _ => self.read_afresh(mark, now, reading),
         }
     }
@@ -123,7 +99,7 @@ impl EarlyCredits {
             let due = select_unpredictable(is_pending, refund.address().time(self.base), Time::MAX);
             pending.until = pending.until.min(due);
         }
-        reading.set(Reading { quantum: self.zero, pending });
+        reading.set(Reading { quantum: self.quanta, pending });
         pending
     }
 
@@ -132,13 +108,13 @@ impl EarlyCredits {
     pub fn clear(&mut self) {
         self.zero += self.refunds.len() as u64;
         self.refunds.clear();
-        self.entries.truncate(1);
+        self.quanta += 1;
     }
 }
 
 /// Gives out the marks of a quantum's credits.
 pub struct Counter<'a> {
-    entries: &'a mut [Entry],
+    previous: &'a mut [u32],
     zero: u64,
 }
 
@@ -146,24 +122,19 @@ impl Counter<'_> {
     /// The same counter, which the compiler knows to have room for this many credits.
     #[inline(always)]
     pub fn for_so_many(&mut self, credits: usize) -> Counter<'_> {
-        Counter { entries: &mut self.entries[..=credits], zero: self.zero }
+        Counter { previous: &mut self.previous[..credits], zero: self.zero }
     }
 
-    /// Notes that the `nth` credit has been counted for a port that had this `mark`, and returns its new one.
+    /// The place of the credit that has this mark, or zero if that is of an earlier quantum.
     #[inline(always)]
-    pub(crate) fn note(&mut self, nth: usize, amount: u32, mark: u64) -> u64 {
-        let (previous, Entry { sum, .. }) = find(mark, self.zero, self.entries);
-        self.entries[nth + 1] = Entry { previous: previous as u32, sum: sum.saturating_add(amount) };
+    pub(crate) fn place_of(&self, mark: u64) -> u32 {
+        select_unpredictable(mark > self.zero, mark.wrapping_sub(self.zero) as u32, 0)
+    }
+
+    /// Notes that the `nth` credit has been counted for the port of that at the `previous` place, and returns its mark.
+    #[inline(always)]
+    pub(crate) fn note(&mut self, nth: usize, previous: u32) -> u64 {
+        self.previous[nth] = previous;
         self.zero + nth as u64 + 1
     }
-}
-
-/// The place of the entry for a mark, and that entry.
-#[inline(always)]
-#[expect(unsafe_code)]
-fn find(mark: u64, zero: u64, entries: &[Entry]) -> (usize, Entry) {
-    let place = mark.wrapping_sub(zero);
-    let place = select_unpredictable(place < entries.len() as u64, place as usize, 0);
-    // SAFETY: there is always an entry for `zero`.
-    (place, unsafe { *entries.get_unchecked(place) })
 }

@@ -92,6 +92,7 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
         // SAFETY: a cursor always points to room for an item.
         amend(unsafe { &mut *slot.cast::<MaybeUninit<T>>() }.write(item()));
         cursor.next = slot.wrapping_add(1);
+        prefetch_at(slot.wrapping_byte_add(size_of::<T>() + 96));
         cursor.next == cursor.end
     }
 

@@ -43,17 +43,11 @@ fn offer_with(
         move |device, input, words| {
             let Device::Router(router) = device else { return UNDECIDED };
             router.fetch_port(PortId(input));
-            let exit = match Header::of_direct(words) {
-                Some(header) => only_exit(router, PortId(input), header).map_or(UNDECIDED, Exit::to_bits),
-                None => {
-                    std::hint::cold_path();
-                    router.only_exit_if_indirect(PortId(input), words, network)
-                }
+            let Some(header) = Header::of_direct(words) else {
+                std::hint::cold_path();
+                return router.route_indirect(PortId(input), words, network);
             };
-            if exit != UNDECIDED {
-                router.fetch_port(Exit::from_bits(exit).output);
-            }
-            exit
+            router.fetch_exit(only_exit(router, PortId(input), header))
         },
         #[inline(always)]
         move |device, input, words, exit, wires| {
@@ -109,12 +103,21 @@ fn only_exit_in_dragonfly(network: &Network) -> Option<impl Fn(&Router, PortId, 
 }
 
 impl Router {
-    /// The bits of the [only exit](Self::only_exit) of a packet that is not direct.
+    /// Prefetches the port of an exit, if there is one, and returns its bits.
+    #[inline(always)]
+    fn fetch_exit(&self, exit: Option<Exit>) -> u32 {
+        let Some(exit) = exit else {
+            std::hint::cold_path();
+            return UNDECIDED;
+        };
+        self.fetch_port(exit.output);
+        exit.to_bits()
+    }
+
+    /// The same for the [only exit](Self::only_exit) of a packet that is not direct.
     #[inline(never)]
-    fn only_exit_if_indirect(&self, input: PortId, words: &warpsim_model::Header, network: &Network) -> u32 {
-        Header::of(words)
-            .and_then(|header| self.only_exit(input, header, network))
-            .map_or(UNDECIDED, Exit::to_bits)
+    fn route_indirect(&self, input: PortId, words: &warpsim_model::Header, network: &Network) -> u32 {
+        self.fetch_exit(Header::of(words).and_then(|header| self.only_exit(input, header, network)))
     }
 
     /// [Forwards](super::Ports::forward) a packet or queues it, if its exit is [settled](Self::is_settled) and its link can't

@@ -151,10 +151,11 @@ impl Routing {
         let choice = self.traits.choice.filter(|_| from_router || !self.is_always_indirect())?;
         let (base, to) = self.leg_under_way(header, at, goal)?;
         let trip = Trip { at, to, salt: self.salt(header) };
-        let (ports, seed) = (topology.next_hops(trip), tie_break::seed(at, trip.salt));
+        // Moving the set would read it in other pieces than it was written in, which stalls.
+        let (ports, seed) = (&topology.next_hops(trip), tie_break::seed(at, trip.salt));
         let output = ports.sole().or_else(|| match choice {
-            Choice::Pick => tie_break::draw(&ports, seed),
-            Choice::LeastLoaded => least_loaded(&ports, seed),
+            Choice::Pick => tie_break::draw(ports, seed),
+            Choice::LeastLoaded => least_loaded(ports, seed),
         })?;
         let previous = from_router.then_some(Previous { input, class: header.class.saturating_sub(base) });
         Some((output, base + topology.class(trip, previous, output)))

@@ -33,15 +33,19 @@ use crate::panics::hook;
 
 /// A stage is busy if its LPs have so many events each in a turn.
 const BUSY: usize = 12;
+/// What was warmed up stays so only if the LPs, and so many bytes for each event of a turn, come to no more than this.
+const WARM_BYTES: u64 = 1 << 20;
+const BYTES_AN_EVENT: u64 = 40;
 
 impl<M: Model> Turn<'_, M> {
     /// Begins a turn: warms up the LPs of each stage that was busy in the last.
     pub(super) fn warm_up_stages(&mut self) {
-        let Block { warmth, lps, calendar, .. } = self.block;
-        let places = calendar.places();
+        let Block { warmth, lps, calendar, last_cost, .. } = self.block;
+        let (places, is_small) =
+            (calendar.places(), size_of_val(&lps[..]) as u64 + BYTES_AN_EVENT * *last_cost <= WARM_BYTES);
         for (stage, warmth) in warmth.iter_mut().enumerate() {
             let (events, count) = (std::mem::take(&mut warmth.events), places.count(stage));
-            warmth.is_warm = events >= BUSY * count;
+            warmth.is_warm = events >= BUSY * count && is_small;
             if warmth.is_warm && count > 0 {
                 let warm_up = |lp: usize| self.model.warm_up(&lps[lp].process.state);
                 hook("`warm_up`", || places.members(stage).for_each(warm_up));
@@ -114,7 +118,8 @@ impl<M: Model> Turn<'_, M> {
         let has_credits = !due.refunds.is_empty();
         if has_credits {
             std::mem::swap(&mut early.refunds, &mut due.refunds);
-            early.base = block.calendar.base();
+            (early.base, early.zero) = (block.calendar.base(), block.last_mark);
+            block.last_mark += early.refunds.len() as u64;
             let lps = (&mut block.lps[..], block.ids.start);
             let counted = credits::count_early(self.model, lps, early, is_cold, &mut due.events);
             ledger.totals.merge(counted);
