@@ -212,7 +212,10 @@ impl Placement {
     }
 
     pub fn node(&self, lp: LpId) -> Node {
-        let router = self.order[self.order.partition_point(|&router| self.router_lp(router) <= lp) - 1];
+        let router = match self.regular {
+            Some(Regular { lps_each, .. }) => RouterId((lp.0 / lps_each).min(self.sites.len() as u32 - 1)),
+            None => self.order[self.order.partition_point(|&router| self.router_lp(router) <= lp) - 1],
+        };
         let site = &self.sites[router.index()];
         match lp.0 - site.lp.0 {
             0 => Node::Router(router),

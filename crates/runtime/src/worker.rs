@@ -236,7 +236,10 @@ impl<M: Model> Seat<'_, M> {
 
     /// Records the time of a step, and passes on the rows that it committed.
     fn record_work(&mut self, work: Work) -> io::Result<()> {
-        self.send_rows(CELLS_IN_A_BATCH)?;
+        // Those of finishing the LPs wait for the result, so that each worker packs its own.
+        if work != Work::Saving {
+            self.send_rows(CELLS_IN_A_BATCH)?;
+        }
         let lap = self.stopwatch.lap();
         let saving =
             self.worker.take_saving_time(if work == Work::Speculation { lap } else { Duration::ZERO });
