@@ -118,6 +118,7 @@ impl FromScenario for Network {
             traffic_names: Vec::new(),
             traffic_scopes: Vec::new(),
             traffic_awaits_acks: false,
+            traffic_often_reacts: false,
             classes,
             priorities,
             ethernet: None,
@@ -152,6 +153,7 @@ impl FromScenario for Network {
         }
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
+        network.traffic_often_reacts = often_reacts(&network.traffic);
         if network.transport.reliable && !inputs.was_validated() {
             round_trip::check(&network, inputs);
         }
@@ -289,4 +291,11 @@ impl Network {
     fn total(&self, part: impl Fn(Volume) -> f64) -> f64 {
         self.traffic.iter().fold(0.0, |sum, pattern| sum + part(pattern.volume()))
     }
+}
+
+/// Whether at least one packet in 32 ends a message that a pattern reacts to.
+fn often_reacts(traffic: &[Box<dyn crate::traffic::AnyPattern>]) -> bool {
+    let reactions =
+        traffic.iter().filter(|pattern| pattern.reacts()).map(|pattern| pattern.volume().messages);
+    32.0 * reactions.sum::<f64>() >= traffic.iter().map(|pattern| pattern.volume().packets).sum()
 }

@@ -87,10 +87,10 @@ impl AnyDevice for Device {
     }
 
     #[inline(always)]
-    fn anticipate(&self, event: &Event, _: &Network) {
+    fn anticipate(&self, event: &Event, network: &Network) {
         match self {
             Self::Router(router) => router.anticipate(event),
-            Self::Endpoint(endpoint) => endpoint.anticipate(event),
+            Self::Endpoint(endpoint) => endpoint.anticipate(event, network),
             Self::MultiQueue(_) => {}
         }
     }

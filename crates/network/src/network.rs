@@ -50,6 +50,8 @@ pub struct Network {
     pub(crate) traffic_scopes: Vec<Scope>,
     /// Whether any of the patterns wants to hear of acknowledgements.
     pub(crate) traffic_awaits_acks: bool,
+    /// Whether many packets end a message that a pattern reacts to.
+    pub(crate) traffic_often_reacts: bool,
     pub(crate) recording: Recording,
     pub(crate) probes: Vec<Probe>,
     pub(crate) expectations: Vec<Expectation>,

@@ -202,7 +202,10 @@ impl InFlight {
         while self.recent.front().is_some_and(|oldest| oldest.piece.payload == 0) {
             self.recent.pop_front();
         }
-        self.recent.release_spare();
+        // A busy sender's list would otherwise grow and shrink every few messages.
+        if self.recent.capacity() > SHORT || self.recent.is_empty() {
+            self.recent.release_spare();
+        }
     }
 
     /// Marks what is overdue for a retry, or gives it up if it has had all its retries, saying whether it may well
@@ -273,7 +276,7 @@ impl InFlight {
     }
 
     /// The pieces that are neither acknowledged nor given up.
-    pub fn unsettled(&self) -> impl Iterator<Item = Piece> {
+    pub fn unsettled(&self) -> impl Iterator<Item = Piece> + Clone {
         let overdue = self.recovery.iter().flat_map(|recovery| recovery.unsettled.values());
         let recent = self.recent.iter().map(|attempt| attempt.piece).filter(|piece| piece.payload > 0);
         recent.chain(overdue.map(|overdue| overdue.piece))

@@ -20,8 +20,10 @@ mod unanswered;
 mod uplinks;
 mod windows;
 
+use std::hint::select_unpredictable;
+
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, prefetch};
+use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, prefetch, prefetch_at};
 
 pub use self::any_nic::AnyNic;
 pub use self::host::HostState;
@@ -49,18 +51,28 @@ pub struct Endpoint<N = Nic> {
 impl Endpoint {
     /// Prefetches the lists that an event will probably use.
     #[inline(always)]
-    pub fn anticipate(&self, event: &Event) {
+    pub fn anticipate(&self, event: &Event, network: &Network) {
         let in_flight = &self.nic.queue.in_flight;
+        self.nic.queue.outbox.prefetch_windows();
         match *event {
             // A wrong guess at whether it is an acknowledgement would cost more than fetching for both.
             Event::Arrival(ref packet) => {
                 in_flight.prefetch_attempt(packet.sequence);
                 self.inbox.prefetch(packet.source);
+                if network.traffic_often_reacts {
+                    prefetch(&self.host.roles);
+                }
             }
             Event::Manifest(Announcement { source, .. }) => self.inbox.prefetch(source),
             _ => {
                 in_flight.prefetch_newest();
                 self.nic.queue.outbox.prefetch();
+                let counters = std::ptr::from_ref(&*self.nic.counters);
+                prefetch_at(select_unpredictable(
+                    self.nic.has_stalled,
+                    counters,
+                    std::ptr::from_ref(self).cast(),
+                ));
                 if matches!(event, Event::Traffic { .. }) {
                     prefetch(&self.host.roles);
                 }

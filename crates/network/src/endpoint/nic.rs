@@ -27,6 +27,8 @@ pub struct Nic {
     pub port: Port,
     pub id: EndpointId,
     status: Status,
+    /// Whether it has ever lacked a credit for data, and so is likely to count more stalls.
+    pub has_stalled: bool,
     /// A planted bug.
     pub duplicates_next_ack: bool,
     pub next_sequence: u32,
@@ -78,6 +80,7 @@ impl Nic {
             counters,
             data_gone_at: Time::ZERO,
             status: Status::Idle,
+            has_stalled: false,
             duplicates_next_ack: false,
             acks: None,
             queue: SendQueue::default(),
@@ -205,6 +208,7 @@ impl Nic {
             if self.acks.is_some() || !self.has_credit(next.piece.payload, network, cx) {
                 self.counters.port.stalls =
                     self.counters.port.stalls.saturating_add((self.status != Status::Stalled).into());
+                self.has_stalled = true;
                 return Status::Stalled;
             }
             self.send_piece(next, network, cx);

@@ -90,6 +90,11 @@ impl Outbox {
         self.queue.prefetch();
     }
 
+    #[inline(always)]
+    pub fn prefetch_windows(&self) {
+        self.windows.prefetch();
+    }
+
     /// The next piece that its window lets go.
     #[inline(always)]
     pub fn peek(&mut self, source: EndpointId, network: &Network) -> Option<Piece> {

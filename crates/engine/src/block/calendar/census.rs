@@ -5,12 +5,14 @@ use warpsim_model::kernel::RING;
 
 /// Long buckets of more pending events than this would take much room to sort.
 const MANY: usize = 1 << 15;
+/// An event that falls before the ring takes about as long as so many more that do not.
+const EARLY_WEIGHT: usize = 7;
 
 pub(super) struct Census {
     /// By the number of bits in the delay.
     delays: [u64; 65],
     /// How many fell before the first bucket of the ring.
-    pub early: u64,
+    early: u64,
     least: usize,
     /// How many more to count before the length of a bucket is reconsidered.
     remaining: usize,
@@ -32,6 +34,12 @@ impl Census {
     pub fn count(&mut self, delay: u64, events: u32) {
         self.delays[(u64::BITS - delay.leading_zeros()) as usize] += u64::from(events);
         self.remaining = self.remaining.saturating_sub(events as usize);
+    }
+
+    /// Notes that an event fell before the first bucket. That costs so much that it brings the census nearer its end.
+    #[inline]
+    pub fn count_early(&mut self) {
+        (self.early, self.remaining) = (self.early + 1, self.remaining.saturating_sub(EARLY_WEIGHT));
     }
 
     #[inline]

@@ -202,7 +202,7 @@ impl<E: Event> Calendar<E> {
     fn file_outside(&mut self, envelope: Envelope<E>) {
         let is_behind = self.bucket_of(envelope.key) < self.next_bucket;
         if is_behind {
-            self.census.early += 1;
+            self.census.count_early();
             let start = self.current.len().saturating_sub(MOST_MOVED);
             let place = start + self.current[start..].partition_point(|other| other.key > envelope.key);
             if place > start || self.current.len() < MOST_MOVED {
