@@ -110,7 +110,9 @@ impl<M: Model> Context<'_, M> {
     /// time from an earlier one.
     #[inline(always)]
     pub fn send(&mut self, to: LpId, delay: Time, event: M::Event) {
-        self.send_over(self.link_to(to), delay, || event);
+        // Elsewhere the stage makes no difference, and asking for it would miss the cache.
+        let is_staged = self.effects.quantum.block.holds(to);
+        self.send_over(self.link(to, is_staged), delay, || event);
     }
 
     /// The same `delay`, or a picosecond in place of none once 4,000 events in a row have taken no time. A run ends
@@ -127,9 +129,16 @@ impl<M: Model> Context<'_, M> {
     /// Works out once what [`Self::send`] does each time, for an LP that is sent many events.
     #[inline(always)]
     pub fn link_to(&self, to: LpId) -> Link {
+        self.link(to, true)
+    }
+
+    #[inline(always)]
+    fn link(&self, to: LpId, is_staged: bool) -> Link {
         assert!(to.0 < self.effects.lps, "an event was sent to LP {}, which does not exist", { to.0 });
-        let (class, stage) =
-            (self.counters.neighbours.class(self.model, self.me, to), stage_of(self.model, to));
+        let (class, stage) = (
+            self.counters.neighbours.class(self.model, self.me, to),
+            if is_staged { stage_of(self.model, to) } else { 0 },
+        );
         Link((class as u32) << Link::CLASS_SHIFT | (stage as u32) << Link::STAGE_SHIFT | to.0)
     }
 

@@ -42,12 +42,6 @@ pub fn prefetch_head<T>(value: &T) {
         .for_each(|offset| fetch_line(start.wrapping_add(offset)));
 }
 
-/// Starts to bring in the place where a list's next items will go.
-#[inline(always)]
-pub fn prefetch_end<T>(list: &[T]) {
-    fetch_line(list.as_ptr_range().end.cast::<i8>().wrapping_add(CACHE_LINE));
-}
-
 /// Brings a list into the cache by reading it. The processor drops prefetches that come in a burst, and reads
 /// it can't. It still has many under way at once.
 #[inline(always)]

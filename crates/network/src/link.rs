@@ -84,8 +84,19 @@ pub struct Link {
     pub buffer: u32,
     /// A byte's time on the wire, times two to the power of [`TIME_FRACTION`] and rounded down: the low and high words.
     byte_time: [u64; 2],
-    /// Its rate, times two to the power of [`FRACTION`].
-    bytes_per_picosecond: u64,
+    pub rate: Rate,
+}
+
+/// Bytes in a picosecond, times two to the power of [`FRACTION`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rate(u64);
+
+impl Rate {
+    /// How many bytes are transmitted in `time`, to the nearest.
+    #[inline(always)]
+    pub fn bytes_in(self, time: Time) -> u64 {
+        ((u128::from(time.0) * u128::from(self.0) + (1 << FRACTION) / 2) >> FRACTION) as u64
+    }
 }
 
 impl Link {
@@ -100,15 +111,7 @@ impl Link {
     /// How many bytes it transmits in `time`, to the nearest.
     #[inline]
     pub fn bytes_in(&self, time: Time) -> u64 {
-        ((u128::from(time.0) * u128::from(self.bytes_per_picosecond) + (1 << FRACTION) / 2) >> FRACTION)
-            as u64
-    }
-
-    /// The fewest picoseconds for which that is more than so many `bytes`.
-    #[inline]
-    pub fn time_for_more_than(&self, bytes: u32) -> u128 {
-        ((u128::from(bytes) << FRACTION) + (1 << FRACTION) / 2 - 1) / u128::from(self.bytes_per_picosecond)
-            + 1
+        self.rate.bytes_in(time)
     }
 }
 
@@ -285,7 +288,8 @@ impl Links {
         let bytes_per_picosecond =
             (u128::from(bandwidth.0) << FRACTION).div_ceil(BIT_PICOSECONDS_PER_BYTE.into()) as u64;
         let buffer = self.buffers[tier as usize].clone()?;
-        let mut link = Link { tier, latency, bandwidth, pipe: 0, buffer, byte_time, bytes_per_picosecond };
+        let mut link =
+            Link { tier, latency, bandwidth, pipe: 0, buffer, byte_time, rate: Rate(bytes_per_picosecond) };
         let pipe = link.bytes_in(latency * 2 + self.router_delay) + u64::from(self.largest_packet);
         link.pipe = pipe.try_into().unwrap_or(u32::MAX);
         self.mixed |= self.kinds.first().is_some_and(|first| first.bandwidth != bandwidth);

@@ -229,7 +229,10 @@ impl Header {
 
     #[inline]
     pub fn waypoint(&self) -> RouterId {
-        RouterId(u32::from(self.waypoint_high) << u16::BITS | u32::from(self.waypoint_low))
+        // Reading both at once from a packet that has just been written field by field would stall.
+        RouterId(
+            u32::from(std::hint::black_box(self.waypoint_high)) << u16::BITS | u32::from(self.waypoint_low),
+        )
     }
 
     #[inline]

@@ -11,9 +11,9 @@ use warpsim_model::{Credit, Credits, Impossible, Link, Moment, PORTS, Portable, 
 
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
-use crate::link::{self, LinkKind, Tier};
+use crate::link::{self, LinkKind, Rate, Tier};
 pub use crate::link_end::Far;
-use crate::link_end::{Booking, LinkEnd, Loan, extends_link_end};
+use crate::link_end::{LinkEnd, Loan, extends_link_end};
 use crate::link_layer::errors;
 use crate::loss::drop_packet;
 use crate::meter::Meter;
@@ -35,9 +35,8 @@ use crate::{Context, Network, Wires};
 pub struct Port {
     /// The bytes of each far buffer that are spoken for.
     pub credits: Credits,
-    /// A packet that is gone within fewer picoseconds than this sets no record, and can't be lost. Nor does one that need
-    /// not wait for the link, unless this is zero, as it is while any waits for credit.
-    uneventful_queue: u32,
+    /// The most bytes that were ever yet to be sent, booked or not, when a packet had to wait.
+    pub peak_queue: u32,
     end: LinkEnd,
 }
 
@@ -79,6 +78,13 @@ pub struct Slot {
     pub end: Time,
 }
 
+impl Slot {
+    #[inline(always)]
+    pub fn wait(self) -> Time {
+        Time(self.wait)
+    }
+}
+
 /// What a port keeps that few packets touch.
 #[derive(
     Clone,
@@ -96,8 +102,8 @@ pub struct PortCounters {
     pub meter: Meter,
     /// How many packets found no credit.
     pub stalls: u32,
-    /// The most bytes that were ever yet to be sent, booked or not, when a packet had to wait.
-    pub peak_queue: u32,
+    #[serde(skip)]
+    padding: u32,
     /// [`Port::waiting`], however large.
     pub waiting: u64,
 }
@@ -109,15 +115,6 @@ impl Port {
         Self { end: LinkEnd::new(network, far, peer, peer_port, link), ..Self::default() }
     }
 
-    /// See [`LinkEnd::refit`].
-    pub fn refit(&mut self, network: &Network) -> Option<Booking> {
-        let booking = self.end.refit(network);
-        if self.fragile {
-            self.uneventful_queue = 0;
-        }
-        booking
-    }
-
     /// The next free stretch of the link, for a packet that takes so long. Its end may have wrapped round.
     #[inline(always)]
     pub fn next_slot(&self, length: Time, now: Time) -> Slot {
@@ -126,10 +123,11 @@ impl Port {
         Slot { wait, gone_after, end: Time(now.0.wrapping_add(gone_after)) }
     }
 
-    /// Whether there is nothing to a packet's slot but to [book](Self::book) it and send the packet.
+    /// Whether there is nothing to a packet's slot but to [book](Self::book) it, [note its queue](Self::note_queue)
+    /// and send the packet.
     #[inline(always)]
     pub fn is_uneventful(&self, slot: Slot, network: &Network) -> bool {
-        select_unpredictable(slot.wait == 0, 0, slot.gone_after) < self.uneventful_queue.into()
+        (slot.wait >> u32::BITS) as u32 | self.waiting | u32::from(self.fragile) == 0
             && slot.end <= network.recording.window.edge(self.edges_passed)
     }
 
@@ -213,11 +211,8 @@ impl Port {
         let (slot, start) = (self.next_slot(length, cx.now()), was_free_at.max(cx.now()));
         // Unlike the slot's, these sums are checked.
         let _ = (start + length, start + network.router.delay);
-        let is_uneventful = self.is_uneventful(slot, network);
         self.book(slot, hop);
-        if !is_uneventful {
-            self.update_counters(counters, [cx.now(), was_free_at], hop.bytes, network);
-        }
+        self.update_counters(counters, [cx.now(), was_free_at], hop.bytes, network);
         if !self.fragile {
             return Some(slot);
         }
@@ -250,8 +245,8 @@ impl Port {
         !self.fragile && slot.wait < u32::MAX.into() && slot.end >= now
     }
 
-    /// For the few packets that set a record or pass an edge of the window. The packet has just been booked.
-    #[inline(never)]
+    /// For a packet that has just been booked, and may set a record or pass an edge of the window.
+    #[inline(always)]
     pub fn update_counters(
         &mut self,
         counters: &mut PortCounters,
@@ -259,7 +254,7 @@ impl Port {
         bytes: u32,
         network: &Network,
     ) {
-        self.note_queue(counters, was_free_at.saturating_sub(now), bytes, network);
+        self.note_queue(was_free_at.saturating_sub(now), bytes, network.links[self.link].rate);
         counters.meter.update(&mut self.end, was_free_at, bytes, network);
     }
 
@@ -277,23 +272,13 @@ impl Port {
         }
     }
 
-    /// Keeps [`PortCounters::peak_queue`] up to date, where the link is booked so far `ahead` of a packet of so many `bytes`.
-    /// Those are zero if it is counted as [waiting](Self::waiting) already.
-    #[inline]
-    pub fn note_queue(&mut self, counters: &mut PortCounters, ahead: Time, bytes: u32, network: &Network) {
-        let link = &network.links[self.link];
-        let queue =
-            link.bytes_in(ahead) + counters.waiting + if ahead > Time::ZERO { bytes.into() } else { 0 };
-        counters.peak_queue = counters.peak_queue.max(queue.try_into().unwrap_or(u32::MAX));
-        if self.waiting == 0 && !self.fragile {
-            self.uneventful_queue =
-                link.time_for_more_than(counters.peak_queue).try_into().unwrap_or(u32::MAX);
-        }
-    }
-
-    #[inline]
-    pub fn set_waiting(&mut self, bytes: u64) {
-        (self.waiting, self.uneventful_queue) = (bytes.try_into().unwrap_or(u32::MAX), 0);
+    /// Keeps [`Self::peak_queue`] up to date, where a link of this `rate` is booked so far `ahead` of a packet of so many
+    /// `bytes`. Those are zero if it is counted as [waiting](LinkEnd::waiting) already.
+    #[inline(always)]
+    pub fn note_queue(&mut self, ahead: Time, bytes: u32, rate: Rate) {
+        let own = select_unpredictable(ahead > Time::ZERO, bytes, 0);
+        let queue = rate.bytes_in(ahead) + u64::from(self.waiting) + u64::from(own);
+        self.peak_queue = self.peak_queue.max(queue.try_into().unwrap_or(u32::MAX));
     }
 
     /// Whether the far buffer of one of the channels that it counts itself has room for so many `bytes`.

@@ -74,7 +74,7 @@ const TIMED_TURN: u64 = 256;
 const KEPT_BYTES: u64 = 256 << 10;
 
 /// After a turn of so many events, it pays to warm the calendar up for the next.
-const BUSY_TURN: u64 = 512;
+const BUSY_TURN: u64 = 256;
 
 /// After a turn of so many of a worker's least steps, a block does not look for its very earliest event.
 const BUSY_STEPS: usize = 4;

@@ -1,7 +1,7 @@
 //! The lists that a worker writes its [mail](super::mail) to, and the bundles in which that is read.
 
-use warpsim_model::kernel::{Arrival, Envelope, Key, REACH, Refund, prefetch_end};
-use warpsim_model::{Event, LpId, Time, touch};
+use warpsim_model::kernel::{Arrival, Envelope, Key, REACH, Refund};
+use warpsim_model::{Event, LpId, Time, prefetch_at, touch};
 
 use crate::wire::Parcelled;
 
@@ -10,6 +10,9 @@ pub(super) const SPARE_ROOM: usize = 256;
 /// A host in a cluster has several rounds for each that brings much mail. So the narrow lanes keep their room until it has
 /// been too much so many times in a row.
 pub(super) const PATIENCE: u8 = 16;
+
+/// A list is fetched so many bytes ahead of its end.
+const AHEAD: usize = 1024;
 
 /// What one worker sends to one link, or to all blocks, in order.
 pub(crate) struct Mailbox<E> {
@@ -194,5 +197,5 @@ fn push<T: Copy>(list: &mut Vec<T>, item: &T) {
         list.reserve_exact(list.len() / 4 + 8);
     }
     list.push(*item);
-    prefetch_end(list);
+    prefetch_at(list.as_ptr_range().end.wrapping_byte_add(AHEAD));
 }

@@ -70,14 +70,10 @@ impl Nic {
     pub fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
         let (router, port, link) = network.placement.attachment(id, 0, &*network.topology);
         let lp = network.placement.router_lp(router);
-        let mut port = Port::new(network, Far::Router, cx.link_to(lp), port, link);
-        // An endpoint's longest queue is not reported. With a record that is hard to beat, no time goes into keeping it.
-        let mut counters = Box::<NicCounters>::default();
-        port.note_queue(&mut counters.port, Time(u32::MAX.into()), 0, network);
         Self {
             id,
-            port,
-            counters,
+            port: Port::new(network, Far::Router, cx.link_to(lp), port, link),
+            counters: Box::default(),
             data_gone_at: Time::ZERO,
             status: Status::Idle,
             has_stalled: false,
@@ -259,6 +255,7 @@ impl Nic {
         }
         let delay = self.port.flight(slot, network) + link.latency;
         self.port.spend_credit(hop);
+        // An endpoint's longest queue is not reported.
         self.port.book(slot, hop);
         cx.send_packet(self.port.peer, self.port.peer_port.0, delay, &packet.words(), |_| {});
         slot.end

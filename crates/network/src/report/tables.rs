@@ -170,7 +170,7 @@ pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut
             port.bytes_sent.into(),
             super::utilisation::cell(network.links[port.link].bandwidth, measured, network, output),
             counters.stalls.into(),
-            counters.peak_queue.into(),
+            port.peak_queue.into(),
         ];
         output.record(LINKS, &row);
     }

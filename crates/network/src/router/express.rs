@@ -155,8 +155,7 @@ impl Router {
         self.forward_or_queue((input, exit.to_bits(), is_settled), words, network, &mut wires.reborrow())
     }
 
-    /// The same for a packet that may lack its credit, finds others waiting, sets a record, or passes an edge of the
-    /// measuring window.
+    /// The same for a packet that may lack its credit, finds others waiting, or passes an edge of the measuring window.
     #[inline(never)]
     fn forward_or_queue(
         &mut self,
@@ -210,6 +209,7 @@ impl Router {
         let port = &mut ports[exit.output.index()];
         // Such a slot's wait, a packet's time and a scenario's delays are all far too short to overflow.
         let flight = Time(port.flight(slot, network).0 + network.timings.of(port.link).latency().0);
+        port.note_queue(slot.wait(), hop.bytes, network.timings.of(port.link).rate());
         port.spend_credit(hop);
         port.book(slot, hop);
         // Read again so late, the count of hops takes no register until then.

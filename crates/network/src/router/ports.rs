@@ -202,7 +202,7 @@ impl Ports {
         if backlog == Time::ZERO {
             cx.schedule(busy_for, Event::Wake(hop.output));
         }
-        port.note_queue(&mut self.counters[hop.output.index()], busy_for + backlog, hop.bytes, network);
+        port.note_queue(busy_for + backlog, hop.bytes, network.links[port.link].rate);
         egress.push(Buffered { packet: *packet, hop }, network.links[port.link].time_for(hop.bytes), network);
     }
 
@@ -273,7 +273,7 @@ impl Ports {
         let (port, counters) = self.add_waiting(output, bytes.into());
         counters.stalls = counters.stalls.saturating_add(is_stalled.into());
         port.credits.await_credit_at(wires);
-        port.note_queue(counters, port.free_at.saturating_sub(wires.now()), 0, network);
+        port.note_queue(port.free_at.saturating_sub(wires.now()), 0, network.links[port.link].rate);
         Ok(())
     }
 
@@ -298,7 +298,7 @@ impl Ports {
     fn add_waiting(&mut self, output: PortId, bytes: i64) -> (&mut Port, &mut PortCounters) {
         let (port, counters) = (&mut self.all[output.index()], &mut self.counters[output.index()]);
         counters.waiting = counters.waiting.wrapping_add_signed(bytes);
-        port.set_waiting(counters.waiting);
+        port.waiting = counters.waiting.try_into().unwrap_or(u32::MAX);
         (port, counters)
     }
 }

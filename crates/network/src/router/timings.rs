@@ -3,7 +3,7 @@
 use warpsim_model::{Bandwidth, Time};
 
 use super::design::RouterDesign;
-use crate::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind, Links};
+use crate::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind, Links, Rate};
 
 /// So many kinds of link are listed.
 const KINDS: usize = 256;
@@ -19,6 +19,7 @@ pub struct Timings {
     credit_lag: [Time; KINDS],
     buffer: [u64; KINDS],
     settled_below: [u64; KINDS],
+    rate: [Rate; KINDS],
 }
 
 /// One kind of link in that table.
@@ -28,7 +29,14 @@ pub struct Timing<'a>(&'a Timings, usize);
 impl Default for Timings {
     fn default() -> Self {
         let (zeros, times) = ([0; KINDS], [Time::ZERO; KINDS]);
-        Self { byte_time: zeros, latency: times, credit_lag: times, buffer: zeros, settled_below: zeros }
+        Self {
+            byte_time: zeros,
+            latency: times,
+            credit_lag: times,
+            buffer: zeros,
+            settled_below: zeros,
+            rate: [Rate::default(); KINDS],
+        }
     }
 }
 
@@ -41,6 +49,7 @@ impl Timings {
             table.latency[kind] = link.latency;
             table.credit_lag[kind] = router.credit_lag(link);
             table.buffer[kind] = link.buffer.into();
+            table.rate[kind] = link.rate;
             table.settled_below[kind] = match waypoints_from {
                 0 => 0,
                 load => load.saturating_add(link.pipe.into()),
@@ -82,6 +91,11 @@ impl Timing<'_> {
     #[inline(always)]
     pub fn buffer(self) -> u64 {
         self.0.buffer[self.1]
+    }
+
+    #[inline(always)]
+    pub fn rate(self) -> Rate {
+        self.0.rate[self.1]
     }
 
     /// While a port is owed less than this and no packet waits, its load is too low for routing to look for a waypoint.

@@ -2,12 +2,14 @@
 
 use std::sync::OnceLock;
 
-use warpsim_model::{Inputs, Invalid, Random};
+use warpsim_model::{Inputs, Invalid, Random, prefetch_at};
 
 use crate::keys::Keys;
 
-/// On average.
-const PLACES_PER_BAND: u32 = 4;
+/// So few bands stay in the cache.
+const BANDS: u32 = 256;
+/// A guess is seldom further off than this.
+const NEAR: usize = 3;
 
 pub struct Zipf {
     count: u32,
@@ -19,7 +21,7 @@ struct Weights {
     /// The weight of each place and all later ones. Summing from the light end keeps them all exact.
     tails: Vec<f64>,
     /// The whole weight is cut into equal *bands*. For each band, and one more: how many tails are in it or above it.
-    /// A search reads this and a few tails, where bisecting them all would miss the cache a dozen times.
+    /// A search interpolates in this and reads a few tails, where bisecting them all would miss the cache a dozen times.
     guide: Vec<u32>,
     bands_per_weight: f64,
 }
@@ -30,7 +32,7 @@ impl Weights {
         for place in (0..count as usize).rev() {
             tails[place] = tails[place + 1] + libm::pow(place as f64 + 1.0, -exponent);
         }
-        let bands = count.div_ceil(PLACES_PER_BAND) as usize;
+        let bands = count.min(BANDS) as usize;
         let guide = vec![0; bands + 1];
         let mut weights = Self { bands_per_weight: bands as f64 / tails[0], tails, guide };
         let from = |band| weights.tails.partition_point(|&tail| weights.band(tail) >= band) as u32;
@@ -43,9 +45,23 @@ impl Weights {
         ((weight * self.bands_per_weight) as u32 as usize).min(self.guide.len() - 2)
     }
 
-    /// How many tails are more than `point`.
+    /// About how many tails are more than `point`.
+    #[inline]
+    fn guess(&self, point: f64) -> usize {
+        let band = self.band(point);
+        let (from, to) = (f64::from(self.guide[band + 1]), f64::from(self.guide[band]));
+        (to + 0.5 - (to - from) * (point * self.bands_per_weight - band as f64)) as u32 as usize
+    }
+
+    /// Just how many are.
     #[inline]
     fn above(&self, point: f64) -> usize {
+        let start = self.guess(point).saturating_sub(NEAR);
+        let near = self.tails.get(start..start + 2 * NEAR).unwrap_or_default();
+        let more = near.iter().filter(|&&tail| tail > point).count();
+        if (1..2 * NEAR).contains(&more) {
+            return start + more;
+        }
         let band = self.band(point);
         let (from, to) = (self.guide[band + 1] as usize, self.guide[band] as usize);
         from + self.tails[from..to].partition_point(|&tail| tail > point)
@@ -63,9 +79,12 @@ impl Zipf {
     pub fn draw(&self, except: Option<u32>, random: &mut Random) -> u32 {
         let weights = self.weights.get_or_init(|| Weights::new(self.count, self.exponent));
         let tails = &weights.tails;
+        let fraction = random.fraction();
+        // Both reads of the tails miss the cache, so the second is begun before the first has come.
+        prefetch_at(tails.as_ptr().wrapping_add(weights.guess(fraction * tails[0])));
         let skipped = except.unwrap_or(self.count) as usize;
         let (before, after) = (tails[0] - tails[skipped], tails.get(skipped + 1).copied().unwrap_or(0.0));
-        let point = random.fraction() * (before + after);
+        let point = fraction * (before + after);
         let (places, point) = match point < after || skipped == 0 {
             true => (skipped + 1..self.count as usize, point),
             false => (0..skipped, point - after + tails[skipped]),

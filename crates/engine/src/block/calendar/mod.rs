@@ -36,10 +36,8 @@ const FEW_BEHIND: usize = 256;
 const FEW_OPENED: usize = 4;
 /// There is always room kept for so many more events.
 const LEAST_SPARE: usize = 256;
-/// Warming buckets up pays by following their chains side by side, so it takes at least so many.
-const LEAST_WARMED: u64 = 5;
-/// Most of what a busy turn files for later goes to so many buckets after its horizon.
-const OFTEN_FILLED: u64 = 64;
+/// Most of what a turn files for later goes to so many buckets after its horizon, for each that it covers, and in all.
+const OFTEN_FILLED: [u64; 2] = [8, 64];
 
 /// A worker's memory for opening the buckets of the block in hand. It stays in the cache, where a block's own would not.
 pub(crate) struct Room<E>(Box<(Sorter, Contents<E>)>);
@@ -334,11 +332,11 @@ impl<E: Event> Calendar<E> {
 
     /// Brings what is due before `horizon` into the cache.
     pub fn warm_up(&self, horizon: Key) {
-        let due = self.next_bucket..self.bucket_of(horizon).saturating_add(1);
-        if due.end.saturating_sub(due.start) >= LEAST_WARMED {
-            self.buckets.prefetch_room(due.end..due.end.saturating_add(OFTEN_FILLED));
-            self.buckets.warm_up(due);
-        }
+        let last = self.spacing.bucket_of(horizon.time().saturating_sub(Time(1)));
+        let due = self.next_bucket..last.saturating_add(1);
+        let filled = due.end.saturating_sub(due.start).saturating_mul(OFTEN_FILLED[0]).min(OFTEN_FILLED[1]);
+        self.buckets.prefetch_room(last..due.end.saturating_add(filled));
+        self.buckets.warm_up(due);
     }
 
     /// Borrows a worker's room at the start of a turn, or gives it back at the end.
