@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 use smallbox::{SmallBox, smallbox};
-use warpsim_model::Portable;
+use warpsim_model::{Portable, prefetch_at};
 
 /// A kind's state: plain Rust, with any collections that keep their order. The engine saves it, restores it and
 /// moves it between machines. Its `Debug` form is what a designer reads in a diagnostic.
@@ -66,6 +66,15 @@ unsafe impl<R> Portable for AnyState<R> {}
 impl<R> AnyState<R> {
     pub fn new(state: impl State) -> Self {
         Self(smallbox!(state))
+    }
+
+    /// Starts to bring it into the cache.
+    #[inline]
+    pub fn prefetch(&self) {
+        let start = std::ptr::from_ref(&*self.0).cast::<u8>();
+        (0..size_of_val(&*self.0) + 63)
+            .step_by(64)
+            .for_each(|offset| prefetch_at(start.wrapping_add(offset)));
     }
 
     /// It panics if the state has another type, which takes a checkpoint of another scenario.

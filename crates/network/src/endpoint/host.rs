@@ -145,6 +145,15 @@ impl HostState {
         self.on_message((source, manifest), nic, network, cx)
     }
 
+    /// Prefetches its part in an entry.
+    #[inline(never)]
+    pub fn prefetch_role(&self, entry: EntryId) {
+        _ = self
+            .roles
+            .binary_search_by_key(&entry, |&(entry, _)| entry)
+            .map(|place| self.roles[place].1.prefetch());
+    }
+
     /// All of a message has arrived.
     #[inline(always)]
     pub fn on_message<M: AnyNetwork>(

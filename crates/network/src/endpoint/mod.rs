@@ -28,7 +28,7 @@ use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, prefetch, prefetc
 pub use self::any_nic::AnyNic;
 pub use self::host::HostState;
 pub use self::host_view::HostInterface;
-use self::inbox::{Closed, Inbox, PacketId};
+use self::inbox::{Closed, Inbox, PacketId, Progress};
 pub use self::multi_queue::MultiQueueNic;
 use self::nic::Nic;
 use crate::event::{Announcement, Event, Fault, Manifest};
@@ -150,11 +150,17 @@ impl<N: AnyNic> Endpoint<N> {
 
     #[inline(never)]
     fn on_data(&mut self, packet: &Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        let id = PacketId { source: packet.source, sequence: packet.sequence };
+        let progress = self.inbox.accept(id);
+        if network.traffic_often_reacts
+            && let Some(Progress { seems_over: true, entry, .. }) = progress
+        {
+            self.host.prefetch_role(entry);
+        }
         if network.transport.reliable {
             self.nic.acknowledge(packet, network, cx);
         }
-        let id = PacketId { source: packet.source, sequence: packet.sequence };
-        let Some(progress) = self.inbox.accept(id) else {
+        let Some(progress) = progress else {
             ensure!(network.transport.reliable, "a packet came twice, though nothing is retransmitted");
             cx.observe(Observation::Duplicate);
             return Ok(());

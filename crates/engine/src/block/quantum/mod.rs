@@ -32,7 +32,7 @@ use crate::current_event::CurrentEvent;
 use crate::panics::hook;
 
 /// A stage is busy if its LPs have so many events each in a turn.
-const BUSY: usize = 12;
+const BUSY: usize = 96;
 /// What was warmed up stays so only if the LPs, and so many bytes for each event of a turn, come to no more than this.
 const WARM_BYTES: u64 = 1 << 20;
 const BYTES_AN_EVENT: u64 = 40;

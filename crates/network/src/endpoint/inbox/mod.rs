@@ -12,7 +12,7 @@ use self::incoming::{Incoming, position};
 use self::overflow::Overflow;
 use super::transport::Transport;
 use crate::event::Manifest;
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, EntryId};
 use crate::portable_map::PortableMap;
 
 /// So many open messages are kept in the endpoint's own cache lines. Few endpoints have more.
@@ -84,6 +84,7 @@ pub struct Closed {
 /// What a new packet did for its message.
 pub struct Progress {
     pub created: Time,
+    pub entry: EntryId,
     /// Whether it is time to [try to close](Inbox::close_if_over) it.
     pub seems_over: bool,
     /// Whether an earlier packet of the message is still on its way.
@@ -106,7 +107,8 @@ impl Inbox {
         let (message, troubles) = self.message_of(packet)?;
         let is_early = !message.take_in_order(packet.sequence)
             && troubles.take_out_of_order(message, packet.sequence)?;
-        Some(Progress { created: message.manifest.created, seems_over: message.seems_over(), is_early })
+        let Manifest { created, entry, .. } = message.manifest;
+        Some(Progress { created, entry, seems_over: message.seems_over(), is_early })
     }
 
     /// Notes that one transmission of a packet has been dropped. Once all have been, its message has failed.

@@ -24,6 +24,7 @@ mod program;
 mod rank;
 pub mod repeated;
 mod rings;
+mod small_map;
 pub mod stencil;
 pub mod training;
 mod transformer;

@@ -11,6 +11,7 @@ use super::groups::Groups;
 use super::in_network::InNetwork;
 use super::program::{Bookings, Planned, Program, Resource, Task};
 use super::rings::Seat;
+use super::small_map::SmallMap;
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
@@ -31,12 +32,12 @@ pub struct Rank<Progress> {
     has_begun: bool,
     progress: Progress,
     /// By their keys.
-    tasks: PortableMap<u32, Running>,
+    tasks: SmallMap<Running>,
     next_key: u32,
     /// By the number of a task that has several rings: how many of them it has yet to finish.
     open_rings: PortableMap<u32, u32>,
     /// By tag: those that have messages, or that a task waits at.
-    mailboxes: PortableMap<u32, Mailbox>,
+    mailboxes: SmallMap<Mailbox>,
     bookings: Bookings,
     /// Rings take turns to reduce what they have received.
     reducing_until: Time,
@@ -90,10 +91,10 @@ impl<Progress> Rank<Progress> {
             number,
             has_begun: false,
             progress,
-            tasks: PortableMap::default(),
+            tasks: SmallMap::default(),
             next_key: 0,
             open_rings: PortableMap::default(),
-            mailboxes: PortableMap::default(),
+            mailboxes: SmallMap::default(),
             bookings: Bookings::default(),
             reducing_until: Time::ZERO,
             account: Account::default(),
