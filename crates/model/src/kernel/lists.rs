@@ -55,8 +55,6 @@ struct Cursor<T> {
 struct Page<T, const PAGE: usize> {
     /// The page that was filled before it, which it owns.
     previous: Option<NonNull<Self>>,
-    /// The one before that, only to prefetch by. A walk along the chain then waits for two pages at a time.
-    second: Option<NonNull<Self>>,
     items: [MaybeUninit<T>; PAGE],
 }
 
@@ -122,7 +120,6 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
         // write to the landing place.
         *self.cursor_mut(list) = unsafe {
             (&raw mut (*page).previous).write(previous);
-            (&raw mut (*page).second).write(previous.and_then(|previous| (*previous.as_ptr()).previous));
             let first = (&raw mut (*page).items).cast::<T>();
             if previous.is_none() {
                 first.write(self.landing().read());
@@ -190,7 +187,6 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
             // SAFETY: the page is in the list. Callers free none before they have been given it.
             let items = unsafe {
                 next = (*page.as_ptr()).previous;
-                prefetch_at((*page.as_ptr()).second.unwrap_or(page).as_ptr());
                 (&raw mut (*page.as_ptr()).items).cast()
             };
             Some((page, std::ptr::slice_from_raw_parts_mut(items, std::mem::replace(&mut length, PAGE))))
