@@ -29,7 +29,7 @@ pub struct Scenario {
     pub(crate) topology: KindTable,
     /// The wires. Each carries data both ways at once.
     pub(crate) links: Links,
-    /// All routers are alike.
+    /// What all routers are like, but for their `overrides`.
     pub(crate) router: Router,
     /// How a router picks the link by which a packet goes on.
     #[serde(default)]
@@ -53,6 +53,10 @@ pub struct Scenario {
     /// happens, and gets a warning.
     #[serde(default)]
     pub(crate) faults: Vec<Fault>,
+    /// Settings of optical circuit switches. A link of the topology that any of them names is dark unless the latest one does.
+    /// Routing knows, and needs no `[hello]`.
+    #[serde(default)]
+    pub(crate) circuits: Vec<Circuit>,
     /// What is measured and written.
     #[serde(default)]
     pub(crate) output: Output,
@@ -135,12 +139,16 @@ pub struct Router {
     /// For `credit`: from the departure of a packet's last bit until its credit is sent back. Default: none.
     #[serde(default)]
     pub credit_delay: Time,
-    /// For `credit`: the room in each virtual channel of each input, or by the kind of its link. It must hold a packet:
-    /// `mtu` + `header`. Default: one packet, if there is a `shared_buffer`.
+    /// For `credit`: the room in each virtual channel of each input, or by the kind of its link. One that is smaller
+    /// than a packet, which is `mtu` + `header`, turns on wormhole switching. Default: one packet or flit, if there is a `shared_buffer`.
     pub buffer: Option<ByTier<Bytes>>,
-    /// For `credit`: where packets wait. Default: `"voq"`.
-    #[serde(default)]
-    pub queueing: Queueing,
+    // It models buffers that are smaller than a packet. It is off since each flit costs about what a whole packet otherwise
+    // does. Turn it on for networks on a chip or in a package. See journal/wormhole.md.
+    /// For `credit`: the unit of wormhole switching, which giving it turns on. Default: `"16B"` if any `buffer` is smaller than
+    /// a packet, and otherwise none.
+    pub flit: Option<Bytes>,
+    /// For `credit`: where packets wait. Flits always wait in FIFOs. Default: `"voq"`.
+    pub queueing: Option<Queueing>,
     /// For `credit`: the crossbar's rate over a link's. Default: no limit under `voq`, and 1 under `fifo`.
     pub speedup: Option<f64>,
     /// For `credit`: from 1 to 255 for each link and priority class. Too few get a warning, and may deadlock.
@@ -196,12 +204,49 @@ pub struct Router {
     pub resume_offset: Option<Bytes>,
     /// For `ethernet`: under PFC, the size of a pause or a resume. Default: `"64B"`.
     pub pause_frame: Option<Bytes>,
+    /// Routers that differ from the others. Where entries name the same router and key, the last one counts.
+    #[serde(default)]
+    pub overrides: Vec<Override>,
+}
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Override {
+    /// The routers that are so many links from the nearest one with endpoints, so 0 is the leaves. Give this or `routers`.
+    /// Default: none.
+    pub tier: Option<u64>,
+    /// These routers, by their numbers or their names in `topology.file`. Default: none.
+    pub routers: Option<Vec<NumberOrText>>,
+    /// Their own `router.delay`. Default: the others'.
+    pub delay: Option<Time>,
+    /// For `credit`: their own `router.credit_delay`. Default: the others'.
+    pub credit_delay: Option<Time>,
+    /// For `credit`: their own `router.buffer`. Default: the others'.
+    pub buffer: Option<ByTier<Bytes>>,
+    /// For `credit`: their own `router.speedup`. Default: the others'.
+    pub speedup: Option<f64>,
+    /// For `ethernet`: their own `router.queue`. Default: the others'.
+    pub queue: Option<Bytes>,
+    /// Their own `router.shared_buffer`. Default: the others'.
+    pub shared_buffer: Option<Bytes>,
+    /// Their own `router.dynamic_threshold`. Default: the others'.
+    pub dynamic_threshold: Option<f64>,
+    /// For `ethernet`: their own `router.control_queue`. Default: the others'.
+    pub control_queue: Option<Bytes>,
+    /// For `ethernet`: their own `router.ecn`. Default: the others'.
+    pub ecn: Option<EcnChoice>,
+    /// For `ethernet`: their own `router.headroom`. Default: the others'.
+    pub headroom: Option<Bytes>,
+    /// For `ethernet`: their own `router.reserved`. Default: the others'.
+    pub reserved: Option<Bytes>,
+    /// For `ethernet`: their own `router.resume_offset`. Default: the others'.
+    pub resume_offset: Option<Bytes>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum RouterKind {
-    /// Virtual cut-through, with credit flow control.
+    /// Virtual cut-through or wormhole switching, with credit flow control.
     #[default]
     Credit,
     /// An output-queued Ethernet switch, for the transports `uet` and `roce`.
@@ -367,6 +412,23 @@ pub struct Hello {
     pub every: Time,
     /// How many missed greetings make a link dead.
     pub dead_after: u64,
+}
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Circuit {
+    /// When the links that it does not name go dark. Default: `"0ns"`.
+    #[serde(default)]
+    pub at: Time,
+    /// How much later those that it names are lit. One that is lit already stays so. Default: `"0ns"`.
+    #[serde(default)]
+    pub reconfiguration: Time,
+    /// The pairs of routers whose links it lights, as in `[[0, 2], [1, 3]]`, by their numbers or their names.
+    pub connect: Vec<Vec<NumberOrText>>,
+    /// For how long before `at` routing avoids the links that go dark. Packets that still wait for them at `at` are lost.
+    /// Default: `"0ns"`.
+    #[serde(default)]
+    pub drain: Time,
 }
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]

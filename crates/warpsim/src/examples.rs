@@ -25,14 +25,19 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "in-network.toml",
     "inference.toml",
     "mpi.toml",
+    "simai.toml",
     "failing-link.toml",
     "bad-cable.toml",
+    "deep-spines.toml",
+    "on-chip.toml",
+    "circuits.toml",
     "fifo-switch.toml",
     "torus.toml",
     "protocol-bug.toml",
     "sign-off.toml",
     "probes.toml",
     "topologies.designs",
+    "simai-workload.txt",
 ];
 /// The examples point editors at this schema, which is written beside them.
 const SCHEMA: (&str, &str) = ("network.json", include_str!("../../../schemas/network.json"));

@@ -178,7 +178,7 @@ impl Router {
         let has_credit = port.has_credit_at(hop.channel, hop.bytes, &network.links[port.link], now);
         if !(has_credit && queues.is_clear(hop, &self.ports)) {
             // The handler looks for room in a pool, and describes a buffer that overflows.
-            let is_held = (has_credit || network.router.buffers.shared == 0)
+            let is_held = (has_credit || !network.router.has_pools)
                 && self.ports.hold((input, header.channel), hop, !has_credit, network, wires).is_ok();
             if is_held {
                 queues.push(input, header, hop);
@@ -207,9 +207,10 @@ impl Router {
     ) {
         let (ports, hop) = (&mut self.ports.all[..], exit.hop(header, network));
         let port = &mut ports[exit.output.index()];
+        let link = network.timings.of(port.link);
         // Such a slot's wait, a packet's time and a scenario's delays are all far too short to overflow.
-        let flight = Time(port.flight(slot, network).0 + network.timings.of(port.link).latency().0);
-        port.note_queue(slot.wait(), hop.bytes, network.timings.of(port.link).rate());
+        let flight = Time(port.flight(slot, link.delay()).0 + link.latency().0);
+        port.note_queue(slot.wait(), hop.bytes, link.rate());
         port.spend_credit(hop);
         port.book(slot, hop);
         // Read again so late, the count of hops takes no register until then.

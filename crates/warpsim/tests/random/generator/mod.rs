@@ -12,6 +12,7 @@ mod faults;
 mod graph;
 mod graph_formats;
 mod hardware;
+mod imports;
 mod jobs;
 mod mixtures;
 mod rails;
@@ -26,6 +27,7 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 
+pub use self::hardware::circuits;
 pub use self::rails::rail_only;
 use crate::dice::Dice;
 
@@ -49,6 +51,9 @@ pub const REDUCING_SEEDS: Range<u64> = 11_000_340..11_000_460;
 
 /// These seeds have an [application](applications). Half of them are Ethernet's.
 pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
+
+/// These seeds have [`imports`]. Half of them are Ethernet's.
+pub const IMPORT_SEEDS: Range<u64> = 13_200_380..13_200_420;
 
 /// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
 pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
@@ -150,6 +155,9 @@ pub fn generate(seed: u64) -> Scenario {
     if APPLICATION_SEEDS.contains(&seed) {
         applications::add(&mut dice("applications"), &mut keys, &mut scenario);
     }
+    if IMPORT_SEEDS.contains(&seed) {
+        imports::add(&mut dice("imports"), &mut keys, &mut scenario);
+    }
     transformers::vary(&mut dice("transformers"), &mut keys);
     if seed >= PRIORITY_SEEDS.start && keys["router"]["kind"] != "ethernet" {
         fabric::add_classes(&mut dice("classes"), &mut keys, &mut scenario);
@@ -167,6 +175,16 @@ pub fn generate(seed: u64) -> Scenario {
     let has = |feature| seed >= HARDWARE_SEEDS.start && dice(feature).chance(0.4);
     if has("has bit errors") {
         hardware::add_bit_errors(&mut dice("bit errors"), &mut keys, &mut scenario);
+    }
+    if has("has flits") && keys["router"]["kind"] != "ethernet" {
+        hardware::add_flits(&mut dice("flits"), &mut keys);
+    }
+    if let Some(ends) = topology.neighbours.filter(|_| has("has circuits")) {
+        keys["circuits"] = circuits(&mut dice("circuits"), &[ends.map(|end| scenario.router_number(end))]);
+        scenario.may_drop = true;
+    }
+    if has("has overrides") {
+        hardware::add_overrides(&mut dice("overrides"), &mut keys, &scenario);
     }
     if dice("is probed").chance(0.2) {
         sign_off::add_probes(&mut dice("probes"), topology.neighbours, &mut keys, &scenario);
