@@ -68,13 +68,20 @@ impl CurrentEvent<'static> {
     /// Returns a function that records the start of a call. It may be used for several events in a row.
     #[inline(always)]
     pub(crate) fn marker(self) -> impl Fn(Key, LpId) {
-        let [high, low, mark] = self.0;
+        let [.., mark] = self.0;
         let serial = (mark.load(Relaxed) | u64::from(u32::MAX)).wrapping_add(2);
         move |key, lp| {
-            high.store((key.to_bits() >> 64) as u64, Relaxed);
-            low.store(key.to_bits() as u64, Relaxed);
+            self.move_to(key);
             mark.store(serial + u64::from(lp.0), Relaxed);
         }
+    }
+
+    /// Records the start of another call at the same LP.
+    #[inline(always)]
+    pub(crate) fn move_to(self, key: Key) {
+        let [high, low, _] = self.0;
+        high.store((key.to_bits() >> 64) as u64, Relaxed);
+        low.store(key.to_bits() as u64, Relaxed);
     }
 
     /// Notes that the last call is over.

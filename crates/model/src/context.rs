@@ -6,7 +6,7 @@ use std::hint::select_unpredictable;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::kernel::{Counters, Effects, STAGES, TRAP, UNFILED, credit_event, packet_event, stage_of};
+use crate::kernel::{Counters, Effects, Quantum, STAGES, TRAP, UNFILED, credit_event, packet_event, stage_of};
 use crate::{
     Credit, Envelope, Event, Header, Key, LpId, Model, Moment, Output, PORTS, Portable, Random, Time, Wires,
 };
@@ -69,6 +69,18 @@ pub fn context<'a, M: Model>(
     counters: &'a mut Counters,
 ) -> Context<'a, M> {
     Context { me, key, counters, model: call.model, effects: call.effects, output: call.output }
+}
+
+/// Makes a context that of its LP's next event.
+#[inline(always)]
+pub fn move_to(cx: &mut Context<impl Model>, key: Key) {
+    cx.key = key;
+}
+
+/// The quantum that a context's sends go into.
+#[inline(always)]
+pub fn quantum<'a, M: Model>(cx: &'a mut Context<M>) -> &'a mut Quantum<M::Event> {
+    &mut cx.effects.quantum
 }
 
 impl<M: Model> Context<'_, M> {

@@ -132,6 +132,7 @@ mod snapshot;
 mod statistics;
 mod table;
 mod units;
+mod visit;
 mod wires;
 
 pub use change::{Change, Divergence};
@@ -158,4 +159,5 @@ pub use statistics::{
 pub use table::{Cell, Column, Table, TableId};
 pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;
+pub use visit::Visit;
 pub use wires::{Header, Hops, PORTS, Wires};

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     Change, Context, Credits, Divergence, Event, Hops, Impossible, LpId, Output, Portable, Statistics,
-    Summary, Table, Time, Total,
+    Summary, Table, Time, Total, Visit,
 };
 
 /// A simulated system. The value itself is the design, which never changes during a run. Every
@@ -74,6 +74,17 @@ pub trait Model: Sized + Send + Sync + 'static {
     /// and does just what the handler would. Where that takes more than it is given, it changes nothing and returns false.
     #[inline]
     fn hop(&self, _hops: impl Hops<Self>) {}
+
+    /// For speed only: whether the model would rather have [visits](Self::visit) than hops.
+    #[inline]
+    fn has_visits(&self) -> bool {
+        false
+    }
+
+    /// For speed only: looks once at an LP that is about to have several events, and gives the `visit` those parts of the
+    /// handler that apply to it. If it gives none, the handler gets them.
+    #[inline]
+    fn visit(&self, _lp: &mut Self::Lp, _visit: impl Visit<Self>) {}
 
     /// For speed only: [prefetches](crate::prefetch) what `event` will touch on the heap. It is a few events away,
     /// so the LP may not be ready for it yet, and this must not panic then.

@@ -9,6 +9,7 @@ use warpsim_model::{
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::nic::design::NicDesign;
+use crate::ethernet::transit::Transits;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::inventory::{Inventory, describe_cost};
@@ -116,6 +117,7 @@ impl FromScenario for Network {
             classes,
             priorities,
             ethernet: None,
+            transits: Transits::default(),
             nic: None,
             timings: Timings::default(),
             topology,
@@ -142,7 +144,8 @@ impl FromScenario for Network {
             let fabric = ethernet::design::Fabric::new(&given, &mut nic, network.parts(), inputs)?;
             network.transport.retransmit_after = nic.longest_timeout(network.parts());
             network.transport.window = nic.window.0;
-            (network.ethernet, network.nic) = (Some(Box::new(fabric)), Some(Box::new(nic)));
+            (network.ethernet, network.nic) = (Some(fabric), Some(nic));
+            network.transits = Transits::new(&network);
         }
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());

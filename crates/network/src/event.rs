@@ -190,12 +190,16 @@ impl<P: AnyPacket> warpsim_model::Event for Event<P> {
 
     #[inline(always)]
     fn as_alarm(&self) -> Option<u32> {
-        if let Self::Wake(port) = self { Some(port.0.into()) } else { None }
+        match self {
+            Self::Wake(port) => Some(port.0.into()),
+            Self::Signal(signal) => signal.as_alarm(),
+            _ => None,
+        }
     }
 
     #[inline(always)]
-    fn from_alarm(port: u32) -> Option<Self> {
-        Some(Self::Wake(PortId(port as u16)))
+    fn from_alarm(number: u32) -> Option<Self> {
+        Some(P::Signal::from_alarm(number).map_or(Self::Wake(PortId(number as u16)), Self::Signal))
     }
 
     #[inline]

@@ -6,6 +6,7 @@ use crate::endpoint::transport::Transport;
 use crate::ethernet::design::Fabric;
 use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::parts::Parts;
+use crate::ethernet::transit::Transits;
 use crate::faults::Faults;
 use crate::host_costs::HostCosts;
 use crate::ids::EntryId;
@@ -61,9 +62,10 @@ pub struct Network {
     /// How credit routers rank those classes. Ethernet switches use the classes themselves.
     pub(crate) priorities: Priorities,
     /// If its routers are Ethernet switches.
-    pub(crate) ethernet: Option<Box<Fabric>>,
+    pub(crate) ethernet: Option<Fabric>,
+    pub(crate) transits: Transits,
     /// If its transport has connections.
-    pub(crate) nic: Option<Box<NicDesign>>,
+    pub(crate) nic: Option<NicDesign>,
 }
 
 impl Network {

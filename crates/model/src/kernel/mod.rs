@@ -23,7 +23,7 @@ pub use quantum::{DOWNLINK, LONGEST_NARROW, Quantum};
 pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};
 
-pub use crate::context::{Call, context, has_tally_panicked};
+pub use crate::context::{Call, context, has_tally_panicked, move_to, quantum};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};
 pub use crate::event::copy_fresh;
 pub use crate::event::{Envelope, Key};

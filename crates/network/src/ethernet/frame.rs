@@ -101,6 +101,14 @@ impl Frame {
         }
     }
 
+    /// Makes a frame that has no extension into the one that has come to a `port`.
+    #[inline(always)]
+    pub fn refill(&mut self, port: u16, header: &Header) -> &Self {
+        self.as_mut_bytes()[..size_of::<Header>()].copy_from_slice(header.as_bytes());
+        self.input = PortId(port);
+        self
+    }
+
     /// Fills in a data packet's `class`, its `payload`, and when its first bit is `sent`.
     #[inline]
     pub fn set_data(&mut self, class: u8, payload: u32, sent: Time) {
@@ -399,7 +407,20 @@ pub enum Signal {
     Close { source: EndpointId, first: u32, is_acknowledged: bool },
 }
 
-impl warpsim_model::Event for Signal {}
+/// The number of a sweep's alarm. Those below are ports' wake-ups.
+const SWEEP: u32 = 1 << u16::BITS;
+
+impl warpsim_model::Event for Signal {
+    #[inline(always)]
+    fn as_alarm(&self) -> Option<u32> {
+        matches!(self, Self::Sweep).then_some(SWEEP)
+    }
+
+    #[inline(always)]
+    fn from_alarm(number: u32) -> Option<Self> {
+        (number == SWEEP).then_some(Self::Sweep)
+    }
+}
 
 impl AnySignal for Signal {
     fn event_kind(&self) -> u8 {

@@ -13,6 +13,7 @@ mod path;
 mod path_cost;
 pub mod port;
 pub mod switch;
+pub mod transit;
 
 pub type Event = crate::event::Event<frame::Frame>;
 pub type Context<'a> = crate::Context<'a, crate::EthernetModel>;

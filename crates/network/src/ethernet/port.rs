@@ -10,6 +10,7 @@ use warpsim_model::{Impossible, Link, Portable, Random, Time, ensure};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::frame::{Flag, Frame, Loss, Signal};
+use super::transit::{Transit, UsualTransits};
 use super::{Context, Event};
 use crate::fabric::AnyPacket;
 use crate::ids::PortId;
@@ -120,24 +121,23 @@ impl Port {
     #[inline(always)]
     pub fn send_data_from(&mut self, start: Time, frame: &Frame, network: &Network, cx: &mut Context) {
         let bytes = frame.payload() + network.transport.header;
-        self.send(start, frame, bytes, network, cx);
-        (self.data_gone_at, self.data_bytes, self.data_class) = (self.free_at, bytes as u16, frame.class());
-        self.control_run = 0;
+        let transit = self.transit(bytes, &self.usual(network).full, network);
+        (self.data_bytes, self.data_class, self.control_run) = (bytes as u16, frame.class(), 0);
+        self.send(start, frame, transit, network, cx);
+        self.data_gone_at = self.free_at;
     }
 
     #[inline(always)]
     pub fn send_control(&mut self, frame: &Frame, network: &Network, cx: &mut Context) {
-        self.send(self.free_at.max(cx.now()), frame, network.ethernet().wire_bytes(frame), network, cx);
+        let transit = self.transit(network.ethernet().wire_bytes(frame), &self.usual(network).ack, network);
+        self.send(self.free_at.max(cx.now()), frame, transit, network, cx);
         self.control_run = self.control_run.saturating_add(1);
     }
 
     #[inline(always)]
-    fn send(&mut self, start: Time, frame: &Frame, bytes: u32, network: &Network, cx: &mut Context) {
-        // A packet's time and a scenario's delays are far too short to overflow.
-        let delay = u64::from(self.far == Far::Router) * network.router.delay.0;
-        let flight = Time(self.slack(bytes, network).0 + network.links[self.link].latency.0 + delay);
-        self.book(start, bytes, network);
-        let delay = start + flight - cx.now();
+    fn send(&mut self, start: Time, frame: &Frame, transit: Transit, network: &Network, cx: &mut Context) {
+        let delay = start + transit.flight - cx.now();
+        self.book(start, transit, network);
         match frame.header_on_link(self.hops) {
             Some((header, amend)) if !self.fragile => {
                 cx.send_packet(self.peer, self.peer_port.0, delay, header, amend)
@@ -160,22 +160,31 @@ impl Port {
         }
     }
 
-    /// How much of a packet's time on the link the far end waits for. Its event can be sent that long after its first bit
-    /// has left, and still take the link's latency and a switch's delay, as the lookahead needs.
+    #[inline(always)]
+    pub fn usual<'a>(&self, network: &'a Network) -> &'a UsualTransits {
+        network.transits.get(self.link, self.far)
+    }
+
+    /// That of a frame of so many `bytes`, which is `likely` to be the one that is given.
+    #[inline(always)]
+    fn transit(&self, bytes: u32, likely: &Transit, network: &Network) -> Transit {
+        if bytes == likely.bytes {
+            return *likely;
+        }
+        std::hint::cold_path();
+        Transit::new(bytes, (self.link, self.far), network)
+    }
+
+    /// The [slack](Transit::slack) of a data packet.
     #[inline(always)]
     pub fn slack(&self, bytes: u32, network: &Network) -> Time {
-        let length = network.links[self.link].time_for(bytes);
-        match &network.ethernet().switch.cuts_through_to {
-            // Even the fastest link must not send a packet's last bit before it has come.
-            Some(fastest) if self.far == Far::Router => length - fastest.time_for(bytes),
-            _ => length,
-        }
+        self.transit(bytes, &self.usual(network).full, network).slack
     }
 
     #[inline(always)]
-    fn book(&mut self, start: Time, bytes: u32, network: &Network) {
+    fn book(&mut self, start: Time, Transit { bytes, length, .. }: Transit, network: &Network) {
         let was_free_at = self.free_at;
-        self.free_at = start + network.links[self.link].time_for(bytes);
+        self.free_at = start + length;
         self.bytes_sent += u64::from(bytes);
         self.meter.update(&mut self.end, was_free_at, bytes, network);
     }
@@ -192,7 +201,7 @@ impl Port {
     /// and is never lost, which stands for the refreshing and the expiry of real pauses.
     pub fn send_pause(&mut self, class: u8, pauses: bool, network: &Network, cx: &mut Context) {
         let (link, bytes) = (&network.links[self.link], network.ethernet().switch.pause_frame);
-        self.book(self.free_at.max(cx.now()), bytes, network);
+        self.book(self.free_at.max(cx.now()), Transit::new(bytes, (self.link, self.far), network), network);
         let delay = self.data_gone_at.saturating_sub(cx.now()) + link.time_for(bytes) + link.latency;
         let delay = if self.far == Far::Router { delay + network.router.delay } else { delay };
         let port = self.peer_port;

@@ -57,11 +57,15 @@ impl<M: Model> Run<'_, M> {
         for far in self.tickets.iter().take(self.in_hand + 2 * AHEAD + 1).skip(unfetched) {
             fetch_lp(self.receiver(far.place), self.lps, self.block.start);
         }
-        let Some(near) = self.tickets.get(self.in_hand + AHEAD) else { return };
-        match self.arrivals.get(near.place as usize) {
+        self.tickets.get(self.in_hand + AHEAD).inspect(|near| self.anticipate_at(near.place));
+    }
+
+    #[inline(always)]
+    pub fn anticipate_at(&self, place: u32) {
+        match self.arrivals.get(place as usize) {
             Some(arrival) => self.anticipate_packet(arrival),
             None => {
-                let near = &self.events[near.place as usize - self.arrivals.len()];
+                let near = &self.events[place as usize - self.arrivals.len()];
                 anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
             }
         }

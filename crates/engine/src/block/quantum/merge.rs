@@ -27,6 +27,15 @@ impl<M: Model> Run<'_, M> {
     /// The innermost loop, but for [hops](Streak). It ends early at a failure.
     #[inline(never)]
     fn run_rest(&mut self) -> Result<(), Impossible> {
+        if self.call.model.has_visits()
+            && let Some((stage, shift)) = self.order.stage.zip(self.order.position_shift())
+        {
+            self.run_visits(stage, shift)?;
+            // After a failure, all that is left is late.
+            if !self.has_late() {
+                return Ok(());
+            }
+        }
         let note_event = CurrentEvent::installed().marker();
         if self.order.stage != Some(1) && !self.arrivals.is_empty() && self.run_switches(&note_event)? {
             return Ok(());
@@ -59,13 +68,13 @@ impl<M: Model> Run<'_, M> {
     }
 
     #[inline(always)]
-    fn has_late(&self) -> bool {
+    pub fn has_late(&self) -> bool {
         !self.late.is_empty() || self.call.effects.quantum.alarm.is_some()
     }
 
     /// Runs the late events that come before the next ticket.
     #[inline(never)]
-    fn run_late(&mut self, note_event: &impl Fn(Key, LpId)) -> Result<(), Impossible> {
+    pub fn run_late(&mut self, note_event: &impl Fn(Key, LpId)) -> Result<(), Impossible> {
         let next = self.tickets.get(self.in_hand);
         loop {
             if let Some(alarm) = self.call.effects.quantum.alarm.as_ref().map(copy_fresh)

@@ -8,6 +8,7 @@
 //! 2. Those are put in [order].
 //! 3. One tight loop [runs](merge) them. Their sends go [straight into](warpsim_model::kernel::Quantum) the calendar. The
 //!    few that are due within the quantum are *late*, and are merged in from a heap. One alarm at a time needs none.
+//!    A model may have a tighter loop of its own, for [hops] or for [visits].
 //! 4. What was sent to other blocks is put in the mail.
 //!
 //! Nothing here is ever undone, so a failure is a real bug.
@@ -18,6 +19,7 @@ mod hops;
 mod merge;
 mod order;
 mod run;
+mod visits;
 
 use order::Order;
 use run::{Run, Running};
@@ -39,9 +41,11 @@ impl<M: Model> Turn<'_, M> {
     pub(super) fn warm_up_stages(&mut self) {
         let Block { warmth, lps, calendar, .. } = self.block;
         let places = calendar.places();
+        // A visit warms up its own LP.
+        let has_visits = self.model.has_visits() && calendar.is_staged();
         for (stage, warmth) in warmth.iter_mut().enumerate() {
             let (events, count) = (std::mem::take(&mut warmth.events), places.count(stage));
-            warmth.is_warm = events >= BUSY * count;
+            warmth.is_warm = events >= BUSY * count && !has_visits;
             if warmth.is_warm && count > 0 {
                 let warm_up = |lp: usize| self.model.warm_up(&lps[lp].process.state);
                 hook("`warm_up`", || places.members(stage).for_each(warm_up));

@@ -220,7 +220,7 @@ impl<M: Model> Run<'_, M> {
 }
 
 #[inline(always)]
-fn widen_alarm<E: Event>(alarm: Envelope<u32>) -> Envelope<E> {
+pub(super) fn widen_alarm<E: Event>(alarm: Envelope<u32>) -> Envelope<E> {
     alarm.map(|number| E::from_alarm(number).expect("`Event::as_alarm` needs `Event::from_alarm`"))
 }
 

@@ -20,7 +20,8 @@ mod route;
 mod sweeps;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, prefetch_one};
+use warpsim_model::{Impossible, Portable, Time, Visit, prefetch_one};
+use zerocopy::FromZeros;
 
 use self::control::ControlQueues;
 use self::design::{Buffer, Pfc};
@@ -30,7 +31,7 @@ use self::sweeps::Sweeps;
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
 use super::port::{Draw, Port, PortCounters, drop_frame, report_loss};
 use super::{Context, Event};
-use crate::Network;
+use crate::{EthernetModel, Network};
 use crate::event::Greeting;
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
@@ -116,14 +117,29 @@ impl Switch {
     pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match event {
             Event::Arrival(frame) => self.on_frame(frame, network, cx),
+            Event::Signal(Signal::Sweep) => {
+                self.on_sweep(network, cx);
+                Ok(())
+            }
             _ => self.handle_other(event, network, cx),
         }
     }
 
     #[inline(never)]
+    pub fn visit(&mut self, network: &Network, visit: impl Visit<EthernetModel>) {
+        let frame = &mut Frame::new_zeroed();
+        visit.each(
+            self,
+            #[inline(always)]
+            |switch, port, header, cx| switch.on_frame(frame.refill(port, header), network, cx),
+            #[inline(always)]
+            |switch, alarm, cx| switch.handle(alarm, network, cx),
+        );
+    }
+
+    #[inline(never)]
     fn handle_other(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match *event {
-            Event::Signal(Signal::Sweep) => self.on_sweep(network, cx),
             Event::Wake(output) => {
                 self.ports[output.index()].is_waking = false;
                 self.catch_up(output, network, cx);
@@ -191,7 +207,7 @@ impl Switch {
     }
 
     /// Takes a data packet that must wait.
-    #[inline(never)]
+    #[inline(always)]
     fn admit(
         &mut self,
         frame: &Frame,
