@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use warpsim_model::kernel::Key;
-use warpsim_model::{LpId, Model};
+use warpsim_model::{LpId, Model, PORTS, Time};
 
 /// Three words: the two halves of the event's key, and then a count of calls in the high 32 bits and the event's LP
 /// plus one in the low 32. The low bits are zero between calls. The words are not written atomically together, so a
@@ -84,6 +84,12 @@ impl CurrentEvent<'static> {
         low.store(key.to_bits() as u64, Relaxed);
     }
 
+    /// The same for a packet. Its key is worked out only if it is read, from a second half that no key has.
+    #[inline(always)]
+    pub(crate) fn move_to_packet(self, time: Time, port: u16) {
+        self.move_to(Key::from_bits(u128::from(time.0) << 64 | u128::from(!u64::from(port))));
+    }
+
     /// Notes that the last call is over.
     #[inline(always)]
     pub(crate) fn clear(self) {
@@ -96,7 +102,11 @@ impl CurrentEvent<'_> {
     /// The call that is running, if any.
     pub fn read(self) -> Option<Call> {
         let [high, low, mark] = self.0.each_ref().map(|word| word.load(Relaxed));
-        let key = Key::from_bits(u128::from(high) << 64 | u128::from(low));
-        Some(Call { key, lp: LpId((mark as u32).checked_sub(1)?), serial: (mark >> 32) as u32 })
+        let lp = LpId((mark as u32).checked_sub(1)?);
+        let key = match u16::try_from(!low) {
+            Ok(port @ ..PORTS) => Key::of_packet(Time(high), lp, port),
+            _ => Key::from_bits(u128::from(high) << 64 | u128::from(low)),
+        };
+        Some(Call { key, lp, serial: (mark >> 32) as u32 })
     }
 }

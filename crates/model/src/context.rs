@@ -71,10 +71,10 @@ pub fn context<'a, M: Model>(
     Context { me, key, counters, model: call.model, effects: call.effects, output: call.output }
 }
 
-/// Makes a context that of its LP's next event.
+/// Makes a context that of its LP's next event, which has no depth, as far as a [visit](crate::Visits) needs it.
 #[inline(always)]
-pub fn move_to(cx: &mut Context<impl Model>, key: Key) {
-    cx.key = key;
+pub fn move_to(cx: &mut Context<impl Model>, time: Time) {
+    cx.key = cx.key.moved_to(time);
 }
 
 /// The quantum that a context's sends go into.

@@ -186,8 +186,25 @@ impl Key {
 
     /// The key of a packet that comes to a port.
     #[inline(always)]
-    pub(crate) fn of_packet(time: Time, to: LpId, port: u16) -> Key {
-        Key::routine(time, to, PACKET | u64::from(port ^ (shuffle(time.0) as u16 % PORTS)))
+    pub fn of_packet(time: Time, to: LpId, port: u16) -> Key {
+        Key::routine(time, to, PACKET | u64::from(Key::turn_of_port(time, port)))
+    }
+
+    /// The packets that come to an LP at one time do so in the order of these numbers.
+    #[inline(always)]
+    pub fn turn_of_port(time: Time, port: u16) -> u16 {
+        port ^ (shuffle(time.0) as u16 % PORTS)
+    }
+
+    /// Whether it is a routine key of this sender. It then comes before the sender's packets of that time.
+    #[inline(always)]
+    pub fn is_routine_of(self, sender: LpId) -> bool {
+        Key::is_routine(self.order ^ Key::routine(self.time(), sender, 0).order)
+    }
+
+    #[inline(always)]
+    pub(crate) fn moved_to(self, time: Time) -> Key {
+        Key { time: time.0, ..self }
     }
 
     /// That of a credit.

@@ -159,5 +159,5 @@ pub use statistics::{
 pub use table::{Cell, Column, Table, TableId};
 pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;
-pub use visit::Visit;
+pub use visit::Visits;
 pub use wires::{Header, Hops, PORTS, Wires};

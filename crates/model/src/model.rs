@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     Change, Context, Credits, Divergence, Event, Hops, Impossible, LpId, Output, Portable, Statistics,
-    Summary, Table, Time, Total, Visit,
+    Summary, Table, Time, Total, Visits,
 };
 
 /// A simulated system. The value itself is the design, which never changes during a run. Every
@@ -81,10 +81,10 @@ pub trait Model: Sized + Send + Sync + 'static {
         false
     }
 
-    /// For speed only: looks once at an LP that is about to have several events, and gives the `visit` those parts of the
-    /// handler that apply to it. If it gives none, the handler gets them.
+    /// For speed only: gives `visits` the parts of the handler that take most events of [switches](Self::is_switch), or
+    /// of the other LPs. A model that [has visits](Self::has_visits) must do so.
     #[inline]
-    fn visit(&self, _lp: &mut Self::Lp, _visit: impl Visit<Self>) {}
+    fn visit(&self, _are_switches: bool, _visits: impl Visits<Self>) {}
 
     /// For speed only: [prefetches](crate::prefetch) what `event` will touch on the heap. It is a few events away,
     /// so the LP may not be ready for it yet, and this must not panic then.

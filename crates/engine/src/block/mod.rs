@@ -25,6 +25,7 @@ mod cancellation;
 mod delivery;
 mod fossil;
 mod history;
+mod itinerary;
 mod long_window;
 mod lp;
 mod page;

@@ -199,7 +199,7 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
         self.chain(list).map(|(_, items)| unsafe { &*items })
     }
 
-    /// Empties a list, and shows `read` the items of each page.
+    /// Empties a list, and shows `read` the items of each page, in the order in which they were added.
     #[inline(always)]
     pub(super) fn take(&mut self, list: usize, read: impl FnMut(&[T])) {
         if !self.is_empty(list) {
@@ -209,14 +209,18 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
 
     #[inline]
     fn take_pages(&mut self, list: usize, mut read: impl FnMut(&[T])) {
-        let chain = self.chain(list);
+        let (chain, first) = (self.chain(list), self.spare().len());
         self.reset(list);
+        let mut last_length = PAGE;
         for (page, items) in chain {
-            // SAFETY: the list no longer has these pages, each of which came from a `Box`.
-            unsafe {
-                read(&*items);
-                self.spare().push(Box::from_raw(page.as_ptr().cast()));
-            }
+            last_length = last_length.min(items.len());
+            // SAFETY: the list no longer has the page, which came from a `Box`.
+            self.spare().push(unsafe { Box::from_raw(page.as_ptr().cast()) });
+        }
+        for (nth, page) in self.spare()[first..].iter().enumerate().rev() {
+            let length = if nth == 0 { last_length } else { PAGE };
+            // SAFETY: all pages but the last were full, and nothing has been written to them since.
+            read(unsafe { std::slice::from_raw_parts((&raw const (*page.as_ptr()).items).cast(), length) });
         }
         self.spare().truncate(MOST_SPARE);
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, Visit};
+use warpsim_model::{Impossible, Portable, Time};
 
 use super::frame::Frame;
 use super::nic::endpoint::Endpoint;
@@ -26,18 +26,6 @@ use crate::{EthernetModel, Network};
 pub enum Device {
     Switch(Switch),
     Endpoint(Endpoint),
-}
-
-impl Device {
-    /// See [`Model::visit`](warpsim_model::Model::visit).
-    #[inline(always)]
-    pub fn visit(&mut self, network: &Network, visit: impl Visit<EthernetModel>) {
-        match self {
-            Self::Switch(_) if network.recording.buffers => {}
-            Self::Switch(switch) => switch.visit(network, visit),
-            Self::Endpoint(endpoint) => endpoint.visit(network, visit),
-        }
-    }
 }
 
 impl AnyDevice for Device {

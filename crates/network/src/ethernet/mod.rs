@@ -14,6 +14,7 @@ mod path_cost;
 pub mod port;
 pub mod switch;
 pub mod transit;
+pub mod visits;
 
 pub type Event = crate::event::Event<frame::Frame>;
 pub type Context<'a> = crate::Context<'a, crate::EthernetModel>;

@@ -3,21 +3,28 @@
 use std::cmp::Reverse;
 
 use warpsim_model::kernel::{Key, copy_fresh};
-use warpsim_model::{Impossible, LpId, Model};
+use warpsim_model::{Impossible, LpId, Model, Time};
 
 use super::hops::Streak;
 use super::run::{Run, Running};
 use crate::Totals;
 use crate::block::calendar::sorting::Ticket;
+use crate::block::itinerary::Itinerary;
 use crate::current_event::CurrentEvent;
 use crate::panics::catch;
 
 impl<M: Model> Run<'_, M> {
-    /// Runs the events that have the tickets, and the late ones that come among them and after them.
+    /// Runs the events that have the tickets, and the late ones that come among them and after them. If there are
+    /// [`visits`](super::visits), there are no tickets.
     #[inline]
-    pub fn run(&mut self) {
+    pub fn run(&mut self, visits: Option<(&mut Itinerary, usize, Time)>) {
         if !self.arrivals.is_empty() {
             self.totals.merge(Totals::of_narrow(self.arrivals, self.order.base));
+        }
+        if let Some((itinerary, stage, length)) = visits {
+            let Err(reason) = catch("the handler", || self.run_visits(itinerary, stage, length)).flatten() else { return };
+            self.fail(&reason);
+            self.abandon_visits(itinerary);
         }
         while let Err(reason) = catch("the handler", || self.run_rest()).flatten() {
             self.fail(&reason);
@@ -27,15 +34,6 @@ impl<M: Model> Run<'_, M> {
     /// The innermost loop, but for [hops](Streak). It ends early at a failure.
     #[inline(never)]
     fn run_rest(&mut self) -> Result<(), Impossible> {
-        if self.call.model.has_visits()
-            && let Some((stage, shift)) = self.order.stage.zip(self.order.position_shift())
-        {
-            self.run_visits(stage, shift)?;
-            // After a failure, all that is left is late.
-            if !self.has_late() {
-                return Ok(());
-            }
-        }
         let note_event = CurrentEvent::installed().marker();
         if self.order.stage != Some(1) && !self.arrivals.is_empty() && self.run_switches(&note_event)? {
             return Ok(());
@@ -74,7 +72,7 @@ impl<M: Model> Run<'_, M> {
 
     /// Runs the late events that come before the next ticket.
     #[inline(never)]
-    pub fn run_late(&mut self, note_event: &impl Fn(Key, LpId)) -> Result<(), Impossible> {
+    fn run_late(&mut self, note_event: &impl Fn(Key, LpId)) -> Result<(), Impossible> {
         let next = self.tickets.get(self.in_hand);
         loop {
             if let Some(alarm) = self.call.effects.quantum.alarm.as_ref().map(copy_fresh)

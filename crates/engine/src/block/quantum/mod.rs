@@ -27,6 +27,7 @@ use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES};
 use warpsim_model::{LpId, Model, Time};
 
 use super::calendar::quanta::Taken;
+use super::itinerary::MOST_EVENTS;
 use super::page::Mark;
 use super::quantum_room::QuantumRoom;
 use super::{Block, Turn, Workspace};
@@ -135,12 +136,13 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
         let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
-        let QuantumRoom { due, sorter, late, unusual, notes, .. } = quantum_room;
+        let QuantumRoom { due, sorter, itinerary, late, unusual, notes, .. } = quantum_room;
         let (block, calendar) = (&mut *self.block.lps, &mut self.block.calendar);
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
         let order = Order::new(calendar, stage, events);
-        let tickets = order.sort(due, sorter);
+        let visited_stage = stage.filter(|_| self.model.has_visits() && events <= MOST_EVENTS);
+        let tickets = if visited_stage.is_some() { &[] } else { order.sort(due, sorter) };
 
         let mut least_delays = *lookaheads;
         match stage {
@@ -179,7 +181,7 @@ impl<M: Model> Turn<'_, M> {
             recalled: 0,
             bug: None,
         };
-        run.run();
+        run.run(visited_stage.map(|stage| (itinerary, stage, spacing.length())));
         let Run { alarms, recalled, bug, .. } = run;
         CurrentEvent::installed().clear();
         effects.quantum.close();

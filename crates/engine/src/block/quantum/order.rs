@@ -43,14 +43,6 @@ impl<'a> Order<'a> {
         rank_among(self.events, self.fractions()(to, time - self.base))
     }
 
-    /// By how much to shift a rank for its LP's position, unless two LPs may have the same.
-    #[inline]
-    pub fn position_shift(&self) -> Option<u32> {
-        let (stage, rank_bits) = (self.stage?, rank_among(self.events, u64::MAX).trailing_ones());
-        let bits = self.places.bits(stage);
-        rank_bits.checked_sub(bits).filter(|_| self.places.count(stage) <= 1 << bits)
-    }
-
     /// The key of the event at a *place*, which is an index among the quantum's packets followed by its envelopes.
     #[inline(always)]
     pub fn key_at<E>(&self, place: u32, arrivals: &[Arrival], events: &[Envelope<E>]) -> Key {

@@ -51,7 +51,7 @@ pub(super) struct Run<'a, M: Model> {
     /// How many alarms have run that had no place.
     pub alarms: usize,
     pub totals: &'a mut Totals,
-    /// How many of the events are credits that had been counted already.
+    /// How many of the events are counted otherwise: credits that were recalled, and envelopes that became the alarm.
     pub recalled: usize,
     /// The earliest failure so far.
     pub bug: Option<(Key, Box<Diagnostic>)>,
@@ -120,7 +120,7 @@ impl<M: Model> Run<'_, M> {
     }
 
     #[inline(always)]
-    fn running_event(&self) -> Envelope<M::Event> {
+    pub fn running_event(&self) -> Envelope<M::Event> {
         let place = match self.running {
             Running::Hop => self.tickets[self.in_hand].place,
             Running::At(place) => place,
@@ -220,7 +220,7 @@ impl<M: Model> Run<'_, M> {
 }
 
 #[inline(always)]
-pub(super) fn widen_alarm<E: Event>(alarm: Envelope<u32>) -> Envelope<E> {
+fn widen_alarm<E: Event>(alarm: Envelope<u32>) -> Envelope<E> {
     alarm.map(|number| E::from_alarm(number).expect("`Event::as_alarm` needs `Event::from_alarm`"))
 }
 

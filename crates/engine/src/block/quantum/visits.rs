@@ -1,14 +1,16 @@
 //! Running a stage as one [visit](Model::visit) to each LP that has events. `journal/visits.md` has the reasons.
 //!
-//! The LP is found once, and fetched once, and its context is made once. Its packets and its alarms then run in a loop that
-//! the model fills in. Any other event ends that loop, and is run as in any quantum.
+//! A visit merges three sources: the LP's packets, which the [`Itinerary`] puts in order; the quantum's one alarm; and the
+//! heap of late events, which takes all its other envelopes too. The packets and the alarm run in a loop that the model
+//! fills in, which compares only times. It is left for any other event, and for a send that needs attention.
 
-use warpsim_model::kernel::{self, Arrival, Envelope, Key, Narrow, STAGES};
-use warpsim_model::{Context, Event, Header, Impossible, Model, Time, Visit};
+use std::cmp::Reverse;
 
-use super::run::{Run, Running, widen_alarm};
-use crate::Totals;
-use crate::block::calendar::sorting::Ticket;
+use warpsim_model::kernel::{self, Envelope, Key, Narrow, STAGES};
+use warpsim_model::{Context, Event, Header, Impossible, LpId, Model, Time, Visits};
+
+use super::run::{Run, Running};
+use crate::block::itinerary::{Itinerary, Stub};
 use crate::current_event::CurrentEvent;
 use crate::fetch::fetch_lp;
 use crate::panics::hook;
@@ -16,171 +18,183 @@ use crate::panics::hook;
 /// How many visits ahead to fetch what an LP points to. The LP itself is fetched twice as far ahead.
 const AHEAD: usize = 2;
 /// By stage: an LP with so many events is warmed up whole.
-const BUSY: [usize; STAGES] = [24, 5];
+const BUSY: [usize; STAGES] = [8, 4];
 /// So many events push their LPs out of the cache, however few those are.
 const CROWD: usize = 2048;
 
+/// All the visits of one stage.
+struct Tour<'a, 'run, M: Model> {
+    run: &'a mut Run<'run, M>,
+    itinerary: &'a mut Itinerary,
+    stage: usize,
+    bucket_length: Time,
+    verdict: &'a mut Option<Result<(), Impossible>>,
+}
+
 impl<M: Model> Run<'_, M> {
-    /// Runs all the tickets, which must be [grouped by their LPs](super::order::Order::position_shift).
+    /// Runs all events of a `stage`, in a bucket of this length, unless one fails.
     #[inline(never)]
-    pub fn run_visits(&mut self, stage: usize, position_shift: u32) -> Result<(), Impossible> {
-        let visits = self.note_ends_of_visits(position_shift);
-        let fetches = self.is_cold || self.tickets.len() >= CROWD;
-        let lead = if fetches { 2 * AHEAD } else { 0 };
-        for furthest in 0..visits + lead {
-            if fetches {
-                self.fetch_for_visits(&self.notes[..visits], furthest, BUSY[stage]);
-            }
-            if let Some(nth) = furthest.checked_sub(lead) {
-                self.visit(self.notes[nth] as usize)?;
-            }
-        }
-        Ok(())
+    pub fn run_visits(&mut self, itinerary: &mut Itinerary, stage: usize, bucket_length: Time) -> Result<(), Impossible> {
+        let (model, packets, mut verdict) = (self.call.model, self.arrivals.len(), None);
+        itinerary.reset(self.lps.len(), packets + self.events.len());
+        itinerary.add(0, self.arrivals.iter().map(|arrival| arrival.address().to()), self.block.start);
+        itinerary.add(packets, self.events.iter().map(|envelope| envelope.to), self.block.start);
+        model.visit(stage == 0, Tour { run: self, itinerary, stage, bucket_length, verdict: &mut verdict });
+        verdict.expect("`Model::has_visits` needs `Model::visit`")
     }
 
-    /// Notes before which ticket each visit ends, with no branch for each, and returns how many there are.
-    #[inline(never)]
-    fn note_ends_of_visits(&mut self, position_shift: u32) -> usize {
-        let Some((first, rest)) = self.tickets.split_first() else { return 0 };
-        let (ends, mut nth, mut rank) = (&mut self.notes[..], 0, first.rank);
-        for (place, ticket) in (1..).zip(rest) {
-            ends[nth] = place;
-            nth += usize::from(ticket.rank ^ rank >= 1 << position_shift);
-            rank = ticket.rank;
+    /// After a visit has failed: leaves the events that have not run, and still matter, to run as late ones.
+    #[cold]
+    pub fn abandon_visits(&mut self, itinerary: &Itinerary) {
+        let failed = self.running_event().to.0 - self.block.start;
+        let unvisited = itinerary.lps().iter().skip_while(|&&lp| lp != failed).skip(1);
+        for place in unvisited.flat_map(|&lp| itinerary.places(lp)) {
+            if self.order.key_at(place, self.arrivals, self.events) < self.limit {
+                self.make_late(place);
+            }
         }
-        ends[nth] = self.tickets.len() as u32;
-        nth + 1
     }
 
-    /// Of the visits with these `ends`: fetches the LP of the `furthest`, and what that of a nearer one points to.
+    #[inline(never)]
+    fn make_late(&mut self, place: u32) {
+        let key = self.order.key_at(place, self.arrivals, self.events);
+        self.late.push(Reverse((self.order.rank(self.receiver(place), key.time()), key, place)));
+    }
+
+    /// Takes an envelope of the LP whose visit begins.
     #[inline(always)]
-    fn fetch_for_visits(&self, ends: &[u32], furthest: usize, busy: usize) {
-        let start = |nth: usize| ends.get(nth.wrapping_sub(1)).map_or(0, |&end| end as usize);
-        let lp = |nth| self.receiver(self.tickets[start(nth)].place);
-        if furthest < ends.len() {
-            fetch_lp(lp(furthest), self.lps, self.block.start);
-        }
-        let near = furthest.wrapping_sub(AHEAD);
-        let Some(&end) = ends.get(near) else { return };
-        match &self.tickets[start(near)..end as usize] {
-            few if few.len() < busy => few.iter().for_each(|ticket| self.anticipate_at(ticket.place)),
-            _ => {
-                let state = &self.lps[(lp(near).0 - self.block.start) as usize].process.state;
-                hook("`warm_up`", || self.call.model.warm_up(state));
+    fn take_envelope(&mut self, place: u32) {
+        let (Envelope { key, to, event }, alarm) =
+            (&self.events[place as usize - self.arrivals.len()], &mut self.call.effects.quantum.alarm);
+        match event.as_alarm() {
+            Some(number) if alarm.is_none() && key.is_routine_of(*to) => {
+                *alarm = Some(Envelope { key: *key, to: *to, event: number });
+                self.recalled += 1;
             }
+            _ => self.make_late(place),
         }
     }
 
-    /// Runs the tickets before `end`, which are all for one LP, and its late events.
-    #[inline(always)]
-    fn visit(&mut self, end: usize) -> Result<(), Impossible> {
-        let (lp, model) = (self.receiver(self.tickets[self.in_hand].place), self.call.model);
-        loop {
-            if self.late.is_empty() {
-                let (process, mut verdict) =
-                    (&mut self.lps[(lp.0 - self.block.start) as usize].process, Ok(()));
-                let events = Events {
-                    cx: kernel::context(&mut self.call, lp, Key::ZERO, &mut process.counters),
-                    tickets: &self.tickets[..end],
-                    arrivals: self.arrivals,
-                    envelopes: self.events,
-                    base: self.order.base,
-                    in_hand: &mut self.in_hand,
-                    running: &mut self.running,
-                    alarms: &mut self.alarms,
-                    totals: self.totals,
-                    verdict: &mut verdict,
-                };
-                model.visit(&mut process.state, events);
-                verdict?;
-                self.attend()?;
-            }
-            if self.in_hand == end && !self.has_late() || self.run_next_before(end)? {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Runs the late events that are due, and then the next ticket. Returns true if that was not before `end`.
+    /// Fetches the LP of the `furthest` visit, and what that of a nearer one points to.
     #[inline(never)]
-    fn run_next_before(&mut self, end: usize) -> Result<bool, Impossible> {
-        let note_event = CurrentEvent::installed().marker();
+    fn fetch_for_visits(&self, itinerary: &Itinerary, furthest: usize, stage: usize) {
+        itinerary.lps().get(furthest).inspect(|&&lp| fetch_lp(LpId(lp), self.lps, 0));
+        let Some(&lp) = itinerary.lps().get(furthest.wrapping_sub(AHEAD)) else { return };
+        match itinerary.places(lp) {
+            few if few.len() < BUSY[stage] => few.for_each(|place| self.anticipate_at(place)),
+            _ => hook("`warm_up`", || self.call.model.warm_up(&self.lps[lp as usize].process.state)),
+        }
+    }
+
+    /// Gives the handler the earliest event of the visit in hand, and then any others that are before its next packet.
+    #[inline(never)]
+    fn run_earliest(&mut self, packet: Option<Stub>) -> Result<bool, Impossible> {
+        let (note_event, mut has_run) = (CurrentEvent::installed().marker(), false);
+        let place = packet.map(Stub::place);
+        let next = place.map_or(Key::MAX, |place| self.arrivals[place as usize].key(self.order.base));
         loop {
-            if self.has_late() {
-                self.run_late(&note_event)?;
-            }
-            let Some(&Ticket { place, .. }) = self.tickets[..end].get(self.in_hand) else { return Ok(true) };
-            (self.in_hand, self.running) = (self.in_hand + 1, Running::At(place));
-            self.handle(place, &note_event)?;
-            self.attend()?;
-            if self.late.is_empty() {
+            let late = self.late.peek().map_or(Key::MAX, |Reverse(late)| late.1);
+            let (place, is_packet) = if let Some(alarm) = self.call.effects.quantum.take_alarm_before(late.min(next)) {
+                (self.alarms, self.running) = (self.alarms + 1, Running::Alarm(alarm));
+                self.handle_alarm(alarm, &note_event)?;
+                (None, false)
+            } else if late < next {
+                (self.late.pop().map(|Reverse(late)| late.2), false)
+            } else if has_run {
                 return Ok(false);
+            } else {
+                (place, true)
+            };
+            if let Some(place) = place {
+                self.running = Running::At(place);
+                self.handle(place, &note_event)?;
             }
+            self.attend()?;
+            if is_packet {
+                return Ok(true);
+            }
+            has_run = true;
         }
     }
 }
 
-/// What is left of a visit, with those parts of its [`Run`] that the loop needs.
-struct Events<'a, M: Model> {
-    cx: Context<'a, M>,
-    tickets: &'a [Ticket],
-    arrivals: &'a [Arrival],
-    envelopes: &'a [Envelope<M::Event>],
-    base: Time,
-    in_hand: &'a mut usize,
-    running: &'a mut Running,
-    alarms: &'a mut usize,
-    totals: &'a mut Totals,
-    verdict: &'a mut Result<(), Impossible>,
-}
-
-impl<M: Model> Visit<M> for Events<'_, M> {
-    /// It ends early after a failure or an event that needs attention, and before an envelope that it has no use for.
+impl<M: Model> Visits<M> for Tour<'_, '_, M> {
     #[inline(always)]
     fn each<S>(
         self,
-        state: &mut S,
+        select: impl Fn(&mut M::Lp) -> Option<&mut S>,
         mut on_packet: impl FnMut(&mut S, u16, &Header, &mut Context<M>) -> Result<(), Impossible>,
-        mut on_alarm: impl FnMut(&mut S, &M::Event, &mut Context<M>) -> Result<(), Impossible>,
+        alarm: M::Event,
+        mut on_alarm: impl FnMut(&mut S, &mut Context<M>),
     ) {
-        let Self { mut cx, tickets, arrivals, envelopes, base, in_hand, running, alarms, totals, verdict } =
-            self;
-        let (lp, current_event) = (cx.me(), CurrentEvent::installed());
-        current_event.marker()(Key::ZERO, lp);
-        loop {
-            let place = tickets.get(*in_hand).map_or(u32::MAX, |ticket| ticket.place);
-            let arrival = arrivals.get(place as usize);
-            let envelope = || envelopes.get((place as usize).wrapping_sub(arrivals.len()));
-            let key = match arrival {
-                Some(arrival) => arrival.key(base),
-                None => envelope().map_or(Key::MAX, |envelope| envelope.key),
-            };
-            let outcome = 'event: {
-                let alarm = if let Some(alarm) = kernel::quantum(&mut cx).take_alarm_before(key) {
-                    *alarms += 1;
-                    alarm
-                } else if let Some(arrival) = arrival {
-                    (*in_hand, *running) = (*in_hand + 1, Running::At(place));
-                    current_event.move_to(key);
-                    kernel::move_to(&mut cx, key);
-                    break 'event on_packet(state, arrival.address().port(), &arrival.header, &mut cx);
-                } else if let Some(number) = envelope().and_then(|envelope| envelope.event.as_alarm()) {
-                    *in_hand += 1;
-                    Envelope { key, to: lp, event: number }
-                } else {
-                    return;
-                };
-                *running = Running::Alarm(alarm);
-                totals.count(&widen_alarm::<M::Event>(alarm));
-                current_event.move_to(alarm.key);
-                kernel::move_to(&mut cx, alarm.key);
-                on_alarm(state, &widen_alarm(alarm).event, &mut cx)
-            };
-            if outcome.is_err() || kernel::quantum(&mut cx).needs_attention {
-                std::hint::cold_path();
-                *verdict = outcome;
-                return;
-            }
+        let Self { run, itinerary, stage, bucket_length, verdict } = self;
+        let (arrivals, base, current_event) = (run.arrivals, run.order.base, CurrentEvent::installed());
+        let (fetches, number) = (run.is_cold || arrivals.len() >= CROWD, alarm.as_alarm());
+        if fetches {
+            (0..2 * AHEAD).for_each(|nth| run.fetch_for_visits(itinerary, nth, stage));
         }
+        let note_event = current_event.marker();
+        let mut visit = |nth: usize| {
+            if fetches {
+                run.fetch_for_visits(itinerary, nth + 2 * AHEAD, stage);
+            }
+            let Some(&index) = itinerary.lps().get(nth) else { return Ok(false) };
+            let lp = LpId(run.block.start + index);
+            let mut packets = itinerary.packets(index, arrivals, [base, bucket_length], #[inline(always)] |place| run.take_envelope(place));
+            loop {
+                let (process, until) = (
+                    &mut run.lps[index as usize].process,
+                    run.late.peek().map_or(Time::MAX, |Reverse(late)| late.1.time()),
+                );
+                let cx = &mut kernel::context(&mut run.call, lp, Key::ZERO, &mut process.counters);
+                note_event(Key::ZERO, lp);
+                if let Some(state) = select(&mut process.state) {
+                    loop {
+                        let next = packets.first().map_or(until, |stub| Time(base.0.wrapping_add(stub.since_base().0)));
+                        let slot = &mut kernel::quantum(cx).alarm;
+                        if let Some(due) = slot.as_ref().map(kernel::copy_fresh)
+                            && due.key.time() <= next
+                        {
+                            if Some(due.event) != number || due.key.time() >= until {
+                                break;
+                            }
+                            (*slot, run.alarms, run.running) = (None, run.alarms + 1, Running::Alarm(due));
+                            run.totals.count(&Envelope { key: due.key, to: lp, event: alarm });
+                            current_event.move_to(due.key);
+                            kernel::move_to(cx, due.key.time());
+                            on_alarm(state, cx);
+                        } else if let [stub, rest @ ..] = packets
+                            && next < until
+                        {
+                            (packets, run.running) = (rest, Running::At(stub.place()));
+                            let arrival = &arrivals[stub.place() as usize];
+                            let port = arrival.address().port();
+                            current_event.move_to_packet(next, port);
+                            kernel::move_to(cx, next);
+                            on_packet(state, port, &arrival.header, cx)?;
+                        } else {
+                            break;
+                        }
+                        if kernel::quantum(cx).needs_attention {
+                            break;
+                        }
+                    }
+                }
+                if run.call.effects.quantum.needs_attention {
+                    run.attend()?;
+                } else if packets.is_empty() && !run.has_late() {
+                    return Ok(true);
+                } else if run.run_earliest(packets.first().copied())? {
+                    packets = &packets[1..];
+                }
+            }
+        };
+        let mut nth = 0;
+        *verdict = Some(loop {
+            match visit(nth) {
+                Ok(true) => nth += 1,
+                outcome => break outcome.map(drop),
+            }
+        });
     }
 }

@@ -1,8 +1,7 @@
 //! An endpoint with an Ethernet NIC: what it receives, and the traffic patterns that use it.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Model, Portable, Time, Visit, ensure, prefetch_one, touch};
-use zerocopy::FromZeros;
+use warpsim_model::{Impossible, Model, Portable, Time, ensure, prefetch_one, touch};
 
 use super::design::NicDesign;
 use super::incoming::{Incoming, Reception};
@@ -10,7 +9,7 @@ use super::link_layer::{Context, Ethernet, LinkLayer};
 use super::pacer::Pacer;
 use super::receiver::{Closed, Receiver};
 use super::sender::Sender;
-use crate::{EthernetModel, Network};
+use crate::Network;
 use crate::endpoint::{HostState, out_of_band};
 use crate::ethernet::frame::{Flag, Frame, Handle, Kind, Signal};
 use crate::event::{Announcement, Event};
@@ -44,18 +43,6 @@ impl Endpoint {
             Event::Signal(signal) => self.on_signal(signal, network, cx),
             _ => self.on_other_event(event, network, cx),
         }
-    }
-
-    #[inline(never)]
-    pub fn visit(&mut self, network: &Network, visit: impl Visit<EthernetModel>) {
-        let frame = &mut Frame::new_zeroed();
-        visit.each(
-            self,
-            #[inline(always)]
-            |endpoint, port, header, cx| endpoint.on_frame(frame.refill(port, header), network, cx),
-            #[inline(always)]
-            |endpoint, alarm, cx| endpoint.handle(alarm, network, cx),
-        );
     }
 }
 

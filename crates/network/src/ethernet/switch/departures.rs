@@ -20,7 +20,8 @@ use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
 
 impl Switch {
-    pub(super) fn on_sweep(&mut self, network: &Network, cx: &mut Context) {
+    #[inline(always)]
+    pub fn on_sweep(&mut self, network: &Network, cx: &mut Context) {
         self.sweeps.begin();
         self.sweep(network, cx);
     }

@@ -20,8 +20,7 @@ mod route;
 mod sweeps;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, Visit, prefetch_one};
-use zerocopy::FromZeros;
+use warpsim_model::{Impossible, Portable, Time, prefetch_one};
 
 use self::control::ControlQueues;
 use self::design::{Buffer, Pfc};
@@ -31,7 +30,7 @@ use self::sweeps::Sweeps;
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
 use super::port::{Draw, Port, PortCounters, drop_frame, report_loss};
 use super::{Context, Event};
-use crate::{EthernetModel, Network};
+use crate::Network;
 use crate::event::Greeting;
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
@@ -117,29 +116,14 @@ impl Switch {
     pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match event {
             Event::Arrival(frame) => self.on_frame(frame, network, cx),
-            Event::Signal(Signal::Sweep) => {
-                self.on_sweep(network, cx);
-                Ok(())
-            }
             _ => self.handle_other(event, network, cx),
         }
     }
 
     #[inline(never)]
-    pub fn visit(&mut self, network: &Network, visit: impl Visit<EthernetModel>) {
-        let frame = &mut Frame::new_zeroed();
-        visit.each(
-            self,
-            #[inline(always)]
-            |switch, port, header, cx| switch.on_frame(frame.refill(port, header), network, cx),
-            #[inline(always)]
-            |switch, alarm, cx| switch.handle(alarm, network, cx),
-        );
-    }
-
-    #[inline(never)]
     fn handle_other(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match *event {
+            Event::Signal(Signal::Sweep) => self.on_sweep(network, cx),
             Event::Wake(output) => {
                 self.ports[output.index()].is_waking = false;
                 self.catch_up(output, network, cx);
@@ -169,7 +153,7 @@ impl Switch {
     }
 
     #[inline(always)]
-    fn on_frame(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+    pub fn on_frame(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match self.plain_output(frame, network).filter(|output| !self.ports[output.index()].dead) {
             Some(output) => self.forward(frame, output, network, cx),
             None => self.route(*frame, network, cx),
