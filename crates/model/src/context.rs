@@ -6,7 +6,9 @@ use std::hint::select_unpredictable;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::kernel::{Counters, Effects, Quantum, STAGES, TRAP, UNFILED, credit_event, packet_event, stage_of};
+use crate::kernel::{
+    Counters, Effects, Quantum, STAGES, TRAP, UNFILED, credit_event, packet_event, stage_of,
+};
 use crate::{
     Credit, Envelope, Event, Header, Key, LpId, Model, Moment, Output, PORTS, Portable, Random, Time, Wires,
 };

@@ -111,6 +111,7 @@
 // The derive names this crate as a model would.
 extern crate self as warpsim_model;
 
+mod batch;
 mod change;
 mod context;
 mod credits;
@@ -135,6 +136,7 @@ mod units;
 mod visit;
 mod wires;
 
+pub use batch::{Batch, Lanes};
 pub use change::{Change, Divergence};
 pub use context::{Context, Link};
 pub use credits::{Credit, Credits, Moment};
@@ -158,6 +160,6 @@ pub use statistics::{
 };
 pub use table::{Cell, Column, Table, TableId};
 pub use units::{Bandwidth, Bytes, Time};
+pub use visit::{Visitor, Visits};
 pub use warpsim_derive::Portable;
-pub use visit::Visits;
 pub use wires::{Header, Hops, PORTS, Wires};

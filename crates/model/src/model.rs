@@ -81,8 +81,8 @@ pub trait Model: Sized + Send + Sync + 'static {
         false
     }
 
-    /// For speed only: gives `visits` the parts of the handler that take most events of [switches](Self::is_switch), or
-    /// of the other LPs. A model that [has visits](Self::has_visits) must do so.
+    /// For speed only: gives `visits` a [visitor](crate::Visitor) for [switches](Self::is_switch), or
+    /// for the other LPs. A model that [has visits](Self::has_visits) must do so.
     #[inline]
     fn visit(&self, _are_switches: bool, _visits: impl Visits<Self>) {}
 

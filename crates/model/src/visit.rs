@@ -1,19 +1,44 @@
 //! Running several events of one LP in a row.
 
-use crate::{Context, Header, Impossible, Model};
+use crate::{Batch, Context, Header, Impossible, Model};
 
-/// The events of some LPs, for which an engine would like [the busiest parts of the handler](Model::visit).
+/// The events of some LPs, for which an engine would like [a visitor](Model::visit).
 pub trait Visits<M: Model> {
-    /// Runs them, one LP after another. Where `select` finds a state in the LP, `on_packet` gets each
-    /// [packet](crate::Wires::send_packet) with its port, and `on_alarm` is called for each event that is this
-    /// [`alarm`](crate::Event::as_alarm). Both must do just what the handler would, which gets all other events.
-    ///
-    /// Their context does not know the event's [sender](Context::sender) or its [moment](Context::moment).
-    fn each<S>(
-        self,
-        select: impl Fn(&mut M::Lp) -> Option<&mut S>,
-        on_packet: impl FnMut(&mut S, u16, &Header, &mut Context<M>) -> Result<(), Impossible>,
-        alarm: M::Event,
-        on_alarm: impl FnMut(&mut S, &mut Context<M>),
-    );
+    /// Runs them, one LP after another.
+    fn each(self, visitor: impl Visitor<M>);
+}
+
+/// The busiest parts of a handler. Each must do just what the handler would, which gets all other events. Their
+/// context does not know the event's [sender](Context::sender) or its [moment](Context::moment).
+pub trait Visitor<M: Model> {
+    /// What they work on.
+    type State;
+
+    /// The one [alarm](crate::Event::as_alarm) that it takes.
+    const ALARM: M::Event;
+
+    /// Whether it is to be offered [batches](Self::on_batch).
+    const TAKES_BATCHES: bool = false;
+
+    /// Finds its state in an LP, unless the handler is to get all its events.
+    fn select<'lp>(&self, lp: &'lp mut M::Lp) -> Option<&'lp mut Self::State>;
+
+    /// Takes a [packet](crate::Wires::send_packet) that has come to a port.
+    fn on_packet(
+        &mut self,
+        state: &mut Self::State,
+        packet: (u16, &Header),
+        cx: &mut Context<M>,
+    ) -> Result<(), Impossible>;
+
+    /// Takes its alarm.
+    fn on_alarm(&mut self, state: &mut Self::State, cx: &mut Context<M>);
+
+    /// Is offered all the packets of a visit that has nothing else but alarms. It may take them in any order, and ahead of
+    /// the alarms, if the LP's state after the visit and all that it sends stay the same. Otherwise it changes nothing and
+    /// returns false.
+    #[inline]
+    fn on_batch(&mut self, _state: &mut Self::State, _batch: Batch, _cx: &mut Context<M>) -> bool {
+        false
+    }
 }

@@ -25,7 +25,6 @@ mod cancellation;
 mod delivery;
 mod fossil;
 mod history;
-mod itinerary;
 mod long_window;
 mod lp;
 mod page;

@@ -3,10 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use warpsim_model::kernel::{Contents, Envelope, Key};
+use warpsim_model::kernel::{Contents, Envelope, Itinerary, Key};
 
 use super::calendar::sorting::Sorter;
-use super::itinerary::Itinerary;
 
 /// In one quantum of so many, no send is filed by its handler, so that the calendar's census sees them all. The gap is
 /// longer after a quantum that has given it a fair sample.

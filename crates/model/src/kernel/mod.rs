@@ -5,16 +5,19 @@
 mod buckets;
 mod early;
 mod effects;
+mod itinerary;
 mod lists;
 mod narrow;
 mod places;
 mod quantum;
 mod spacing;
 mod span;
+mod stubs;
 
 pub use buckets::{Buckets, Contents, Item, RING, STAGES, list_of, lists_of};
 pub use early::{Counter, EarlyCredits};
 pub use effects::{Counters, Effects};
+pub use itinerary::{Itinerary, Thread};
 pub(crate) use lists::{TRAP, UNFILED};
 pub(crate) use narrow::packet_event;
 pub use narrow::{Address, Arrival, Narrow, REACH, Refund, credit_event};
@@ -22,6 +25,8 @@ pub use places::{Places, stage_of};
 pub use quantum::{DOWNLINK, LONGEST_NARROW, Quantum};
 pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};
+pub use stubs::Stub;
+pub(crate) use stubs::sort_few;
 
 pub use crate::context::{Call, context, has_tally_panicked, move_to, quantum};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};

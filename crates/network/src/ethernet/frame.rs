@@ -103,7 +103,7 @@ impl Frame {
 
     /// Makes a frame that has no extension into the one that has come to a `port`.
     #[inline(always)]
-    pub fn refill(&mut self, port: u16, header: &Header) -> &Self {
+    pub fn refill(&mut self, (port, header): (u16, &Header)) -> &Self {
         self.as_mut_bytes()[..size_of::<Header>()].copy_from_slice(header.as_bytes());
         self.input = PortId(port);
         self
@@ -153,10 +153,15 @@ impl Frame {
     /// The same, if that has no extension: its present header, and what is to be done to a copy of it. A header that was
     /// changed before it was copied would go by way of the stack.
     #[inline(always)]
-    pub fn header_on_link(&self, hops: u8) -> Option<(&Header, impl FnOnce(&mut Header))> {
+    pub fn header_on_link<const IS_PLAIN: bool>(
+        &self,
+        hops: u8,
+    ) -> Option<(&Header, impl FnOnce(&mut Header))> {
         const WORD: usize = offset_of!(Frame, waypoint_and_hops) / size_of::<u32>();
-        let word = self.waypoint_and_hops.checked_add(u32::from(hops) << ID_BITS)?;
-        Some((self.header()?, move |header: &mut Header| header[WORD] = word))
+        let (word, overflows) = self.waypoint_and_hops.overflowing_add(u32::from(hops) << ID_BITS);
+        let (header, _) = Header::ref_from_prefix(self.as_bytes()).ok()?;
+        let is_narrow = IS_PLAIN || !overflows && self.header().is_some();
+        is_narrow.then_some((header, move |header: &mut Header| header[WORD] = word))
     }
 
     /// It is `None` if the frame has an extension.
@@ -181,6 +186,14 @@ impl Frame {
             4 => Kind::Nack,
             _ => Kind::Grant,
         }
+    }
+
+    /// Whether it is a control packet or has the `full` payload, stays narrow on its next link, and may be lost in silence.
+    #[inline(always)]
+    pub fn is_plain(&self, full: u32) -> bool {
+        std::hint::select_unpredictable(self.kind() == Kind::Data, self.payload(), full) == full
+            && self.header_on_link::<false>(1).is_some()
+            && !self.has(Flag::Watched)
     }
 
     /// Whether it goes from a connection's receiver back to its sender.

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Link, Portable, Random, Time, ensure};
+use warpsim_model::{Impossible, Link, PORTS, Portable, Random, Time, ensure};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::frame::{Flag, Frame, Loss, Signal};
@@ -82,6 +82,12 @@ impl Port {
         Self { hops: 1, ..self }
     }
 
+    /// Whether all that it sends arrives, and can take the engine's narrow lane.
+    #[inline(always)]
+    pub fn is_plain(&self) -> bool {
+        !self.fragile && self.peer_port.0 < PORTS
+    }
+
     #[inline(always)]
     pub fn is_paused(&self, class: u8) -> bool {
         self.paused >> class & 1 == 1
@@ -96,7 +102,7 @@ impl Port {
     /// The size of the data packet that is on the wire, or zero.
     #[inline(always)]
     pub fn leaving_bytes(&self, now: Time) -> u32 {
-        if now < self.data_gone_at { self.data_bytes.into() } else { 0 }
+        std::hint::select_unpredictable(now < self.data_gone_at, self.data_bytes.into(), 0)
     }
 
     /// The same, if that packet is of this class.
@@ -114,32 +120,53 @@ impl Port {
     /// Gives a data packet the next free stretch of the link.
     #[inline(always)]
     pub fn send_data(&mut self, frame: &Frame, network: &Network, cx: &mut Context) {
-        self.send_data_from(self.free_at.max(cx.now()), frame, network, cx);
+        self.send_data_from::<false>(self.free_at.max(cx.now()), frame, self.usual(network), network, cx);
     }
 
-    /// Gives it a free stretch from `start` on, which may be as long ago as the packet's [slack](Self::slack).
+    /// Gives it a free stretch from `start` on, which may be as long ago as the packet's [slack](Self::slack). If it
+    /// `IS_PLAIN`, so are the [port](Self::is_plain) and the [frame](Frame::is_plain).
     #[inline(always)]
-    pub fn send_data_from(&mut self, start: Time, frame: &Frame, network: &Network, cx: &mut Context) {
-        let bytes = frame.payload() + network.transport.header;
-        let transit = self.transit(bytes, &self.usual(network).full, network);
+    pub fn send_data_from<const IS_PLAIN: bool>(
+        &mut self,
+        start: Time,
+        frame: &Frame,
+        usual: &UsualTransits,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let bytes = usual.data_bytes::<IS_PLAIN>(frame, network);
+        let transit = self.transit(bytes, &usual.full, network);
         (self.data_bytes, self.data_class, self.control_run) = (bytes as u16, frame.class(), 0);
-        self.send(start, frame, transit, network, cx);
+        self.send::<IS_PLAIN>(start, frame, transit, network, cx);
         self.data_gone_at = self.free_at;
     }
 
     #[inline(always)]
-    pub fn send_control(&mut self, frame: &Frame, network: &Network, cx: &mut Context) {
-        let transit = self.transit(network.ethernet().wire_bytes(frame), &self.usual(network).ack, network);
-        self.send(self.free_at.max(cx.now()), frame, transit, network, cx);
+    pub fn send_control<const IS_PLAIN: bool>(
+        &mut self,
+        frame: &Frame,
+        usual: &UsualTransits,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let transit = self.transit(network.ethernet().wire_bytes(frame), &usual.ack, network);
+        self.send::<IS_PLAIN>(self.free_at.max(cx.now()), frame, transit, network, cx);
         self.control_run = self.control_run.saturating_add(1);
     }
 
     #[inline(always)]
-    fn send(&mut self, start: Time, frame: &Frame, transit: Transit, network: &Network, cx: &mut Context) {
+    fn send<const IS_PLAIN: bool>(
+        &mut self,
+        start: Time,
+        frame: &Frame,
+        transit: Transit,
+        network: &Network,
+        cx: &mut Context,
+    ) {
         let delay = start + transit.flight - cx.now();
         self.book(start, transit, network);
-        match frame.header_on_link(self.hops) {
-            Some((header, amend)) if !self.fragile => {
+        match frame.header_on_link::<IS_PLAIN>(self.hops) {
+            Some((header, amend)) if IS_PLAIN || !self.fragile => {
                 cx.send_packet(self.peer, self.peer_port.0, delay, header, amend)
             }
             _ => self.send_with_care([start, delay], *frame, network, cx),

@@ -2,6 +2,7 @@
 
 use warpsim_model::Time;
 
+use super::frame::Frame;
 use crate::Network;
 use crate::link::LinkKind;
 use crate::link_end::Far;
@@ -40,6 +41,14 @@ impl Transit {
 pub struct UsualTransits {
     pub full: Transit,
     pub ack: Transit,
+}
+
+impl UsualTransits {
+    /// The size of a `data` packet, which may be known to be [plain](Frame::is_plain).
+    #[inline(always)]
+    pub fn data_bytes<const IS_PLAIN: bool>(&self, data: &Frame, network: &Network) -> u32 {
+        if IS_PLAIN { self.full.bytes } else { data.payload() + network.transport.header }
+    }
 }
 
 /// By kind of link, and then by whether it leads to a switch.

@@ -1,40 +1,95 @@
 //! The parts of the handler that take nearly all of an Ethernet fabric's events, for the engine's
 //! [visits](warpsim_model::Model::visit).
 
-use warpsim_model::Visits;
+use warpsim_model::{Batch, Header, Impossible, Visitor, Visits};
 use zerocopy::FromZeros;
 
-use super::Event;
 use super::device::Device;
 use super::frame::{Frame, Signal};
+use super::nic::endpoint::Endpoint;
+use super::switch::Switch;
+use super::{Context, Event};
 use crate::ids::PortId;
 use crate::{EthernetModel, Network};
 
 #[inline(never)]
 pub fn to_switches(network: &Network, visits: impl Visits<EthernetModel>) {
-    let frame = &mut Frame::new_zeroed();
-    visits.each(
-        |device| match device {
-            Device::Switch(switch) if !network.recording.buffers => Some(switch),
-            _ => None,
-        },
-        #[inline(always)]
-        |switch, port, header, cx| switch.on_frame(frame.refill(port, header), network, cx),
-        Event::Signal(Signal::Sweep),
-        #[inline(always)]
-        |switch, cx| switch.on_sweep(network, cx),
-    );
+    visits.each(Switches { network, frame: &mut Frame::new_zeroed() });
 }
 
 #[inline(never)]
 pub fn to_endpoints(network: &Network, visits: impl Visits<EthernetModel>) {
-    let frame = &mut Frame::new_zeroed();
-    visits.each(
-        |device| if let Device::Endpoint(endpoint) = device { Some(endpoint) } else { None },
-        #[inline(always)]
-        |endpoint, port, header, cx| endpoint.on_frame(frame.refill(port, header), network, cx),
-        Event::Wake(PortId(0)),
-        #[inline(always)]
-        |endpoint, cx| endpoint.sender.on_wake(network, cx),
-    );
+    visits.each(Endpoints { network, frame: &mut Frame::new_zeroed() });
+}
+
+struct Switches<'a> {
+    network: &'a Network,
+    /// Room for the one in hand.
+    frame: &'a mut Frame,
+}
+
+impl Visitor<EthernetModel> for Switches<'_> {
+    type State = Switch;
+
+    const ALARM: Event = Event::Signal(Signal::Sweep);
+    const TAKES_BATCHES: bool = true;
+
+    #[inline(always)]
+    fn select<'lp>(&self, device: &'lp mut Device) -> Option<&'lp mut Switch> {
+        match device {
+            Device::Switch(switch) if !self.network.recording.buffers => Some(switch),
+            _ => None,
+        }
+    }
+
+    #[inline(always)]
+    fn on_packet(
+        &mut self,
+        switch: &mut Switch,
+        packet: (u16, &Header),
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        switch.on_frame(self.frame.refill(packet), self.network, cx)
+    }
+
+    #[inline(always)]
+    fn on_alarm(&mut self, switch: &mut Switch, cx: &mut Context) {
+        switch.on_sweep(self.network, cx);
+    }
+
+    #[inline(always)]
+    fn on_batch(&mut self, switch: &mut Switch, batch: Batch, cx: &mut Context) -> bool {
+        switch.may_take(&batch) && switch.take_by_output(batch, self.network, cx)
+    }
+}
+
+struct Endpoints<'a> {
+    network: &'a Network,
+    frame: &'a mut Frame,
+}
+
+impl Visitor<EthernetModel> for Endpoints<'_> {
+    type State = Endpoint;
+
+    const ALARM: Event = Event::Wake(PortId(0));
+
+    #[inline(always)]
+    fn select<'lp>(&self, device: &'lp mut Device) -> Option<&'lp mut Endpoint> {
+        if let Device::Endpoint(endpoint) = device { Some(endpoint) } else { None }
+    }
+
+    #[inline(always)]
+    fn on_packet(
+        &mut self,
+        endpoint: &mut Endpoint,
+        packet: (u16, &Header),
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        endpoint.on_frame(self.frame.refill(packet), self.network, cx)
+    }
+
+    #[inline(always)]
+    fn on_alarm(&mut self, endpoint: &mut Endpoint, cx: &mut Context) {
+        endpoint.sender.on_wake(self.network, cx);
+    }
 }

@@ -116,27 +116,29 @@ impl Tally {
     #[inline(always)]
     fn deliver(&mut self, delivery: Delivery, network: &Network) {
         let Delivery { time, latency, payload, hops, leg, measured, .. } = delivery;
-        let (window, bytes) = (network.recording.window, u64::from(network.transport.wire_bytes(payload)));
-        let earliest = time.saturating_sub(network.links.longest_packet_time);
+        let (window, bytes) = (&network.recording.window, u64::from(network.transport.wire_bytes(payload)));
         let (start, sample) = self.series.start_and_containing(time, network.recording.sample_every);
         sample.delivered += 1;
         sample.payload += u64::from(payload);
         sample.latency_sum += u128::from(latency.0);
         sample.latency_max.record(latency.0);
-        let is_inside = window.from() <= earliest && time <= window.end();
-        if start <= earliest && (is_inside || time <= window.from() || window.end() <= earliest) {
+        // No packet begins to arrive before this, unless it has wrapped round.
+        let earliest = Time(time.0.wrapping_sub(network.links.longest_packet_time.0));
+        let is_whole = start <= earliest && earliest <= time;
+        if is_whole && window.from() <= earliest && time <= window.end() {
             sample.arrived_whole += bytes;
-            if is_inside {
-                self.accepted_whole += bytes;
-            }
+            self.accepted_whole += bytes;
+        } else if is_whole && (time <= window.from() || window.end() <= earliest) {
+            sample.arrived_whole += bytes;
         } else {
+            std::hint::cold_path();
             self.arrive_at_edge(Arrival::of(delivery, network), start, network);
         }
         self.last_delivery.record(time);
         self.hops += u64::from(hops);
-        self.indirect += u64::from(matches!(leg, Leg::Outbound | Leg::Inbound));
-        if leg == Leg::Detour {
-            self.detoured += 1;
+        if leg != Leg::Direct {
+            self.indirect += u64::from(leg != Leg::Detour);
+            self.detoured += u64::from(leg == Leg::Detour);
         }
         if measured {
             self.packet_latency.record(latency.0);

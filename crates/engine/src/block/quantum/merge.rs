@@ -2,14 +2,13 @@
 
 use std::cmp::Reverse;
 
-use warpsim_model::kernel::{Key, copy_fresh};
+use warpsim_model::kernel::{Itinerary, Key, copy_fresh};
 use warpsim_model::{Impossible, LpId, Model, Time};
 
 use super::hops::Streak;
 use super::run::{Run, Running};
 use crate::Totals;
 use crate::block::calendar::sorting::Ticket;
-use crate::block::itinerary::Itinerary;
 use crate::current_event::CurrentEvent;
 use crate::panics::catch;
 
@@ -22,7 +21,10 @@ impl<M: Model> Run<'_, M> {
             self.totals.merge(Totals::of_narrow(self.arrivals, self.order.base));
         }
         if let Some((itinerary, stage, length)) = visits {
-            let Err(reason) = catch("the handler", || self.run_visits(itinerary, stage, length)).flatten() else { return };
+            let Err(reason) = catch("the handler", || self.run_visits(itinerary, stage, length)).flatten()
+            else {
+                return;
+            };
             self.fail(&reason);
             self.abandon_visits(itinerary);
         }

@@ -23,11 +23,10 @@ mod visits;
 
 use order::Order;
 use run::{Run, Running};
-use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES};
+use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES, Stub};
 use warpsim_model::{LpId, Model, Time};
 
 use super::calendar::quanta::Taken;
-use super::itinerary::MOST_EVENTS;
 use super::page::Mark;
 use super::quantum_room::QuantumRoom;
 use super::{Block, Turn, Workspace};
@@ -141,7 +140,7 @@ impl<M: Model> Turn<'_, M> {
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
         let order = Order::new(calendar, stage, events);
-        let visited_stage = stage.filter(|_| self.model.has_visits() && events <= MOST_EVENTS);
+        let visited_stage = stage.filter(|_| self.model.has_visits() && events <= Stub::PLACES);
         let tickets = if visited_stage.is_some() { &[] } else { order.sort(due, sorter) };
 
         let mut least_delays = *lookaheads;

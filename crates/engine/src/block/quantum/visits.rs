@@ -6,11 +6,10 @@
 
 use std::cmp::Reverse;
 
-use warpsim_model::kernel::{self, Envelope, Key, Narrow, STAGES};
-use warpsim_model::{Context, Event, Header, Impossible, LpId, Model, Time, Visits};
+use warpsim_model::kernel::{self, Envelope, Itinerary, Key, Narrow, STAGES, Stub};
+use warpsim_model::{Event, Impossible, LpId, Model, Time, Visitor, Visits};
 
 use super::run::{Run, Running};
-use crate::block::itinerary::{Itinerary, Stub};
 use crate::current_event::CurrentEvent;
 use crate::fetch::fetch_lp;
 use crate::panics::hook;
@@ -34,7 +33,12 @@ struct Tour<'a, 'run, M: Model> {
 impl<M: Model> Run<'_, M> {
     /// Runs all events of a `stage`, in a bucket of this length, unless one fails.
     #[inline(never)]
-    pub fn run_visits(&mut self, itinerary: &mut Itinerary, stage: usize, bucket_length: Time) -> Result<(), Impossible> {
+    pub fn run_visits(
+        &mut self,
+        itinerary: &mut Itinerary,
+        stage: usize,
+        bucket_length: Time,
+    ) -> Result<(), Impossible> {
         let (model, packets, mut verdict) = (self.call.model, self.arrivals.len(), None);
         itinerary.reset(self.lps.len(), packets + self.events.len());
         itinerary.add(0, self.arrivals.iter().map(|arrival| arrival.address().to()), self.block.start);
@@ -94,17 +98,18 @@ impl<M: Model> Run<'_, M> {
         let next = place.map_or(Key::MAX, |place| self.arrivals[place as usize].key(self.order.base));
         loop {
             let late = self.late.peek().map_or(Key::MAX, |Reverse(late)| late.1);
-            let (place, is_packet) = if let Some(alarm) = self.call.effects.quantum.take_alarm_before(late.min(next)) {
-                (self.alarms, self.running) = (self.alarms + 1, Running::Alarm(alarm));
-                self.handle_alarm(alarm, &note_event)?;
-                (None, false)
-            } else if late < next {
-                (self.late.pop().map(|Reverse(late)| late.2), false)
-            } else if has_run {
-                return Ok(false);
-            } else {
-                (place, true)
-            };
+            let (place, is_packet) =
+                if let Some(alarm) = self.call.effects.quantum.take_alarm_before(late.min(next)) {
+                    (self.alarms, self.running) = (self.alarms + 1, Running::Alarm(alarm));
+                    self.handle_alarm(alarm, &note_event)?;
+                    (None, false)
+                } else if late < next {
+                    (self.late.pop().map(|Reverse(late)| late.2), false)
+                } else if has_run {
+                    return Ok(false);
+                } else {
+                    (place, true)
+                };
             if let Some(place) = place {
                 self.running = Running::At(place);
                 self.handle(place, &note_event)?;
@@ -120,81 +125,114 @@ impl<M: Model> Run<'_, M> {
 
 impl<M: Model> Visits<M> for Tour<'_, '_, M> {
     #[inline(always)]
-    fn each<S>(
-        self,
-        select: impl Fn(&mut M::Lp) -> Option<&mut S>,
-        mut on_packet: impl FnMut(&mut S, u16, &Header, &mut Context<M>) -> Result<(), Impossible>,
-        alarm: M::Event,
-        mut on_alarm: impl FnMut(&mut S, &mut Context<M>),
-    ) {
+    fn each(self, mut visitor: impl Visitor<M>) {
         let Self { run, itinerary, stage, bucket_length, verdict } = self;
-        let (arrivals, base, current_event) = (run.arrivals, run.order.base, CurrentEvent::installed());
-        let (fetches, number) = (run.is_cold || arrivals.len() >= CROWD, alarm.as_alarm());
+        let (fetches, current_event) =
+            (run.is_cold || run.arrivals.len() >= CROWD, CurrentEvent::installed());
         if fetches {
             (0..2 * AHEAD).for_each(|nth| run.fetch_for_visits(itinerary, nth, stage));
         }
-        let note_event = current_event.marker();
-        let mut visit = |nth: usize| {
+        *verdict = Some(Ok(()));
+        for nth in 0..itinerary.lps().len() {
             if fetches {
                 run.fetch_for_visits(itinerary, nth + 2 * AHEAD, stage);
             }
-            let Some(&index) = itinerary.lps().get(nth) else { return Ok(false) };
-            let lp = LpId(run.block.start + index);
-            let mut packets = itinerary.packets(index, arrivals, [base, bucket_length], #[inline(always)] |place| run.take_envelope(place));
-            loop {
-                let (process, until) = (
-                    &mut run.lps[index as usize].process,
-                    run.late.peek().map_or(Time::MAX, |Reverse(late)| late.1.time()),
-                );
-                let cx = &mut kernel::context(&mut run.call, lp, Key::ZERO, &mut process.counters);
-                note_event(Key::ZERO, lp);
-                if let Some(state) = select(&mut process.state) {
-                    loop {
-                        let next = packets.first().map_or(until, |stub| Time(base.0.wrapping_add(stub.since_base().0)));
-                        let slot = &mut kernel::quantum(cx).alarm;
-                        if let Some(due) = slot.as_ref().map(kernel::copy_fresh)
-                            && due.key.time() <= next
-                        {
-                            if Some(due.event) != number || due.key.time() >= until {
-                                break;
-                            }
-                            (*slot, run.alarms, run.running) = (None, run.alarms + 1, Running::Alarm(due));
-                            run.totals.count(&Envelope { key: due.key, to: lp, event: alarm });
-                            current_event.move_to(due.key);
-                            kernel::move_to(cx, due.key.time());
-                            on_alarm(state, cx);
-                        } else if let [stub, rest @ ..] = packets
-                            && next < until
-                        {
-                            (packets, run.running) = (rest, Running::At(stub.place()));
-                            let arrival = &arrivals[stub.place() as usize];
-                            let port = arrival.address().port();
-                            current_event.move_to_packet(next, port);
-                            kernel::move_to(cx, next);
-                            on_packet(state, port, &arrival.header, cx)?;
-                        } else {
-                            break;
-                        }
-                        if kernel::quantum(cx).needs_attention {
-                            break;
-                        }
-                    }
-                }
-                if run.call.effects.quantum.needs_attention {
-                    run.attend()?;
-                } else if packets.is_empty() && !run.has_late() {
-                    return Ok(true);
-                } else if run.run_earliest(packets.first().copied())? {
-                    packets = &packets[1..];
-                }
+            let index = itinerary.lps()[nth];
+            if let failure @ Err(_) =
+                run.visit(index, &mut visitor, (itinerary, bucket_length), current_event)
+            {
+                *verdict = Some(failure);
+                return;
             }
-        };
-        let mut nth = 0;
-        *verdict = Some(loop {
-            match visit(nth) {
-                Ok(true) => nth += 1,
-                outcome => break outcome.map(drop),
+        }
+    }
+}
+
+impl<M: Model> Run<'_, M> {
+    /// Runs all the events of the LP that has this `index` in the block.
+    #[inline(always)]
+    fn visit<V: Visitor<M>>(
+        &mut self,
+        index: u32,
+        visitor: &mut V,
+        (itinerary, bucket_length): (&mut Itinerary, Time),
+        current_event: CurrentEvent<'static>,
+    ) -> Result<(), Impossible> {
+        let (lp, arrivals, base) = (LpId(self.block.start + index), self.arrivals, self.order.base);
+        while let Some(place) = itinerary.take_from(index, arrivals.len()) {
+            self.take_envelope(place);
+        }
+        current_event.marker()(Key::at(base), lp);
+        let process = &mut self.lps[index as usize].process;
+        let is_taken = V::TAKES_BATCHES
+            && self.late.is_empty()
+            && visitor.select(&mut process.state).is_some_and(|state| {
+                // The batch is blamed for whatever goes wrong, as if it were one event.
+                self.running = Running::Alarm(Envelope {
+                    key: Key::at(base),
+                    to: lp,
+                    event: V::ALARM.as_alarm().unwrap_or(0),
+                });
+                let cx = &mut kernel::context(&mut self.call, lp, Key::ZERO, &mut process.counters);
+                visitor.on_batch(state, itinerary.batch(index, arrivals, [base, self.limit.time()]), cx)
+            });
+        let mut packets =
+            if is_taken { &[] } else { itinerary.sorted(index, arrivals, [base, bucket_length]) };
+        loop {
+            self.attend()?;
+            self.run_usual(index, visitor, &mut packets, current_event)?;
+            if self.call.effects.quantum.needs_attention {
+                continue;
+            } else if packets.is_empty() && !self.has_late() {
+                return Ok(());
+            } else if self.run_earliest(packets.first().copied())? {
+                packets = &packets[1..];
             }
-        });
+        }
+    }
+
+    /// Gives the visitor `packets` and alarms, until the next event is another or one needs attention.
+    #[inline(always)]
+    fn run_usual<V: Visitor<M>>(
+        &mut self,
+        index: u32,
+        visitor: &mut V,
+        packets: &mut &[Stub],
+        current_event: CurrentEvent<'static>,
+    ) -> Result<(), Impossible> {
+        let (lp, process) = (LpId(self.block.start + index), &mut self.lps[index as usize].process);
+        let Some(state) = visitor.select(&mut process.state) else { return Ok(()) };
+        let cx = &mut kernel::context(&mut self.call, lp, Key::ZERO, &mut process.counters);
+        let until = self.late.peek().map_or(Time::MAX, |Reverse(late)| late.1.time());
+        loop {
+            let next = packets.first().map_or(until, |stub| stub.time(self.order.base));
+            let slot = &mut kernel::quantum(cx).alarm;
+            if let Some(alarm) =
+                slot.as_ref().filter(|alarm| alarm.key.time() <= next).map(kernel::copy_fresh)
+            {
+                if Some(alarm.event) != V::ALARM.as_alarm() || alarm.key.time() >= until {
+                    return Ok(());
+                }
+                (*slot, self.alarms, self.running) = (None, self.alarms + 1, Running::Alarm(alarm));
+                self.totals.count(&alarm.map(|_| V::ALARM));
+                current_event.move_to(alarm.key);
+                kernel::move_to(cx, alarm.key.time());
+                visitor.on_alarm(state, cx);
+            } else if let [stub, rest @ ..] = *packets
+                && next < until
+            {
+                (*packets, self.running) = (rest, Running::At(stub.place()));
+                let arrival = &self.arrivals[stub.place() as usize];
+                let port = arrival.address().port();
+                current_event.move_to_packet(next, port);
+                kernel::move_to(cx, next);
+                visitor.on_packet(state, (port, &arrival.header), cx)?;
+            } else {
+                return Ok(());
+            }
+            if kernel::quantum(cx).needs_attention {
+                return Ok(());
+            }
+        }
     }
 }

@@ -274,7 +274,7 @@ impl Connection {
         self.progress.next < self.routine_until || self.count_routine_packets() > 0
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn count_routine_packets(&mut self) -> u32 {
         let Progress { unacknowledged, next, .. } = self.progress;
         let Some(window) = self.window.filter(|_| self.has_timer && !self.is_retransmitting()) else {

@@ -68,7 +68,7 @@ impl<L: LinkLayer> Endpoint<L> {
         }
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn on_data(&mut self, frame: &Frame, network: &Network, cx: &mut Context<L>) -> Result<(), Impossible> {
         self.receive((frame, Kind::Data), network, cx)
     }

@@ -25,6 +25,12 @@ pub trait LinkLayer: Debug + Serialize + DeserializeOwned + Portable {
 
     fn send_data(&mut self, uplink: Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>);
 
+    /// The same for a [plain](Frame::is_plain) packet, at a plain port that is free.
+    #[inline(always)]
+    fn send_plain_data(&mut self, uplink: Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>) {
+        self.send_data(uplink, frame, network, cx);
+    }
+
     fn send_control(&mut self, uplink: Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>);
 }
 
@@ -46,7 +52,18 @@ impl LinkLayer for Ethernet {
     }
 
     #[inline(always)]
+    fn send_plain_data(
+        &mut self,
+        (_, port): Uplink,
+        frame: &Frame,
+        network: &Network,
+        cx: &mut Context<Self>,
+    ) {
+        port.send_data_from::<true>(cx.now(), frame, port.usual(network), network, cx);
+    }
+
+    #[inline(always)]
     fn send_control(&mut self, (_, port): Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>) {
-        port.send_control(frame, network, cx);
+        port.send_control::<false>(frame, port.usual(network), network, cx);
     }
 }

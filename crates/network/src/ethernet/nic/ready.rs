@@ -54,6 +54,12 @@ impl Ready {
         if queue == 0 { self.first.front } else { self.others[queue - 1].front }
     }
 
+    /// The same, if there is only one queue.
+    #[inline(always)]
+    pub fn front_of_only_queue(&self) -> Option<Handle> {
+        self.first.front.filter(|_| self.others.is_empty())
+    }
+
     #[inline(always)]
     pub fn push(&mut self, queue: usize, handle: Handle) {
         self.flows += 1;

@@ -17,9 +17,25 @@ use crate::report::Observation;
 impl<L: LinkLayer> Sender<L> {
     #[inline(always)]
     pub fn on_wake(&mut self, network: &Network, cx: &mut Context<L>) {
-        if self.wake_at == cx.now() {
-            self.wake_at = Time::MAX;
-            self.serve(network, cx);
+        if self.wake_at != cx.now() {
+            return;
+        }
+        self.wake_at = Time::MAX;
+        // Nearly always there is one link and one class, whose turn a routine packet has.
+        if let ([port], Some(handle)) = (&self.ports[..], self.ready.front_of_only_queue())
+            && port.paused == 0
+            && (port.free_at > cx.now() || self.send_routine((0, handle, 0), Shape::SINGLE, network, cx))
+        {
+            return self.wake_by(self.ports[0].free_at, cx);
+        }
+        self.serve(network, cx);
+    }
+
+    #[inline(always)]
+    fn wake_by(&mut self, time: Time, cx: &mut Context<L>) {
+        if time < self.wake_at {
+            self.wake_at = time;
+            cx.schedule(time - cx.now(), Event::Wake(PortId(0)));
         }
     }
 
@@ -104,10 +120,7 @@ impl<L: LinkLayer> Sender<L> {
                 time = time.min(self.free_at(plane, shape).max(cx.now()));
             }
         }
-        if time < self.wake_at {
-            self.wake_at = time;
-            cx.schedule(time - cx.now(), Event::Wake(PortId(0)));
-        }
+        self.wake_by(time, cx);
     }
 
     /// When a data packet may start into a plane.
@@ -134,19 +147,34 @@ impl<L: LinkLayer> Sender<L> {
     #[inline(always)]
     fn send_data(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context<L>) {
         let Some((handle, queue)) = self.next_turn(plane, shape) else { return };
-        let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
-        let Some(connection) = self.connections.get(handle).and_then(|it| it.is_next_routine().then_some(it))
-        else {
-            return self.send_any_data(plane, network, cx);
-        };
-        let frame =
-            connection.send::<true>((plane, nic.now), network.transport.header, &mut self.random, nic);
-        self.link.send_data((plane, port), &frame, network, cx);
-        self.note_sent((plane, nic.now), false, shape, network, cx);
-        self.rotate(queue);
+        if !self.send_routine((plane, handle, queue), shape, network, cx) {
+            self.send_any_data(plane, network, cx);
+        }
     }
 
-    /// The same for a packet that is not [routine](Connection::is_next_routine), or if the link is not free yet.
+    /// Sends a connection's next packet, if that is [routine](Connection::is_next_routine) and its port is plain.
+    #[inline(always)]
+    fn send_routine(
+        &mut self,
+        (plane, handle, queue): (usize, Handle, usize),
+        shape: Shape,
+        network: &Network,
+        cx: &mut Context<L>,
+    ) -> bool {
+        let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
+        let Some(connection) = self.connections.get(handle) else { return false };
+        if !(port.is_plain() && connection.is_next_routine()) {
+            return false;
+        }
+        let frame =
+            connection.send::<true>((plane, nic.now), network.transport.header, &mut self.random, nic);
+        self.link.send_plain_data((plane, port), &frame, network, cx);
+        self.note_sent((plane, nic.now), false, shape, network, cx);
+        self.rotate(queue);
+        true
+    }
+
+    /// As [`Self::send_data`], for any packet, and even if the link is not free yet.
     #[inline(never)]
     fn send_any_data(&mut self, plane: usize, network: &Network, cx: &mut Context<L>) {
         let shape = network.nic().shape;

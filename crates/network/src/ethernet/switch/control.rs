@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Time};
 
+use super::design::Limits;
 use crate::Network;
 use crate::ethernet::Context;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::port::Port;
+use crate::ethernet::transit::UsualTransits;
 use crate::ids::PortId;
 
 /// An output has a queue here only while control packets wait in it.
@@ -25,20 +27,25 @@ struct ControlQueue {
 }
 
 impl ControlQueues {
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Sends a control packet, queues it, or drops it if its output has no room.
     #[inline(always)]
-    pub fn send(
+    pub fn send<const IS_PLAIN: bool>(
         &mut self,
         frame: &Frame,
-        output: PortId,
-        port: &mut Port,
+        (output, port): (PortId, &mut Port),
+        (limits, usual): (&Limits, &UsualTransits),
         network: &Network,
         cx: &mut Context,
     ) {
         if is_turn_of_data(port, network) {
             self.queue(frame, output, port, network, cx);
-        } else if has_room(port, Time::ZERO, network, cx) {
-            port.send_control(frame, network, cx);
+        } else if has_room(port, Time::ZERO, limits, cx) {
+            port.send_control::<IS_PLAIN>(frame, usual, network, cx);
         } else {
             port.tail_drop(frame, network, cx);
         }
@@ -47,7 +54,8 @@ impl ControlQueues {
     #[cold]
     fn queue(&mut self, frame: &Frame, output: PortId, port: &Port, network: &Network, cx: &mut Context) {
         let queued = self.0.get(&output).map_or(0, |queue| queue.bytes);
-        if !has_room(port, network.links[port.link].bandwidth.time_for(Bytes(queued.into())), network, cx) {
+        let limits = network.ethernet().switch.limits(port.link);
+        if !has_room(port, network.links[port.link].bandwidth.time_for(Bytes(queued.into())), limits, cx) {
             return port.tail_drop(frame, network, cx);
         }
         let queue = self.0.entry(output).or_default();
@@ -70,7 +78,7 @@ impl ControlQueues {
             && let Some(frame) = queue.frames.pop_front()
         {
             queue.bytes -= network.ethernet().wire_bytes(&frame);
-            port.send_control(&frame, network, cx);
+            port.send_control::<false>(&frame, port.usual(network), network, cx);
         }
         if queue.frames.is_empty() {
             self.0.remove(&output);
@@ -94,6 +102,6 @@ fn is_turn_of_data(port: &Port, network: &Network) -> bool {
 
 /// Whether an output's control queue has room, if what is `queued` and not yet booked will take so long to send.
 #[inline(always)]
-fn has_room(port: &Port, queued: Time, network: &Network, cx: &Context) -> bool {
-    port.control_backlog(cx.now()) + queued < network.ethernet().switch.limits(port.link).control_backlog
+fn has_room(port: &Port, queued: Time, limits: &Limits, cx: &Context) -> bool {
+    port.control_backlog(cx.now()) + queued < limits.control_backlog
 }

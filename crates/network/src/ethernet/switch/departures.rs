@@ -10,33 +10,71 @@
 
 use warpsim_model::Time;
 
+use super::Switch;
 use super::design::Buffer;
+use super::output::Departure;
 use super::pfc::Input;
-use super::{Switch, counters};
 use crate::Network;
-use crate::ethernet::frame::Flag;
-use crate::ethernet::port::Draw;
+use crate::ethernet::port::Port;
 use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
+use crate::link_end::Far;
+
+/// How often a switch with these `ports` is swept while it is [steady](super::sweeps), or zero if it never is.
+pub(super) fn steady_period(ports: &[Port], network: &Network) -> Time {
+    let is_independent =
+        network.ethernet().is_hashed && matches!(network.ethernet().switch.buffer, Buffer::Private);
+    let wired = ports.iter().filter(|port| is_independent && port.far != Far::Nothing);
+    wired.map(|port| port.usual(network).full.slack).min().unwrap_or_default()
+}
 
 impl Switch {
     #[inline(always)]
     pub fn on_sweep(&mut self, network: &Network, cx: &mut Context) {
         self.sweeps.begin();
-        self.sweep(network, cx);
+        if self.sweeps.is_steady() && !self.sweeps.is_steady_at(cx.now()) {
+            self.review(cx);
+        }
+        if !self.sweeps.is_steady() {
+            return self.sweep(network, cx);
+        }
+        self.sweeps.require_within_period(cx);
+        if self.sweeps.done_until < cx.now() {
+            self.sweeps.done_until = cx.now();
+            self.records.keep_up(cx.now(), network);
+            self.sweep(network, cx);
+        }
+    }
+
+    /// Decides whether the switch is to be steady.
+    #[cold]
+    pub(super) fn review(&mut self, cx: &mut Context) {
+        let was_steady = self.sweeps.is_steady();
+        self.sweeps.review(cx.now());
+        if self.sweeps.is_steady() && !was_steady {
+            self.ports.iter_mut().for_each(|port| port.is_swept = true);
+            self.sweeps.ports = (0..self.ports.len()).map(|port| PortId(port as u16)).collect();
+            self.sweeps.require_within_period(cx);
+        } else if was_steady && !self.sweeps.is_steady() {
+            self.queues.release_empty();
+        }
     }
 
     /// Afterwards the bytes in the pool, and those that each input is charged, are exact. Otherwise they may be too high.
     #[inline(never)]
     pub(super) fn sweep(&mut self, network: &Network, cx: &mut Context) {
         let (mut outputs, mut next) = (std::mem::take(&mut self.sweeps.ports), Time::MAX);
-        outputs.retain(|&output| {
-            self.catch_up(output, network, cx);
-            let deadline = self.deadline_or_wake(output, network, cx);
-            next = next.min(deadline.unwrap_or(Time::MAX));
-            self.ports[output.index()].is_swept = deadline.is_some();
-            deadline.is_some()
-        });
+        outputs.retain(
+            #[inline(always)]
+            |&output| {
+                self.catch_up(output, network, cx);
+                let deadline = self.deadline_or_wake(output, network, cx);
+                next = next.min(deadline.unwrap_or(Time::MAX));
+                let stays = deadline.is_some() || self.sweeps.is_steady();
+                self.ports[output.index()].is_swept = stays;
+                stays
+            },
+        );
         self.sweeps.ports = outputs;
         self.sweeps.require_by(next, cx);
     }
@@ -64,17 +102,26 @@ impl Switch {
     /// By when a port must be swept, unless it has nothing to send or is woken by itself.
     #[inline(always)]
     fn deadline_or_wake(&mut self, output: PortId, network: &Network, cx: &mut Context) -> Option<Time> {
-        let port = &mut self.ports[output.index()];
+        let port = &self.ports[output.index()];
         let class = port.next_class().filter(|_| !port.is_waking)?;
         if self.paused_inputs == 0 {
-            let slack = port.slack(self.queues.first_bytes(output, class), network);
+            let slack = match self.queues.totals.unusual {
+                0 => port.usual(network).full.slack,
+                _ => port.slack(self.first_bytes(output, class, network), network),
+            };
             if slack > Time::ZERO {
                 return Some(port.free_at + slack);
             }
         }
-        port.is_waking = true;
         cx.schedule(port.free_at - cx.now(), Event::Wake(output));
+        self.ports[output.index()].is_waking = true;
         None
+    }
+
+    /// The size of the first packet of a queue that has one.
+    #[inline(always)]
+    pub(super) fn first_bytes(&self, output: PortId, class: u8, network: &Network) -> u32 {
+        self.queues.get(output, class).first().payload() + network.transport.header
     }
 
     /// Sends a port's packets one after another from `start` on, as far as they begin to leave by the `last` time.
@@ -88,21 +135,12 @@ impl Switch {
     ) {
         let design = &network.ethernet().switch;
         while start <= last
-            && let port = &mut self.ports[output.index()]
-            && let Some(class) = port.next_class()
+            && let Some(Departure { input, class, bytes }) = self.output(output, network).send_next(start, cx)
         {
-            let (frame, [bytes, queued]) = self.queues.pop(output, class);
-            port.waiting -= bytes;
-            port.backlogged &= !(u8::from(queued == bytes) << class);
-            if design.limits(port.link).marking.marks(queued, || port.random(Draw::Mark, start.0, network)) {
-                frame.set(Flag::Marked, true);
-                counters(&mut self.counters, output).marked += 1;
-            }
-            port.send_data_from(start, frame, network, cx);
-            self.control.after_data(output, port, network, cx);
-            start = port.free_at;
+            start = self.ports[output.index()].free_at;
+            self.queues.of_output(output).0[usize::from(class)].release_spare();
             if let Buffer::Lossless(pfc) = &design.buffer {
-                let (input, ingress) = (frame.input, design.ingress_of(frame));
+                let ingress = design.ingress_of(input, class);
                 let input = Input {
                     threshold: design.threshold(self.unused()),
                     port: &mut self.ports[input.index()],
@@ -112,6 +150,5 @@ impl Switch {
                     u32::from(self.ingress[ingress].release(bytes, input, pfc, network, cx));
             }
         }
-        self.queues.release_spare();
     }
 }

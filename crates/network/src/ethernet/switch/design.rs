@@ -3,10 +3,9 @@
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Random, Time};
 
 use super::features::Features;
-use crate::ethernet::frame::Frame;
 use crate::ethernet::parts::Parts;
 use crate::ethernet::path::{Paths, bytes_in};
-use crate::ids::RouterId;
+use crate::ids::{PortId, RouterId};
 use crate::keys::Keys;
 use crate::link::{Link, LinkKind, Tier};
 use crate::scenario::{self, Forwarding};
@@ -223,10 +222,10 @@ impl SwitchDesign {
         (unused * self.threshold_factor) >> FRACTION
     }
 
-    /// The place of a frame's input and class in a list of them all.
+    /// The place of an input's class in a list of them all.
     #[inline(always)]
-    pub fn ingress_of(&self, frame: &Frame) -> usize {
-        frame.input.index() * usize::from(self.classes) + usize::from(frame.class())
+    pub fn ingress_of(&self, input: PortId, class: u8) -> usize {
+        input.index() * usize::from(self.classes) + usize::from(class)
     }
 
     pub fn describe(&self, parts: Parts) -> String {

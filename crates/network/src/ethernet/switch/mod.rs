@@ -9,33 +9,38 @@
 //!
 //! A data packet that finds its port idle leaves at once. Any other is sent by [`departures`].
 
+mod by_output;
 mod control;
 mod departures;
 pub mod design;
 pub mod features;
+mod output;
 mod pfc;
 mod queues;
 mod reading;
+mod records;
+mod ring;
 mod route;
 mod sweeps;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, prefetch_one};
+use warpsim_model::{Impossible, Portable, prefetch_one};
 
 use self::control::ControlQueues;
 use self::design::{Buffer, Pfc};
 use self::pfc::{Ingress, Input};
 use self::queues::Queues;
+use self::records::Records;
 use self::sweeps::Sweeps;
-use super::frame::{Flag, Frame, Kind, Loss, Signal};
-use super::port::{Draw, Port, PortCounters, drop_frame, report_loss};
+use super::frame::{Frame, Signal};
+use super::port::{Port, PortCounters, drop_frame};
 use super::{Context, Event};
 use crate::Network;
 use crate::event::Greeting;
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
 use crate::probe::occupancy::Occupancy;
-use crate::report::{DropSite, Observation};
+use crate::report::DropSite;
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
 use crate::topology::fork::Fork;
@@ -59,14 +64,10 @@ pub struct Switch {
     control: ControlQueues,
     /// The bytes that its queues share, if they do.
     pool: u64,
-    /// The longest queue that it has reported in an interval of the time series, and when that interval ends.
-    reported_queue: (u32, Time),
+    records: Records,
     /// Under PFC: for each class of each input.
     #[serde(with = "warpsim_model::in_bulk")]
     ingress: Vec<Ingress>,
-    /// By port, as far as any has counted something.
-    #[serde(with = "warpsim_model::in_bulk")]
-    counters: Vec<PortCounters>,
     hello: HelloState,
     /// What the routing rule remembers.
     routing: AnyState,
@@ -99,14 +100,13 @@ impl Switch {
             twin: placement.twin(id),
             paused_inputs: 0,
             fork: topology.fork(id),
-            sweeps: Sweeps::default(),
+            sweeps: Sweeps::new(departures::steady_period(&ports, network)),
             queues: Queues::new(ports.len(), design.classes),
             control: ControlQueues::default(),
             ports,
             pool: design.pool(id, network.parts()),
-            reported_queue: (0, Time::ZERO),
+            records: Records::default(),
             ingress: vec![Ingress::default(); inputs],
-            counters: Vec::new(),
             hello: HelloState::start(first_endpoint_port, network, cx),
             routing: network.routing.start(),
         }
@@ -131,13 +131,13 @@ impl Switch {
             }
             Event::Signal(Signal::Pause { port, class }) => {
                 self.catch_up(port, network, cx);
-                self.ports[port.index()].pause(class, counters(&mut self.counters, port), cx)?;
+                self.ports[port.index()].pause(class, self.records.counters_mut(port), cx)?;
                 self.plan_departure(port, network, cx);
             }
             Event::Signal(Signal::Resume { port: output, class }) => {
                 self.catch_up(output, network, cx);
                 let port = &mut self.ports[output.index()];
-                port.resume(class, counters(&mut self.counters, output), cx.now())?;
+                port.resume(class, self.records.counters_mut(output), cx.now())?;
                 let start = port.free_at.max(cx.now());
                 self.depart(output, [start, cx.now()], network, cx);
                 self.plan_departure(output, network, cx);
@@ -154,6 +154,9 @@ impl Switch {
 
     #[inline(always)]
     pub fn on_frame(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        if self.sweeps.count_frame() {
+            self.review(cx);
+        }
         match self.plain_output(frame, network).filter(|output| !self.ports[output.index()].dead) {
             Some(output) => self.forward(frame, output, network, cx),
             None => self.route(*frame, network, cx),
@@ -179,15 +182,10 @@ impl Switch {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         self.catch_up(output, network, cx);
-        let port = &mut self.ports[output.index()];
-        if frame.kind() != Kind::Data {
-            self.control.send(frame, output, port, network, cx);
-        } else if port.free_at <= cx.now() && !port.is_paused(frame.class()) {
-            port.send_data(frame, network, cx);
-        } else {
-            self.admit(frame, output, network, cx)?;
+        match self.output(output, network).pass(frame, cx) {
+            true => Ok(()),
+            false => self.admit(frame, output, network, cx),
         }
-        Ok(())
     }
 
     /// Takes a data packet that must wait.
@@ -201,11 +199,9 @@ impl Switch {
     ) -> Result<(), Impossible> {
         let (design, class) = (&network.ethernet().switch, frame.class());
         let bytes = frame.payload() + network.transport.header;
-        let (port, queued) = (&self.ports[output.index()], self.queues.bytes(output, class));
+        let queued = self.queues.get(output, class).bytes();
         let room = match &design.buffer {
-            Buffer::Private => {
-                design.limits(port.link).queue.saturating_sub(queued + port.leaving_bytes_of(class, cx.now()))
-            }
+            Buffer::Private => self.output(output, network).private_room(frame, cx.now()),
             Buffer::Shared => {
                 let room =
                     |unused| if u64::from(queued) < design.threshold(unused) { unused as u32 } else { 0 };
@@ -216,23 +212,14 @@ impl Switch {
             }
             Buffer::Lossless(pfc) => bytes * u32::from(self.charge(frame, bytes, pfc, network, cx)?),
         };
-        if bytes > room {
-            self.overflow(frame, output, [bytes, room], network, cx);
-            self.plan_departure(output, network, cx);
-            return Ok(());
+        self.output(output, network).admit(frame, room, cx);
+        if !frame.is_plain(network.transport.mtu) {
+            let (queues, totals) = self.queues.of_output(output);
+            queues[usize::from(class)].note_unusual(totals);
         }
-        self.queues.push(output, frame, bytes);
-        let port = &mut self.ports[output.index()];
-        // Control packets count against their weight only while data waits.
-        port.control_run *= u32::from(port.waiting > 0);
-        port.backlogged |= 1 << class;
-        port.waiting += bytes;
-        port.peak_queue = port.peak_queue.max(port.waiting);
-        let waiting = port.waiting;
-        if queued == 0 {
+        if queued == 0 || bytes > room {
             self.plan_departure(output, network, cx);
         }
-        self.report_queue(waiting, network, cx);
         Ok(())
     }
 
@@ -247,7 +234,7 @@ impl Switch {
         cx: &mut Context,
     ) -> Result<bool, Impossible> {
         let design = &network.ethernet().switch;
-        let ingress = design.ingress_of(frame);
+        let ingress = design.ingress_of(frame.input, frame.class());
         let threshold = |switch: &Self| design.threshold(switch.unused().saturating_sub(bytes.into()));
         let pauses = |switch: &Self| switch.ingress[ingress].would_pause(bytes, threshold(switch), pfc);
         if pauses(self) {
@@ -270,53 +257,7 @@ impl Switch {
     /// The bytes of the pool that no packet has.
     #[inline(always)]
     fn unused(&self) -> u64 {
-        self.pool.saturating_sub(self.queues.total_bytes())
-    }
-
-    /// Drops or trims a packet of so many `bytes`, for which there is only so much `room`.
-    #[inline(never)]
-    fn overflow(
-        &mut self,
-        frame: &Frame,
-        output: PortId,
-        [bytes, room]: [u32; 2],
-        network: &Network,
-        cx: &mut Context,
-    ) {
-        let (design, port, mut victim) =
-            (&network.ethernet().switch, &mut self.ports[output.index()], *frame);
-        // If it were always the newcomer, a sender whose packets come just as room is made would never lose one.
-        // Under PFC it is the newcomer's input that is full, and not the queue.
-        if !design.is_lossless()
-            && let Some(last) =
-                self.queues.last_bytes(output, frame.class()).filter(|last| bytes <= room + last)
-            && port
-                .random(Draw::Victim, cx.now().0.rotate_left(u16::BITS) ^ u64::from(frame.input.0), network)
-                .chance(0.5)
-        {
-            victim = self.queues.replace_last(output, frame, bytes);
-            port.waiting = port.waiting - last + bytes;
-        }
-        if !design.trims {
-            counters(&mut self.counters, output).dropped += 1;
-            return port.tail_drop(&victim, network, cx);
-        }
-        report_loss(&victim, Loss::Congestion, network, cx);
-        victim.trim();
-        victim.set(Flag::TrimmedAtLastHop, port.far == Far::Endpoint);
-        counters(&mut self.counters, output).trimmed += 1;
-        self.control.send(&victim, output, port, network, cx);
-    }
-
-    /// Tells the time series of a queue that is this switch's longest in the present interval.
-    #[inline(always)]
-    fn report_queue(&mut self, bytes: u32, network: &Network, cx: &mut Context) {
-        let ((longest, until), time) = (self.reported_queue, cx.now());
-        if bytes > longest || time >= until {
-            let every = network.recording.sample_every;
-            self.reported_queue = (bytes, every * (time.0 / every.0 + 1));
-            cx.observe(Observation::Queued { time, bytes });
-        }
+        self.pool.saturating_sub(self.queues.totals.bytes)
     }
 
     /// Prefetches the port that an event will probably use.
@@ -329,13 +270,16 @@ impl Switch {
         };
         if let Some(output) = output {
             self.ports.get(output.index()).into_iter().for_each(prefetch_one);
-            self.queues.prefetch(output);
+            prefetch_one(self.queues.get(output, 0));
         }
     }
 
     pub fn warm_up(&self) {
         warpsim_model::touch(&self.ports);
         self.queues.warm_up();
+        if !self.sweeps.is_steady() {
+            self.sweeps.ports.iter().for_each(|&output| self.queues.get(output, 0).prefetch(2));
+        }
     }
 
     pub fn ports_mut(&mut self) -> &mut [Port] {
@@ -345,18 +289,11 @@ impl Switch {
     /// Those that are wired.
     pub fn ports(&self) -> impl Iterator<Item = (PortId, &Port, PortCounters)> {
         let wired = (0..).map(PortId).zip(&self.ports).filter(|(_, port)| port.far != Far::Nothing);
-        wired.map(|(id, port)| (id, port, self.counters.get(id.index()).copied().unwrap_or_default()))
+        wired.map(|(id, port)| (id, port, self.records.counters(id)))
     }
 
     /// Each packet that waits, with its output.
     pub fn queued(&self) -> impl Iterator<Item = (PortId, &Frame)> {
         self.queues.iter()
     }
-}
-
-fn counters(all: &mut Vec<PortCounters>, port: PortId) -> &mut PortCounters {
-    if all.len() <= port.index() {
-        all.resize(port.index() + 1, PortCounters::default());
-    }
-    &mut all[port.index()]
 }

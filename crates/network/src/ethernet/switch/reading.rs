@@ -12,11 +12,11 @@ impl Switch {
     pub fn read_output(&self, output: PortId, now: Time, network: &Network) -> OutputReading {
         let (port, design) = (&self.ports[output.index()], &network.ethernet().switch);
         let queue = |&class: &u8| {
-            (class, u64::from(self.queues.bytes(output, class) + port.leaving_bytes_of(class, now)))
+            (class, u64::from(self.queues.get(output, class).bytes() + port.leaving_bytes_of(class, now)))
         };
         // A packet may have begun to leave since the last sweep.
         let class = port.next_class().filter(|_| port.free_at <= now);
-        let unbooked = class.map_or(0, |class| self.queues.first_bytes(output, class));
+        let unbooked = class.map_or(0, |class| self.first_bytes(output, class, network));
         OutputReading {
             link: port.link,
             bytes_sent: port.bytes_sent + u64::from(unbooked),
@@ -53,10 +53,8 @@ impl Switch {
         for port in (0..self.ports.len() as u16).map(PortId) {
             for class in 0..design.classes {
                 let bytes = match design.is_lossless() {
-                    true => {
-                        self.ingress[port.index() * usize::from(design.classes) + usize::from(class)].charge
-                    }
-                    false => self.queues.bytes(port, class),
+                    true => self.ingress[design.ingress_of(port, class)].charge,
+                    false => self.queues.get(port, class).bytes(),
                 };
                 occupancy.set((port, Channel(class)), bytes, now, network);
             }

@@ -1,4 +1,8 @@
 //! A switch's timer for its [departures](super::departures).
+//!
+//! A quiet switch is swept only when a packet needs that. A busy one whose outputs are independent goes *steady* for a
+//! term: it is then swept at even intervals, whatever waits. So no output's packets decide when another is swept, and
+//! each can take its own [in one go](super::by_output).
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
@@ -7,26 +11,92 @@ use crate::ethernet::frame::Signal;
 use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
 
+/// A switch is busy if it gets so many frames in a period. One that is not steady is reviewed after so many.
+const BUSY_FRAMES: u64 = 6;
+const FRAMES_TO_REVIEW: u64 = 64;
+/// A term is twice as long as the time that is reviewed, and at most so many periods. Its sweeps may outlast all traffic.
+const LONGEST_TERM: u64 = 256;
+
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Sweeps {
     /// The ports that the next one serves.
     pub ports: Vec<PortId>,
     /// When those that are scheduled are due, the earliest last.
     due: Vec<Time>,
+    /// The least slack of a full packet at any of its ports, or zero if it may not go steady.
+    period: Time,
+    /// The frames that have come since its last review, and when that was.
+    pub frames: u64,
+    reviewed_at: Time,
+    /// While it is steady: when the next review is due. Otherwise zero.
+    term_ends: Time,
+    /// The time of the last steady sweep that all ports have caught up with.
+    pub done_until: Time,
 }
 
 impl Sweeps {
+    pub fn new(period: Time) -> Self {
+        Self { period, ..Self::default() }
+    }
+
     /// The earliest is due now.
+    #[inline(always)]
     pub fn begin(&mut self) {
         self.due.pop();
+    }
+
+    #[inline(always)]
+    pub fn next(&self) -> Time {
+        self.due.last().copied().unwrap_or(Time::MAX)
     }
 
     /// Schedules one, unless another comes in time.
     #[inline(always)]
     pub fn require_by(&mut self, deadline: Time, cx: &mut Context) {
-        if deadline < self.due.last().copied().unwrap_or(Time::MAX) {
+        if deadline < self.next() {
             self.due.push(deadline);
             cx.schedule(deadline - cx.now(), Event::Signal(Signal::Sweep));
         }
+    }
+
+    #[inline(always)]
+    pub fn require_within_period(&mut self, cx: &mut Context) {
+        self.require_by(cx.now() + self.period, cx);
+    }
+
+    #[inline(always)]
+    pub fn is_steady(&self) -> bool {
+        self.is_steady_at(Time::ZERO)
+    }
+
+    /// Whether it is steady, and has no review up to that `time`.
+    #[inline(always)]
+    pub fn is_steady_at(&self, time: Time) -> bool {
+        time < self.term_ends
+    }
+
+    /// Of one that is steady until the `end`: the last sweep before that, if there is any.
+    #[inline(always)]
+    pub fn last_before(&self, end: Time) -> Option<Time> {
+        let span = end.0.checked_sub(self.next().0 + 1)?;
+        Some(self.next() + Time(span - span % self.period.0))
+    }
+
+    /// Counts a frame, and says whether that calls for a review.
+    #[inline(always)]
+    pub fn count_frame(&mut self) -> bool {
+        self.frames += 1;
+        self.frames == FRAMES_TO_REVIEW && !self.is_steady()
+    }
+
+    /// Begins a steady term if the switch has been busy since the last review, and otherwise ends any.
+    pub fn review(&mut self, now: Time) {
+        let (frames, span) =
+            (std::mem::take(&mut self.frames), now - std::mem::replace(&mut self.reviewed_at, now));
+        let is_busy = span.0 < (frames / BUSY_FRAMES).saturating_mul(self.period.0);
+        self.term_ends = match is_busy {
+            true => now + span.clamp(self.period, self.period * (LONGEST_TERM / 2)) * 2,
+            false => Time::ZERO,
+        };
     }
 }

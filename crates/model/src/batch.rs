@@ -1,0 +1,96 @@
+//! Dealing a switch's packets out to its outputs, so that each output can take its own in one go.
+
+use crate::kernel::{Arrival, Narrow, Stub, Thread, sort_few};
+use crate::{Context, Header, Model, Time};
+
+/// A lane has room for so many packets more than twice its share. It is odd, so that lanes fall into different cache sets.
+const SPARE_ROOM: usize = 41;
+
+/// All the packets that come to an LP in [one visit](crate::Visitor::on_batch).
+pub struct Batch<'a> {
+    pub(crate) arrivals: &'a [Arrival],
+    pub(crate) places: Thread<'a>,
+    pub(crate) base: Time,
+    pub(crate) end: Time,
+    pub(crate) room: &'a mut LaneRoom,
+}
+
+/// A worker's memory for [`Lanes`].
+#[derive(Default)]
+pub(crate) struct LaneRoom {
+    /// For each lane: how many packets it has, and then their stubs.
+    counts: Vec<u32>,
+    stubs: Vec<Stub>,
+    sorted: Vec<Stub>,
+}
+
+/// A batch that has been [dealt out](Batch::deal).
+pub struct Lanes<'a> {
+    arrivals: &'a [Arrival],
+    base: Time,
+    width: usize,
+    room: &'a mut LaneRoom,
+}
+
+impl<'a> Batch<'a> {
+    /// How many packets it has.
+    #[inline(always)]
+    pub fn count(&self) -> usize {
+        self.places.len()
+    }
+
+    /// None of them is later than this, and the visit has all the LP's events that are earlier.
+    #[inline(always)]
+    pub fn end(&self) -> Time {
+        self.end
+    }
+
+    /// Puts each packet into one of so many `lanes`. It gives up if any has no lane, or if a lane gets far more than its share.
+    #[inline(always)]
+    pub fn deal(
+        self,
+        lanes: usize,
+        mut lane_of: impl FnMut((u16, &Header)) -> Option<usize>,
+    ) -> Option<Lanes<'a>> {
+        let Self { arrivals, places, base, room, .. } = self;
+        let width = 2 * places.len().checked_div(lanes)? + SPARE_ROOM;
+        room.counts.clear();
+        room.counts.resize(lanes, 0);
+        room.stubs.resize(room.stubs.len().max(lanes * width), Stub::default());
+        room.sorted.resize(room.sorted.len().max(width), Stub::default());
+        let (counts, stubs) = (&mut room.counts[..], &mut room.stubs[..]);
+        for place in places {
+            let arrival = &arrivals[place as usize];
+            let lane = lane_of((arrival.address().port(), &arrival.header))?;
+            let count = counts.get_mut(lane).filter(|count| (**count as usize) < width)?;
+            stubs[lane * width + *count as usize] = Stub::new(arrival, place, base).with_turn(arrival, base);
+            *count += 1;
+        }
+        Some(Lanes { arrivals, base, width, room })
+    }
+}
+
+impl Lanes<'_> {
+    /// Whether a lane has no packet.
+    #[inline(always)]
+    pub fn is_empty(&self, lane: usize) -> bool {
+        self.room.counts[lane] == 0
+    }
+
+    /// A lane's packets in their order, each with its time and its port.
+    #[inline(always)]
+    pub fn packets(&mut self, lane: usize) -> impl Iterator<Item = (Time, (u16, &Header))> {
+        let (arrivals, base, LaneRoom { counts, stubs, sorted }) =
+            (self.arrivals, self.base, &mut *self.room);
+        sort_few(&stubs[lane * self.width..][..counts[lane] as usize], sorted).iter().map(move |stub| {
+            let arrival = &arrivals[stub.place() as usize];
+            (stub.time(base), (arrival.address().port(), &arrival.header))
+        })
+    }
+
+    /// Sets the clock of the visit's context, to the time of one of its events.
+    #[inline(always)]
+    pub fn set_time(cx: &mut Context<impl Model>, time: Time) {
+        crate::kernel::move_to(cx, time);
+    }
+}

@@ -1,0 +1,163 @@
+//! Sorting the packets of one LP. Each has a word that compares as its key does, so ties take no second look.
+
+use super::{Arrival, Narrow, REACH};
+use crate::{Key, PORTS, Time};
+
+const PORT_SHIFT: u32 = TIME_SHIFT - PORTS.ilog2();
+const TIME_SHIFT: u32 = u64::BITS - REACH.0.ilog2();
+/// So few packets are sorted by comparing all pairs.
+const FEW: usize = 24;
+
+/// Stands for a packet. From the top down it has its time within the bucket, its turn in that instant, and its place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stub(u64);
+
+impl Stub {
+    /// Places are below this.
+    pub const PLACES: usize = 1 << PORT_SHIFT;
+
+    /// It has no turn yet.
+    #[inline(always)]
+    pub(crate) fn new(arrival: &Arrival, place: u32, base: Time) -> Self {
+        Self(arrival.address().since(base).0 << TIME_SHIFT | u64::from(place))
+    }
+
+    #[inline(always)]
+    pub(crate) fn with_turn(self, arrival: &Arrival, base: Time) -> Self {
+        let turn = Key::turn_of_port(self.time(base), arrival.address().port());
+        Self(self.0 | u64::from(turn) << PORT_SHIFT)
+    }
+
+    /// When its packet is due.
+    #[inline(always)]
+    pub fn time(self, base: Time) -> Time {
+        Time(base.0.wrapping_add(self.0 >> TIME_SHIFT))
+    }
+
+    /// Where that is among the quantum's packets.
+    #[inline(always)]
+    pub fn place(self) -> u32 {
+        self.0 as u32 % Self::PLACES as u32
+    }
+}
+
+/// Gives some `stubs` their turns, and returns them in order. Their bucket has this `length`, from `base` on.
+#[inline(never)]
+pub(super) fn sort<'a>(
+    stubs: &mut [Stub],
+    room: &'a mut [Stub],
+    arrivals: &[Arrival],
+    [base, length]: [Time; 2],
+) -> &'a [Stub] {
+    let with_turn = |stub: Stub| stub.with_turn(&arrivals[stub.place() as usize], base);
+    let sorted = match stubs.len() {
+        ..=FEW => {
+            stubs.iter_mut().for_each(|stub| *stub = with_turn(*stub));
+            return sort_few(stubs, room);
+        }
+        ..=160 => by_digits::<{ 1 << 5 }>(stubs, room, length, with_turn),
+        _ => by_digits::<{ 1 << 7 }>(stubs, room, length, with_turn),
+    };
+    finish(sorted);
+    sorted
+}
+
+/// Sorts stubs that have their turns, and are usually few.
+#[inline(never)]
+pub(crate) fn sort_few<'a>(stubs: &[Stub], room: &'a mut [Stub]) -> &'a [Stub] {
+    let room = &mut room[..stubs.len()];
+    macro_rules! by_length {
+        ($($length:literal)*) => {
+            match stubs.len() {
+                $($length => by_swapping::<$length>(stubs, room),)*
+                ..=FEW => by_counting(stubs, room),
+                _ => {
+                    room.copy_from_slice(stubs);
+                    room.sort_unstable();
+                }
+            }
+        };
+    }
+    by_length!(1 2 3 4 5 6 7 8);
+    room
+}
+
+/// Swaps neighbours in turn, in registers and with no branches.
+#[inline(always)]
+fn by_swapping<const LENGTH: usize>(stubs: &[Stub], room: &mut [Stub]) {
+    let mut words: [u64; LENGTH] = std::array::from_fn(|nth| stubs[nth].0);
+    for pass in 0..LENGTH {
+        for nth in 1..LENGTH {
+            if (pass + nth) % 2 == 1 {
+                (words[nth - 1], words[nth]) =
+                    (words[nth - 1].min(words[nth]), words[nth - 1].max(words[nth]));
+            }
+        }
+    }
+    room.copy_from_slice(&words.map(Stub));
+}
+
+/// Puts each stub after as many as are lower.
+#[inline(always)]
+fn by_counting(stubs: &[Stub], room: &mut [Stub]) {
+    for &stub in stubs {
+        room[stubs.iter().filter(|&&other| other < stub).count()] = stub;
+    }
+}
+
+/// Sorts them nearly: by the top two digits of their times, and then by the lowest of their turns.
+#[inline(always)]
+fn by_digits<'a, const BASE: usize>(
+    stubs: &mut [Stub],
+    room: &'a mut [Stub],
+    length: Time,
+    with_turn: impl Fn(Stub) -> Stub,
+) -> &'a mut [Stub] {
+    let low = TIME_SHIFT + length.0.next_power_of_two().ilog2().saturating_sub(2 * BASE.ilog2());
+    let shifts = [PORT_SHIFT, low, low + BASE.ilog2()];
+    let digit = |stub: Stub, nth: usize| (stub.0 >> shifts[nth]) as usize % BASE;
+    // For each digit, how many stubs have each value, and then where they go. With a fourth, all are summed at once.
+    let mut places = [[0_u32; 4]; BASE];
+    for stub in &mut *stubs {
+        *stub = with_turn(*stub);
+        (0..shifts.len()).for_each(|nth| places[digit(*stub, nth)][nth] += 1);
+    }
+    let mut totals = [0; 4];
+    for counts in &mut places {
+        let own = std::mem::replace(counts, totals);
+        totals = std::array::from_fn(|nth| totals[nth] + own[nth]);
+    }
+    let mut deal = |nth: usize, from: &[Stub], to: &mut [Stub]| {
+        for &stub in from {
+            let place = &mut places[digit(stub, nth)][nth];
+            to[*place as usize] = stub;
+            *place += 1;
+        }
+    };
+    let room = &mut room[..stubs.len()];
+    deal(0, stubs, room);
+    deal(1, room, stubs);
+    deal(2, stubs, room);
+    room
+}
+
+/// Sorts stubs of which few are out of order, and those not by much.
+#[inline(always)]
+fn finish(stubs: &mut [Stub]) {
+    let mut patience = 4 * stubs.len();
+    for nth in 1..stubs.len() {
+        let (stub, mut hole) = (stubs[nth], nth);
+        if stubs[nth - 1] < stub {
+            continue;
+        }
+        std::hint::cold_path();
+        while hole > 0 && stubs[hole - 1] > stub {
+            (stubs[hole], hole) = (stubs[hole - 1], hole - 1);
+        }
+        stubs[hole] = stub;
+        match patience.checked_sub(nth - hole) {
+            Some(left) => patience = left,
+            None => return stubs.sort_unstable(),
+        }
+    }
+}

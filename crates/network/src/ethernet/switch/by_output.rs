@@ -1,0 +1,85 @@
+//! A busy switch takes all the frames of a visit output by output. Each output's state is then looked up once, and only
+//! its own few frames are sorted. `journal/visits.md` has the figures.
+//!
+//! That is exact while the switch is [steady](super::sweeps) and all is plain, since an output then sends nothing but
+//! frames, and sets no timer. The visit's sweeps run afterwards, and find their work done.
+
+use warpsim_model::{Batch, Lanes};
+use zerocopy::FromZeros;
+
+use super::Switch;
+use crate::Network;
+use crate::ethernet::Context;
+use crate::ethernet::frame::Frame;
+use crate::ids::PortId;
+
+/// A batch must have a frame for every so many outputs.
+const SPARSEST: usize = 4;
+/// So many cache lines of an output's queue are fetched, so many outputs ahead.
+const LINES: usize = 3;
+const AHEAD: usize = 2;
+
+impl Switch {
+    #[inline(always)]
+    pub fn may_take(&self, batch: &Batch) -> bool {
+        self.sweeps.is_steady_at(batch.end())
+            && batch.count() * SPARSEST >= self.ports.len()
+            && self.queues.totals.unusual == 0
+            && self.control.is_empty()
+            && self.records.is_in_interval(batch.end())
+    }
+
+    /// Takes a batch that it [may](Self::may_take), unless a frame or a port needs care.
+    #[inline(never)]
+    pub fn take_by_output(&mut self, batch: Batch, network: &Network, cx: &mut Context) -> bool {
+        let (count, last_sweep) = (batch.count(), self.sweeps.last_before(batch.end()));
+        let Some(mut lanes) = self.deal(batch, network) else { return false };
+        self.sweeps.frames += count as u64;
+        self.sweeps.done_until = last_sweep.unwrap_or(self.sweeps.done_until);
+        // Whatever leaves could have been sent at the next sweep, and still in time.
+        let (next_sweep, swept, frame) =
+            (self.sweeps.next(), self.sweeps.done_until, &mut Frame::new_zeroed());
+        for lane in 0..self.ports.len() {
+            if self.ports.get(lane + AHEAD).is_some_and(|port| port.waiting > 0) {
+                self.queues.get(PortId((lane + AHEAD) as u16), 0).prefetch(LINES);
+            }
+            if lanes.is_empty(lane) && self.ports[lane].waiting == 0 {
+                continue;
+            }
+            let (mut output, mut packets) =
+                (self.output(PortId(lane as u16), network).known_to_be_plain(), lanes.packets(lane));
+            loop {
+                let next = packets.next();
+                Lanes::set_time(cx, next_sweep);
+                output.catch_up(next.map_or(swept, |(time, _)| time), cx);
+                let Some((time, packet)) = next else { break };
+                Lanes::set_time(cx, time);
+                let frame = frame.refill(packet);
+                if !output.pass(frame, cx) {
+                    output.admit(frame, output.private_room(frame, time), cx);
+                }
+            }
+            output.release_spare();
+        }
+        true
+    }
+
+    #[inline(never)]
+    fn deal<'a>(&self, batch: Batch<'a>, network: &Network) -> Option<Lanes<'a>> {
+        if network.ethernet().switch.classes > 1
+            || self.ports.iter().any(|port| port.dead || !port.is_plain())
+        {
+            return None;
+        }
+        batch.deal(
+            self.ports.len(),
+            #[inline(always)]
+            |packet| {
+                let frame = &mut Frame::new_zeroed();
+                let frame =
+                    Some(frame.refill(packet)).filter(|frame| frame.is_plain(network.transport.mtu))?;
+                self.plain_output(frame, network).map(PortId::index)
+            },
+        )
+    }
+}

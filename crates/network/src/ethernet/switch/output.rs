@@ -1,0 +1,198 @@
+//! One output of a switch: all that happens to a frame there, as far as it concerns no other port.
+
+use std::hint::select_unpredictable;
+
+use warpsim_model::Time;
+
+use super::Switch;
+use super::control::ControlQueues;
+use super::design::Limits;
+use super::queues::{Queue, Totals};
+use super::records::Records;
+use crate::Network;
+use crate::ethernet::Context;
+use crate::ethernet::frame::{Flag, Frame, Kind, Loss};
+use crate::ethernet::port::{Draw, Port, report_loss};
+use crate::ethernet::transit::UsualTransits;
+use crate::ids::PortId;
+use crate::link_end::Far;
+
+/// Its parts of the switch and of the design, which are looked up once.
+///
+/// If it `IS_PLAIN`, there is one class, nothing is paused, and its link and all its frames are [plain](Frame::is_plain). The
+/// compiler then leaves out all else.
+pub struct Output<'a, const IS_PLAIN: bool = false> {
+    id: PortId,
+    pub port: &'a mut Port,
+    /// By class.
+    queues: &'a mut [Queue],
+    totals: &'a mut Totals,
+    control: &'a mut ControlQueues,
+    records: &'a mut Records,
+    limits: &'a Limits,
+    usual: &'a UsualTransits,
+    network: &'a Network,
+}
+
+/// A data packet that has left its queue.
+pub struct Departure {
+    pub input: PortId,
+    pub class: u8,
+    pub bytes: u32,
+}
+
+impl Switch {
+    #[inline(always)]
+    pub(super) fn output<'a>(&'a mut self, id: PortId, network: &'a Network) -> Output<'a> {
+        let Self { ports, queues, control, records, .. } = self;
+        let (port, (queues, totals)) = (&mut ports[id.index()], queues.of_output(id));
+        let (limits, usual) = (network.ethernet().switch.limits(port.link), port.usual(network));
+        Output { id, port, queues, totals, control, records, limits, usual, network }
+    }
+}
+
+impl<'a> Output<'a> {
+    #[inline(always)]
+    pub fn known_to_be_plain(self) -> Output<'a, true> {
+        let Self { id, port, queues, totals, control, records, limits, usual, network } = self;
+        Output { id, port, queues: &mut queues[..1], totals, control, records, limits, usual, network }
+    }
+}
+
+impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
+    /// Takes a control packet, or a data packet that can leave at once. Returns false for any other.
+    #[inline(always)]
+    pub fn pass(&mut self, frame: &Frame, cx: &mut Context) -> bool {
+        if frame.kind() != Kind::Data {
+            self.control.send::<IS_PLAIN>(
+                frame,
+                (self.id, self.port),
+                (self.limits, self.usual),
+                self.network,
+                cx,
+            );
+        } else if self.port.free_at <= cx.now() && (IS_PLAIN || !self.port.is_paused(frame.class())) {
+            self.port.send_data_from::<IS_PLAIN>(cx.now(), frame, self.usual, self.network, cx);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// The bytes that are free in a data packet's queue, if that has a buffer of its own.
+    #[inline(always)]
+    pub fn private_room(&self, frame: &Frame, now: Time) -> u32 {
+        let class = Self::class_of(frame);
+        let leaving =
+            if IS_PLAIN { self.port.leaving_bytes(now) } else { self.port.leaving_bytes_of(class, now) };
+        let taken = self.queues[usize::from(class)].bytes() + leaving;
+        self.limits.queue.saturating_sub(taken)
+    }
+
+    /// Takes a data packet that must wait, and for which there is so much `room`.
+    #[inline(always)]
+    pub fn admit(&mut self, frame: &Frame, room: u32, cx: &mut Context) {
+        let (class, bytes, port) = (Self::class_of(frame), self.bytes_of(frame), &mut *self.port);
+        if bytes > room {
+            return self.reborrow().overflow(frame, room, cx);
+        }
+        // Control packets count against their weight only while data waits.
+        port.control_run = select_unpredictable(port.waiting > 0, port.control_run, 0);
+        port.backlogged |= 1 << class;
+        port.waiting += bytes;
+        let waiting = port.waiting;
+        port.peak_queue = port.peak_queue.max(waiting);
+        self.queues[usize::from(class)].push(frame, bytes, self.totals);
+        self.records.report_queue(waiting, self.network, cx);
+    }
+
+    /// Drops or trims a packet for which there is too little `room`, or the one before it.
+    #[cold]
+    #[inline(never)]
+    fn overflow(self, frame: &Frame, room: u32, cx: &mut Context) {
+        let (network, bytes, mut victim) = (self.network, self.bytes_of(frame), *frame);
+        let last = self.queues[usize::from(frame.class())].last().map(|last| (*last, self.bytes_of(last)));
+        let (design, port) = (&network.ethernet().switch, self.port);
+        // If it were always the newcomer, a sender whose packets come just as room is made would never lose one.
+        // Under PFC it is the newcomer's input that is full, and not the queue.
+        if !design.is_lossless()
+            && let Some((last, last_bytes)) = last.filter(|(_, last_bytes)| bytes <= room + last_bytes)
+            && port
+                .random(Draw::Victim, cx.now().0.rotate_left(u16::BITS) ^ u64::from(frame.input.0), network)
+                .chance(0.5)
+        {
+            let queue = &mut self.queues[usize::from(frame.class())];
+            queue.evict_last(last_bytes, self.totals);
+            queue.push(frame, bytes, self.totals);
+            (victim, port.waiting) = (last, port.waiting - last_bytes + bytes);
+        }
+        if !design.trims {
+            self.records.counters_mut(self.id).dropped += 1;
+            return port.tail_drop(&victim, network, cx);
+        }
+        report_loss(&victim, Loss::Congestion, network, cx);
+        victim.trim();
+        victim.set(Flag::TrimmedAtLastHop, port.far == Far::Endpoint);
+        self.records.counters_mut(self.id).trimmed += 1;
+        self.control.send::<false>(&victim, (self.id, port), (self.limits, self.usual), network, cx);
+    }
+
+    /// Sends the packets that begin to leave by some `time`, at a switch that charges no input for them.
+    #[inline(always)]
+    pub fn catch_up(&mut self, time: Time, cx: &mut Context) {
+        while self.port.free_at <= time && self.send_next(self.port.free_at, cx).is_some() {}
+    }
+
+    /// Sends the packet whose turn it is from `start` on, if there is one.
+    #[inline(always)]
+    pub fn send_next(&mut self, start: Time, cx: &mut Context) -> Option<Departure> {
+        let class = if IS_PLAIN { (self.port.waiting > 0).then_some(0) } else { self.port.next_class() }?;
+        let (network, port) = (self.network, &mut *self.port);
+        let queue = &mut self.queues[usize::from(class)];
+        let (queued, frame) = (queue.bytes(), queue.first_mut());
+        let (input, bytes) = (frame.input, self.usual.data_bytes::<IS_PLAIN>(frame, network));
+        port.waiting -= bytes;
+        port.backlogged ^= u8::from(queued == bytes) << class;
+        if self.limits.marking.marks(queued, || port.random(Draw::Mark, start.0, network)) {
+            frame.set(Flag::Marked, true);
+            self.records.counters_mut(self.id).marked += 1;
+        }
+        port.send_data_from::<IS_PLAIN>(start, frame, self.usual, network, cx);
+        queue.pop(bytes, self.totals);
+        self.control.after_data(self.id, port, network, cx);
+        Some(Departure { input, class, bytes })
+    }
+
+    /// Gives back memory that its queues no longer need.
+    #[inline(always)]
+    pub fn release_spare(&mut self) {
+        self.queues.iter_mut().for_each(Queue::release_spare);
+    }
+
+    #[inline(always)]
+    fn bytes_of(&self, data: &Frame) -> u32 {
+        self.usual.data_bytes::<IS_PLAIN>(data, self.network)
+    }
+
+    #[inline(always)]
+    fn class_of(data: &Frame) -> u8 {
+        if IS_PLAIN { 0 } else { data.class() }
+    }
+
+    /// A copy for a function that is out of line. The original can then stay in registers.
+    #[inline(always)]
+    fn reborrow(&mut self) -> Output<'_> {
+        let Self { port, queues, totals, control, records, .. } = self;
+        Output {
+            port,
+            queues,
+            totals,
+            control,
+            records,
+            id: self.id,
+            limits: self.limits,
+            usual: self.usual,
+            network: self.network,
+        }
+    }
+}

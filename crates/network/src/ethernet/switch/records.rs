@@ -1,0 +1,61 @@
+//! What a switch notes for the results.
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Portable, Time};
+
+use crate::Network;
+use crate::ethernet::Context;
+use crate::ethernet::port::PortCounters;
+use crate::ids::PortId;
+use crate::report::Observation;
+
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+pub struct Records {
+    /// The longest queue that it has reported in an interval of the time series, and when that interval ends.
+    longest_queue: u32,
+    interval_ends: Time,
+    /// By port, as far as any has counted something.
+    #[serde(with = "warpsim_model::in_bulk")]
+    counters: Vec<PortCounters>,
+}
+
+impl Records {
+    pub fn counters(&self, port: PortId) -> PortCounters {
+        self.counters.get(port.index()).copied().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn counters_mut(&mut self, port: PortId) -> &mut PortCounters {
+        if self.counters.len() <= port.index() {
+            std::hint::cold_path();
+            self.counters.resize(port.index() + 1, PortCounters::default());
+        }
+        &mut self.counters[port.index()]
+    }
+
+    #[inline(always)]
+    pub fn is_in_interval(&self, time: Time) -> bool {
+        time < self.interval_ends
+    }
+
+    /// Moves on to the interval that holds the present.
+    #[inline(always)]
+    pub fn keep_up(&mut self, now: Time, network: &Network) {
+        if !self.is_in_interval(now) {
+            std::hint::cold_path();
+            let every = network.recording.sample_every;
+            (self.longest_queue, self.interval_ends) = (0, every * (now.0 / every.0 + 1));
+        }
+    }
+
+    /// Tells the time series of a queue that is this switch's longest in the present interval.
+    #[inline(always)]
+    pub fn report_queue(&mut self, bytes: u32, network: &Network, cx: &mut Context) {
+        self.keep_up(cx.now(), network);
+        if bytes > self.longest_queue {
+            std::hint::cold_path();
+            self.longest_queue = bytes;
+            cx.observe(Observation::Queued { time: cx.now(), bytes });
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! A queue of frames. Its room is a power of two, so it finds an end in a third of the instructions that a `VecDeque` takes.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use warpsim_model::{Portable, prefetch_at};
+use zerocopy::FromZeros;
+
+use crate::ethernet::frame::Frame;
+
+/// The least room that it takes, and the room that it may keep however few it holds.
+const LEAST_ROOM: usize = 4;
+const SPARE_ROOM: usize = 16;
+
+#[derive(Clone, Default, Portable)]
+pub struct Ring {
+    room: Box<[Frame]>,
+    /// How many have left and how many have come. Both wrap round.
+    head: u32,
+    tail: u32,
+}
+
+impl Ring {
+    #[inline(always)]
+    pub fn len(&self) -> u32 {
+        self.tail.wrapping_sub(self.head)
+    }
+
+    #[inline(always)]
+    fn place(&self, number: u32) -> usize {
+        number as usize & self.room.len().wrapping_sub(1)
+    }
+
+    /// Of a ring that is not empty, as are the next four.
+    #[inline(always)]
+    pub fn first(&self) -> &Frame {
+        &self.room[self.place(self.head)]
+    }
+
+    #[inline(always)]
+    pub fn first_mut(&mut self) -> &mut Frame {
+        &mut self.room[self.place(self.head)]
+    }
+
+    pub fn last(&self) -> &Frame {
+        &self.room[self.place(self.tail.wrapping_sub(1))]
+    }
+
+    #[inline(always)]
+    pub fn remove_first(&mut self) {
+        self.head = self.head.wrapping_add(1);
+    }
+
+    pub fn remove_last(&mut self) {
+        self.tail = self.tail.wrapping_sub(1);
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, frame: &Frame) {
+        if self.len() as usize == self.room.len() {
+            self.refit();
+        }
+        self.room[self.place(self.tail)] = *frame;
+        self.tail = self.tail.wrapping_add(1);
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Frame> {
+        (0..self.len()).map(|nth| &self.room[self.place(self.head.wrapping_add(nth))])
+    }
+
+    /// Gives back memory if at most an eighth is in use.
+    #[inline(always)]
+    pub fn release_spare(&mut self) {
+        if self.room.len() > SPARE_ROOM + 8 * self.len() as usize {
+            self.refit();
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn refit(&mut self) {
+        *self = Self::with_room(self.iter().copied());
+    }
+
+    /// It has room for one more at least.
+    fn with_room(frames: impl ExactSizeIterator<Item = Frame>) -> Self {
+        let (count, room) = (frames.len(), LEAST_ROOM.max((frames.len() + 1).next_power_of_two()));
+        let room = frames.chain(std::iter::repeat_n(Frame::new_zeroed(), room - count)).collect();
+        Self { room, head: 0, tail: count as u32 }
+    }
+
+    /// Prefetches so many cache `lines` from each of its ends on.
+    #[inline(always)]
+    pub fn prefetch(&self, lines: usize) {
+        for end in [self.head, self.tail] {
+            let start = self.room.as_ptr().wrapping_add(self.place(end));
+            (0..lines).for_each(|line| prefetch_at(start.wrapping_byte_add(64 * line)));
+        }
+    }
+}
+
+/// Only its frames are saved, since its room depends on when that was last looked at.
+impl Serialize for Ring {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter())
+    }
+}
+
+impl<'de> Deserialize<'de> for Ring {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let frames = Vec::deserialize(deserializer)?;
+        Ok(if frames.is_empty() { Self::default() } else { Self::with_room(frames.into_iter()) })
+    }
+}
