@@ -28,6 +28,7 @@ pub(crate) struct LaneRoom {
 pub struct Lanes<'a> {
     arrivals: &'a [Arrival],
     base: Time,
+    last: Stub,
     width: usize,
     room: &'a mut LaneRoom,
 }
@@ -58,19 +59,26 @@ impl<'a> Batch<'a> {
         room.counts.resize(lanes, 0);
         room.stubs.resize(room.stubs.len().max(lanes * width), Stub::default());
         room.sorted.resize(room.sorted.len().max(width), Stub::default());
-        let (counts, stubs) = (&mut room.counts[..], &mut room.stubs[..]);
+        let (counts, stubs, mut last) = (&mut room.counts[..], &mut room.stubs[..], Stub::default());
         for place in places {
             let arrival = &arrivals[place as usize];
             let lane = lane_of((arrival.address().port(), &arrival.header))?;
             let count = counts.get_mut(lane).filter(|count| (**count as usize) < width)?;
-            stubs[lane * width + *count as usize] = Stub::new(arrival, place, base).with_turn(arrival, base);
+            let stub = Stub::new(arrival, place, base).with_turn(arrival, base);
+            (stubs[lane * width + *count as usize], last) = (stub, stub.max(last));
             *count += 1;
         }
-        Some(Lanes { arrivals, base, width, room })
+        Some(Lanes { arrivals, base, last, width, room })
     }
 }
 
 impl Lanes<'_> {
+    /// When the last of all their packets is due.
+    #[inline(always)]
+    pub fn last_time(&self) -> Time {
+        self.last.time(self.base)
+    }
+
     /// Whether a lane has no packet.
     #[inline(always)]
     pub fn is_empty(&self, lane: usize) -> bool {

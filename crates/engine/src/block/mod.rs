@@ -309,11 +309,11 @@ impl<M: Model> Workspace<M> {
         }
     }
 
-    /// The length of the longest buckets whose quanta can be staged, and that divide the longest lookahead evenly. It
-    /// is zero if none can be.
-    pub fn bucket_length(&self) -> Time {
-        let [Time(longest), _, Time(least), _] = self.lookaheads;
-        Time(if least == 0 { 0 } else { longest / longest.div_ceil(least) })
+    /// The [length of buckets](RoundPlan::bucket_length) for a `lookahead` between blocks.
+    pub fn bucket_length(&self, lookahead: Time) -> Time {
+        let [longest, _, least, _] = self.lookaheads;
+        let Time(span) = if lookahead < least { longest } else { lookahead.min(longest) };
+        Time(if least == Time::ZERO { 0 } else { span / span.div_ceil(least.0) })
     }
 }
 
@@ -377,6 +377,9 @@ impl<M: Model> Turn<'_, M> {
         if self.block.inherited.is_some() {
             self.block.inherit_events();
         }
+        if self.plan.decision.is_some() {
+            self.block.calendar.prefer(self.plan.bucket_length);
+        }
         if self.setup.outgrows_cache && self.plan.has_advanced {
             if self.block.last_cost >= BUSY_TURN {
                 self.block.calendar.warm_up(self.plan.horizon);
@@ -387,7 +390,13 @@ impl<M: Model> Turn<'_, M> {
 
     fn fit_calendar(&mut self) {
         let places = hook("`is_switch`", || Places::new(self.model, self.block.ids.clone()));
-        self.block.calendar.fit(places, self.worker.bucket_length(), &self.setup.tuning);
+        // The first round has no length of its own.
+        let length = if self.plan.decision.is_some() {
+            self.plan.bucket_length
+        } else {
+            self.worker.bucket_length(Time::MAX)
+        };
+        self.block.calendar.fit(places, length, &self.setup.tuning);
     }
 
     /// Takes that room back, and notes what the block has left to do after a turn that took so much `work`.

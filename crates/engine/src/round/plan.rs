@@ -22,6 +22,9 @@ pub(crate) struct RoundPlan {
     pub horizon: Key,
     /// Whether that is later than in the round before. If not, most turns only read their mail.
     pub has_advanced: bool,
+    /// The length of the longest buckets whose quanta can be staged, and that divide the lookahead between blocks evenly. It
+    /// is zero if none can be.
+    pub bucket_length: Time,
     /// The long window that the round belongs to.
     pub long_window: Option<OpenWindow>,
     /// That on the window which closed with the round before.

@@ -59,7 +59,7 @@ impl Visitor<EthernetModel> for Switches<'_> {
 
     #[inline(always)]
     fn on_batch(&mut self, switch: &mut Switch, batch: Batch, cx: &mut Context) -> bool {
-        switch.may_take(&batch) && switch.take_by_output(batch, self.network, cx)
+        switch.may_take(&batch, self.network) && switch.take_by_output(batch, self.network, cx)
     }
 }
 

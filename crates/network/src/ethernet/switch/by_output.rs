@@ -21,8 +21,8 @@ const AHEAD: usize = 2;
 
 impl Switch {
     #[inline(always)]
-    pub fn may_take(&self, batch: &Batch) -> bool {
-        self.sweeps.is_steady_at(batch.end())
+    pub fn may_take(&self, batch: &Batch, network: &Network) -> bool {
+        self.sweeps.is_steady_at(batch.end(), network)
             && batch.count() * SPARSEST >= self.ports.len()
             && self.queues.totals.unusual == 0
             && self.control.is_empty()
@@ -34,7 +34,7 @@ impl Switch {
     pub fn take_by_output(&mut self, batch: Batch, network: &Network, cx: &mut Context) -> bool {
         let (count, last_sweep) = (batch.count(), self.sweeps.last_before(batch.end()));
         let Some(mut lanes) = self.deal(batch, network) else { return false };
-        self.sweeps.frames += count as u64;
+        self.sweeps.count(count, lanes.last_time());
         self.sweeps.done_until = last_sweep.unwrap_or(self.sweeps.done_until);
         // Whatever leaves could have been sent at the next sweep, and still in time.
         let (next_sweep, swept, frame) =

@@ -16,6 +16,7 @@ use super::output::Departure;
 use super::pfc::Input;
 use crate::Network;
 use crate::ethernet::port::Port;
+use crate::ethernet::transit::Transit;
 use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
 use crate::link_end::Far;
@@ -25,15 +26,17 @@ pub(super) fn steady_period(ports: &[Port], network: &Network) -> Time {
     let is_independent =
         network.ethernet().is_hashed && matches!(network.ethernet().switch.buffer, Buffer::Private);
     let wired = ports.iter().filter(|port| is_independent && port.far != Far::Nothing);
-    wired.map(|port| port.usual(network).full.slack).min().unwrap_or_default()
+    // Over a link with no latency, a frame's place in its instant depends on whether it is sent at the last moment.
+    let slack = |full: Transit| if full.flight > full.slack { full.slack } else { Time::ZERO };
+    wired.map(|port| slack(port.usual(network).full)).min().unwrap_or_default()
 }
 
 impl Switch {
     #[inline(always)]
     pub fn on_sweep(&mut self, network: &Network, cx: &mut Context) {
         self.sweeps.begin();
-        if self.sweeps.is_steady() && !self.sweeps.is_steady_at(cx.now()) {
-            self.review(cx);
+        if self.sweeps.is_steady() && !self.sweeps.is_steady_at(cx.now(), network) {
+            self.review(network, cx);
         }
         if !self.sweeps.is_steady() {
             return self.sweep(network, cx);
@@ -48,9 +51,9 @@ impl Switch {
 
     /// Decides whether the switch is to be steady.
     #[cold]
-    pub(super) fn review(&mut self, cx: &mut Context) {
+    pub(super) fn review(&mut self, network: &Network, cx: &mut Context) {
         let was_steady = self.sweeps.is_steady();
-        self.sweeps.review(cx.now());
+        self.sweeps.review(cx.now(), network);
         if self.sweeps.is_steady() && !was_steady {
             self.ports.iter_mut().for_each(|port| port.is_swept = true);
             self.sweeps.ports = (0..self.ports.len()).map(|port| PortId(port as u16)).collect();
@@ -86,6 +89,15 @@ impl Switch {
         if port.next_class().is_some() && port.free_at <= cx.now() {
             self.depart(output, [port.free_at, cx.now()], network, cx);
         }
+    }
+
+    /// A port whose link may be booked for something else.
+    pub fn caught_up(&mut self, output: PortId, network: &Network, cx: &mut Context) -> &mut Port {
+        if network.recording.buffers {
+            self.record_departures(network, cx);
+        }
+        self.catch_up(output, network, cx);
+        &mut self.ports[output.index()]
     }
 
     /// Sees to it that a port is served in time. It must be called whenever another packet has become the next to leave,

@@ -40,6 +40,7 @@ use crate::event::Greeting;
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
 use crate::probe::occupancy::Occupancy;
+use crate::reduction::Aggregator;
 use crate::report::DropSite;
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
@@ -72,6 +73,7 @@ pub struct Switch {
     /// What the routing rule remembers.
     routing: AnyState,
     pub occupancy: Option<Box<Occupancy>>,
+    pub aggregator: Option<Box<Aggregator>>,
 }
 
 impl Switch {
@@ -109,6 +111,7 @@ impl Switch {
             ingress: vec![Ingress::default(); inputs],
             hello: HelloState::start(first_endpoint_port, network, cx),
             routing: network.routing.start(),
+            aggregator: None,
         }
     }
 
@@ -154,8 +157,9 @@ impl Switch {
 
     #[inline(always)]
     pub fn on_frame(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        if self.sweeps.count_frame() {
-            self.review(cx);
+        self.sweeps.count(1, cx.now());
+        if self.sweeps.wants_review() {
+            self.review(network, cx);
         }
         match self.plain_output(frame, network).filter(|output| !self.ports[output.index()].dead) {
             Some(output) => self.forward(frame, output, network, cx),

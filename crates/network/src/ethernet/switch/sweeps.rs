@@ -14,8 +14,6 @@ use crate::ids::PortId;
 /// A switch is busy if it gets so many frames in a period. One that is not steady is reviewed after so many.
 const BUSY_FRAMES: u64 = 6;
 const FRAMES_TO_REVIEW: u64 = 64;
-/// A term is twice as long as the time that is reviewed, and at most so many periods. Its sweeps may outlast all traffic.
-const LONGEST_TERM: u64 = 256;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Sweeps {
@@ -26,8 +24,9 @@ pub struct Sweeps {
     /// The least slack of a full packet at any of its ports, or zero if it may not go steady.
     period: Time,
     /// The frames that have come since its last review, and when that was.
-    pub frames: u64,
+    frames: u64,
     reviewed_at: Time,
+    last_frame_at: Time,
     /// While it is steady: when the next review is due. Otherwise zero.
     term_ends: Time,
     /// The time of the last steady sweep that all ports have caught up with.
@@ -66,13 +65,19 @@ impl Sweeps {
 
     #[inline(always)]
     pub fn is_steady(&self) -> bool {
-        self.is_steady_at(Time::ZERO)
+        self.term_ends > Time::ZERO
     }
 
-    /// Whether it is steady, and has no review up to that `time`.
+    /// Whether it is steady, and sure to stay so up to that `time`. A term ends early once no frame has come for a
+    /// quantum and a period, so that sweeps do not outlast the traffic.
     #[inline(always)]
-    pub fn is_steady_at(&self, time: Time) -> bool {
-        time < self.term_ends
+    pub fn is_steady_at(&self, time: Time, network: &Network) -> bool {
+        time < self.term_ends && !self.is_silent_at(time, network)
+    }
+
+    #[inline(always)]
+    fn is_silent_at(&self, time: Time, network: &Network) -> bool {
+        time.saturating_sub(self.last_frame_at) > network.least_delay_except_downlinks + self.period
     }
 
     /// Of one that is steady until the `end`: the last sweep before that, if there is any.
@@ -82,20 +87,27 @@ impl Sweeps {
         Some(self.next() + Time(span - span % self.period.0))
     }
 
-    /// Counts a frame, and says whether that calls for a review.
+    /// Counts so many `frames`, the last of which came at that `time`.
     #[inline(always)]
-    pub fn count_frame(&mut self) -> bool {
-        self.frames += 1;
+    pub fn count(&mut self, frames: usize, time: Time) {
+        (self.frames, self.last_frame_at) = (self.frames + frames as u64, time);
+    }
+
+    /// Whether the frame that has just been counted calls for a review.
+    #[inline(always)]
+    pub fn wants_review(&self) -> bool {
         self.frames == FRAMES_TO_REVIEW && !self.is_steady()
     }
 
-    /// Begins a steady term if the switch has been busy since the last review, and otherwise ends any.
-    pub fn review(&mut self, now: Time) {
+    /// Begins a steady term if the switch has been busy since the last review, and otherwise ends any. The term is
+    /// twice as long as the time that it looks back on.
+    pub fn review(&mut self, now: Time, network: &Network) {
         let (frames, span) =
             (std::mem::take(&mut self.frames), now - std::mem::replace(&mut self.reviewed_at, now));
-        let is_busy = span.0 < (frames / BUSY_FRAMES).saturating_mul(self.period.0);
+        let is_busy =
+            span.0 < (frames / BUSY_FRAMES).saturating_mul(self.period.0) && !self.is_silent_at(now, network);
         self.term_ends = match is_busy {
-            true => now + span.clamp(self.period, self.period * (LONGEST_TERM / 2)) * 2,
+            true => now.saturating_add(span.max(self.period) * 2),
             false => Time::ZERO,
         };
     }
