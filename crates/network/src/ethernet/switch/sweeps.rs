@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
+use crate::Network;
 use crate::ethernet::frame::Signal;
 use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
