@@ -111,7 +111,6 @@
 // The derive names this crate as a model would.
 extern crate self as warpsim_model;
 
-mod batch;
 mod change;
 mod context;
 mod credits;
@@ -133,10 +132,8 @@ mod snapshot;
 mod statistics;
 mod table;
 mod units;
-mod visit;
 mod wires;
 
-pub use batch::{Batch, Lanes};
 pub use change::{Change, Divergence};
 pub use context::{Context, Link};
 pub use credits::{Credit, Credits, Moment};
@@ -160,6 +157,7 @@ pub use statistics::{
 };
 pub use table::{Cell, Column, Table, TableId};
 pub use units::{Bandwidth, Bytes, Time};
-pub use visit::{Visitor, Visits};
 pub use warpsim_derive::Portable;
+pub use wires::batch::{Batch, Lanes};
+pub use wires::visit::{Visitor, Visits};
 pub use wires::{Header, Hops, PORTS, Wires};

@@ -4,6 +4,9 @@
 //! its sender's events, so the engine holds it in [far fewer bytes](crate::kernel::Narrow), and what one port
 //! sends does not change the order of what another does.
 
+pub(crate) mod batch;
+pub(crate) mod visit;
+
 use crate::kernel::{Address, Arrival, Effects, Item, Narrow, Refund, UNFILED};
 use crate::{Credit, Envelope, Event, Key, Link, Model, Moment, Time};
 

@@ -151,7 +151,11 @@ impl FromScenario for Network {
             network.transport.retransmit_after = nic.longest_timeout(network.parts());
             network.transport.window = nic.window.0;
             (network.ethernet, network.nic) = (Some(fabric), Some(nic));
-            network.transits = Transits::new(&network);
+            network.transits = Transits::new(
+                network.ethernet().switch.cuts_through_to,
+                network.nic().ack_bytes,
+                network.parts(),
+            );
         }
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());

@@ -5,7 +5,7 @@
 
 use super::Arrival;
 use super::stubs::{self, Stub};
-use crate::batch::LaneRoom;
+use crate::wires::batch::LaneRoom;
 use crate::{Batch, LpId, Time};
 
 /// One LP's events: the place of the last, and how many there are.

@@ -61,7 +61,7 @@ impl AnyDevice for Device {
     fn warm_up(&self) {
         match self {
             Self::Switch(switch) => switch.warm_up(),
-            Self::Endpoint(endpoint) => endpoint.warm_up(),
+            Self::Endpoint(endpoint) => _ = endpoint.prefetch_connections(),
         }
     }
 

@@ -22,10 +22,11 @@ pub struct Frame {
     /// Above the 24 bits of the source are its kind, its priority class and its leg.
     source_and_kind: u32,
     destination_and_flags: u32,
+    /// A time of sending, or a selective acknowledgement's map. It lies within one half of the header, or reading it
+    /// would wait for both halves of a fresh copy to reach the cache.
+    time_or_map: u64,
     /// The data packet that it is or that it answers, by its place among all the packets of its sender.
     pub sequence: u32,
-    /// A time of sending, or a selective acknowledgement's map.
-    time_or_map: u64,
     /// A running count of bytes, which wraps round.
     running_total: u32,
     /// What switches hash, together with its two ends.

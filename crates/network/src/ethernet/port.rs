@@ -135,7 +135,7 @@ impl Port {
         network: &Network,
         cx: &mut Context,
     ) {
-        let bytes = usual.data_bytes::<IS_PLAIN>(frame, network);
+        let bytes = usual.data_bytes::<IS_PLAIN>(frame, network.transport.header);
         let transit = self.transit(bytes, &usual.full, network);
         (self.data_bytes, self.data_class, self.control_run) = (bytes as u16, frame.class(), 0);
         self.send::<IS_PLAIN>(start, frame, transit, network, cx);
@@ -177,7 +177,7 @@ impl Port {
     /// Books the next free stretch of the link for so many bytes that are no frame.
     pub fn lend(&mut self, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
         let start = self.free_at.max(cx.now());
-        self.book(start, Transit::new(bytes, (self.link, self.far), network), network);
+        self.book(start, self.any_transit(bytes, network), network);
         let gets_across = !self.fragile || self.cross((start, bytes), false, network, cx).is_some();
         Loan { end: self, start, gets_across }
     }
@@ -225,7 +225,12 @@ impl Port {
 
     #[inline(always)]
     pub fn usual<'a>(&self, network: &'a Network) -> &'a UsualTransits {
-        network.transits.get(self.link, self.far)
+        network.transits.usual(self.link, self.far == Far::Router)
+    }
+
+    #[inline(always)]
+    fn any_transit(&self, bytes: u32, network: &Network) -> Transit {
+        network.transits.of(bytes, &network.links[self.link], self.far == Far::Router)
     }
 
     /// That of a frame of so many `bytes`, which is `likely` to be the one that is given.
@@ -235,7 +240,7 @@ impl Port {
             return *likely;
         }
         std::hint::cold_path();
-        Transit::new(bytes, (self.link, self.far), network)
+        self.any_transit(bytes, network)
     }
 
     /// The [slack](Transit::slack) of a data packet.
@@ -264,7 +269,7 @@ impl Port {
     /// and is never lost, which stands for the refreshing and the expiry of real pauses.
     pub fn send_pause(&mut self, class: u8, pauses: bool, network: &Network, cx: &mut Context) {
         let (link, bytes) = (&network.links[self.link], network.ethernet().switch.pause_frame);
-        self.book(self.free_at.max(cx.now()), Transit::new(bytes, (self.link, self.far), network), network);
+        self.book(self.free_at.max(cx.now()), self.any_transit(bytes, network), network);
         // It does not wait for a replay.
         let wait =
             self.data_gone_at.saturating_sub(cx.now()).min(link.time_for(network.transport.largest_packet()));

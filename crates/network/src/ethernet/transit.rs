@@ -3,9 +3,8 @@
 use warpsim_model::Time;
 
 use super::frame::Frame;
-use crate::Network;
-use crate::link::LinkKind;
-use crate::link_end::Far;
+use super::parts::Parts;
+use crate::link::{Link, LinkKind};
 
 /// A frame's way over a link.
 #[derive(Clone, Copy)]
@@ -20,22 +19,6 @@ pub struct Transit {
     pub flight: Time,
 }
 
-impl Transit {
-    #[inline(always)]
-    pub fn new(bytes: u32, (link, far): (LinkKind, Far), network: &Network) -> Self {
-        let link = &network.links[link];
-        let length = link.time_for(bytes);
-        let slack = match &network.ethernet().switch.cuts_through_to {
-            // Even the fastest link must not send a packet's last bit before it has come.
-            Some(fastest) if far == Far::Router => length - fastest.time_for(bytes),
-            _ => length,
-        };
-        // A packet's time and a scenario's delays are far too short to overflow.
-        let delay = u64::from(far == Far::Router) * network.router.delay.0;
-        Self { bytes, length, slack, flight: Time(slack.0 + link.latency.0 + delay) }
-    }
-}
-
 /// Those of a full data packet and of an acknowledgement.
 #[repr(align(64))]
 pub struct UsualTransits {
@@ -46,27 +29,47 @@ pub struct UsualTransits {
 impl UsualTransits {
     /// The size of a `data` packet, which may be known to be [plain](Frame::is_plain).
     #[inline(always)]
-    pub fn data_bytes<const IS_PLAIN: bool>(&self, data: &Frame, network: &Network) -> u32 {
-        if IS_PLAIN { self.full.bytes } else { data.payload() + network.transport.header }
+    pub fn data_bytes<const IS_PLAIN: bool>(&self, data: &Frame, header: u32) -> u32 {
+        if IS_PLAIN { self.full.bytes } else { data.payload() + header }
     }
 }
 
-/// By kind of link, and then by whether it leads to a switch.
 #[derive(Default)]
-pub struct Transits(Vec<[UsualTransits; 2]>);
+pub struct Transits {
+    /// By kind of link, and then by whether it leads to a switch.
+    usual: Vec<[UsualTransits; 2]>,
+    /// Under cut-through: the fastest link that a packet might leave by.
+    cuts_through_to: Option<Link>,
+    switch_delay: Time,
+}
 
 impl Transits {
-    pub fn new(network: &Network) -> Self {
-        let usual = |way| UsualTransits {
-            full: Transit::new(network.transport.largest_packet(), way, network),
-            ack: Transit::new(network.nic().ack_bytes, way, network),
+    pub fn new(cuts_through_to: Option<Link>, ack_bytes: u32, parts: Parts) -> Self {
+        let rule = Self { usual: Vec::new(), cuts_through_to, switch_delay: parts.router.delay };
+        let usual = |link, to_switch| UsualTransits {
+            full: rule.of(parts.transport.largest_packet(), link, to_switch),
+            ack: rule.of(ack_bytes, link, to_switch),
         };
-        let both = |link| [Far::Endpoint, Far::Router].map(|far| usual((link, far)));
-        Self(network.links.numbers().map(both).collect())
+        let both = |link| [false, true].map(|to_switch| usual(link, to_switch));
+        Self { usual: parts.links.kinds().iter().map(both).collect(), ..rule }
+    }
+
+    /// That of a frame of so many `bytes`.
+    #[inline(always)]
+    pub fn of(&self, bytes: u32, link: &Link, to_switch: bool) -> Transit {
+        let length = link.time_for(bytes);
+        let slack = match &self.cuts_through_to {
+            // Even the fastest link must not send a packet's last bit before it has come.
+            Some(fastest) if to_switch => length - fastest.time_for(bytes),
+            _ => length,
+        };
+        // A packet's time and a scenario's delays are far too short to overflow.
+        let delay = u64::from(to_switch) * self.switch_delay.0;
+        Transit { bytes, length, slack, flight: Time(slack.0 + link.latency.0 + delay) }
     }
 
     #[inline(always)]
-    pub fn get(&self, link: LinkKind, far: Far) -> &UsualTransits {
-        &self.0[link.index()][usize::from(far == Far::Router)]
+    pub fn usual(&self, link: LinkKind, to_switch: bool) -> &UsualTransits {
+        &self.usual[link.index()][usize::from(to_switch)]
     }
 }

@@ -35,6 +35,18 @@ impl Visitor<EthernetModel> for Switches<'_> {
     const TAKES_BATCHES: bool = true;
 
     #[inline(always)]
+    fn fetch_early(&self, device: &Device, events: usize) -> bool {
+        matches!(device, Device::Switch(switch) if switch.prefetch_ports(events))
+    }
+
+    #[inline(always)]
+    fn fetch_late(&self, device: &Device) {
+        if let Device::Switch(switch) = device {
+            switch.prefetch_waiting();
+        }
+    }
+
+    #[inline(always)]
     fn select<'lp>(&self, device: &'lp mut Device) -> Option<&'lp mut Switch> {
         match device {
             Device::Switch(switch) if !self.network.recording.buffers => Some(switch),
@@ -72,6 +84,18 @@ impl Visitor<EthernetModel> for Endpoints<'_> {
     type State = Endpoint;
 
     const ALARM: Event = Event::Wake(PortId(0));
+
+    #[inline(always)]
+    fn fetch_early(&self, device: &Device, _: usize) -> bool {
+        matches!(device, Device::Endpoint(endpoint) if endpoint.prefetch_connections())
+    }
+
+    #[inline(always)]
+    fn fetch_late(&self, device: &Device) {
+        if let Device::Endpoint(endpoint) = device {
+            endpoint.sender.prefetch_records();
+        }
+    }
 
     #[inline(always)]
     fn select<'lp>(&self, device: &'lp mut Device) -> Option<&'lp mut Endpoint> {

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use warpsim_model::kernel::{self, Envelope, Itinerary, Key, Narrow, STAGES, Stub};
+use warpsim_model::kernel::{self, Envelope, Itinerary, Key, Narrow, Stub};
 use warpsim_model::{Event, Impossible, LpId, Model, Time, Visitor, Visits};
 
 use super::run::{Run, Running};
@@ -14,18 +14,17 @@ use crate::current_event::CurrentEvent;
 use crate::fetch::fetch_lp;
 use crate::panics::hook;
 
-/// How many visits ahead to fetch what an LP points to. The LP itself is fetched twice as far ahead.
-const AHEAD: usize = 2;
-/// By stage: an LP with so many events is warmed up whole.
-const BUSY: [usize; STAGES] = [8, 4];
-/// So many events push their LPs out of the cache, however few those are.
-const CROWD: usize = 2048;
+/// How many visits ahead to fetch an LP, what that points to, and what those point to.
+const AHEAD: [usize; 3] = [4, 2, 1];
+/// At most so many of a visit's events are anticipated.
+const ANTICIPATED: usize = 6;
+/// So few LPs stay in the cache, unless the worker has very many others.
+const FEW_LPS: usize = 24;
 
 /// All the visits of one stage.
 struct Tour<'a, 'run, M: Model> {
     run: &'a mut Run<'run, M>,
     itinerary: &'a mut Itinerary,
-    stage: usize,
     bucket_length: Time,
     verdict: &'a mut Option<Result<(), Impossible>>,
 }
@@ -43,7 +42,7 @@ impl<M: Model> Run<'_, M> {
         itinerary.reset(self.lps.len(), packets + self.events.len());
         itinerary.add(0, self.arrivals.iter().map(|arrival| arrival.address().to()), self.block.start);
         itinerary.add(packets, self.events.iter().map(|envelope| envelope.to), self.block.start);
-        model.visit(stage == 0, Tour { run: self, itinerary, stage, bucket_length, verdict: &mut verdict });
+        model.visit(stage == 0, Tour { run: self, itinerary, bucket_length, verdict: &mut verdict });
         verdict.expect("`Model::has_visits` needs `Model::visit`")
     }
 
@@ -79,15 +78,34 @@ impl<M: Model> Run<'_, M> {
         }
     }
 
-    /// Fetches the LP of the `furthest` visit, and what that of a nearer one points to.
-    #[inline(never)]
-    fn fetch_for_visits(&self, itinerary: &Itinerary, furthest: usize, stage: usize) {
-        itinerary.lps().get(furthest).inspect(|&&lp| fetch_lp(LpId(lp), self.lps, 0));
-        let Some(&lp) = itinerary.lps().get(furthest.wrapping_sub(AHEAD)) else { return };
-        match itinerary.places(lp) {
-            few if few.len() < BUSY[stage] => few.for_each(|place| self.anticipate_at(place)),
-            _ => hook("`warm_up`", || self.call.model.warm_up(&self.lps[lp as usize].process.state)),
+    /// Fetches the LP of the `furthest` visit, and what those of nearer ones point to.
+    #[inline(always)]
+    fn fetch_for_visits(&self, visitor: &impl Visitor<M>, itinerary: &Itinerary, furthest: usize) {
+        let [far, early, late] =
+            AHEAD.map(|ahead| itinerary.lps().get((furthest + ahead).wrapping_sub(AHEAD[0])));
+        let state = |lp: u32| &self.lps[lp as usize].process.state;
+        far.inspect(|&&lp| fetch_lp(LpId(lp), self.lps, 0));
+        if let Some(&lp) = early
+            && !hook(
+                "`fetch_early`",
+                #[inline(always)]
+                || visitor.fetch_early(state(lp), itinerary.places(lp).len()),
+            )
+        {
+            self.anticipate_visit(itinerary, lp);
         }
+        if let Some(&lp) = late {
+            hook(
+                "`fetch_late`",
+                #[inline(always)]
+                || visitor.fetch_late(state(lp)),
+            );
+        }
+    }
+
+    #[inline(never)]
+    fn anticipate_visit(&self, itinerary: &Itinerary, lp: u32) {
+        itinerary.places(lp).take(ANTICIPATED).for_each(|place| self.anticipate_at(place));
     }
 
     /// Gives the handler the earliest event of the visit in hand, and then any others that are before its next packet.
@@ -126,18 +144,15 @@ impl<M: Model> Run<'_, M> {
 impl<M: Model> Visits<M> for Tour<'_, '_, M> {
     #[inline(always)]
     fn each(self, mut visitor: impl Visitor<M>) {
-        let Self { run, itinerary, stage, bucket_length, verdict } = self;
-        let (fetches, current_event) =
-            (run.is_cold || run.arrivals.len() >= CROWD, CurrentEvent::installed());
-        if fetches {
-            (0..2 * AHEAD).for_each(|nth| run.fetch_for_visits(itinerary, nth, stage));
-        }
+        let Self { run, itinerary, bucket_length, verdict } = self;
+        let (visits, current_event) = (itinerary.lps().len(), CurrentEvent::installed());
+        let lead = if run.is_cold || visits > FEW_LPS { AHEAD[0] } else { 0 };
         *verdict = Some(Ok(()));
-        for nth in 0..itinerary.lps().len() {
-            if fetches {
-                run.fetch_for_visits(itinerary, nth + 2 * AHEAD, stage);
+        for furthest in 0..visits + lead {
+            if lead > 0 {
+                run.fetch_for_visits(&visitor, itinerary, furthest);
             }
-            let index = itinerary.lps()[nth];
+            let Some(&index) = itinerary.lps().get(furthest.wrapping_sub(lead)) else { continue };
             if let failure @ Err(_) =
                 run.visit(index, &mut visitor, (itinerary, bucket_length), current_event)
             {

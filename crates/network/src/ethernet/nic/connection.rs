@@ -245,6 +245,14 @@ impl Connection {
         congestion::Flow { now, in_flight, backlog, has_new_data, waiting_flows }
     }
 
+    /// Prefetches the records of the packets that it will next send and hear of.
+    #[inline(always)]
+    pub fn prefetch_records(&self) {
+        if let Recovery::Selective(board) = &self.recovery {
+            board.prefetch(&self.progress);
+        }
+    }
+
     /// For a probe.
     pub fn read(&self, nic: NicContext) -> ConnectionReading {
         let (control, state) = (&nic.design.profile(self.profile).control, &self.congestion.control);

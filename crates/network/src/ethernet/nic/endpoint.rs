@@ -1,7 +1,7 @@
 //! An endpoint with an Ethernet NIC: what it receives, and the traffic patterns that use it.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Model, Portable, Time, ensure, prefetch_one, touch};
+use warpsim_model::{Impossible, Model, Portable, Time, ensure, prefetch_one};
 
 use super::design::NicDesign;
 use super::incoming::{Incoming, Reception};
@@ -330,12 +330,13 @@ impl<L: LinkLayer> Endpoint<L> {
         }
     }
 
-    /// Brings into the cache what a busy turn will need.
-    #[inline]
-    pub fn warm_up(&self) {
-        touch(&self.sender.ports);
+    /// Prefetches its port and its latest connections, and says whether it has no others.
+    #[inline(always)]
+    pub fn prefetch_connections(&self) -> bool {
+        self.sender.ports.first().inspect(|&port| prefetch_one(port));
         self.sender.prefetch_answered(None);
         self.receiver.prefetch(None);
+        self.sender.connections.len() <= 1 && self.receiver.connections.len() <= 1
     }
 }
 

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
 const WORD: u32 = u64::BITS;
+/// Sprayed packets seldom overtake more than so many.
+const NEAR: u32 = u128::BITS;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct PacketSet {
@@ -14,8 +16,8 @@ pub struct PacketSet {
     pub cumulative: u32,
     /// One past the last packet that has overtaken another.
     end: u32,
-    /// A bit for each of the 64 packets from the first missing one on.
-    near: u64,
+    /// A bit for each of the [`NEAR`] packets from the first missing one on. As one number it would be aligned as two words.
+    near: [u64; 2],
     /// Those that were further ahead when they came.
     far: Option<Box<Bitmap>>,
 }
@@ -28,13 +30,23 @@ struct Bitmap {
 
 impl PacketSet {
     #[inline(always)]
+    fn near(&self) -> u128 {
+        u128::from(self.near[1]) << WORD | u128::from(self.near[0])
+    }
+
+    #[inline(always)]
+    fn set_near(&mut self, bits: u128) {
+        self.near = [bits as u64, (bits >> WORD) as u64];
+    }
+
+    #[inline(always)]
     pub fn has_gaps(&self) -> bool {
         self.end > self.cumulative
     }
 
     #[inline(always)]
     fn reaches_far(&self) -> bool {
-        self.end.saturating_sub(self.cumulative) > WORD
+        self.end.saturating_sub(self.cumulative) > NEAR
     }
 
     #[inline(always)]
@@ -57,10 +69,10 @@ impl PacketSet {
     #[inline(always)]
     pub fn map(&self, start: u32) -> u64 {
         let Some(offset) = start.checked_sub(self.cumulative) else {
-            return self.near.unbounded_shl(self.cumulative - start);
+            return self.near[0].unbounded_shl(self.cumulative - start);
         };
         let far = self.far.as_ref().filter(|_| self.reaches_far()).map_or(0, |far| far.map(start));
-        self.near.unbounded_shr(offset) | far
+        self.near().unbounded_shr(offset) as u64 | far
     }
 
     /// Adds a packet, and says whether it is new.
@@ -75,6 +87,14 @@ impl PacketSet {
 
     #[inline(never)]
     fn insert_out_of_order(&mut self, packet: u32) -> bool {
+        // Mostly it is one more beyond the first gap, which stays.
+        if let offset @ 1..NEAR = packet.saturating_sub(self.cumulative)
+            && !self.reaches_far()
+        {
+            let (word, bit) = (&mut self.near[(offset / WORD) as usize], 1 << (offset % WORD));
+            self.end = self.end.max(packet + 1);
+            return std::mem::replace(word, *word | bit) & bit == 0;
+        }
         let is_new = !self.contains(packet);
         self.insert_map(packet, 1);
         is_new
@@ -89,12 +109,12 @@ impl PacketSet {
             return;
         }
         let end = start + (WORD - map.leading_zeros());
-        if end - self.cumulative > WORD {
+        if end - self.cumulative > NEAR {
             self.far.get_or_insert_default().insert(start, map, self.cumulative);
         }
-        self.near |= map.unbounded_shl(start - self.cumulative);
+        self.set_near(self.near() | u128::from(map).unbounded_shl(start - self.cumulative));
         self.end = self.end.max(end);
-        self.insert_before(self.cumulative + self.near.trailing_ones());
+        self.insert_before(self.cumulative + self.near().trailing_ones());
     }
 
     /// Adds all the packets before one.
@@ -104,8 +124,12 @@ impl PacketSet {
         while step > 0 {
             let far = self.far.as_ref().filter(|_| self.reaches_far());
             self.cumulative += step;
-            self.near = self.near.unbounded_shr(step) | far.map_or(0, |far| far.map(self.cumulative));
-            step = self.near.trailing_ones();
+            let words = |far: &Bitmap| {
+                [0, WORD].map(|offset| u128::from(far.map(self.cumulative.saturating_add(offset))) << offset)
+            };
+            let [low, high] = far.map_or([0; 2], |far| words(far));
+            self.set_near(self.near().unbounded_shr(step) | low | high);
+            step = self.near().trailing_ones();
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure};
+use warpsim_model::{Impossible, Portable, Time, ensure, prefetch_at};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::feedback::{Feedback, Overdue, Progress};
@@ -76,6 +76,14 @@ impl Scoreboard {
     #[inline(always)]
     fn place(&self, packet: u32) -> usize {
         packet as usize & self.records.len().wrapping_sub(1)
+    }
+
+    /// Prefetches the records that are a few past each end.
+    #[inline(always)]
+    pub fn prefetch(&self, progress: &Progress) {
+        for end in [progress.unacknowledged, progress.unsent] {
+            prefetch_at(self.records.as_ptr().wrapping_add(self.place(end.wrapping_add(4))));
+        }
     }
 
     /// How many records it has room for.

@@ -99,6 +99,16 @@ impl<C> Table<C> {
         connection
     }
 
+    /// Whichever has the first slot.
+    #[inline(always)]
+    pub fn first(&self) -> Option<&C> {
+        if let Slot::Used { connection, .. } = self.slots.first()? { Some(connection) } else { None }
+    }
+
+    pub fn len(&self) -> u32 {
+        self.used
+    }
+
     pub fn is_empty(&self) -> bool {
         self.used == 0
     }

@@ -16,20 +16,8 @@ use super::output::Departure;
 use super::pfc::Input;
 use crate::Network;
 use crate::ethernet::port::Port;
-use crate::ethernet::transit::Transit;
 use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
-use crate::link_end::Far;
-
-/// How often a switch with these `ports` is swept while it is [steady](super::sweeps), or zero if it never is.
-pub(super) fn steady_period(ports: &[Port], network: &Network) -> Time {
-    let is_independent =
-        network.ethernet().is_hashed && matches!(network.ethernet().switch.buffer, Buffer::Private);
-    let wired = ports.iter().filter(|port| is_independent && port.far != Far::Nothing);
-    // Over a link with no latency, a frame's place in its instant depends on whether it is sent at the last moment.
-    let slack = |full: Transit| if full.flight > full.slack { full.slack } else { Time::ZERO };
-    wired.map(|port| slack(port.usual(network).full)).min().unwrap_or_default()
-}
 
 impl Switch {
     #[inline(always)]

@@ -102,7 +102,7 @@ impl Switch {
             twin: placement.twin(id),
             paused_inputs: 0,
             fork: topology.fork(id),
-            sweeps: Sweeps::new(departures::steady_period(&ports, network)),
+            sweeps: Sweeps::new(&ports, network),
             queues: Queues::new(ports.len(), design.classes),
             control: ControlQueues::default(),
             ports,
@@ -281,6 +281,24 @@ impl Switch {
     pub fn warm_up(&self) {
         warpsim_model::touch(&self.ports);
         self.queues.warm_up();
+        self.prefetch_waiting();
+    }
+
+    /// Prefetches its timer; and all its ports, if so many `events` will use most of them. It says whether it did that.
+    #[inline(always)]
+    pub fn prefetch_ports(&self, events: usize) -> bool {
+        self.sweeps.prefetch();
+        let is_busy = events >= self.ports.len();
+        if is_busy {
+            self.ports.iter().for_each(prefetch_one);
+            self.queues.prefetch();
+        }
+        is_busy
+    }
+
+    /// Prefetches the ends of its queues, unless it is likely to take them [one by one](by_output).
+    #[inline(always)]
+    pub fn prefetch_waiting(&self) {
         if !self.sweeps.is_steady() {
             self.sweeps.ports.iter().for_each(|&output| self.queues.get(output, 0).prefetch(2));
         }

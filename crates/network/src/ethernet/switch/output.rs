@@ -150,7 +150,8 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
         let (network, port) = (self.network, &mut *self.port);
         let queue = &mut self.queues[usize::from(class)];
         let (queued, frame) = (queue.bytes(), queue.first_mut());
-        let (input, bytes) = (frame.input, self.usual.data_bytes::<IS_PLAIN>(frame, network));
+        let (input, bytes) =
+            (frame.input, self.usual.data_bytes::<IS_PLAIN>(frame, network.transport.header));
         port.waiting -= bytes;
         port.backlogged ^= u8::from(queued == bytes) << class;
         if self.limits.marking.marks(queued, || port.random(Draw::Mark, start.0, network)) {
@@ -171,7 +172,7 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
 
     #[inline(always)]
     fn bytes_of(&self, data: &Frame) -> u32 {
-        self.usual.data_bytes::<IS_PLAIN>(data, self.network)
+        self.usual.data_bytes::<IS_PLAIN>(data, self.network.transport.header)
     }
 
     #[inline(always)]

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Portable;
+use warpsim_model::{Portable, prefetch_at};
 
 use super::ring::Ring;
 use crate::ethernet::frame::Frame;
@@ -59,6 +59,12 @@ impl Queues {
     /// Brings all but the packets into the cache.
     pub fn warm_up(&self) {
         warpsim_model::touch(&self.queues);
+    }
+
+    /// The same, without waiting for them.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        self.queues.iter().step_by(64 / size_of::<Queue>()).for_each(|queue| prefetch_at(queue));
     }
 
     /// Each packet, with the output that it waits for.

@@ -5,12 +5,16 @@
 //! each can take its own [in one go](super::by_output).
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time};
+use warpsim_model::{Portable, Time, prefetch};
 
+use super::design::Buffer;
 use crate::Network;
 use crate::ethernet::frame::Signal;
+use crate::ethernet::port::Port;
+use crate::ethernet::transit::Transit;
 use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
+use crate::link_end::Far;
 
 /// A switch is busy if it gets so many frames in a period. One that is not steady is reviewed after so many.
 const BUSY_FRAMES: u64 = 6;
@@ -35,8 +39,14 @@ pub struct Sweeps {
 }
 
 impl Sweeps {
-    pub fn new(period: Time) -> Self {
-        Self { period, ..Self::default() }
+    pub fn new(ports: &[Port], network: &Network) -> Self {
+        Self { period: steady_period(ports, network), ..Self::default() }
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch(&self.ports);
+        prefetch(&self.due);
     }
 
     /// The earliest is due now.
@@ -112,4 +122,14 @@ impl Sweeps {
             false => Time::ZERO,
         };
     }
+}
+
+/// How often a switch with these `ports` is swept while it is steady, or zero if it never is.
+fn steady_period(ports: &[Port], network: &Network) -> Time {
+    let is_independent =
+        network.ethernet().is_hashed && matches!(network.ethernet().switch.buffer, Buffer::Private);
+    let wired = ports.iter().filter(|port| is_independent && port.far != Far::Nothing);
+    // Over a link with no latency, a frame's place in its instant depends on whether it is sent at the last moment.
+    let slack = |full: Transit| if full.flight > full.slack { full.slack } else { Time::ZERO };
+    wired.map(|port| slack(port.usual(network).full)).min().unwrap_or_default()
 }

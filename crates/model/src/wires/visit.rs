@@ -20,6 +20,13 @@ pub trait Visitor<M: Model> {
     /// Whether it is to be offered [batches](Self::on_batch).
     const TAKES_BATCHES: bool = false;
 
+    /// Prefetches what an LP points to, a few visits before it has so many `events`. If it returns false, the first few of
+    /// those are [anticipated](Model::anticipate).
+    fn fetch_early(&self, lp: &M::Lp, events: usize) -> bool;
+
+    /// Prefetches what that points to in its turn, one visit before.
+    fn fetch_late(&self, lp: &M::Lp);
+
     /// Finds its state in an LP, unless the handler is to get all its events.
     fn select<'lp>(&self, lp: &'lp mut M::Lp) -> Option<&'lp mut Self::State>;
 
