@@ -16,6 +16,7 @@ use crate::ethernet::port::{Draw, Port, report_loss};
 use crate::ethernet::transit::UsualTransits;
 use crate::ids::PortId;
 use crate::link_end::Far;
+use crate::topology::slicing::Slicing;
 
 /// Its parts of the switch and of the design, which are looked up once.
 ///
@@ -23,6 +24,8 @@ use crate::link_end::Far;
 /// compiler then leaves out all else.
 pub struct Output<'a, const IS_PLAIN: bool = false> {
     id: PortId,
+    /// Those of its switch.
+    input_bits: &'a Option<u8>,
     pub port: &'a mut Port,
     /// By class.
     queues: &'a mut [Queue],
@@ -44,18 +47,18 @@ pub struct Departure {
 impl Switch {
     #[inline(always)]
     pub(super) fn output<'a>(&'a mut self, id: PortId, network: &'a Network) -> Output<'a> {
-        let Self { ports, queues, control, records, .. } = self;
+        let Self { ports, queues, control, records, input_bits, .. } = self;
         let (port, (queues, totals)) = (&mut ports[id.index()], queues.of_output(id));
         let (limits, usual) = (network.ethernet().switch.limits(port.link), port.usual(network));
-        Output { id, port, queues, totals, control, records, limits, usual, network }
+        Output { id, input_bits, port, queues, totals, control, records, limits, usual, network }
     }
 }
 
 impl<'a> Output<'a> {
     #[inline(always)]
     pub fn known_to_be_plain(self) -> Output<'a, true> {
-        let Self { id, port, queues, totals, control, records, limits, usual, network } = self;
-        Output { id, port, queues: &mut queues[..1], totals, control, records, limits, usual, network }
+        let Self { id, input_bits, port, queues, totals, control, records, limits, usual, network } = self;
+        Output { id, input_bits, port, queues: &mut queues[..1], totals, control, records, limits, usual, network }
     }
 }
 
@@ -113,12 +116,13 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
         let (network, bytes, mut victim) = (self.network, self.bytes_of(frame), *frame);
         let last = self.queues[usize::from(frame.class())].last().map(|last| (*last, self.bytes_of(last)));
         let (design, port) = (&network.ethernet().switch, self.port);
+        let input = self.input_bits.map_or(frame.input, |bits| Slicing::split(frame.input, bits.into())[1]);
         // If it were always the newcomer, a sender whose packets come just as room is made would never lose one.
         // Under PFC it is the newcomer's input that is full, and not the queue.
         if !design.is_lossless()
             && let Some((last, last_bytes)) = last.filter(|(_, last_bytes)| bytes <= room + last_bytes)
             && port
-                .random(Draw::Victim, cx.now().0.rotate_left(u16::BITS) ^ u64::from(frame.input.0), network)
+                .random(Draw::Victim, cx.now().0.rotate_left(u16::BITS) ^ u64::from(input.0), network)
                 .chance(0.5)
         {
             let queue = &mut self.queues[usize::from(frame.class())];
@@ -191,6 +195,7 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
             control,
             records,
             id: self.id,
+ input_bits: self.input_bits,
             limits: self.limits,
             usual: self.usual,
             network: self.network,
