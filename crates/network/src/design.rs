@@ -11,8 +11,8 @@ use warpsim_model::{
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::nic::design::NicDesign;
-use crate::ethernet::transit::Transits;
 use crate::ethernet::slices;
+use crate::ethernet::transit::Transits;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::ids::EntryId;

@@ -83,7 +83,9 @@ impl<M: Model> Turn<'_, M> {
             let arrivals = staying.arrivals.iter().map(Narrow::address);
             let narrow = arrivals.chain(staying.refunds.iter().map(Narrow::address));
             narrow.for_each(|sent| calendar.count_delay(sent.time(base), true, weight));
-            staying.events.iter().for_each(|sent| calendar.count_delay(sent.key.time(), false, weight));
+            staying.events.iter().for_each(|sent| {
+                calendar.count_delay(sent.key.time(), sent.event.as_alarm().is_some(), weight)
+            });
         }
         calendar.file_all(base, staying);
     }

@@ -43,9 +43,8 @@ impl ExactSizeIterator for Thread<'_> {}
 /// LPs are named by their places in the block.
 #[derive(Default)]
 pub struct Itinerary {
-    /// It begins with the LPs that have events, of which there are `count`.
+    /// Those that have events.
     lps: Vec<u32>,
-    count: usize,
     /// By LP.
     chains: Vec<Chain>,
     /// By place: the event that was filed before, for the same LP.
@@ -59,12 +58,9 @@ impl Itinerary {
     /// Begins one for so many `events`, in a block of so many `lps`.
     #[inline]
     pub fn reset(&mut self, lps: usize, events: usize) {
-        self.lps[..std::mem::take(&mut self.count)]
-            .iter()
-            .for_each(|&lp| self.chains[lp as usize] = Chain::default());
+        self.lps.drain(..).for_each(|lp| self.chains[lp as usize] = Chain::default());
         if self.chains.len() < lps {
             self.chains.resize(lps, Chain::default());
-            self.lps.resize(lps + 1, 0);
         }
         if self.previous.len() < events {
             self.previous.resize(events, 0);
@@ -74,22 +70,22 @@ impl Itinerary {
     /// Adds the events from the place `start` on, which are for these `receivers`.
     #[inline(never)]
     pub fn add(&mut self, start: usize, receivers: impl ExactSizeIterator<Item = LpId>, first_lp: u32) {
-        let (lps, chains, mut count) = (&mut self.lps[..], &mut self.chains[..], self.count);
+        let chains = &mut self.chains[..];
         for (nth, (previous, to)) in self.previous[start..].iter_mut().zip(receivers).enumerate() {
             let lp = to.0.wrapping_sub(first_lp);
             let chain = &mut chains[lp as usize];
-            lps[count] = lp;
-            count += usize::from(chain.length == 0);
+            if chain.length == 0 {
+                self.lps.push(lp);
+            }
             *previous = std::mem::replace(&mut chain.last, (start + nth) as u32);
             chain.length += 1;
         }
-        self.count = count;
     }
 
     /// The LPs that have events.
     #[inline(always)]
     pub fn lps(&self) -> &[u32] {
-        &self.lps[..self.count]
+        &self.lps
     }
 
     /// The places of an LP's events, the last first.

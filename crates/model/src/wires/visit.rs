@@ -10,7 +10,7 @@ pub trait Visits<M: Model> {
 
 /// The busiest parts of a handler. Each must do just what the handler would, which gets all other events. Their
 /// context does not know the event's [sender](Context::sender) or its [moment](Context::moment).
-pub trait Visitor<M: Model> {
+pub trait Visitor<M: Model>: Sized {
     /// What they work on.
     type State;
 
@@ -24,8 +24,8 @@ pub trait Visitor<M: Model> {
     /// those are [anticipated](Model::anticipate).
     fn fetch_early(&self, lp: &M::Lp, events: usize) -> bool;
 
-    /// Prefetches what that points to in its turn, one visit before.
-    fn fetch_late(&self, lp: &M::Lp);
+    /// Prefetches what that points to in its turn, one visit before it has these `packets`.
+    fn fetch_late<'h>(&self, lp: &M::Lp, packets: impl Iterator<Item = &'h Header>);
 
     /// Finds its state in an LP, unless the handler is to get all its events.
     fn select<'lp>(&self, lp: &'lp mut M::Lp) -> Option<&'lp mut Self::State>;
@@ -48,4 +48,8 @@ pub trait Visitor<M: Model> {
     fn on_batch(&mut self, _state: &mut Self::State, _batch: Batch, _cx: &mut Context<M>) -> bool {
         false
     }
+
+    /// After the last visit: [observes](Context::observe) the sums of what it has put off observing.
+    #[inline]
+    fn finish(self, _cx: &mut Context<M>) {}
 }

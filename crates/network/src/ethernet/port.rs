@@ -10,8 +10,8 @@ use warpsim_model::{Impossible, Link, PORTS, Portable, Random, Time, ensure};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
-use super::transit::{Transit, UsualTransits};
 use super::slices::foresight;
+use super::transit::{Transit, UsualTransits};
 use super::{Context, Event};
 use crate::fabric::AnyPacket;
 use crate::ids::PortId;

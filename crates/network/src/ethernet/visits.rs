@@ -6,9 +6,11 @@ use zerocopy::FromZeros;
 
 use super::device::Device;
 use super::frame::{Frame, Signal};
+use super::nic::counter::Summing;
 use super::nic::endpoint::Endpoint;
 use super::switch::Switch;
 use super::{Context, Event};
+use crate::fabric::AnyPacket;
 use crate::ids::PortId;
 use crate::{EthernetModel, Network};
 
@@ -19,7 +21,7 @@ pub fn to_switches(network: &Network, visits: impl Visits<EthernetModel>) {
 
 #[inline(never)]
 pub fn to_endpoints(network: &Network, visits: impl Visits<EthernetModel>) {
-    visits.each(Endpoints { network, frame: &mut Frame::new_zeroed() });
+    visits.each(Endpoints { network, counter: &mut Summing::default(), frame: &mut Frame::new_zeroed() });
 }
 
 struct Switches<'a> {
@@ -40,7 +42,7 @@ impl Visitor<EthernetModel> for Switches<'_> {
     }
 
     #[inline(always)]
-    fn fetch_late(&self, device: &Device) {
+    fn fetch_late<'h>(&self, device: &Device, _: impl Iterator<Item = &'h Header>) {
         if let Device::Switch(switch) = device {
             switch.prefetch_waiting();
         }
@@ -78,6 +80,7 @@ impl Visitor<EthernetModel> for Switches<'_> {
 struct Endpoints<'a> {
     network: &'a Network,
     frame: &'a mut Frame,
+    counter: &'a mut Summing,
 }
 
 impl Visitor<EthernetModel> for Endpoints<'_> {
@@ -91,9 +94,9 @@ impl Visitor<EthernetModel> for Endpoints<'_> {
     }
 
     #[inline(always)]
-    fn fetch_late(&self, device: &Device) {
+    fn fetch_late<'h>(&self, device: &Device, packets: impl Iterator<Item = &'h Header>) {
         if let Device::Endpoint(endpoint) = device {
-            endpoint.sender.prefetch_records();
+            endpoint.sender.prefetch_records(packets.filter_map(|header| Frame::from_header(0, header)));
         }
     }
 
@@ -109,11 +112,16 @@ impl Visitor<EthernetModel> for Endpoints<'_> {
         packet: (u16, &Header),
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        endpoint.on_frame(self.frame.refill(packet), self.network, cx)
+        endpoint.on_frame(self.frame.refill(packet), self.counter, self.network, cx)
     }
 
     #[inline(always)]
     fn on_alarm(&mut self, endpoint: &mut Endpoint, cx: &mut Context) {
-        endpoint.sender.on_wake(self.network, cx);
+        endpoint.sender.on_wake(self.counter, self.network, cx);
+    }
+
+    #[inline(always)]
+    fn finish(self, cx: &mut Context) {
+        self.counter.flush(cx);
     }
 }

@@ -59,6 +59,15 @@ pub struct Recording {
 }
 
 impl Recording {
+    /// The time between the edges round `now`, of intervals and of the window, but for a `margin` at its start. A packet that
+    /// is no longer than that, and whose last bit arrives in it, lies across no edge.
+    pub fn plain_period(&self, now: Time, margin: Time) -> std::ops::Range<Time> {
+        let start = Time(now.0 - now.0 % self.sample_every.0);
+        let edges = [start, start.saturating_add(self.sample_every), self.window.from(), self.window.end()];
+        let before = edges.into_iter().filter(|&edge| edge <= now).max().unwrap_or(start);
+        before.saturating_add(margin)..edges.into_iter().filter(|&edge| edge > now).min().unwrap_or(now)
+    }
+
     pub fn new(given: &scenario::Output) -> Result<Self, Invalid> {
         let keys = Keys("output");
         let (window, seeks_steady_state) = match given.measure {
@@ -113,6 +122,15 @@ pub enum Observation {
         time: Time,
         retry: bool,
     },
+    /// So many packets have been sent for the first time, in the interval that holds `time`.
+    SentMany {
+        time: Time,
+        packets: u32,
+    },
+    /// Full packets that took no waypoint and no detour, all in one [plain period](Recording::plain_period).
+    DeliveredMany(Deliveries),
+    /// That of one of those, if its message was created in the measuring window.
+    Latency(Time),
     Dropped(Time),
     /// Which packet that was, if it did not reach its receiver, and where. It counts for nothing in the results.
     Lost {
@@ -228,6 +246,27 @@ pub struct Delivery {
     pub leg: Leg,
     /// Whether its message was created in the measuring window.
     pub measured: bool,
+}
+
+/// The sums of some.
+#[derive(Clone, Copy, Debug, Default, Portable)]
+pub struct Deliveries {
+    pub packets: u32,
+    hops: u64,
+    latency_sum: u64,
+    latency_max: u64,
+    last: Time,
+}
+
+impl Deliveries {
+    #[inline(always)]
+    pub fn add(&mut self, Delivery { time, latency, hops, .. }: Delivery) {
+        self.packets += 1;
+        self.hops += u64::from(hops);
+        self.latency_sum += latency.0;
+        self.latency_max = self.latency_max.max(latency.0);
+        self.last = self.last.max(time);
+    }
 }
 
 #[derive(Clone, Copy, Debug, Portable)]

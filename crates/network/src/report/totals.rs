@@ -9,7 +9,7 @@ use super::deadlock::WaitTally;
 use super::quarters::QuarterTally;
 use super::series::{self, SampleTally};
 use super::window_stalls::StallTally;
-use super::{Delivery, Observation, records};
+use super::{Deliveries, Delivery, Observation, records};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::packet::Leg;
@@ -118,13 +118,36 @@ impl Tally {
 
     #[inline(always)]
     fn deliver(&mut self, delivery: Delivery, network: &Network) {
-        let Delivery { time, latency, payload, hops, leg, measured, .. } = delivery;
-        let (window, bytes) = (&network.recording.window, u64::from(network.transport.wire_bytes(payload)));
+        let Delivery { latency, payload, leg, measured, .. } = delivery;
+        let mut alone = Deliveries::default();
+        alone.add(delivery);
+        if let Some(start) = self.deliver_many(alone, payload, network) {
+            self.arrive_at_edge(Arrival::of(delivery, network), start, network);
+        }
+        if leg != Leg::Direct {
+            self.indirect += u64::from(leg != Leg::Detour);
+            self.detoured += u64::from(leg == Leg::Detour);
+        }
+        if measured {
+            self.packet_latency.record(latency.0);
+        }
+    }
+
+    /// Counts packets with one `payload`, between the same edges. If the last may lie across one, it leaves their arrival
+    /// out, and returns the start of their interval.
+    #[inline(always)]
+    fn deliver_many(&mut self, deliveries: Deliveries, payload: u32, network: &Network) -> Option<Time> {
+        let (Deliveries { hops, latency_sum, latency_max, last: time, .. }, packets) =
+            (deliveries, u64::from(deliveries.packets));
+        let (window, bytes) =
+            (&network.recording.window, packets * u64::from(network.transport.wire_bytes(payload)));
+        self.last_delivery.record(time);
+        self.hops += hops;
         let (start, sample) = self.series.start_and_containing(time, network.recording.sample_every);
-        sample.delivered += 1;
-        sample.payload += u64::from(payload);
-        sample.latency_sum += u128::from(latency.0);
-        sample.latency_max.record(latency.0);
+        sample.delivered += packets;
+        sample.payload += packets * u64::from(payload);
+        sample.latency_sum += u128::from(latency_sum);
+        sample.latency_max.record(latency_max);
         // No packet begins to arrive before this, unless it has wrapped round.
         let earliest = Time(time.0.wrapping_sub(network.links.longest_packet_time.0));
         let is_whole = start <= earliest && earliest <= time;
@@ -135,17 +158,9 @@ impl Tally {
             sample.arrived_whole += bytes;
         } else {
             std::hint::cold_path();
-            self.arrive_at_edge(Arrival::of(delivery, network), start, network);
+            return Some(start);
         }
-        self.last_delivery.record(time);
-        self.hops += u64::from(hops);
-        if leg != Leg::Direct {
-            self.indirect += u64::from(leg != Leg::Detour);
-            self.detoured += u64::from(leg == Leg::Detour);
-        }
-        if measured {
-            self.packet_latency.record(latency.0);
-        }
+        None
     }
 
     /// Counts a packet that may lie across an edge of the window, or the `start` of its last interval.
@@ -181,6 +196,9 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Created(entry) => totals.entries.at(entry).sent += 1,
         Observation::Sent { time, retry: false } => totals.sample(time, network).sent += 1,
         Observation::Sent { time, retry: true } => totals.sample(time, network).retransmitted += 1,
+        Observation::SentMany { time, packets } => totals.sample(time, network).sent += packets.into(),
+        Observation::DeliveredMany(many) => _ = totals.deliver_many(many, network.transport.mtu, network),
+        Observation::Latency(latency) => totals.packet_latency.record(latency.0),
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
         Observation::Lost { .. } => {}
         Observation::ControlDropped => totals.control_dropped += 1,

@@ -119,7 +119,8 @@ impl<E: Event> Calendar<E> {
 
     #[inline(always)]
     pub fn push(&mut self, envelope: &Envelope<E>) {
-        self.count_delay(envelope.key.time(), envelope.key.is_on_link(), 1);
+        let is_harmless = envelope.key.is_on_link() || envelope.event.as_alarm().is_some();
+        self.count_delay(envelope.key.time(), is_harmless, 1);
         match self.bucket_of(envelope.key) {
             bucket if self.held().contains(&bucket) => {
                 self.buckets.push(self.list_for(bucket, envelope.to), || copy_fresh(envelope))

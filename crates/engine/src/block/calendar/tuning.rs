@@ -48,12 +48,13 @@ impl<E: Event> Calendar<E> {
         self.census.count(time.saturating_sub(from).max(self.least_delay.0), events as u32);
     }
 
-    /// Tells the census of an event that stands for so many. One on a downlink is no reason for shorter buckets.
+    /// Tells the census of an event that stands for so many. A short delay on a downlink, or before an alarm, `is_harmless`:
+    /// it is no reason for shorter buckets.
     #[inline(always)]
-    pub fn count_delay(&mut self, Time(time): Time, is_on_link: bool, events: u32) {
+    pub fn count_delay(&mut self, Time(time): Time, is_harmless: bool, events: u32) {
         // A straggler's delay says how long buckets should be once the block has gone back.
         let delay = time.checked_sub(self.now).unwrap_or(time.saturating_sub(self.horizon.0));
-        self.census.count(delay.max(if is_on_link { self.least_delay.0 } else { 0 }), events);
+        self.census.count(delay.max(if is_harmless { self.least_delay.0 } else { 0 }), events);
     }
 
     #[inline]

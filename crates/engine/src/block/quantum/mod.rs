@@ -35,6 +35,8 @@ use crate::panics::hook;
 
 /// A stage is busy if its LPs have so many events each in a turn.
 const BUSY: usize = 12;
+/// With fewer events than this, most visits would have only one.
+const LEAST_VISITED: usize = 32;
 
 impl<M: Model> Turn<'_, M> {
     /// Begins a turn: warms up the LPs of each stage that was busy in the last.
@@ -140,7 +142,8 @@ impl<M: Model> Turn<'_, M> {
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
         let order = Order::new(calendar, stage, events);
-        let visited_stage = stage.filter(|_| self.model.has_visits() && events <= Stub::PLACES);
+        let visited_stage =
+            stage.filter(|_| self.model.has_visits() && (LEAST_VISITED..=Stub::PLACES).contains(&events));
         let tickets = if visited_stage.is_some() { &[] } else { order.sort(due, sorter) };
 
         let mut least_delays = *lookaheads;

@@ -95,10 +95,11 @@ impl<M: Model> Run<'_, M> {
             self.anticipate_visit(itinerary, lp);
         }
         if let Some(&lp) = late {
+            let packets = itinerary.places(lp).filter_map(|place| self.arrivals.get(place as usize));
             hook(
                 "`fetch_late`",
                 #[inline(always)]
-                || visitor.fetch_late(state(lp)),
+                || visitor.fetch_late(state(lp), packets.map(|arrival| &arrival.header)),
             );
         }
     }
@@ -160,6 +161,12 @@ impl<M: Model> Visits<M> for Tour<'_, '_, M> {
                 return;
             }
         }
+        visitor.finish(&mut kernel::context(
+            &mut run.call,
+            LpId(run.block.start),
+            Key::ZERO,
+            &mut run.lps[0].process.counters,
+        ));
     }
 }
 

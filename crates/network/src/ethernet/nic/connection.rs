@@ -247,9 +247,9 @@ impl Connection {
 
     /// Prefetches the records of the packets that it will next send and hear of.
     #[inline(always)]
-    pub fn prefetch_records(&self) {
+    pub fn prefetch_records(&self, answered: impl Iterator<Item = u32>) {
         if let Recovery::Selective(board) = &self.recovery {
-            board.prefetch(&self.progress);
+            board.prefetch(&self.progress, answered);
         }
     }
 

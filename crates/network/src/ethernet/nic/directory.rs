@@ -129,6 +129,13 @@ impl<T> Directory<T> {
         std::iter::once((self.nearest.0, &self.nearest.1)).chain(others)
     }
 
+    /// The number of a frame's packet, if that is of the part that was last looked up.
+    #[inline(always)]
+    pub fn recent_packet_number(&self, frame: &Frame) -> Option<u32> {
+        let (peer, span) = &self.recent;
+        (*peer == frame.source() && span.has(frame.sequence)).then(|| span.packet_number(frame.sequence))
+    }
+
     /// The connection that a frame is probably for, or the next frame if none is given.
     #[inline(always)]
     pub fn likely_connection(&self, frame: Option<&Frame>) -> Handle {

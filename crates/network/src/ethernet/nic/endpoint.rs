@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Model, Portable, Time, ensure, prefetch_one};
 
+use super::counter::{Counter, OneByOne};
 use super::design::NicDesign;
 use super::incoming::{Incoming, Reception};
 use super::link_layer::{Context, Ethernet, LinkLayer};
@@ -35,9 +36,9 @@ impl Endpoint {
         cx: &mut Context<Ethernet>,
     ) -> Result<(), Impossible> {
         match event {
-            Event::Arrival(frame) => self.on_frame(frame, network, cx),
+            Event::Arrival(frame) => self.on_frame(frame, &mut OneByOne, network, cx),
             Event::Wake(_) => {
-                self.sender.on_wake(network, cx);
+                self.sender.on_wake(&mut OneByOne, network, cx);
                 Ok(())
             }
             Event::Signal(signal) => self.on_signal(signal, network, cx),
@@ -57,20 +58,27 @@ impl<L: LinkLayer> Endpoint<L> {
     pub fn on_frame(
         &mut self,
         frame: &Frame,
+        counter: &mut impl Counter,
         network: &Network,
         cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
         ensure!(frame.destination() == self.sender.id, "it has come to the wrong endpoint");
         match frame.kind() {
-            Kind::Data => self.on_data(frame, network, cx),
+            Kind::Data => self.on_data(frame, counter, network, cx),
             Kind::Ack => self.on_ack(frame, network, cx),
             _ => self.on_other_frame(frame, network, cx),
         }
     }
 
     #[inline(always)]
-    fn on_data(&mut self, frame: &Frame, network: &Network, cx: &mut Context<L>) -> Result<(), Impossible> {
-        self.receive((frame, Kind::Data), network, cx)
+    fn on_data(
+        &mut self,
+        frame: &Frame,
+        counter: &mut impl Counter,
+        network: &Network,
+        cx: &mut Context<L>,
+    ) -> Result<(), Impossible> {
+        self.receive((frame, Kind::Data), counter, network, cx)
     }
 
     #[inline(never)]
@@ -87,7 +95,7 @@ impl<L: LinkLayer> Endpoint<L> {
     ) -> Result<(), Impossible> {
         match frame.is_answer() {
             true => self.on_answer((frame, frame.kind()), network, cx),
-            false => self.receive((frame, frame.kind()), network, cx),
+            false => self.receive((frame, frame.kind()), &mut OneByOne, network, cx),
         }
     }
 
@@ -174,6 +182,7 @@ impl<L: LinkLayer> Endpoint<L> {
     fn receive(
         &mut self,
         (frame, kind): (&Frame, Kind),
+        counter: &mut impl Counter,
         network: &Network,
         cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
@@ -199,7 +208,7 @@ impl<L: LinkLayer> Endpoint<L> {
         match reception {
             Reception::New => {
                 self.host.bytes_received += u64::from(frame.payload());
-                cx.observe(Observation::Delivered(Delivery {
+                let delivery = Delivery {
                     time: now,
                     latency: now - frame.sent(),
                     payload: frame.payload(),
@@ -207,7 +216,8 @@ impl<L: LinkLayer> Endpoint<L> {
                     link: self.sender.ports[frame.input.index()].link,
                     leg: frame.leg(),
                     measured: span.is_measured,
-                }));
+                };
+                counter.count_delivered(delivery, network, cx);
             }
             Reception::Copy => cx.observe(Observation::Duplicate),
             Reception::OutOfOrder => cx.observe(Observation::Dropped(now)),

@@ -12,6 +12,7 @@
 //! 0 each time that it gets busy. The [directory] at each end leads from the one to the other.
 
 mod connection;
+pub mod counter;
 pub mod design;
 mod directory;
 pub mod endpoint;

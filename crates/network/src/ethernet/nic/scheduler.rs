@@ -5,6 +5,7 @@
 use warpsim_model::Time;
 
 use super::connection::{Connection, NicContext, WaitsFor};
+use super::counter::{Counter, OneByOne};
 use super::link_layer::{Context, LinkLayer};
 use super::ready::Shape;
 use super::sender::{Sender, set_timer};
@@ -16,7 +17,7 @@ use crate::report::Observation;
 
 impl<L: LinkLayer> Sender<L> {
     #[inline(always)]
-    pub fn on_wake(&mut self, network: &Network, cx: &mut Context<L>) {
+    pub fn on_wake(&mut self, counter: &mut impl Counter, network: &Network, cx: &mut Context<L>) {
         if self.wake_at != cx.now() {
             return;
         }
@@ -24,7 +25,8 @@ impl<L: LinkLayer> Sender<L> {
         // Nearly always there is one link and one class, whose turn a routine packet has.
         if let ([port], Some(handle)) = (&self.ports[..], self.ready.front_of_only_queue())
             && port.paused == 0
-            && (port.free_at > cx.now() || self.send_routine((0, handle, 0), Shape::SINGLE, network, cx))
+            && (port.free_at > cx.now()
+                || self.send_routine((0, handle, 0), Shape::SINGLE, counter, network, cx))
         {
             return self.wake_by(self.ports[0].free_at, cx);
         }
@@ -147,7 +149,7 @@ impl<L: LinkLayer> Sender<L> {
     #[inline(always)]
     fn send_data(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context<L>) {
         let Some((handle, queue)) = self.next_turn(plane, shape) else { return };
-        if !self.send_routine((plane, handle, queue), shape, network, cx) {
+        if !self.send_routine((plane, handle, queue), shape, &mut OneByOne, network, cx) {
             self.send_any_data(plane, network, cx);
         }
     }
@@ -158,6 +160,7 @@ impl<L: LinkLayer> Sender<L> {
         &mut self,
         (plane, handle, queue): (usize, Handle, usize),
         shape: Shape,
+        counter: &mut impl Counter,
         network: &Network,
         cx: &mut Context<L>,
     ) -> bool {
@@ -169,7 +172,8 @@ impl<L: LinkLayer> Sender<L> {
         let frame =
             connection.send::<true>((plane, nic.now), network.transport.header, &mut self.random, nic);
         self.link.send_plain_data((plane, port), &frame, network, cx);
-        self.note_sent((plane, nic.now), false, shape, network, cx);
+        counter.count_sent(network, cx);
+        self.note_sent((plane, nic.now), shape, network);
         self.rotate(queue);
         true
     }
@@ -199,22 +203,15 @@ impl<L: LinkLayer> Sender<L> {
                     false => self.ready.pop(queue),
                 }
                 self.retransmitted += u64::from(retry);
-                return self.note_sent((plane, start), retry, shape, network, cx);
+                cx.observe(Observation::Sent { time: start, retry });
+                return self.note_sent((plane, start), shape, network);
             }
             self.reschedule(handle, queue, network, cx);
         }
     }
 
     #[inline(always)]
-    fn note_sent(
-        &mut self,
-        (plane, start): (usize, Time),
-        retry: bool,
-        shape: Shape,
-        network: &Network,
-        cx: &mut Context<L>,
-    ) {
-        cx.observe(Observation::Sent { time: start, retry });
+    fn note_sent(&mut self, (plane, start): (usize, Time), shape: Shape, network: &Network) {
         if shape.planes > 1 {
             let design = network.nic();
             // Packets that left together would arrive together, and go-back-N would drop whichever won the tie.

@@ -78,11 +78,15 @@ impl Scoreboard {
         packet as usize & self.records.len().wrapping_sub(1)
     }
 
-    /// Prefetches the records that are a few past each end.
+    /// Prefetches the records that are a few past each end; and those of the packets that are about to be `answered`, if
+    /// they may be out of order.
     #[inline(always)]
-    pub fn prefetch(&self, progress: &Progress) {
-        for end in [progress.unacknowledged, progress.unsent] {
-            prefetch_at(self.records.as_ptr().wrapping_add(self.place(end.wrapping_add(4))));
+    pub fn prefetch(&self, progress: &Progress, answered: impl Iterator<Item = u32>) {
+        let prefetch = |packet| prefetch_at(self.records.as_ptr().wrapping_add(self.place(packet)));
+        prefetch(progress.unsent.wrapping_add(4));
+        match self.arrived.has_gaps() {
+            true => answered.for_each(prefetch),
+            false => prefetch(progress.unacknowledged.wrapping_add(3)),
         }
     }
 

@@ -15,11 +15,19 @@ use crate::ids::PortId;
 
 /// A batch must have a frame for every so many outputs.
 const SPARSEST: usize = 4;
-/// So many cache lines of an output's queue are fetched, so many outputs ahead.
-const LINES: usize = 3;
+/// So many packets of an output's queue are fetched, so many outputs ahead.
+const FETCHED: u32 = 6;
 const AHEAD: usize = 2;
 
 impl Switch {
+    /// Prefetches the ends of the queues that it will serve first: all that wait, unless it is steady.
+    #[inline(always)]
+    pub fn prefetch_waiting(&self) {
+        let outputs = self.sweeps.ports.iter().take(if self.sweeps.is_steady() { AHEAD } else { usize::MAX });
+        let queues = outputs.map(|&output| self.queues.get(output, 0));
+        queues.filter(|queue| queue.bytes() > 0).for_each(|queue| queue.prefetch(FETCHED));
+    }
+
     #[inline(always)]
     pub fn may_take(&self, batch: &Batch, network: &Network) -> bool {
         self.sweeps.is_steady_at(batch.end(), network)
@@ -39,9 +47,11 @@ impl Switch {
         // Whatever leaves could have been sent at the next sweep, and still in time.
         let (next_sweep, swept, frame) =
             (self.sweeps.next(), self.sweeps.done_until, &mut Frame::new_zeroed());
+        let fetches =
+            self.queues.totals.bytes > self.ports.len() as u64 * u64::from(network.transport.mtu) / 4;
         for lane in 0..self.ports.len() {
-            if self.ports.get(lane + AHEAD).is_some_and(|port| port.waiting > 0) {
-                self.queues.get(PortId((lane + AHEAD) as u16), 0).prefetch(LINES);
+            if fetches && self.ports.get(lane + AHEAD).is_some_and(|port| port.waiting > 0) {
+                self.queues.get(PortId((lane + AHEAD) as u16), 0).prefetch(FETCHED);
             }
             if lanes.is_empty(lane) && self.ports[lane].waiting == 0 {
                 continue;

@@ -311,14 +311,6 @@ impl Switch {
         is_busy
     }
 
-    /// Prefetches the ends of its queues, unless it is likely to take them [one by one](by_output).
-    #[inline(always)]
-    pub fn prefetch_waiting(&self) {
-        if !self.sweeps.is_steady() {
-            self.sweeps.ports.iter().for_each(|&output| self.queues.get(output, 0).prefetch(2));
-        }
-    }
-
     pub fn ports_mut(&mut self) -> &mut [Port] {
         &mut self.ports
     }

@@ -58,7 +58,18 @@ impl<'a> Output<'a> {
     #[inline(always)]
     pub fn known_to_be_plain(self) -> Output<'a, true> {
         let Self { id, input_bits, port, queues, totals, control, records, limits, usual, network } = self;
-        Output { id, input_bits, port, queues: &mut queues[..1], totals, control, records, limits, usual, network }
+        Output {
+            id,
+            input_bits,
+            port,
+            queues: &mut queues[..1],
+            totals,
+            control,
+            records,
+            limits,
+            usual,
+            network,
+        }
     }
 }
 
@@ -195,7 +206,7 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
             control,
             records,
             id: self.id,
- input_bits: self.input_bits,
+            input_bits: self.input_bits,
             limits: self.limits,
             usual: self.usual,
             network: self.network,

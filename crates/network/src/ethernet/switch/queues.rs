@@ -134,10 +134,10 @@ impl Queue {
         self.frames.release_spare();
     }
 
-    /// Prefetches so many cache `lines` from its first packet on, and from its last.
+    /// Prefetches about so many `packets` from its first packet on, and from its last.
     #[inline(always)]
-    pub fn prefetch(&self, lines: usize) {
-        self.frames.prefetch(lines);
+    pub fn prefetch(&self, packets: u32) {
+        self.frames.prefetch(packets);
     }
 }
 

@@ -87,12 +87,18 @@ impl Ring {
         Self { room, head: 0, tail: count as u32 }
     }
 
-    /// Prefetches so many cache `lines` from each of its ends on.
+    /// Prefetches about so many `frames` from each of its ends on.
     #[inline(always)]
-    pub fn prefetch(&self, lines: usize) {
-        for end in [self.head, self.tail] {
-            let start = self.room.as_ptr().wrapping_add(self.place(end));
-            (0..lines).for_each(|line| prefetch_at(start.wrapping_byte_add(64 * line)));
+    pub fn prefetch(&self, frames: u32) {
+        // Two frames are a little more than a cache line.
+        for nth in (0..frames).step_by(2) {
+            for end in [self.head, self.tail] {
+                let frame = self.room.as_ptr().wrapping_add(self.place(end.wrapping_add(nth)));
+                prefetch_at(frame);
+                if nth + 2 >= frames {
+                    prefetch_at(frame.wrapping_byte_add(64));
+                }
+            }
         }
     }
 }

@@ -16,8 +16,9 @@ use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
 use crate::link_end::Far;
 
-/// A switch is busy if it gets so many frames in a period. One that is not steady is reviewed after so many.
-const BUSY_FRAMES: u64 = 6;
+/// A switch is busy if it gets so many frames in a period.
+const BUSY_FRAMES: u64 = 4;
+/// One that is not steady is reviewed after so many.
 const FRAMES_TO_REVIEW: u64 = 64;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]

@@ -1,0 +1,98 @@
+//! Counting the packets that NICs send and deliver. A tour of visits adds most of them up here, and observes only the sums.
+
+use std::ops::Range;
+
+use warpsim_model::Time;
+
+use crate::packet::Leg;
+use crate::report::{Deliveries, Delivery, Observation};
+use crate::{AnyNetwork, Context, Network};
+
+/// A longer latency could make a sum overflow.
+const LONGEST_LATENCY: Time = Time(1 << 31);
+
+pub trait Counter {
+    /// A packet begins to leave now, for the first time.
+    fn count_sent(&mut self, network: &Network, cx: &mut Context<impl AnyNetwork>);
+
+    fn count_delivered(&mut self, delivery: Delivery, network: &Network, cx: &mut Context<impl AnyNetwork>);
+}
+
+/// Observes each packet by itself.
+pub struct OneByOne;
+
+impl Counter for OneByOne {
+    #[inline(always)]
+    fn count_sent(&mut self, _: &Network, cx: &mut Context<impl AnyNetwork>) {
+        cx.observe(Observation::Sent { time: cx.now(), retry: false });
+    }
+
+    #[inline(always)]
+    fn count_delivered(&mut self, delivery: Delivery, _: &Network, cx: &mut Context<impl AnyNetwork>) {
+        cx.observe(Observation::Delivered(delivery));
+    }
+}
+
+/// Adds up the packets of one [plain period](crate::report::Recording::plain_period). It must be [flushed](Self::flush).
+#[derive(Default)]
+pub struct Summing {
+    period: Range<Time>,
+    sent: u32,
+    delivered: Deliveries,
+}
+
+impl Summing {
+    #[inline(never)]
+    pub fn flush(&mut self, cx: &mut Context<impl AnyNetwork>) {
+        let (sent, delivered) = (std::mem::take(&mut self.sent), std::mem::take(&mut self.delivered));
+        if sent > 0 {
+            cx.observe(Observation::SentMany { time: self.period.start, packets: sent });
+        }
+        if delivered.packets > 0 {
+            cx.observe(Observation::DeliveredMany(delivered));
+        }
+    }
+
+    #[inline(never)]
+    fn move_on(&mut self, network: &Network, cx: &mut Context<impl AnyNetwork>) {
+        self.flush(cx);
+        self.period = network.recording.plain_period(cx.now(), network.links.longest_packet_time);
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn count_unusual(&mut self, delivery: Delivery, network: &Network, cx: &mut Context<impl AnyNetwork>) {
+        OneByOne.count_delivered(delivery, network, cx);
+        if cx.now() >= self.period.end {
+            self.move_on(network, cx);
+        }
+    }
+}
+
+impl Counter for Summing {
+    #[inline(always)]
+    fn count_sent(&mut self, network: &Network, cx: &mut Context<impl AnyNetwork>) {
+        if self.period.contains(&cx.now()) {
+            self.sent += 1;
+            return;
+        }
+        std::hint::cold_path();
+        OneByOne.count_sent(network, cx);
+        if cx.now() >= self.period.end {
+            self.move_on(network, cx);
+        }
+    }
+
+    #[inline(always)]
+    fn count_delivered(&mut self, delivery: Delivery, network: &Network, cx: &mut Context<impl AnyNetwork>) {
+        let Delivery { time, latency, payload, leg, measured, .. } = delivery;
+        let is_usual = payload == network.transport.mtu && leg == Leg::Direct && latency < LONGEST_LATENCY;
+        if !(is_usual && self.period.contains(&time)) {
+            return self.count_unusual(delivery, network, cx);
+        }
+        self.delivered.add(delivery);
+        if measured {
+            cx.observe(Observation::Latency(latency));
+        }
+    }
+}
