@@ -289,7 +289,7 @@ impl Port {
         let wait =
             self.data_gone_at.saturating_sub(cx.now()).min(link.time_for(network.transport.largest_packet()));
         let delay = wait + link.time_for(bytes) + link.latency;
-        let delay = if self.far == Far::Router { delay + network.router.delay } else { delay };
+        let delay = if self.far == Far::Router { delay + link.delay } else { delay };
         let port = self.peer_port;
         let signal = if pauses { Signal::Pause { port, class } } else { Signal::Resume { port, class } };
         cx.send_over(self.peer, delay, || Event::Signal(signal));

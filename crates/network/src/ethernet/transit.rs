@@ -40,12 +40,11 @@ pub struct Transits {
     usual: Vec<[UsualTransits; 2]>,
     /// Under cut-through: the fastest link that a packet might leave by.
     cuts_through_to: Option<Link>,
-    switch_delay: Time,
 }
 
 impl Transits {
     pub fn new(cuts_through_to: Option<Link>, ack_bytes: u32, parts: Parts) -> Self {
-        let rule = Self { usual: Vec::new(), cuts_through_to, switch_delay: parts.router.delay };
+        let rule = Self { usual: Vec::new(), cuts_through_to };
         let usual = |link, to_switch| UsualTransits {
             full: rule.of(parts.transport.largest_packet(), link, to_switch),
             ack: rule.of(ack_bytes, link, to_switch),
@@ -64,7 +63,7 @@ impl Transits {
             _ => length,
         };
         // A packet's time and a scenario's delays are far too short to overflow.
-        let delay = u64::from(to_switch) * self.switch_delay.0;
+        let delay = u64::from(to_switch) * link.delay.0;
         Transit { bytes, length, slack, flight: Time(slack.0 + link.latency.0 + delay) }
     }
 

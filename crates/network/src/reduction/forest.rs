@@ -121,7 +121,7 @@ impl Tree {
     fn packets_in_flight(&self, network: &Network) -> u64 {
         let Network { topology, placement, links, .. } = network;
         let on_wire = |link: LinkKind| links[link].time_for(network.transport.largest_packet());
-        let hop = |link: LinkKind| on_wire(link) + links[link].latency + network.router.delay;
+        let hop = |link: LinkKind| on_wire(link) + links[link].latency + links[link].delay;
         let up = |router| topology.wire(router, self.branches[&router].parent?);
         let (mut longest, mut quickest) = (Time::ZERO, Time::MAX);
         for &endpoint in &self.group.endpoints {

@@ -76,7 +76,7 @@ impl<D: AnyDevice<Model: AnyNetwork>> Outlet<'_, '_, D> {
         let link = &network.links[end.link];
         let (wait, length) = (start - cx.now(), end.free_at - start);
         if gets_across {
-            let delay = if end.far == Far::Router { network.router.delay } else { Time::ZERO };
+            let delay = if end.far == Far::Router { link.delay } else { Time::ZERO };
             let arrival = Signal::Arrival(Piece { port: end.peer_port, retries: 0, ..piece });
             cx.send_over(end.peer, wait + length + link.latency + delay, || Event::Reduction(arrival));
         } else if let Some(retries) = piece.retries.checked_add(1)

@@ -1,4 +1,4 @@
-//! A virtual cut-through router with credit flow control.
+//! A router with credit flow control. It uses virtual cut-through, or else [`wormhole`] switching.
 //!
 //! ```text
 //!  Arrival ─▶ routing ─▶ queues and crossbar ─▶ output port ══▶ Arrival
@@ -11,12 +11,14 @@ pub mod design;
 mod egress;
 pub mod express;
 pub mod hello;
+mod overrides;
 mod per_channel;
 mod ports;
 mod reading;
 mod route_view;
 pub mod timings;
 mod voq;
+pub mod wormhole;
 
 use std::fmt;
 
@@ -29,6 +31,8 @@ pub use self::per_channel::PerChannel;
 pub use self::ports::Ports;
 use self::route_view::RouteView;
 use self::voq::OutputQueues;
+use self::wormhole::FlitQueues;
+use self::wormhole::worm::Worm;
 use crate::event::{Event, Fault, Greeting};
 use crate::ids::{Channel, PortId, RouterId};
 use crate::loss::drop_packet;
@@ -71,6 +75,7 @@ enum Queues {
     Voq(OutputQueues),
     /// Where the crossbar has a limit.
     Crossbar(Crossbar),
+    Wormhole(Box<FlitQueues>),
 }
 
 /// What routing has chosen for a packet.
@@ -118,7 +123,9 @@ impl Router {
         let mut ports = Ports::new(to_routers.chain(to_endpoints).collect()).with_egress_queues(network);
         let is_watched = network.recording.buffers || network.probes.iter().any(|probe| probe.lp == cx.me());
         ports.occupancy = is_watched.then(|| Occupancy::new(ports.all.len()));
-        let queues = match network.router.speedup {
+        let speedup = network.router[network.router.overrides.variant_of(id)].speedup;
+        let queues = match speedup {
+            _ if network.router.is_wormhole => Queues::Wormhole(FlitQueues::new(ports.all.len())),
             None => Queues::Voq(OutputQueues::new(ports.all.len())),
             Some(_) => Queues::Crossbar(Crossbar::new(ports.all.len(), network)),
         };
@@ -127,7 +134,7 @@ impl Router {
             id,
             first_endpoint_port,
             is_express: ports.fit_wires(network)
-                && network.router.speedup.is_none()
+                && speedup.is_none()
                 && !has_mixed_links
                 && !is_watched
                 && !network.priorities.are_several(),
@@ -160,26 +167,37 @@ impl Router {
                     match &mut self.queues {
                         Queues::Voq(queues) => {
                             queues.drain(port, channel, &mut self.ports, network, cx);
-                            if network.router.buffers.shared > 0 {
+                            if network.router.has_pools {
                                 queues.drain_all(port, &mut self.ports, network, cx);
                             }
                         }
                         Queues::Crossbar(crossbar) => crossbar.arbitrate(port, &mut self.ports, network, cx),
+                        Queues::Wormhole(queues) => queues.allocate(&mut self.ports, network, cx),
                     }
                 }
             }
+            Event::Signal(Signal::Flit { port, channel })
+                if let Queues::Wormhole(queues) = &mut self.queues =>
+            {
+                queues.on_flit((port, channel), &mut self.ports, network, cx)?
+            }
             Event::Wake(port) => {
-                if let Queues::Crossbar(crossbar) = &mut self.queues {
-                    crossbar.on_wake(port, &mut self.ports, network, cx);
+                match &mut self.queues {
+                    Queues::Voq(_) => {}
+                    Queues::Crossbar(crossbar) => crossbar.on_wake(port, &mut self.ports, network, cx),
+                    Queues::Wormhole(queues) => queues.on_wake(&mut self.ports, network, cx),
                 }
                 self.ports.on_wake(port, network, cx);
             }
             Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports.all, network, cx),
             Event::Greeting(Greeting { port, sequence }) => {
-                self.hello.on_greeting(port, sequence, &mut self.ports[port])?
+                self.hello.on_greeting(port, sequence, &mut self.ports[port], network, cx.now())?
             }
             Event::Fault(Fault::DuplicateCredit) => {
                 (self.ports.duplicates_next_credit, self.is_express) = (true, false)
+            }
+            Event::Fault(Fault::Reconfiguration) => {
+                self.hello.on_reconfiguration(self.id, &mut self.ports.all, network, cx.now())
             }
             Event::Fault(Fault::Failure | Fault::Repair | Fault::StaleHello) => {}
             _ => return Err(event.unexpected_at("a router")),
@@ -288,12 +306,16 @@ impl Router {
     ) -> Result<(), Impossible> {
         let mut hop = exit.hop(packet, network);
         if !self.is_express {
+            hop.channel =
+                network.priorities.copy_of(hop.channel, network.priorities.of_channel(packet.channel));
+        }
+        if !self.is_express && !network.router.is_wormhole {
             // A packet that has lagged comes again from the router itself.
             if let Some(occupancy) = self.ports.occupancy.as_mut().filter(|_| !cx.is_own()) {
                 occupancy.enter(
                     (packet.input, packet.channel),
                     hop.bytes,
-                    cx.now() - network.router.delay,
+                    cx.now() - network.router[network.router.overrides.variant_of(self.id)].delay,
                     network,
                 );
             }
@@ -306,14 +328,18 @@ impl Router {
                     return Ok(());
                 }
             }
-            hop.channel =
-                network.priorities.copy_of(hop.channel, network.priorities.of_channel(packet.channel));
         }
         match &mut self.queues {
             Queues::Voq(queues) => queues.admit(packet, hop, &mut self.ports, network, cx),
             Queues::Crossbar(crossbar) => {
                 crossbar.admit(Buffered { packet: *packet, hop }, &mut self.ports, network, cx)
             }
+            Queues::Wormhole(queues) => queues.on_head(
+                Worm::new(packet, hop, network.router.credit_unit),
+                &mut self.ports,
+                network,
+                cx,
+            ),
         }
     }
 
@@ -321,12 +347,14 @@ impl Router {
     #[cold]
     fn discard(&mut self, packet: &Packet, network: &Network, cx: &mut Context) {
         drop_packet(*packet, cx.now(), DropSite::NoPath, network, cx);
-        let bytes = network.transport.wire_bytes(packet.payload());
-        let gone_at = cx.now() + network.links[self.ports[packet.input].link].time_for(bytes);
-        if let Some(occupancy) = self.ports.occupancy.as_mut().filter(|_| cx.is_own()) {
-            occupancy.leave((packet.input, packet.channel), None, bytes, gone_at);
+        let (lane, bytes) = ((packet.input, packet.channel), network.transport.wire_bytes(packet.payload()));
+        if let Queues::Wormhole(queues) = &mut self.queues {
+            return queues.discard(lane, bytes, &mut self.ports, network, cx);
         }
-        self.ports.return_unusual_credit(packet, bytes, gone_at, network, cx);
+        let gone_at = self.ports.discard(lane, bytes, network, cx);
+        if let Some(occupancy) = self.ports.occupancy.as_mut().filter(|_| cx.is_own()) {
+            occupancy.leave(lane, None, bytes, gone_at);
+        }
     }
 
     #[inline(always)]
@@ -370,6 +398,15 @@ impl Router {
         match &self.queues {
             Queues::Voq(queues) => queues.buffered().collect(),
             Queues::Crossbar(crossbar) => crossbar.buffered().collect(),
+            Queues::Wormhole(queues) => queues.heads().collect(),
+        }
+    }
+
+    /// All that takes room there, which may be only a part of a packet.
+    pub fn held(&self) -> Vec<Buffered> {
+        match &self.queues {
+            Queues::Wormhole(queues) => queues.held().collect(),
+            _ => self.buffered().into_iter().copied().collect(),
         }
     }
 
@@ -378,6 +415,7 @@ impl Router {
         match &self.queues {
             Queues::Voq(queues) => queues.buffered().collect(),
             Queues::Crossbar(crossbar) => crossbar.heads().collect(),
+            Queues::Wormhole(queues) => queues.fronts().collect(),
         }
     }
 }

@@ -11,7 +11,6 @@
 use warpsim_model::Time;
 
 use super::Switch;
-use super::design::Buffer;
 use super::output::Departure;
 use super::pfc::Input;
 use crate::Network;
@@ -139,15 +138,15 @@ impl Switch {
         {
             start = self.ports[output.index()].free_at;
             self.queues.of_output(output).0[usize::from(class)].release_spare();
-            if let Buffer::Lossless(pfc) = &design.buffer {
+            if design.is_lossless() {
                 let ingress = design.ingress_of(input, class);
                 let input = Input {
-                    threshold: design.threshold(self.unused()),
+                    threshold: self.pool.threshold(self.unused()),
                     port: &mut self.ports[input.index()],
                     class,
                 };
                 self.paused_inputs -=
-                    u32::from(self.ingress[ingress].release(bytes, input, pfc, network, cx));
+                    u32::from(self.ingress[ingress].release(bytes, input, &self.pool, network, cx));
             }
         }
     }

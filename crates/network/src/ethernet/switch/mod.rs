@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, prefetch_one};
 
 use self::control::ControlQueues;
-use self::design::{Buffer, Pfc};
+use self::design::{Buffer, Pfc, Pool};
 use self::pfc::{Ingress, Input};
 use self::queues::Queues;
 use self::records::Records;
@@ -38,7 +38,7 @@ use super::frame::{Frame, Signal};
 use super::port::{Port, PortCounters, drop_frame};
 use super::{Context, Event};
 use crate::Network;
-use crate::event::Greeting;
+use crate::event::{Fault, Greeting};
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
 use crate::probe::occupancy::Occupancy;
@@ -68,8 +68,8 @@ pub struct Switch {
     queues: Queues,
     sweeps: Sweeps,
     control: ControlQueues,
-    /// The bytes that its queues share, if they do.
-    pool: u64,
+    /// What its queues share, if they do.
+    pool: Pool,
     records: Records,
     /// Under PFC: for each class of each input.
     #[serde(with = "warpsim_model::in_bulk")]
@@ -162,7 +162,10 @@ impl Switch {
             }
             Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports, network, cx),
             Event::Greeting(Greeting { port, sequence }) => {
-                self.hello.on_greeting(port, sequence, &mut self.ports[port.index()])?;
+                self.hello.on_greeting(port, sequence, &mut self.ports[port.index()], network, cx.now())?;
+            }
+            Event::Fault(Fault::Reconfiguration) => {
+                self.hello.on_reconfiguration(self.id, &mut self.ports, network, cx.now())
             }
             Event::Fault(_) => {}
             _ => return Err(event.unexpected_at("an Ethernet switch")),
@@ -222,8 +225,9 @@ impl Switch {
         let room = match &design.buffer {
             Buffer::Private => self.output(output, network).private_room(frame, cx.now()),
             Buffer::Shared => {
+                let pool = self.pool;
                 let room =
-                    |unused| if u64::from(queued) < design.threshold(unused) { unused as u32 } else { 0 };
+                    |unused| if u64::from(queued) < pool.threshold(unused) { unused as u32 } else { 0 };
                 if bytes > room(self.unused()) {
                     self.sweep(network, cx);
                 }
@@ -254,8 +258,8 @@ impl Switch {
     ) -> Result<bool, Impossible> {
         let design = &network.ethernet().switch;
         let ingress = design.ingress_of(frame.input, frame.class());
-        let threshold = |switch: &Self| design.threshold(switch.unused().saturating_sub(bytes.into()));
-        let pauses = |switch: &Self| switch.ingress[ingress].would_pause(bytes, threshold(switch), pfc);
+        let threshold = |switch: &Self| switch.pool.threshold(switch.unused().saturating_sub(bytes.into()));
+        let pauses = |switch: &Self| switch.ingress[ingress].would_pause(bytes, threshold(switch));
         if pauses(self) {
             // It may show that there is room after all.
             self.sweep(network, cx);
@@ -276,7 +280,7 @@ impl Switch {
     /// The bytes of the pool that no packet has.
     #[inline(always)]
     fn unused(&self) -> u64 {
-        self.pool.saturating_sub(self.queues.totals.bytes)
+        self.pool.bytes.saturating_sub(self.queues.totals.bytes)
     }
 
     /// Prefetches the port that an event will probably use.
