@@ -2,60 +2,67 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::io::{self, Read};
+use std::fs::File;
+use std::io::{self, Read, Take};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use warpsim_model::{Inputs, Invalid, SharedBytes};
+use warpsim_model::{Inputs, Invalid, SharedBytes, TextPieces};
 use warpsim_runtime::CompiledFiles;
 
 use super::IgnoredKey;
+use super::text::Decoded;
 
 /// The code of a warning about a value which is allowed but probably unwise, unless the model has its own.
 pub(crate) const DOUBTFUL: &str = "doubtful_value";
 /// A file may hold so much more than its size says, as the kernel's own do. Some of those have no end.
 const MOST_BEYOND_SIZE: u64 = 16 << 20;
+/// A job holds no larger trace, whether that is one file of text or many binary ones. It has only its hash and its path.
+const LARGEST_HELD: u64 = 256 << 20;
 
-/// Reads a file or a pipe that the user named. A device, such as `/dev/zero`, might never end.
-fn read_file(path: &Path) -> io::Result<Vec<u8>> {
-    let found = std::fs::metadata(path)?;
-    let kind = found.file_type();
-    if kind.is_char_device() || kind.is_block_device() {
-        return Err(io::Error::other("it is a device"));
+/// A file or a pipe that the user named. A device, such as `/dev/zero`, might never end.
+struct NamedFile(Take<File>);
+
+impl NamedFile {
+    fn open(path: &Path) -> io::Result<Self> {
+        let found = std::fs::metadata(path)?;
+        let kind = found.file_type();
+        if kind.is_char_device() || kind.is_block_device() {
+            return Err(io::Error::other("it is a device"));
+        }
+        Ok(Self(File::open(path)?.take(if kind.is_file() {
+            found.len() + MOST_BEYOND_SIZE
+        } else {
+            u64::MAX
+        })))
     }
-    let most = if kind.is_file() { found.len() + MOST_BEYOND_SIZE } else { u64::MAX };
-    let mut bytes = Vec::new();
-    bytes.try_reserve_exact(found.len() as usize)?;
-    if std::fs::File::open(path)?.take(most).read_to_end(&mut bytes)? as u64 == most {
-        return Err(io::Error::other("it goes on far beyond its size"));
-    }
-    Ok(bytes)
 }
 
-/// The same, for one that must be text: UTF-8, or UTF-16 with a byte order mark. All its lines end in LF or CRLF.
-pub(crate) fn read_text(path: &Path) -> io::Result<String> {
-    let mut bytes = read_file(path)?;
-    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
-    if is_malformed {
-        let line = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default().split('\n').count();
-        return Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            format!("line {line} is not UTF-8; save it as UTF-8 text"),
-        ));
-    }
-    if !text.split('\r').skip(1).all(|rest| rest.starts_with('\n')) {
-        return Ok(text.replace("\r\n", "\n").replace('\r', "\n"));
-    }
-    match text {
-        Cow::Owned(text) => Ok(text),
-        // A trace may be too large to copy. All that it has lost is any byte order mark.
-        Cow::Borrowed(text) => {
-            let mark = bytes.len() - text.len();
-            bytes.drain(..mark);
-            String::from_utf8(bytes).map_err(io::Error::other)
+impl Read for NamedFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.0.limit() {
+            0 => Err(io::Error::other("it goes on far beyond its size")),
+            _ => self.0.read(buffer),
         }
     }
+}
+
+fn size_of_file(path: &Path) -> io::Result<usize> {
+    Ok(std::fs::metadata(path)?.len() as usize)
+}
+
+fn read_file(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(size_of_file(path)?)?;
+    NamedFile::open(path)?.read_to_end(&mut bytes).map(|_| bytes)
+}
+
+pub(crate) fn read_text(path: &Path) -> io::Result<String> {
+    let mut text = String::new();
+    text.try_reserve_exact(size_of_file(path)?)?;
+    Decoded::new(NamedFile::open(path)?).try_for_each(|piece| piece.map(|piece| text += &piece))?;
+    Ok(text)
 }
 
 /// The files that a scenario names: those already read, and those in its folder, if it has one.
@@ -63,6 +70,10 @@ pub(crate) fn read_text(path: &Path) -> io::Result<String> {
 pub(super) struct Files {
     pub folder: Option<PathBuf>,
     pub read: Arc<BTreeMap<String, String>>,
+    /// See [`warpsim_runtime::Job::large_files`].
+    pub large: BTreeMap<String, String>,
+    /// The files that are not text: the names of those that are held, and the bytes of all.
+    pub binary: (Vec<String>, u64),
     pub compiled: CompiledFiles,
     /// Each with its code.
     pub warnings: Vec<(&'static str, Invalid)>,
@@ -74,6 +85,63 @@ pub(super) struct Files {
     pub is_for_witness: bool,
 }
 
+impl Files {
+    /// Where a file is, unless the job has been validated.
+    fn find(&self, path: &str) -> io::Result<PathBuf> {
+        Ok(self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?.join(path))
+    }
+
+    fn note_as_large(&mut self, path: &str) -> io::Result<()> {
+        // All cores are about to parse it.
+        warpsim_runtime::use_a_heap_for_each_thread();
+        let place = std::path::absolute(self.find(path)?)?;
+        self.large.insert(path.to_owned(), place.to_string_lossy().into_owned());
+        Ok(())
+    }
+
+    /// Holds one more binary file, or else lets go of them all. A job holds its files as text, so each byte is kept as the
+    /// character with that number.
+    fn add_binary(&mut self, path: &str) -> io::Result<()> {
+        let file = self.find(path)?;
+        self.binary.1 += size_of_file(&file)? as u64;
+        self.binary.0.push(path.to_owned());
+        if self.binary.1 <= LARGEST_HELD {
+            let text = read_file(&file)?.into_iter().map(char::from).collect();
+            Arc::make_mut(&mut self.read).insert(path.to_owned(), text);
+            return Ok(());
+        }
+        std::mem::take(&mut self.binary.0).iter().try_for_each(|held| {
+            Arc::make_mut(&mut self.read).remove(held);
+            self.note_as_large(held)
+        })
+    }
+
+    /// Notes the hash of all of a large file, which must be what it was when the job first read it.
+    fn note_hash(&mut self, path: &str, all: &blake3::Hasher) -> io::Result<()> {
+        let found = format!("{} bytes, BLAKE3 {}", all.count(), all.finalize());
+        match self.read.get(path) {
+            None => _ = Arc::make_mut(&mut self.read).insert(path.to_owned(), found),
+            Some(known) if *known == found => {}
+            Some(_) => {
+                return Err(io::Error::other(format!(
+                    "{} is not the file that the run began with",
+                    self.large[path]
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn not_there(place: &str) -> impl Fn(io::Error) -> io::Error {
+    move |error| {
+        let most = LARGEST_HELD >> 20;
+        io::Error::other(format!(
+            "{error}; a run keeps no copy of a trace over {most} MiB, so every machine needs it at {place}"
+        ))
+    }
+}
+
 impl Inputs for Files {
     fn read(&mut self, path: &str) -> io::Result<String> {
         self.read_in_place(path).map(Cow::into_owned)
@@ -81,20 +149,39 @@ impl Inputs for Files {
 
     fn read_in_place(&mut self, path: &str) -> io::Result<Cow<'_, str>> {
         if !self.read.contains_key(path) {
-            let folder = self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?;
-            Arc::make_mut(&mut self.read).insert(path.to_owned(), read_text(&folder.join(path))?);
+            let text = read_text(&self.find(path)?)?;
+            Arc::make_mut(&mut self.read).insert(path.to_owned(), text);
         }
         Ok(Cow::Borrowed(&self.read[path]))
     }
 
-    /// A job holds its files as text, so each byte is kept as the character with that number.
-    fn read_bytes(&mut self, path: &str) -> io::Result<Vec<u8>> {
-        if !self.read.contains_key(path) {
-            let bytes = read_file(&self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?.join(path))?;
-            Arc::make_mut(&mut self.read)
-                .insert(path.to_owned(), bytes.into_iter().map(char::from).collect());
+    fn read_in_pieces(&mut self, path: &str) -> io::Result<TextPieces<'_>> {
+        if self.find(path).and_then(|file| size_of_file(&file)).is_ok_and(|size| size as u64 > LARGEST_HELD) {
+            self.note_as_large(path)?;
         }
-        Ok(self.read[path].chars().map(|byte| byte as u8).collect())
+        let Some(place) = self.large.get(path) else {
+            return Ok(Box::new([Ok(self.read_in_place(path)?)].into_iter()));
+        };
+        let mut pieces = Decoded::new(NamedFile::open(place.as_ref()).map_err(not_there(place))?);
+        let (path, mut all) = (path.to_owned(), Some(blake3::Hasher::new()));
+        Ok(Box::new(std::iter::from_fn(move || {
+            let Some(piece) = pieces.next() else {
+                return self.note_hash(&path, &all.take()?).err().map(Err);
+            };
+            all.as_mut()?.update(piece.as_deref().unwrap_or_default().as_bytes());
+            Some(piece.map(Cow::Owned))
+        })))
+    }
+
+    fn read_bytes(&mut self, path: &str) -> io::Result<Vec<u8>> {
+        if !self.read.contains_key(path) && !self.large.contains_key(path) {
+            self.add_binary(path)?;
+        }
+        let Some(place) = self.large.get(path) else {
+            return Ok(self.read[path].chars().map(|byte| byte as u8).collect());
+        };
+        let bytes = read_file(place.as_ref()).map_err(not_there(place))?;
+        self.note_hash(path, blake3::Hasher::new().update(&bytes)).map(|()| bytes)
     }
 
     fn share_compiled(&mut self, key: &str, path: &str, bytes: Vec<u8>) -> SharedBytes {
