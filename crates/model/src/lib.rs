@@ -160,4 +160,6 @@ pub use statistics::{
 pub use table::{Cell, Column, Table, TableId};
 pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;
+pub use wires::batch::{Batch, Lanes};
+pub use wires::visit::{Visitor, Visits};
 pub use wires::{Header, Hops, PORTS, Wires};

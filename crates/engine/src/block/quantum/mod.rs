@@ -8,6 +8,7 @@
 //! 2. Those are put in [order].
 //! 3. One tight loop [runs](merge) them. Their sends go [straight into](warpsim_model::kernel::Quantum) the calendar. The
 //!    few that are due within the quantum are *late*, and are merged in from a heap. One alarm at a time needs none.
+//!    A model may have a tighter loop of its own, for [hops] or for [visits].
 //! 4. What was sent to other blocks is put in the mail.
 //!
 //! Nothing here is ever undone, so a failure is a real bug.
@@ -18,10 +19,11 @@ mod hops;
 mod merge;
 mod order;
 mod run;
+mod visits;
 
 use order::Order;
 use run::{Run, Running};
-use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES};
+use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES, Stub};
 use warpsim_model::{LpId, Model, Time};
 
 use super::calendar::quanta::Taken;
@@ -36,6 +38,8 @@ const BUSY: usize = 96;
 /// What was warmed up stays so only if the LPs, and so many bytes for each event of a turn, come to no more than this.
 const WARM_BYTES: u64 = 1 << 20;
 const BYTES_AN_EVENT: u64 = 40;
+/// With fewer events than this, most visits would have only one.
+const LEAST_VISITED: usize = 32;
 
 impl<M: Model> Turn<'_, M> {
     /// Begins a turn: warms up the LPs of each stage that was busy in the last.
@@ -43,9 +47,11 @@ impl<M: Model> Turn<'_, M> {
         let Block { warmth, lps, calendar, last_cost, .. } = self.block;
         let (places, is_small) =
             (calendar.places(), size_of_val(&lps[..]) as u64 + BYTES_AN_EVENT * *last_cost <= WARM_BYTES);
+        // A visit warms up its own LP.
+        let has_visits = self.model.has_visits() && calendar.is_staged();
         for (stage, warmth) in warmth.iter_mut().enumerate() {
             let (events, count) = (std::mem::take(&mut warmth.events), places.count(stage));
-            warmth.is_warm = events >= BUSY * count && is_small;
+            warmth.is_warm = events >= BUSY * count && is_small && !has_visits;
             if warmth.is_warm && count > 0 {
                 let warm_up = |lp: usize| self.model.warm_up(&lps[lp].process.state);
                 hook("`warm_up`", || places.members(stage).for_each(warm_up));
@@ -136,12 +142,14 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
         let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
-        let QuantumRoom { due, sorter, late, unusual, notes, .. } = quantum_room;
+        let QuantumRoom { due, sorter, itinerary, late, unusual, notes, .. } = quantum_room;
         let (block, calendar) = (&mut *self.block.lps, &mut self.block.calendar);
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
         let order = Order::new(calendar, stage, events);
-        let tickets = order.sort(due, sorter);
+        let visited_stage =
+            stage.filter(|_| self.model.has_visits() && (LEAST_VISITED..=Stub::PLACES).contains(&events));
+        let tickets = if visited_stage.is_some() { &[] } else { order.sort(due, sorter) };
 
         let mut least_delays = *lookaheads;
         match stage {
@@ -180,7 +188,7 @@ impl<M: Model> Turn<'_, M> {
             recalled: 0,
             bug: None,
         };
-        run.run();
+        run.run(visited_stage.map(|stage| (itinerary, stage, spacing.length())));
         let Run { alarms, recalled, bug, .. } = run;
         CurrentEvent::installed().clear();
         effects.quantum.close();

@@ -245,6 +245,14 @@ impl Connection {
         congestion::Flow { now, in_flight, backlog, has_new_data, waiting_flows }
     }
 
+    /// Prefetches the records of the packets that it will next send and hear of.
+    #[inline(always)]
+    pub fn prefetch_records(&self, answered: impl Iterator<Item = u32>) {
+        if let Recovery::Selective(board) = &self.recovery {
+            board.prefetch(&self.progress, answered);
+        }
+    }
+
     /// For a probe.
     pub fn read(&self, nic: NicContext) -> ConnectionReading {
         let (control, state) = (&nic.design.profile(self.profile).control, &self.congestion.control);
@@ -274,7 +282,7 @@ impl Connection {
         self.progress.next < self.routine_until || self.count_routine_packets() > 0
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn count_routine_packets(&mut self) -> u32 {
         let Progress { unacknowledged, next, .. } = self.progress;
         let Some(window) = self.window.filter(|_| self.has_timer && !self.is_retransmitting()) else {
