@@ -12,6 +12,7 @@ use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::slices;
+use crate::ethernet::transit::Transits;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::ids::EntryId;
@@ -133,9 +134,11 @@ impl FromScenario for Network {
             traffic_names: Vec::new(),
             traffic_scopes: Vec::new(),
             traffic_awaits_acks: false,
+            traffic_often_reacts: false,
             classes,
             priorities,
             ethernet: None,
+            transits: Transits::default(),
             nic: None,
             timings: Timings::default(),
             topology,
@@ -168,10 +171,16 @@ impl FromScenario for Network {
             let fabric = ethernet::design::Fabric::new(&given, &mut nic, network.parts(), inputs)?;
             network.transport.retransmit_after = nic.longest_timeout(network.parts());
             network.transport.window = nic.window.0;
-            (network.ethernet, network.nic) = (Some(Box::new(fabric)), Some(Box::new(nic)));
+            (network.ethernet, network.nic) = (Some(fabric), Some(nic));
+            network.transits = Transits::new(
+                network.ethernet().switch.cuts_through_to,
+                network.nic().ack_bytes,
+                network.parts(),
+            );
         }
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
+        network.traffic_often_reacts = often_reacts(&network.traffic);
         if network.transport.reliable && !inputs.was_validated() {
             round_trip::check(&network, inputs);
         }
@@ -311,4 +320,11 @@ impl Network {
     fn total(&self, part: impl Fn(Volume) -> f64) -> f64 {
         self.traffic.iter().fold(0.0, |sum, pattern| sum + part(pattern.volume()))
     }
+}
+
+/// Whether at least one packet in 32 ends a message that a pattern reacts to.
+fn often_reacts(traffic: &[Box<dyn crate::traffic::AnyPattern>]) -> bool {
+    let reactions =
+        traffic.iter().filter(|pattern| pattern.reacts()).map(|pattern| pattern.volume().messages);
+    32.0 * reactions.sum::<f64>() >= traffic.iter().map(|pattern| pattern.volume().packets).sum()
 }

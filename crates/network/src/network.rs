@@ -8,6 +8,7 @@ use crate::endpoint::transport::Transport;
 use crate::ethernet::design::Fabric;
 use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::parts::Parts;
+use crate::ethernet::transit::Transits;
 use crate::faults::Faults;
 use crate::host_costs::HostCosts;
 use crate::ids::{EntryId, PortId};
@@ -54,6 +55,8 @@ pub struct Network {
     pub(crate) traffic_scopes: Vec<Scope>,
     /// Whether any of the patterns wants to hear of acknowledgements.
     pub(crate) traffic_awaits_acks: bool,
+    /// Whether many packets end a message that a pattern reacts to.
+    pub(crate) traffic_often_reacts: bool,
     pub(crate) recording: Recording,
     pub(crate) probes: Vec<Probe>,
     pub(crate) expectations: Vec<Expectation>,
@@ -67,9 +70,10 @@ pub struct Network {
     /// How credit routers rank those classes. Ethernet switches use the classes themselves.
     pub(crate) priorities: Priorities,
     /// If its routers are Ethernet switches.
-    pub(crate) ethernet: Option<Box<Fabric>>,
+    pub(crate) ethernet: Option<Fabric>,
+    pub(crate) transits: Transits,
     /// If its transport has connections.
-    pub(crate) nic: Option<Box<NicDesign>>,
+    pub(crate) nic: Option<NicDesign>,
 }
 
 impl Network {

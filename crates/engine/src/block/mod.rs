@@ -58,7 +58,7 @@ pub(crate) use saving_time::SavingTime;
 use survey::Survey;
 use tentative::Tentative;
 use unconfirmed::LazyCancellation;
-use warpsim_model::kernel::{Call, EarlyCredits, Effects, Envelope, Key, Places, STAGES};
+use warpsim_model::kernel::{Call, Effects, Envelope, Key, Places, STAGES};
 use warpsim_model::{Impossible, LpId, Model, Output, Time};
 
 use crate::execution::Process;
@@ -77,13 +77,10 @@ const TIMED_TURN: u64 = 256;
 const KEPT_BYTES: u64 = 256 << 10;
 
 /// After a turn of so many events, it pays to warm the calendar up for the next.
-const BUSY_TURN: u64 = 512;
+const BUSY_TURN: u64 = 256;
 
 /// After a turn of so many of a worker's least steps, a block does not look for its very earliest event.
 const BUSY_STEPS: usize = 4;
-
-/// Each worker has so many bits for the marks of its [early credits](warpsim_model::kernel::EarlyCredits).
-const MARK_BITS: u32 = 50;
 
 /// LPs that share a queue, and are few enough that their turn finds much of their state in the cache.
 pub(crate) struct Block<M: Model> {
@@ -103,6 +100,8 @@ pub(crate) struct Block<M: Model> {
     is_trimmed: bool,
     warmth: [Warmth; STAGES],
     census_clock: CensusClock,
+    /// The mark of the last of its [early credits](warpsim_model::kernel::EarlyCredits).
+    last_mark: u64,
     /// No later than its earliest pending event, as of the end of its last turn.
     floor: Key,
     /// Its work in events: in its last turn, since the balancer last looked, and since the host's load was measured.
@@ -194,6 +193,7 @@ impl<M: Model> Block<M> {
             is_trimmed: false,
             warmth: Default::default(),
             census_clock: CensusClock::default(),
+            last_mark: 0,
             floor: Key::ZERO,
             last_cost: 0,
             work: 0,
@@ -298,10 +298,7 @@ pub(crate) struct Workspace<M: Model> {
 }
 
 impl<M: Model> Workspace<M> {
-    /// For the host's worker number `me`.
-    pub fn new(model: &M, setup: &Setup, me: usize) -> Self {
-        let mut effects = Effects::new(setup.all_lps);
-        effects.quantum.early = EarlyCredits::with_marks_after((me as u64 + 1) << MARK_BITS);
+    pub fn new(model: &M, setup: &Setup) -> Self {
         Self {
             ledger: Ledger::default(),
             activity: Activity::default(),
@@ -310,7 +307,7 @@ impl<M: Model> Workspace<M> {
             work: 0,
             failed_start: None,
             lookaheads: setup.lookaheads.by_class(model),
-            effects,
+            effects: Effects::new(setup.all_lps),
             outgoing: Vec::new(),
             calendar_room: Room::default(),
             quantum_room: QuantumRoom::default(),
@@ -318,11 +315,11 @@ impl<M: Model> Workspace<M> {
         }
     }
 
-    /// The length of the longest buckets whose quanta can be staged, and that divide the longest lookahead evenly. It
-    /// is zero if none can be.
-    pub fn bucket_length(&self) -> Time {
-        let [Time(longest), _, Time(least), _] = self.lookaheads;
-        Time(if least == 0 { 0 } else { longest / longest.div_ceil(least) })
+    /// The [length of buckets](RoundPlan::bucket_length) for a `lookahead` between blocks.
+    pub fn bucket_length(&self, lookahead: Time) -> Time {
+        let [longest, _, least, _] = self.lookaheads;
+        let Time(span) = if lookahead < least { longest } else { lookahead.min(longest) };
+        Time(if least == Time::ZERO { 0 } else { span / span.div_ceil(least.0) })
     }
 }
 
@@ -386,6 +383,9 @@ impl<M: Model> Turn<'_, M> {
         if self.block.inherited.is_some() {
             self.block.inherit_events();
         }
+        if self.plan.decision.is_some() {
+            self.block.calendar.prefer(self.plan.bucket_length);
+        }
         if self.setup.outgrows_cache && self.plan.has_advanced {
             if self.block.last_cost >= BUSY_TURN {
                 self.block.calendar.warm_up(self.block.horizon(self.plan));
@@ -396,7 +396,13 @@ impl<M: Model> Turn<'_, M> {
 
     fn fit_calendar(&mut self) {
         let places = hook("`is_switch`", || Places::new(self.model, self.block.ids.clone()));
-        self.block.calendar.fit(places, self.worker.bucket_length(), &self.setup.tuning);
+        // The first round has no length of its own.
+        let length = if self.plan.decision.is_some() {
+            self.plan.bucket_length
+        } else {
+            self.worker.bucket_length(Time::MAX)
+        };
+        self.block.calendar.fit(places, length, &self.setup.tuning);
     }
 
     /// Takes that room back, and notes what the block has left to do after a turn that took so much `work`.

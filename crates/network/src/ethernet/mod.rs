@@ -15,6 +15,8 @@ pub mod port;
 mod routes;
 pub mod slices;
 pub mod switch;
+pub mod transit;
+pub mod visits;
 
 pub type Event = crate::event::Event<frame::Frame>;
 pub type Context<'a> = crate::Context<'a, crate::EthernetModel>;

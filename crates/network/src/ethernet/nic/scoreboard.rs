@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure};
+use warpsim_model::{Impossible, Portable, Time, ensure, prefetch_at};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::feedback::{Feedback, Overdue, Progress};
@@ -76,6 +76,18 @@ impl Scoreboard {
     #[inline(always)]
     fn place(&self, packet: u32) -> usize {
         packet as usize & self.records.len().wrapping_sub(1)
+    }
+
+    /// Prefetches the records that are a few past each end; and those of the packets that are about to be `answered`, if
+    /// they may be out of order.
+    #[inline(always)]
+    pub fn prefetch(&self, progress: &Progress, answered: impl Iterator<Item = u32>) {
+        let prefetch = |packet| prefetch_at(self.records.as_ptr().wrapping_add(self.place(packet)));
+        prefetch(progress.unsent.wrapping_add(4));
+        match self.arrived.has_gaps() {
+            true => answered.for_each(prefetch),
+            false => prefetch(progress.unacknowledged.wrapping_add(3)),
+        }
     }
 
     /// How many records it has room for.

@@ -12,6 +12,7 @@ use super::groups::Groups;
 use super::in_network::InNetwork;
 use super::program::{Bookings, News, Planned, Program, Task};
 use super::rings::Seat;
+use super::small_map::SmallMap;
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
@@ -34,12 +35,12 @@ pub struct Rank<Progress> {
     has_begun: bool,
     progress: Progress,
     /// By their keys.
-    tasks: PortableMap<u32, Running>,
+    tasks: SmallMap<Running>,
     keys_drawn: u64,
     /// By the number of a task that has several rings: how many of them it has yet to finish.
     open_rings: PortableMap<u32, u32>,
     /// By tag: those that have messages, or that a task waits at.
-    mailboxes: PortableMap<u32, Mailbox>,
+    mailboxes: SmallMap<Mailbox>,
     /// By the sequence number after that of their last packet.
     transfers: BTreeMap<u32, Unacknowledged>,
     bookings: Bookings,
@@ -102,10 +103,10 @@ impl<Progress> Rank<Progress> {
             number,
             has_begun: false,
             progress,
-            tasks: PortableMap::default(),
+            tasks: SmallMap::default(),
             keys_drawn: 0,
             open_rings: PortableMap::default(),
-            mailboxes: PortableMap::default(),
+            mailboxes: SmallMap::default(),
             transfers: BTreeMap::new(),
             bookings: Bookings::default(),
             reducing_until: Time::ZERO,
