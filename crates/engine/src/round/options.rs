@@ -77,7 +77,8 @@ pub struct Tuning {
     pub speculation: usize,
     /// A round with no more events and blocks than this is quicker if one worker does all of it.
     pub solo_round: u64,
-    /// A lone host may merge its blocks as for one worker, while a lookahead has fewer events than this.
+    /// A lone host may merge its blocks as for one worker, while its rounds are solo or a lookahead has fewer events than
+    /// this. With zero it never does.
     pub thin_round: u64,
     /// Whether frames for other hosts are compressed, which pays only on a slow network.
     pub compresses: bool,
@@ -115,7 +116,7 @@ impl Default for Tuning {
             least_step: 64,
             speculation: 4096,
             solo_round: 48,
-            thin_round: 2048,
+            thin_round: 80,
             compresses: true,
             full_lanes: 256 << 10,
             full_mailbox: 128,

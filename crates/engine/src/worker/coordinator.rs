@@ -345,7 +345,7 @@ impl Coordinator {
                 .note_round(round.processed + blocks, (is_typical && clock.is_some()).then_some(time));
         }
         if is_typical && self.merging.is_wanted() == self.balancer.is_merged() {
-            self.merging.note_round(round.processed, round.window.rounds, time);
+            self.merging.note_round(round.processed, round.window.rounds, time, self.solo_work.is_some());
             self.balancer.want_merged(self.merging.is_wanted());
         }
         self.pace

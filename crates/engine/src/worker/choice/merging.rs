@@ -1,33 +1,35 @@
 //! Whether a lone host's blocks are merged, as they would be for one worker, who then does all rounds.
 //!
 //! Thin rounds are up to twice as quick so as on many blocks: they take fewer turns, and fewer events go by mail or end a
-//! long window. Both ways are timed. Times are in nanoseconds.
+//! long window. So that is tried once most of the time goes on thin or solo rounds, and both ways are timed.
+//! Times are in nanoseconds.
 
+use super::Backoff;
 use super::contest::Contest;
 use crate::round::options::{Optimism, Options};
 
 /// No lone worker takes less for an event.
 const QUICKEST_EVENT: f64 = 20.0;
-/// A round is part of a burst if it is so many times as dense as those before the blocks were merged.
+/// A merged round is part of a burst if it is so many times as dense as those before the merge, and as a thin one.
 const BURST: f64 = 4.0;
 /// About how many rounds make up that density.
 const RECENT: f64 = 64.0;
-/// So many rounds take the time of moving the LPs and their events, and are not timed.
-const ROUNDS_TO_MERGE: u8 = 2;
-/// A burst is taken to lose this share of its time by running on one worker, and other rounds to gain that.
-const LOST_IN_A_BURST: f64 = 0.75;
-const GAINED_OTHERWISE: f64 = 0.25;
+/// Merging is taken to save this share of a thin round's time, and to lose that of any other's.
+const SAVED: f64 = 0.5;
+const LOST: f64 = 0.75;
 
 pub(in crate::worker) struct Merging {
     contest: Contest,
+    /// See [`Tuning`](crate::worker::Tuning). It is zero if blocks are never merged.
+    thin_round: f64,
     /// The events in a lookahead, as they were when the blocks were last apart.
     density: f64,
-    /// Blocks are merged only while that is less than `thin_round`, and a round of `solo_round` is no burst.
-    thin_round: f64,
-    solo_round: f64,
-    /// What bursts have lately lost.
-    loss: f64,
-    untimed: u8,
+    /// What the other way is taken to have saved lately. Timings can't tell that when the traffic changes.
+    regret: f64,
+    /// What bursts have lost by meeting merged blocks.
+    bursts: Backoff,
+    /// Whether the round that moves the LPs is yet to be noted. It is not timed.
+    is_moving: bool,
 }
 
 impl Merging {
@@ -37,11 +39,11 @@ impl Merging {
         let is_allowed = is_possible && matches!(options.optimism, Optimism::Auto | Optimism::None);
         Self {
             contest: Contest::new(switching as f64),
-            density: 0.0,
             thin_round: if is_allowed { options.tuning.thin_round as f64 } else { 0.0 },
-            solo_round: options.tuning.solo_round as f64,
-            loss: 0.0,
-            untimed: 0,
+            density: 0.0,
+            regret: 0.0,
+            bursts: Backoff::default(),
+            is_moving: false,
         }
     }
 
@@ -52,32 +54,34 @@ impl Merging {
 
     /// Takes a round that was run as wanted, and that stood for so many plain `rounds`.
     #[inline]
-    pub fn note_round(&mut self, events: u64, rounds: u64, time: u64) {
-        let density = events as f64 / rounds.max(1) as f64;
-        if self.is_wanted() {
-            return self.note_merged_round(events, density, time);
-        }
-        self.density += (density - self.density) / RECENT;
-        if self.density.max(density) < self.thin_round {
-            self.contest.note_round(events, time);
-            self.contest.judge(QUICKEST_EVENT);
-            (self.loss, self.untimed) = (0.0, ROUNDS_TO_MERGE);
-        }
-    }
-
-    fn note_merged_round(&mut self, events: u64, density: f64, time: u64) {
-        if let Some(left) = self.untimed.checked_sub(1) {
-            self.untimed = left;
+    pub fn note_round(&mut self, events: u64, rounds: u64, time: u64, is_solo: bool) {
+        if self.thin_round == 0.0 || std::mem::take(&mut self.is_moving) {
             return;
         }
+        let (was_wanted, density) = (self.is_wanted(), events as f64 / rounds.max(1) as f64);
         self.contest.note_round(events, time);
-        let is_burst = density > (BURST * self.density.max(self.solo_round)).min(self.thin_round);
-        let share = if is_burst { LOST_IN_A_BURST } else { -GAINED_OTHERWISE };
-        self.loss = (self.loss + share * time as f64).max(0.0);
-        match self.loss > self.contest.switching {
-            true => self.contest.concede(self.loss),
-            false => self.contest.judge(QUICKEST_EVENT),
+        let saved = if was_wanted {
+            if density > BURST * self.density.max(self.thin_round) { LOST } else { -SAVED }
+        } else {
+            self.density += (density - self.density) / RECENT;
+            self.bursts.wait(time as f64);
+            if is_solo || density < self.thin_round { SAVED } else { -LOST }
+        };
+        // One round proves little, however long it takes: it may be a trial of going solo.
+        let most = if was_wanted { f64::MAX } else { self.contest.switching / BURST + 1.0 };
+        self.regret = (self.regret + most.min(saved * time as f64)).max(0.0);
+        match (was_wanted, self.regret > self.contest.switching) {
+            (true, true) => {
+                self.bursts = Backoff::after(self.regret + self.contest.switching);
+                self.contest.concede(self.regret);
+            }
+            (true, false) => self.contest.judge(QUICKEST_EVENT),
+            (false, true) if self.bursts.is_over() => self.contest.judge(QUICKEST_EVENT),
+            (false, _) => {}
         }
+        self.regret =
+            if self.is_wanted() == was_wanted { self.regret.min(self.contest.switching) } else { 0.0 };
+        self.is_moving = self.is_wanted() && !was_wanted;
     }
 }
 
@@ -92,7 +96,7 @@ mod tests {
             let events = sizes[round / 200_000 % sizes.len()];
             let (merged, apart) = (500 + events * 100, 8000 + events * 25);
             let taken = if merging.is_wanted() { merged } else { apart };
-            merging.note_round(events, 1, taken);
+            merging.note_round(events, 1, taken, merging.is_wanted());
             (time, best) = (time + taken, best + merged.min(apart));
         }
         time as f64 / best as f64
