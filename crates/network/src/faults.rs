@@ -10,6 +10,7 @@ use crate::event::{Event, Fault};
 use crate::fabric::AnyPacket;
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
+use crate::link_layer::spans::{coalesce, is_within};
 use crate::placement::Placement;
 use crate::scenario::{self, FaultKind, RouterKind, Scenario, TransportKind};
 use crate::topology::{Topology, cables, far_end, wires};
@@ -117,11 +118,6 @@ impl Faults {
     pub fn outages(&self) -> impl Iterator<Item = (LpId, PortId, &[Range<Time>])> {
         self.outages.iter().map(|(&(lp, port), outages)| (lp, port, &outages[..]))
     }
-}
-
-/// Whether a time is in any of some `spans`, which are in order and apart.
-pub fn is_within(spans: &[Range<Time>], time: Time) -> bool {
-    spans.get(spans.partition_point(|span| span.end <= time)).is_some_and(|span| span.start <= time)
 }
 
 struct Planner<'a> {
@@ -249,12 +245,7 @@ impl Planner<'_> {
     fn take_down(&mut self, lp: LpId, port: PortId, outage: &Range<Time>) {
         let outages = self.faults.outages.entry((lp, port)).or_default();
         outages.push(outage.clone());
-        outages.sort_by_key(|outage| outage.start);
-        outages.dedup_by(|later, earlier| {
-            let touches = later.start <= earlier.end;
-            earlier.end = if touches { earlier.end.max(later.end) } else { earlier.end };
-            touches
-        });
+        coalesce(outages);
     }
 }
 

@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use warpsim_model::{Context, Invalid, LpId, Model, Time};
 
+use super::spans::is_within;
 use crate::event::{Event, Fault};
 use crate::fabric::AnyPacket;
-use crate::faults::is_within;
 use crate::ids::{PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
 use crate::placement::Placement;

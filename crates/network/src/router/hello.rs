@@ -16,6 +16,7 @@ use crate::event::{Event, Greeting};
 use crate::ids::{PortId, RouterId};
 use crate::keys::HORIZON;
 use crate::link_end::{Far, LinkEnd};
+use crate::link_layer::spans::coalesce;
 use crate::placement::Node;
 use crate::topology::far_end;
 use crate::{AnyNetwork, Context, Network};
@@ -51,12 +52,7 @@ impl Hello {
         let first_from = |time: Time| time.0.div_ceil(self.every.0).max(1);
         let mut runs: Vec<_> =
             outages.iter().map(|outage| first_from(outage.start)..first_from(outage.end)).collect();
-        runs.sort_by_key(|run| run.start);
-        runs.dedup_by(|later, earlier| {
-            let touches = later.start <= earlier.end;
-            earlier.end = if touches { earlier.end.max(later.end) } else { earlier.end };
-            touches
-        });
+        coalesce(&mut runs);
         runs
     }
 }

@@ -20,7 +20,7 @@ const MOST_SEARCHED: usize = 1 << 26;
 pub struct Outages {
     /// From the first death on.
     pub periods: usize,
-    /// By router, if any link ever dies: its ports that do, and in which periods they are dead.
+    /// By router, if any link ever dies: its ports that do, and in which periods they are dead, in order.
     dead: Vec<Vec<(PortId, Range<usize>)>>,
 }
 
@@ -55,6 +55,7 @@ impl Outages {
     pub fn new(detours: &Detours, ports: &Ports) -> Self {
         let mut dead = vec![Vec::new(); if detours.are_none() { 0 } else { ports.routers().len() }];
         detours.dead_periods().for_each(|(router, port, periods)| dead[router.index()].push((port, periods)));
+        dead.iter_mut().for_each(|dead| dead.sort_by_key(|(port, periods)| (*port, periods.start)));
         Self { periods: detours.periods(), dead }
     }
 
@@ -71,10 +72,7 @@ impl Outages {
     #[inline]
     pub fn first_without(&self, at: RouterId, outputs: &PortSet) -> Option<usize> {
         let dead = self.dead.get(at.index())?;
-        let is_dead = |output, period| {
-            dead.iter()
-                .any(|(port, periods)| *port == output && (periods.start..=periods.end).contains(&period))
-        };
+        let is_dead = |output, period| last_death(dead, output, period).is_some_and(|it| period <= it.end);
         let deaths =
             dead.iter().filter(|(port, _)| outputs.contains(*port)).map(|(_, periods)| periods.start);
         deaths.filter(|&period| outputs.iter().all(|output| is_dead(output, period))).min()
@@ -111,9 +109,9 @@ impl Outages {
         ports: &'a Ports,
     ) -> impl Iterator<Item = (PortId, RouterId)> {
         let dead = &self.dead[at.index()];
-        ports.neighbours(at).filter(move |(output, _)| {
-            !dead.iter().any(|(port, periods)| port == output && periods.contains(&period))
-        })
+        ports
+            .neighbours(at)
+            .filter(move |(output, _)| last_death(dead, *output, period).is_none_or(|it| it.end <= period))
     }
 
     /// Fills in the `distances` from a `root`, unless that has one already, and returns the greatest.
@@ -134,4 +132,11 @@ impl Outages {
         }
         greatest
     }
+}
+
+/// Of a router's `dead` ports, the periods of this one's last death up to a `period`.
+fn last_death(dead: &[(PortId, Range<usize>)], port: PortId, period: usize) -> Option<&Range<usize>> {
+    let (last, periods) =
+        dead[..dead.partition_point(|(it, periods)| (*it, periods.start) <= (port, period))].last()?;
+    (*last == port).then_some(periods)
 }

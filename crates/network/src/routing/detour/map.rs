@@ -7,6 +7,7 @@ use foldhash::fast::FixedState;
 use warpsim_model::Time;
 
 use crate::ids::{PortId, RouterId};
+use crate::link_layer::spans::is_within;
 use crate::topology::{Topology, Wire};
 
 /// A map that is only looked up, so that its order has no effect.

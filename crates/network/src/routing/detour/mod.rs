@@ -19,6 +19,7 @@ use warpsim_model::Time;
 use self::map::{DeadPorts, Map, Table};
 use self::search::Search;
 use crate::ids::{PortId, RouterId};
+use crate::link_layer::spans::coalesce;
 use crate::topology::{Topology, Trip};
 
 /// How many distances are cached before all are forgotten. That is about 64 MiB of them.
@@ -44,10 +45,11 @@ struct Cache {
 }
 
 impl Detours {
-    pub fn new(dead: BTreeMap<(RouterId, PortId), Vec<Range<Time>>>) -> Self {
+    pub fn new(mut dead: BTreeMap<(RouterId, PortId), Vec<Range<Time>>>) -> Self {
         let mut changes: Vec<_> = dead.values().flatten().flat_map(|span| [span.start, span.end]).collect();
         changes.sort_unstable();
         changes.dedup();
+        dead.values_mut().for_each(coalesce);
         Self { dead: dead.into_iter().collect(), changes, ..Self::default() }
     }
 
