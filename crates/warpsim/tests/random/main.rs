@@ -43,6 +43,7 @@ const DEFAULT_SEEDS: &[Range<u64>] = &[
     generator::RAIL_SEEDS,
     generator::REDUCING_SEEDS,
     generator::APPLICATION_SEEDS,
+    generator::IMPORT_SEEDS,
     generator::TRANSPORT_SEEDS,
     generator::HARDWARE_SEEDS,
 ];

@@ -12,6 +12,7 @@ mod faults;
 mod graph;
 mod graph_formats;
 mod hardware;
+mod imports;
 mod jobs;
 mod mixtures;
 mod rails;
@@ -50,6 +51,9 @@ pub const REDUCING_SEEDS: Range<u64> = 11_000_340..11_000_460;
 
 /// These seeds have an [application](applications). Half of them are Ethernet's.
 pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
+
+/// These seeds have [`imports`]. Half of them are Ethernet's.
+pub const IMPORT_SEEDS: Range<u64> = 13_200_380..13_200_420;
 
 /// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
 pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
@@ -150,6 +154,9 @@ pub fn generate(seed: u64) -> Scenario {
     }
     if APPLICATION_SEEDS.contains(&seed) {
         applications::add(&mut dice("applications"), &mut keys, &mut scenario);
+    }
+    if IMPORT_SEEDS.contains(&seed) {
+        imports::add(&mut dice("imports"), &mut keys, &mut scenario);
     }
     transformers::vary(&mut dice("transformers"), &mut keys);
     if seed >= PRIORITY_SEEDS.start && keys["router"]["kind"] != "ethernet" {
