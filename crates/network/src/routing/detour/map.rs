@@ -29,5 +29,5 @@ impl Map<'_> {
 }
 
 pub fn is_live(dead: &DeadPorts, router: RouterId, port: PortId, time: Time) -> bool {
-    dead.get(&(router, port)).is_none_or(|spans| !spans.iter().any(|span| span.contains(&time)))
+    dead.get(&(router, port)).is_none_or(|spans| !is_within(spans, time))
 }
