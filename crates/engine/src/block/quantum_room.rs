@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use warpsim_model::kernel::{Contents, Envelope, Key};
+use warpsim_model::kernel::{Contents, Envelope, Itinerary, Key};
 
 use super::calendar::sorting::Sorter;
 
@@ -20,6 +20,7 @@ pub(super) struct QuantumRoom<E> {
     /// What is due in the stage in hand.
     pub due: Contents<E>,
     pub sorter: Sorter,
+    pub itinerary: Itinerary,
     pub notes: Vec<u32>,
     pub late: BinaryHeap<Late>,
     /// The sends that were not routine, and are not late.
@@ -30,8 +31,8 @@ pub(super) struct QuantumRoom<E> {
 
 impl<E> Default for QuantumRoom<E> {
     fn default() -> Self {
-        let (due, sorter, notes, late, unusual, staying) = Default::default();
-        Self { due, sorter, notes, late, unusual, staying }
+        let (due, sorter, itinerary, notes, late, unusual, staying) = Default::default();
+        Self { due, sorter, itinerary, notes, late, unusual, staying }
     }
 }
 

@@ -5,36 +5,40 @@
 mod buckets;
 mod early;
 mod effects;
+mod itinerary;
 mod lists;
 mod narrow;
 mod places;
 mod quantum;
 mod spacing;
 mod span;
+mod stubs;
 
 pub use buckets::{Buckets, Contents, Item, RING, STAGES, list_of, lists_of};
 pub use early::{Counter, EarlyCredits};
 pub use effects::{Counters, Effects};
+pub use itinerary::{Itinerary, Thread};
 pub(crate) use lists::{TRAP, UNFILED};
-pub(crate) use narrow::packet_event;
 pub use narrow::{Address, Arrival, Narrow, REACH, Refund, credit_event};
+pub(crate) use narrow::{LazyKey, packet_event};
 pub use places::{Places, stage_of};
 pub use quantum::{DOWNLINK, LONGEST_NARROW, Quantum};
 pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};
+pub use stubs::Stub;
+pub(crate) use stubs::sort_few;
 
-pub use crate::context::{Call, context, has_tally_panicked};
+pub use crate::context::{Call, context, has_tally_panicked, move_to, quantum};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};
 pub use crate::event::copy_fresh;
 pub use crate::event::{Envelope, Key};
 pub use crate::output::Shares;
-pub use crate::prefetch::prefetch_end;
 pub use crate::prefetch::prefetch_head;
 pub use crate::rows::{Rows, TableSize};
 pub use crate::statistics::Sealed;
 pub use crate::statistics::{DeferredRows, first_start};
 pub use crate::table::ColumnKind;
-pub use crate::wires::{try_hop, wires};
+pub use crate::wires::{try_hop, wires, wires_of};
 
 /// Saving an LP's state for a rollback.
 pub mod snapshot {
