@@ -1,5 +1,7 @@
 //! Optical circuits.
 
+use warpsim_model::FromScenario;
+
 use crate::study::*;
 
 /// Three routers, each wired to the others.
@@ -78,6 +80,14 @@ fn the_verdict_on_deadlock_knows_the_detours_round_dark_links() {
     assert_eq!(verdict(&whole, 1), (Some(true), false));
     assert_eq!(verdict(&ring, 2), (Some(false), true));
     assert_eq!(verdict(&ring, 4), (Some(true), false));
+
+    // The cycle is on the detours' channel, in each of three priority classes.
+    let streams = [2, 5, 7].map(|class| {
+        format!("{{ kind = 'uniform', size = '1B', messages = 1, load = 0.1, class = {class} }}")
+    });
+    let mut classes = ring.with(&format!("router.virtual_channels = 2\ntraffic = [{}]", streams.join(", ")));
+    let text = classes.build().unwrap().verdicts().text;
+    assert!(text.contains("class 2, channel 1 of"), "{text}");
 }
 
 #[test]

@@ -24,6 +24,7 @@ pub use self::verdict::Deadlock;
 use self::verdict::Verdict;
 use crate::Network;
 use crate::ids::Channel;
+use crate::priority::Priority;
 use crate::report::Buffer;
 
 const MAY_DEADLOCK: &str = "may_deadlock";
@@ -139,7 +140,7 @@ impl Network {
     fn name_in_cycle(&self, buffer: Buffer) -> String {
         let channel = match self.ethernet {
             Some(_) => Channel(self.classes.first().copied().unwrap_or(0)),
-            None => self.routing.channels.first_of(buffer.channel.0),
+            None => self.priorities.copy_of(self.routing.channels.first_of(buffer.channel.0), Priority(0)),
         };
         Buffer { channel, ..buffer }.name(self)
     }
