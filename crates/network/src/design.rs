@@ -9,6 +9,7 @@ use warpsim_model::{
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::nic::design::NicDesign;
+use crate::ethernet::switch::features::Features;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::inventory::{Inventory, describe_cost};
@@ -22,14 +23,16 @@ use crate::probe::design::Probe;
 use crate::report::cost::Costs;
 use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
+use crate::router::marking::RouterMarking;
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Detours, Routing};
 use crate::scale_up::Contention;
-use crate::scenario::FaultKind;
+use crate::scenario::{FaultKind, RouterKind};
 use crate::servers::Servers;
 use crate::topology::lattice::LatticeKeys;
 use crate::topology::{PlaneKeys, Planes};
 use crate::traffic::{EntryKeys, Fabric, Volume};
+use crate::transports::TransportProtocol;
 use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic, transports};
 
 impl FromScenario for Network {
@@ -39,6 +42,7 @@ impl FromScenario for Network {
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let is_ethernet = ethernet::design::Fabric::is_wanted(&given)?;
+        let protocol = transports::of(given.transport.kind);
         let mut transport = Transport::new(&given.transport)?;
         transport.forgets_transmissions =
             given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
@@ -82,6 +86,9 @@ impl FromScenario for Network {
         if !is_ethernet && given.router.dynamic_threshold.is_some() && router.buffers.shared == 0 {
             inputs.ignore("router.dynamic_threshold", "no buffer is shared");
         }
+        if protocol.is_none() && given.router.ecn.is_some() {
+            inputs.ignore("router.ecn", "only the transports \"uet\" and \"roce\" react to marks");
+        }
         // The topology needed the rule's paths, and the rule needs the buffers of the topology's links.
         router.buffers.fit_to(&links);
         let rule = rule(&router)?;
@@ -100,7 +107,7 @@ impl FromScenario for Network {
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
-            probes: Probe::all(&given.output.probes, is_ethernet, &*topology, &placement)?,
+            probes: Probe::all(&given.output.probes, protocol.is_some(), &*topology, &placement)?,
             expectations: Vec::new(),
             costs: given.cost.map(Costs::checked).transpose()?,
             least_delay,
@@ -117,6 +124,7 @@ impl FromScenario for Network {
             priorities,
             ethernet: None,
             nic: None,
+            marking: None,
             timings: Timings::default(),
             topology,
             placement,
@@ -137,12 +145,8 @@ impl FromScenario for Network {
         network.add_traffic(&given, inputs)?;
         network.contention =
             Contention::new(&network.servers, &network.traffic, &network.traffic_scopes, &network.classes);
-        if let Some(transport) = transports::of(given.transport.kind) {
-            let mut nic = NicDesign::new(&given, transport, network.parts(), inputs)?;
-            let fabric = ethernet::design::Fabric::new(&given, &mut nic, network.parts(), inputs)?;
-            network.transport.retransmit_after = nic.longest_timeout(network.parts());
-            network.transport.window = nic.window.0;
-            (network.ethernet, network.nic) = (Some(Box::new(fabric)), Some(Box::new(nic)));
+        if let Some(protocol) = protocol {
+            network.add_nics(&given, protocol, inputs)?;
         }
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
@@ -230,6 +234,27 @@ fn priority_classes(given: &Scenario) -> Result<Vec<u8>, Invalid> {
 }
 
 impl Network {
+    /// Adds the design of NICs that have connections, and what switches or routers do for those.
+    fn add_nics(
+        &mut self,
+        given: &Scenario,
+        protocol: &dyn TransportProtocol,
+        inputs: &mut dyn Inputs,
+    ) -> Result<(), Invalid> {
+        let mut nic = NicDesign::new(given, protocol, self.parts(), inputs)?;
+        if given.router.kind == RouterKind::Ethernet {
+            self.ethernet =
+                Some(Box::new(ethernet::design::Fabric::new(given, &mut nic, self.parts(), inputs)?));
+        } else if let Some(ecn) = Features::of(given).ecn {
+            self.marking = Some(Box::new(RouterMarking::new(ecn, nic.needs.grants.is_some(), self.parts())?));
+        }
+        ethernet::nic::mismatches::warn(given, &nic, self.parts(), inputs);
+        self.transport.retransmit_after = nic.longest_timeout(self.parts());
+        self.transport.window = nic.window.0;
+        self.nic = Some(Box::new(nic));
+        Ok(())
+    }
+
     fn add_traffic(&mut self, given: &Scenario, inputs: &mut dyn Inputs) -> Result<(), Invalid> {
         let paths = Vec::from_iter((0..given.traffic.len()).map(|number| format!("traffic.{number}")));
         let kinds = given.traffic.iter().zip(&paths);

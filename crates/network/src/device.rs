@@ -6,13 +6,14 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Credits, Impossible, Portable, Time};
 
 use crate::endpoint::{Endpoint, HostInterface, HostState, MultiQueueNic};
+use crate::ethernet::nic::over_credits::ConnectedEndpoint;
 use crate::event::Event;
 use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
 use crate::link_end::Booking;
 use crate::packet::Packet;
 use crate::placement::Node;
-use crate::probe::readings::OutputReading;
+use crate::probe::readings::{ConnectionReading, OutputReading};
 use crate::router::Router;
 use crate::{Context, CreditModel, Network};
 
@@ -28,6 +29,8 @@ pub enum Device {
     Endpoint(Endpoint),
     /// An endpoint of a network with several planes or priority classes.
     MultiQueue(Box<Endpoint<MultiQueueNic>>),
+    /// One whose transport has connections.
+    Connected(Box<ConnectedEndpoint>),
 }
 
 // With its tag, and what the engine keeps for it, an LP fills nine cache lines.
@@ -39,6 +42,7 @@ impl fmt::Debug for Device {
             Self::Router(router) => router.fmt(f),
             Self::Endpoint(endpoint) => endpoint.fmt(f),
             Self::MultiQueue(endpoint) => endpoint.fmt(f),
+            Self::Connected(endpoint) => endpoint.fmt(f),
         }
     }
 }
@@ -50,6 +54,9 @@ impl AnyDevice for Device {
     fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
         match node {
             Node::Router(id) => Self::Router(Router::start(id, network, cx)),
+            Node::Endpoint(id) if network.nic.is_some() => {
+                Self::Connected(Box::new(ConnectedEndpoint::start(id, network, cx)))
+            }
             Node::Endpoint(id) if network.placement.planes > 1 || network.priorities.are_several() => {
                 Self::MultiQueue(Box::new(Endpoint::start(id, network, cx)))
             }
@@ -66,6 +73,10 @@ impl AnyDevice for Device {
                 std::hint::cold_path();
                 endpoint.handle(event, network, cx)
             }
+            Self::Connected(endpoint) => {
+                std::hint::cold_path();
+                endpoint.handle(event, network, cx)
+            }
         }
     }
 
@@ -74,8 +85,13 @@ impl AnyDevice for Device {
         #[cold]
         #[inline(never)]
         fn of_other(device: &mut Device, port: u16) -> Option<&mut Credits> {
-            let Device::MultiQueue(endpoint) = device else { return None };
-            endpoint.nic.credits(port)
+            match device {
+                Device::MultiQueue(endpoint) => endpoint.nic.credits(port),
+                Device::Connected(endpoint) => {
+                    Some(&mut endpoint.ports_mut().all.get_mut(usize::from(port))?.credits)
+                }
+                _ => None,
+            }
         }
 
         match self {
@@ -90,7 +106,7 @@ impl AnyDevice for Device {
         match self {
             Self::Router(router) => router.anticipate(event),
             Self::Endpoint(endpoint) => endpoint.anticipate(event),
-            Self::MultiQueue(_) => {}
+            Self::MultiQueue(_) | Self::Connected(_) => {}
         }
     }
 
@@ -99,7 +115,7 @@ impl AnyDevice for Device {
         match self {
             Self::Router(router) => router.warm_up(),
             Self::Endpoint(endpoint) => endpoint.warm_up(),
-            Self::MultiQueue(_) => {}
+            Self::MultiQueue(_) | Self::Connected(_) => {}
         }
     }
 
@@ -107,10 +123,16 @@ impl AnyDevice for Device {
         if let Self::Router(router) = self { Some(router.read_output(output, now, network)) } else { None }
     }
 
+    fn read_connections(&self, peer: EndpointId, now: Time, network: &Network) -> Vec<ConnectionReading> {
+        let Self::Connected(it) = self else { return Vec::new() };
+        it.endpoint.sender.read_connections(peer, now, network)
+    }
+
     fn endpoint(&self) -> Option<EndpointId> {
         match self {
             Self::Endpoint(endpoint) => Some(endpoint.nic.id()),
             Self::MultiQueue(endpoint) => Some(endpoint.nic.id()),
+            Self::Connected(it) => Some(it.endpoint.sender.id),
             Self::Router(_) => None,
         }
     }
@@ -119,19 +141,18 @@ impl AnyDevice for Device {
         match self {
             Self::Endpoint(endpoint) => Some(&mut endpoint.host),
             Self::MultiQueue(endpoint) => Some(&mut endpoint.host),
+            Self::Connected(it) => Some(&mut it.endpoint.host),
             Self::Router(_) => None,
         }
     }
 
     fn refit_ports(&mut self, network: &Network) -> Vec<Booking> {
-        match self {
-            Self::Router(router) => {
-                router.ports.all.iter_mut().filter_map(|port| port.refit(network)).collect()
-            }
-            Self::Endpoint(endpoint) => Vec::from_iter(endpoint.nic.port.refit(network)),
-            Self::MultiQueue(endpoint) => {
-                endpoint.nic.ports_mut().iter_mut().filter_map(|port| port.refit(network)).collect()
-            }
-        }
+        let ports = match self {
+            Self::Router(router) => &mut router.ports.all[..],
+            Self::Endpoint(endpoint) => std::slice::from_mut(&mut endpoint.nic.port),
+            Self::MultiQueue(endpoint) => endpoint.nic.ports_mut(),
+            Self::Connected(endpoint) => &mut endpoint.ports_mut().all,
+        };
+        ports.iter_mut().filter_map(|port| port.refit(network)).collect()
     }
 }

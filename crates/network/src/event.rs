@@ -79,6 +79,7 @@ impl Event {
         "scale-up-tail",
         "scale-up-alarm",
         "probe",
+        "header",
     ];
 }
 

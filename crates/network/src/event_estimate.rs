@@ -20,10 +20,11 @@ pub fn expected_events(network: &Network) -> u64 {
         };
     let events = network.traffic.iter().map(|pattern| {
         // A packet causes an arrival and a credit at each router, and one arrival at its destination.
-        // On Ethernet it causes no credits, but a wake-up at its source.
+        // On Ethernet it causes no credits, but a wake-up at its source. With credits, a transport header is an event too.
         let routers = mean_routers(&**pattern, samples, network);
         let per_packet = match network.ethernet {
             Some(_) => trips * (routers + 1.0) + 1.0,
+            None if network.nic.is_some() => trips * (2.0 * routers + 2.0),
             None => trips * (2.0 * routers + 1.0),
         };
         let volume = pattern.volume();

@@ -71,7 +71,7 @@ impl<'a> Footprint<'a> {
             ),
             (
                 "if Ethernet sources are overloaded, they keep a record of each message that waits",
-                if self.network.ethernet.is_some() { messages * FLOW_BYTES } else { 0.0 },
+                if self.network.nic.is_some() { messages * FLOW_BYTES } else { 0.0 },
             ),
         ];
         let negligible = (self.estimate().0.0 as f64).max(NEGLIGIBLE_BYTES);
@@ -94,7 +94,7 @@ impl<'a> Footprint<'a> {
         endpoints.min(self.sum(|volume| volume.messages)) * BUSY_ENDPOINT_BYTES
             + self.packets_in_flight() * PACKET_BYTES
             + self.sum(|volume| volume.at_once)
-                * if self.network.ethernet.is_some() { FLOW_BYTES } else { WAITING_MESSAGE_BYTES }
+                * if self.network.nic.is_some() { FLOW_BYTES } else { WAITING_MESSAGE_BYTES }
             + traces as f64
     }
 

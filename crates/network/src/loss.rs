@@ -10,6 +10,8 @@
 use warpsim_model::Time;
 
 use crate::endpoint::out_of_band::delay_ahead;
+use crate::ethernet::signal::{self, Loss};
+use crate::ethernet::transport_header::Departure;
 use crate::event::Event;
 use crate::ids::EndpointId;
 use crate::packet::{Header, Packet};
@@ -38,17 +40,34 @@ pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network
     if packet.is_watched() {
         let [sender, destination] =
             if packet.is_ack() { [destination, source] } else { [source, destination] };
-        tell(sender, Event::Signal(Signal::OwnLoss { destination, sequence }), Time::ZERO, network, cx);
+        let notice = match network.nic {
+            None => Signal::OwnLoss { destination, sequence },
+            Some(_) => Signal::Nic(signal::Signal::Lost { destination, sequence, cause: Loss::Failure }),
+        };
+        tell(sender, Event::Signal(notice), Time::ZERO, network, cx);
+    }
+    // A notice must not come before the message's manifest, or the packet's transport header.
+    let ahead = delay_ahead([source, destination], network);
+    if network.nic.is_some() {
+        let departure = Departure { plane: plane_of(site, network, cx), time: sent };
+        tell(destination, Event::Signal(Signal::HeaderLoss { source, departure }), ahead, network, cx);
     }
     if packet.is_ack() {
         return;
     }
     cx.observe(Observation::Dropped(time));
     cx.observe(Observation::Lost { packet: Transmission { source, sequence, sent }, time, site });
-    if network.transport.has_few_retries() {
-        // It must not come before the message's manifest.
-        let manifest = delay_ahead([source, destination], network);
-        tell(destination, Event::Signal(Signal::Loss { source, sequence }), manifest, network, cx);
+    if network.nic.is_none() && network.transport.has_few_retries() {
+        tell(destination, Event::Signal(Signal::Loss { source, sequence }), ahead, network, cx);
+    }
+}
+
+/// The plane in which this LP drops a packet. One end of every link is a router.
+fn plane_of(site: DropSite, Network { placement, .. }: &Network, cx: &Context) -> u8 {
+    let far = if let DropSite::Link(far, _) = site { far } else { cx.me() };
+    match [cx.me(), far].map(|lp| placement.node(lp)) {
+        [Node::Router(router), _] | [_, Node::Router(router)] => placement.plane_of(router),
+        _ => unreachable!("only links and routers drop packets"),
     }
 }
 

@@ -17,6 +17,7 @@ use crate::report::Recording;
 use crate::report::cost::Costs;
 use crate::report::expectations::Expectation;
 use crate::router::design::{Hello, RouterDesign};
+use crate::router::marking::RouterMarking;
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Routing};
 use crate::scale_up::Contention;
@@ -64,6 +65,8 @@ pub struct Network {
     pub(crate) ethernet: Option<Box<Fabric>>,
     /// If its transport has connections.
     pub(crate) nic: Option<Box<NicDesign>>,
+    /// If its routers have credits, and mark packets for such a transport.
+    pub(crate) marking: Option<Box<RouterMarking>>,
 }
 
 impl Network {

@@ -32,7 +32,7 @@ pub struct Header {
     pub transmission: Time,
     /// Its place among all the packets of its source. A retry repeats it, and so does an acknowledgement.
     pub sequence: u32,
-    /// Its top bit is [`WATCHED`].
+    /// Its top bits are [`WATCHED`] and [`MARKED`].
     payload: u32,
     waypoint: [u8; 3],
     pub leg: Leg,
@@ -46,6 +46,8 @@ pub struct Header {
 
 /// The source of the data is to be [told](crate::loss) if this packet is dropped.
 const WATCHED: u32 = 1 << 31;
+/// It has met [congestion](crate::router::marking).
+const MARKED: u32 = 1 << 30;
 
 /// The part of its route that a packet is on.
 #[derive(
@@ -102,6 +104,11 @@ impl Packet {
     pub fn watched_if(self, is_watched: bool) -> Self {
         let payload = self.payload | if is_watched { WATCHED } else { 0 };
         Self { header: Header { payload, ..self.header }, ..self }
+    }
+
+    pub fn marked(mut self) -> Self {
+        self.header.payload |= MARKED;
+        self
     }
 }
 
@@ -207,6 +214,10 @@ impl Header {
         self.payload & WATCHED != 0
     }
 
+    pub fn is_marked(&self) -> bool {
+        self.payload & MARKED != 0
+    }
+
     #[inline]
     pub fn is_ack(&self) -> bool {
         self.payload() == 0
@@ -214,7 +225,7 @@ impl Header {
 
     #[inline]
     pub fn payload(&self) -> u32 {
-        self.payload & !WATCHED
+        self.payload & !(WATCHED | MARKED)
     }
 
     /// The same for all packets from one source to one destination.

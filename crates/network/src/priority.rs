@@ -36,8 +36,7 @@ impl Priorities {
         let mut classes = if of_entries.is_empty() { vec![0] } else { of_entries.to_vec() };
         classes.sort_unstable();
         classes.dedup();
-        let rank = |class: &u8| Priority(classes.partition_point(|lower| lower < class) as u8);
-        let by_entry = of_entries.iter().map(rank).collect();
+        let by_entry = of_entries.iter().map(|&class| rank(&classes, class)).collect();
         Self { bits: classes.len().next_power_of_two().ilog2(), classes, by_entry }
     }
 
@@ -67,6 +66,15 @@ impl Priorities {
         self.by_entry[entry.index()]
     }
 
+    /// Of a `traffic.class` that the scenario uses.
+    pub fn of_class(&self, class: u8) -> Priority {
+        rank(&self.classes, class)
+    }
+
+    pub fn class(&self, priority: Priority) -> u8 {
+        self.classes[priority.index()]
+    }
+
     #[inline]
     pub fn of_channel(&self, channel: Channel) -> Priority {
         Priority(channel.0 & ((1 << self.bits) - 1))
@@ -91,4 +99,8 @@ impl Priorities {
             false => format!("{channel:?}"),
         }
     }
+}
+
+fn rank(classes: &[u8], class: u8) -> Priority {
+    Priority(classes.partition_point(|&lower| lower < class) as u8)
 }

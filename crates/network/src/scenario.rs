@@ -148,7 +148,7 @@ pub struct Router {
     /// For `ethernet`: without PFC, how many control packets an output sends for each data packet while both wait.
     /// Default: as many headers as are the size of that packet, so that a flood's trimmed headers take half a link at most.
     pub control_weight: Option<u64>,
-    /// For `ethernet`: whether packets that leave a long queue are marked. A table sets the thresholds. Default: `true`.
+    /// Whether packets that leave a long queue are marked, under the transports `uet` and `roce`. A table sets the thresholds. Default: `true`.
     pub ecn: Option<EcnChoice>,
     // A sender learns of a loss without a timeout; that gain was not measured by itself. It is off since Ultra
     // Ethernet leaves it optional, and plain switches drop. Turn it on for switches that have it. See journal/ethernet.md.
@@ -212,7 +212,8 @@ impl<'de> Deserialize<'de> for EcnChoice {
 #[serde(deny_unknown_fields)]
 pub struct Ecn {
     /// A queue of up to this length marks nothing. Default: a fifth of `queue` in whole packets (of its default with
-    /// trimming, if it is not given); or under `roce` in a shared buffer, 100kB for each 100 Gb/s of the link, and no less.
+    /// trimming, if it is not given); or under `roce` in a shared buffer, 100kB for each 100 Gb/s of the link, and no less;
+    /// or with credits, a fifth of `buffer`.
     pub min: Option<Bytes>,
     /// A longer one than this marks everything. Default: four fifths of the same, or 400kB likewise.
     pub max: Option<Bytes>,

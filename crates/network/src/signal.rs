@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Credit, Packed, Portable};
 
+use crate::ethernet;
+use crate::ethernet::transport_header::{Departure, TransportHeader};
 use crate::fabric::{AnySignal, SIGNAL_FORM};
 use crate::ids::{Channel, EndpointId, PortId};
 
@@ -20,6 +22,12 @@ pub enum Signal {
     Abandonment { source: EndpointId, sequence: u32 } = 17,
     /// A watched transmission of this endpoint's has been [dropped](crate::loss), or the answer to it has.
     OwnLoss { destination: EndpointId, sequence: u32 } = 18,
+    /// One for a NIC that has connections.
+    Nic(ethernet::signal::Signal) = 40,
+    /// What a packet that is on its way to such a NIC has to say.
+    Header(Departure, TransportHeader) = 41,
+    /// That packet has been [dropped](crate::loss).
+    HeaderLoss { source: EndpointId, departure: Departure } = 42,
 }
 
 impl AnySignal for Signal {
@@ -27,7 +35,11 @@ impl AnySignal for Signal {
         match self {
             Self::Credit { .. } => 2,
             Self::Timeout => 6,
-            Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. } => 10,
+            Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. } | Self::HeaderLoss { .. } => {
+                10
+            }
+            Self::Nic(signal) => signal.event_kind(),
+            Self::Header(..) => 23,
         }
     }
 
@@ -47,7 +59,10 @@ impl AnySignal for Signal {
 impl warpsim_model::Event for Signal {
     #[inline]
     fn is_maintenance(&self) -> bool {
-        matches!(self, Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. })
+        matches!(
+            self,
+            Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. } | Self::HeaderLoss { .. }
+        )
     }
 
     #[inline(always)]

@@ -22,6 +22,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "rail-cluster.toml",
     "two-jobs.toml",
     "llama3.toml",
+    "lossless-incast.toml",
     "inference.toml",
     "mpi.toml",
     "failing-link.toml",

@@ -121,8 +121,8 @@ impl HostState {
         let manifest = Manifest { first: 0, size, created, entry, tag, origin: 0 };
         self.bytes_received += size.0;
         cx.observe(Observation::ScaledUp { time: cx.now(), size });
-        // An Ethernet fabric records a message when it is closed, and no sender will close this one.
-        if network.ethernet.is_some() {
+        // A NIC with connections records a message when it is closed, and no sender will close this one.
+        if network.nic.is_some() {
             let message = Message::new(source, destination, manifest, cx.now());
             cx.observe(Observation::Closed { message, acknowledged: Time::MAX });
         }

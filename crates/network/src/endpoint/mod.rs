@@ -17,13 +17,13 @@ pub mod submission;
 pub mod timer;
 pub mod transport;
 mod unanswered;
-mod uplinks;
+pub mod uplinks;
 mod windows;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, prefetch};
 
-pub use self::any_nic::AnyNic;
+pub use self::any_nic::{AnyNic, NicCounts};
 pub use self::host::HostState;
 pub use self::host_view::HostInterface;
 use self::inbox::{Closed, Inbox, PacketId};

@@ -1,4 +1,4 @@
-//! What crosses an Ethernet link, and the other events of an Ethernet fabric.
+//! What crosses an Ethernet link.
 
 use std::fmt;
 use std::mem::offset_of;
@@ -7,9 +7,11 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Header, Portable, Time};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use crate::fabric::{AnyPacket, AnySignal};
+pub use super::signal::{Handle, Loss, Signal};
+use super::transport_header::TransportHeader;
+use crate::fabric::AnyPacket;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::packet::Leg;
+use crate::packet::{Leg, Packet};
 
 /// A data packet, or a control packet. Every hop copies it, and the digest reads it, as it lies in memory.
 /// Three of its fields mean different things in different kinds, and have a method for each meaning.
@@ -296,6 +298,37 @@ impl Frame {
         self.source_and_kind = (self.source_and_kind % (1 << LEG_SHIFT)) | (leg as u32) << LEG_SHIFT;
         self.waypoint_and_hops = self.waypoint_and_hops & !ID_MASK | waypoint.0;
     }
+
+    pub fn transport_header(&self) -> TransportHeader {
+        let Self { source_and_kind, time_or_map, running_total, entropy, payload_or_offset, .. } = *self;
+        let flags = (self.destination_and_flags >> ID_BITS) as u8;
+        TransportHeader { source_and_kind, flags, time_or_map, running_total, entropy, payload_or_offset }
+    }
+
+    /// The frame that has crossed routers with credits as this `packet`.
+    pub fn of_packet(packet: &Packet, header: TransportHeader) -> Self {
+        let mut frame = Self {
+            source_and_kind: header.source_and_kind,
+            destination_and_flags: packet.destination.0 | u32::from(header.flags) << ID_BITS,
+            sequence: packet.sequence,
+            time_or_map: header.time_or_map,
+            running_total: header.running_total,
+            entropy: header.entropy,
+            payload_or_offset: header.payload_or_offset,
+            waypoint_and_hops: u32::from(packet.hops) << ID_BITS,
+            input: packet.input,
+            extension: Extension { hops: packet.hops & !0xff },
+        };
+        frame.begin(packet.leg, packet.waypoint());
+        frame.set(Flag::Marked, packet.is_marked());
+        frame
+    }
+}
+
+impl TransportHeader {
+    pub fn source(self) -> EndpointId {
+        EndpointId(self.source_and_kind & ID_MASK)
+    }
 }
 
 impl AnyPacket for Frame {
@@ -355,66 +388,5 @@ impl fmt::Debug for Frame {
         }?;
         let mark = if self.has(Flag::Marked) { ", marked" } else { "" };
         write!(f, " from {:?} to {:?}, entropy {entropy}{mark}", self.source(), self.destination())
-    }
-}
-
-/// A connection's place in its NIC's table. A timer or a queue may hold one for longer than the connection is there.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
-pub struct Handle {
-    pub slot: u32,
-    /// How many the table had taken in before it.
-    pub serial: u32,
-}
-
-/// Why a packet will not arrive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
-pub enum Loss {
-    /// A queue was full.
-    Congestion,
-    /// A link corrupted it or was down, or there was no path.
-    Failure,
-}
-
-/// An event that is not a packet.
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
-pub enum Signal {
-    /// The neighbour on a port wants no more data of a class.
-    Pause { port: PortId, class: u8 },
-    /// It has room again.
-    Resume { port: PortId, class: u8 },
-    /// A switch must send the packets that have begun to leave it.
-    Sweep,
-    /// A connection's oldest unanswered packet may be overdue.
-    Timeout(Handle),
-    /// A connection's congestion control lets its next packet go.
-    Pace(Handle),
-    /// A [watched](Flag::Watched) packet is lost, or the answer to it.
-    Lost { destination: EndpointId, sequence: u32, cause: Loss },
-    /// One of a receiver's pacers may give its next grant.
-    NextGrant { pacer: u16 },
-    /// What a receiver has not acknowledged on a connection may have waited long enough.
-    AckDue(Handle),
-    /// A sender has forgotten the part of a message that has this `first` packet, so its receiver can. It takes no
-    /// bandwidth, like the manifest that opened it.
-    Close { source: EndpointId, first: u32, is_acknowledged: bool },
-}
-
-impl warpsim_model::Event for Signal {}
-
-impl AnySignal for Signal {
-    fn event_kind(&self) -> u8 {
-        match self {
-            Self::Sweep | Self::Pace { .. } | Self::NextGrant { .. } | Self::AckDue { .. } => 3,
-            Self::Timeout { .. } => 6,
-            Self::Lost { .. } => 10,
-            Self::Pause { .. } => 15,
-            Self::Resume { .. } => 16,
-            Self::Close { .. } => 17,
-        }
-    }
-
-    #[inline]
-    fn released_port(&self, _: bool) -> Option<PortId> {
-        if let Self::Resume { port, .. } = *self { Some(port) } else { None }
     }
 }

@@ -12,7 +12,9 @@ pub mod parts;
 mod path;
 mod path_cost;
 pub mod port;
+pub mod signal;
 pub mod switch;
+pub mod transport_header;
 
 pub type Event = crate::event::Event<frame::Frame>;
 pub type Context<'a> = crate::Context<'a, crate::EthernetModel>;

@@ -11,7 +11,7 @@ use super::path_cost::{Cost, Costs};
 use crate::ids::EndpointId;
 use crate::keys::{Keys, LONGEST_DELAY};
 use crate::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind};
-use crate::scenario::{Forwarding, Scenario};
+use crate::scenario::{Forwarding, RouterKind, Scenario};
 use crate::topology::Trip;
 
 /// The standard path is that across a tree of three tiers, with latencies within these.
@@ -39,7 +39,9 @@ pub struct Paths {
 
 impl Paths {
     pub fn new(given: &Scenario, ack_bytes: u32, parts: Parts) -> Result<Self, Invalid> {
-        let costs = Costs::new(ack_bytes, given.router.forwarding == Forwarding::CutThrough, parts);
+        let cuts_through =
+            given.router.kind == RouterKind::Credit || given.router.forwarding == Forwarding::CutThrough;
+        let costs = Costs::new(ack_bytes, cuts_through, parts);
         let ((longest, furthest), given) = (longest_path::find(&costs, parts), given.transport.base_rtt);
         let longest = Keys("transport").period("base_rtt", given.unwrap_or(costs.round_trip(longest)))?;
         let is_fixed = given.is_some() || parts.routing.waypoints_from < u64::MAX;

@@ -12,6 +12,7 @@ use crate::Network;
 use crate::endpoint::HostInterface;
 use crate::ethernet::device::Device;
 use crate::ethernet::nic::endpoint::Endpoint;
+use crate::ethernet::nic::link_layer::LinkLayer;
 use crate::ethernet::port::Port;
 use crate::ethernet::switch::Switch;
 use crate::ids::{Channel, PortId};
@@ -90,7 +91,6 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
         ports.map(|(number, port)| measure((Node::Endpoint(id), number), port, network, output)).sum();
     let paused =
         sender.ports.iter().zip(&sender.counters).map(|(port, counters)| port.paused_for(counters, end).0);
-    output.statistics.window_stalls.held_back += u128::from(sender.held_back.0);
     if let Some(stalls) = &sender.window_stalls {
         output.statistics.window_stalls.add_sender(stalls, network);
     }
@@ -111,6 +111,16 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
         paused.fold(0, u64::saturating_add).into(),
     ];
     output.record(ENDPOINTS, &row);
+    finish_connections(endpoint, network, output);
+}
+
+/// What an endpoint that has connections adds, whatever its links are.
+pub fn finish_connections(
+    endpoint: &Endpoint<impl LinkLayer>,
+    network: &Network,
+    output: &mut Output<Tally>,
+) {
+    output.statistics.window_stalls.held_back += u128::from(endpoint.sender.held_back.0);
     // While a run goes on, nobody can tell which messages will fail.
     let has_ended = output.stopped_at().is_none();
     for message in endpoint.open_messages() {

@@ -223,6 +223,8 @@ impl<'a> Findings<'a> {
             let Sample { marked, trimmed, pauses, longest_queue, .. } = packets;
             let longest = Bytes((*longest_queue).into());
             lines.push(format!("congestion       {marked} marked, {trimmed} trimmed, {pauses} pauses, queues of up to {longest}"));
+        } else if network.nic.is_some() {
+            lines.push(format!("congestion       {} marked", packets.marked));
         }
         // What a client waits for is its response, so where all traffic is RPCs the latency of a message would mislead.
         let rpcs = Vec::from_iter(

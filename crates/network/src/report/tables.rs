@@ -8,7 +8,8 @@ use super::records::{NODES, node, record_buffers, record_message, record_of};
 use super::series::Sample;
 use super::totals::{Tally, Totals};
 use crate::Network;
-use crate::endpoint::{AnyNic, Endpoint};
+use crate::endpoint::{AnyNic, Endpoint, HostInterface, HostState, NicCounts};
+use crate::ethernet::nic::over_credits::ConnectedEndpoint;
 use crate::event::Event;
 use crate::ids::PortId;
 use crate::link::Tier;
@@ -68,7 +69,8 @@ pub fn tables(network: &Network) -> Vec<Table> {
                 real("accepted_load"),
                 real("mean_packet_latency_ps"),
                 integers(&["max_packet_latency_ps"]),
-                ethernet(&["packets_marked", "packets_trimmed", "pauses", "max_queue_bytes"]),
+                integers(if network.nic.is_some() { &["packets_marked"] } else { &[] }),
+                ethernet(&["packets_trimmed", "pauses", "max_queue_bytes"]),
             ],
         ),
         table("latency", &[label("of", MEASURED), integers(&["traffic", "latency_ps", "count"])]),
@@ -183,24 +185,30 @@ pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut
 }
 
 /// An endpoint with several planes has one row, with their sums and their mean utilisation.
-pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, output: &mut Output<Tally>) {
-    let (id, counts) = (endpoint.nic.id(), endpoint.nic.counts());
-    let [mean_latency, worst_latency] = endpoint.host.latencies();
+fn record_endpoint<'a>(
+    (nic, host): (&impl HostInterface, &HostState),
+    ports: impl Iterator<Item = (&'a Port, &'a PortCounters)>,
+    counts: NicCounts,
+    network: &Network,
+    output: &mut Output<Tally>,
+) {
+    let id = nic.id();
+    let [mean_latency, worst_latency] = host.latencies();
     let (mut wire_bytes, mut measured, mut stalls) = (0, 0, 0);
-    for (number, (port, counters)) in (0..).map(PortId).zip(endpoint.nic.ports()) {
+    for (number, (port, counters)) in (0..).map(PortId).zip(ports) {
         count_credits(port, output);
         wire_bytes += port.bytes_sent;
         measured += measure((Node::Endpoint(id), number), (port, counters), network, output);
         stalls += u64::from(counters.stalls);
     }
-    let bandwidth = endpoint.nic.bandwidth(network);
+    let bandwidth = nic.bandwidth(network);
     output.statistics.capacity += u128::from(bandwidth.0);
     let row = [
         id.0.into(),
         network.placement.names.number(network.placement.home(id).0).into(),
-        endpoint.host.messages_sent(counts.messages_sent).into(),
-        endpoint.host.messages_received.into(),
-        endpoint.host.bytes_received.into(),
+        host.messages_sent(counts.messages_sent).into(),
+        host.messages_received.into(),
+        host.bytes_received.into(),
         counts.retransmitted.into(),
         wire_bytes.into(),
         super::utilisation::cell(bandwidth, measured, network, output),
@@ -212,6 +220,22 @@ pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, outp
     if let Some(stalls) = counts.window_stalls {
         output.statistics.window_stalls.add_sender(stalls, network);
     }
+}
+
+pub fn finish_connected(it: &ConnectedEndpoint, network: &Network, output: &mut Output<Tally>) {
+    let (sender, ports) = (&it.endpoint.sender, it.ports().all.iter().zip(&it.ports().counters));
+    let counts = NicCounts {
+        messages_sent: sender.messages_sent,
+        retransmitted: sender.retransmitted.try_into().unwrap_or(u32::MAX),
+        window_stalls: sender.window_stalls.as_deref(),
+    };
+    record_endpoint((sender, &it.endpoint.host), ports, counts, network, output);
+    super::ethernet::finish_connections(&it.endpoint, network, output);
+}
+
+pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, output: &mut Output<Tally>) {
+    let nic = &endpoint.nic;
+    record_endpoint((nic, &endpoint.host), nic.ports(), nic.counts(), network, output);
     // While a run goes on, nobody can tell which messages will fail.
     if output.stopped_at().is_some() {
         return;
@@ -225,7 +249,13 @@ pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
     let (series, every) = (output.statistics.series.clone(), network.recording.sample_every);
     let fills_gaps = series.last_start().0 / every.0 <= MOST_SAMPLES;
     let (capacity, stopped_at) = (output.statistics.capacity, output.stopped_at());
-    let layout = SampleRows { every, capacity, stopped_at, is_ethernet: network.ethernet.is_some() };
+    let layout = SampleRows {
+        every,
+        capacity,
+        stopped_at,
+        is_ethernet: network.ethernet.is_some(),
+        has_marks: network.nic.is_some(),
+    };
     // The rate is that of the packets that arrive throughout an interval.
     let (mut next, mut rate, mut filled) = (Time::ZERO, 0, 0);
     output.record_series(series, move |start, sample: Sample, record: &mut dyn FnMut(&[Cell])| {
@@ -248,6 +278,7 @@ struct SampleRows {
     capacity: u128,
     stopped_at: Option<Time>,
     is_ethernet: bool,
+    has_marks: bool,
 }
 
 fn sample_row(start: Time, sample: Sample, rate: u128, layout: SampleRows) -> Vec<Cell> {
@@ -269,7 +300,7 @@ fn sample_row(start: Time, sample: Sample, rate: u128, layout: SampleRows) -> Ve
     ];
     let ethernet =
         [sample.marked, sample.trimmed, sample.pauses, sample.longest_queue.into()].map(Cell::from);
-    [&row[..], if layout.is_ethernet { &ethernet } else { &[] }].concat()
+    [&row[..], if layout.is_ethernet { &ethernet[..] } else { &ethernet[..layout.has_marks.into()] }].concat()
 }
 
 /// The bins of the histograms that `result.json` takes its percentiles from.

@@ -214,7 +214,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
                 let headers = network.transport.packets(message.size) * u64::from(network.transport.header);
                 messages.bytes_under_way += message.size.0 + headers;
             }
-            if recording.messages && network.ethernet.is_none() {
+            if recording.messages && network.nic.is_none() {
                 records::record_message(&message, Time::MAX, network, output);
             }
         }

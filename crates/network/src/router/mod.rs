@@ -11,6 +11,7 @@ pub mod design;
 mod egress;
 pub mod express;
 pub mod hello;
+pub mod marking;
 mod per_channel;
 mod ports;
 mod reading;
@@ -128,6 +129,7 @@ impl Router {
                 && network.router.speedup.is_none()
                 && !has_mixed_links
                 && !is_watched
+                && network.marking.is_none()
                 && !network.priorities.are_several(),
             has_mixed_links,
             plane,

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credit, Credits, Impossible, PORTS, Portable, Time, ensure, touch};
+use warpsim_model::{Credit, Credits, Impossible, PORTS, Portable, Random, Time, ensure, touch};
 
 use super::egress::EgressQueues;
 use super::per_channel::PerChannel;
@@ -152,10 +152,28 @@ impl Ports {
     #[inline(always)]
     pub fn forward(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) {
         self.spend_credit(hop);
+        let marked;
+        let packet = if network.marking.is_some() && self.marks(packet, hop, network, cx) {
+            marked = packet.marked();
+            &marked
+        } else {
+            packet
+        };
         if self.egress.is_some() {
             return self.forward_by_priority(packet, hop, network, cx);
         }
         self.depart(packet, hop, network, cx);
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn marks(&self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) -> bool {
+        let Some(marking) = network.marking.as_ref().filter(|_| !packet.is_ack()) else { return false };
+        let port = &self[hop.output];
+        let backlog = self.egress.as_ref().map_or(Time::ZERO, |egress| egress.backlog(hop.output));
+        let ahead = (port.free_at >= cx.now()).then(|| port.free_at - cx.now() + backlog);
+        let random = || Random::new(cx.random().bits(), 0);
+        marking.marks(port.link, ahead, port.waiting.saturating_add(hop.bytes), &network.links, random)
     }
 
     #[inline(always)]

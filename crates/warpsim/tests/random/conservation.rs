@@ -3,7 +3,7 @@
 use serde_json::Value;
 use warpsim_model::Time;
 
-use crate::generator::Scenario;
+use crate::generator::{Scenario, has_connections};
 use crate::trial::{Run, Trial};
 
 /// Asserts a comparison, and shows its text and both sides if it fails.
@@ -77,7 +77,7 @@ fn packets(scenario: &Scenario, network: &Value) {
     law!(packets("sent") + packets("retransmitted"), ==, accounted_for);
     law!(packets("delivered"), <=, packets("sent"));
     // What is left of a message that an Ethernet sender has given up counts as duplicates.
-    if scenario.keys["router"]["kind"] != "ethernet" || count(network, "messages/failed") == 0 {
+    if !has_connections(&scenario.keys) || count(network, "messages/failed") == 0 {
         law!(packets("duplicates"), <=, packets("retransmitted"));
     }
     if !scenario.may_drop && !scenario.may_discard {

@@ -10,7 +10,7 @@ use warpsim_model::{FromScenario, Inputs, Invalid, Model, TableId, Time};
 use warpsim_network::{Network, with_model};
 
 use crate::conservation::has_collapsed;
-use crate::generator::Scenario;
+use crate::generator::{Scenario, has_connections};
 use crate::table::Table;
 use crate::trial::Run;
 
@@ -39,7 +39,7 @@ pub fn check(scenario: &Scenario, run: &Run) {
 /// Two things that `docs/ethernet.md` describes take more events than that, and the keys bound both.
 fn most_fruitless_events(scenario: &Scenario, network: &Value) -> u64 {
     // Each message of a crowd is a flow of its own. If all are cut off, each has 100 retries of some ten events.
-    let is_cut_off = scenario.may_drop && scenario.keys["router"]["kind"] == "ethernet";
+    let is_cut_off = scenario.may_drop && has_connections(&scenario.keys);
     let retries = if is_cut_off { 1000 * scenario.crowd } else { 0 };
     // Trimmed headers can fill a link until `max_trims` ends that, which the result then says.
     let trims = if has_collapsed(scenario, network) {
@@ -116,12 +116,11 @@ fn check_end(scenario: &Scenario, result: &Value, series: &Series, last: &Last) 
     let (end, network) = (result["end_time_ps"].as_u64().unwrap(), &result["network"]);
     let transport = &scenario.keys["transport"];
     let timeout = transport["retransmit_after"].as_str().map_or(0, |time| time.parse::<Time>().unwrap().0);
-    let (is_ethernet, is_deadlocked) =
-        (scenario.keys["router"]["kind"] == "ethernet", network["deadlocked"] == true);
+    let (is_connected, is_deadlocked) = (has_connections(&scenario.keys), network["deadlocked"] == true);
     let retries = transport["max_retries"].as_u64().unwrap_or(0);
 
     // Giving a packet up is no event of its own, but for an Ethernet sender's `close`.
-    let last_timeout = match is_ethernet {
+    let last_timeout = match is_connected {
         true => timeout * u64::from(is_deadlocked),
         false => (timeout << retries) * u64::from(is_deadlocked || scenario.may_drop),
     };
@@ -135,7 +134,7 @@ fn check_end(scenario: &Scenario, result: &Value, series: &Series, last: &Last) 
         Time(end)
     );
 
-    if !is_ethernet && !is_deadlocked {
+    if !is_connected && !is_deadlocked {
         check_giving_up(series, last, (timeout, retries));
     }
 }

@@ -136,6 +136,7 @@ pub enum Expiry {
 
 impl Connection {
     /// For the first `part` that it is to carry, in a `class`.
+    #[inline]
     pub fn new(
         (destination, class): (EndpointId, u8),
         part: Part,
@@ -186,6 +187,7 @@ impl Connection {
 
     /// Now that all is acknowledged: leaves what a new connection would not know with the `idle` ones. A receiver forgets
     /// its grants by then, so credit is not kept.
+    #[inline]
     pub fn rest(self, idle: &mut IdleConnections<Congestion>, nic: NicContext) {
         let Congestion { control: state, frozen_until, .. } = &self.congestion;
         let is_frozen = nic.now < *frozen_until && nic.design.is_sprayed();

@@ -17,7 +17,7 @@ use crate::keys::{Keys, LONGEST_DELAY};
 use crate::kinds::Kinds;
 use crate::link::{LinkKind, Tier};
 use crate::registry::KindChoice;
-use crate::scenario::{self, Connections, LoadBalancing, Scenario};
+use crate::scenario::{Connections, LoadBalancing, RouterKind, Scenario};
 use crate::transports::{Retransmission, TransportProtocol};
 
 const KEYS: Keys = Keys("transport");
@@ -124,7 +124,8 @@ impl NicDesign {
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
         let (given, trims) = (&scenario.transport, Features::of(scenario).trims);
-        let ack_bytes = checked_ack_bytes(given, parts)?;
+        let has_credits = scenario.router.kind == RouterKind::Credit;
+        let ack_bytes = checked_ack_bytes(given.ack.filter(|_| !has_credits), parts)?;
         let paths = Paths::new(scenario, ack_bytes, parts)?;
         let (protocol, retransmission) = (transport.family(), transport.retransmission(given));
         let is_selective = retransmission != Retransmission::GoBackN;
@@ -304,7 +305,7 @@ impl NicDesign {
 }
 
 /// The size of an acknowledgement, if a frame has room for all that the scenario has.
-fn checked_ack_bytes(given: &scenario::Transport, parts: Parts) -> Result<u32, Invalid> {
+fn checked_ack_bytes(given: Option<Bytes>, parts: Parts) -> Result<u32, Invalid> {
     let transport = parts.transport;
     if Bytes(transport.largest_packet().into()) > LARGEST_FRAME {
         let fix = format!("keep `mtu` + `header` to {LARGEST_FRAME}");
@@ -319,7 +320,7 @@ fn checked_ack_bytes(given: &scenario::Transport, parts: Parts) -> Result<u32, I
             fix,
         ));
     }
-    let ack = given.ack.unwrap_or(Bytes(transport.wire_bytes(0).into()));
+    let ack = given.unwrap_or(Bytes(transport.wire_bytes(0).into()));
     Ok(KEYS.within("ack", ack, Bytes(1)..=LARGEST_FRAME)?.0 as u32)
 }
 

@@ -64,6 +64,7 @@ pub enum Reception {
 
 impl Incoming {
     /// For the first `part` that it is to carry.
+    #[inline]
     pub fn new(ends @ [source, me]: [EndpointId; 2], part: Part, network: &Network) -> Self {
         let terms = network.nic().terms(ends, me, network.parts());
         Self {

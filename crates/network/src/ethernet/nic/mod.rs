@@ -21,6 +21,8 @@ mod go_back_n;
 mod idle;
 mod incoming;
 pub mod link_layer;
+pub mod mismatches;
+pub mod over_credits;
 mod pacer;
 mod packet_set;
 mod part;

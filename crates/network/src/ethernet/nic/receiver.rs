@@ -49,6 +49,7 @@ pub struct Closed {
 }
 
 impl Receiver {
+    #[inline]
     pub fn expect(&mut self, ends @ [source, _]: [EndpointId; 2], manifest: Manifest, network: &Network) {
         let parts = parts(manifest, network);
         let count = parts.len() as u16;
@@ -76,6 +77,7 @@ impl Receiver {
     }
 
     /// Notes that a packet has completed its part. Returns its message if that is now whole.
+    #[inline]
     pub fn complete(&mut self, frame: &Frame, now: Time) -> Option<Manifest> {
         let (entries, place) = self.parts.find(frame.source(), frame.sequence)?;
         entries[place].notes.delivered = now;
@@ -83,6 +85,7 @@ impl Receiver {
     }
 
     /// Forgets a part that its sender has seen acknowledged, or has given up.
+    #[inline]
     pub fn close(
         &mut self,
         source: EndpointId,

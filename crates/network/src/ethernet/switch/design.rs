@@ -89,7 +89,7 @@ pub struct Marking {
 }
 
 impl Marking {
-    const NEVER: Self = Self { min: u32::MAX, max: u32::MAX, chance_at_max: 0.0 };
+    pub const NEVER: Self = Self { min: u32::MAX, max: u32::MAX, chance_at_max: 0.0 };
 
     /// Whether to mark the first packet of a queue of so many `bytes`.
     #[inline(always)]
@@ -101,7 +101,12 @@ impl Marking {
     }
 
     /// By default it spans a `queue` of that size if one is named, and is otherwise DCQCN's for the `link`.
-    fn new(given: scenario::Ecn, queue: Option<u64>, link: Bandwidth, packet: u64) -> Result<Self, Invalid> {
+    pub fn new(
+        given: scenario::Ecn,
+        queue: Option<u64>,
+        link: Bandwidth,
+        packet: u64,
+    ) -> Result<Self, Invalid> {
         let (keys, (thresholds, usual)) = (Keys("router.ecn"), SHARED_THRESHOLDS);
         let scale = link.max(usual).0 as f64 / usual.0 as f64;
         let ([min, max], chance) = match queue {

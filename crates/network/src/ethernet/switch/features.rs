@@ -1,6 +1,6 @@
 //! What Ethernet switches can do. Where a scenario does not say, they do what its transport is deployed with.
 
-use crate::scenario::{Ecn, EcnChoice, Scenario};
+use crate::scenario::{Ecn, EcnChoice, RouterKind, Scenario};
 use crate::transports;
 
 #[derive(Clone, Copy)]
@@ -24,7 +24,7 @@ impl Features {
             is_roce,
             is_shared: router.shared_buffer.is_some() || (router.queue.is_none() && (is_roce || pfc)),
             pfc,
-            trims: router.trimming && !pfc,
+            trims: router.trimming && !pfc && router.kind == RouterKind::Ethernet,
             ecn: match router.ecn.unwrap_or(EcnChoice::Flag(true)) {
                 EcnChoice::Flag(is_on) => is_on.then(Ecn::default),
                 EcnChoice::Table(thresholds) => Some(thresholds),

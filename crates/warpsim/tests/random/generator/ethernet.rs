@@ -7,8 +7,7 @@ use super::{Scenario, merge};
 use crate::dice::Dice;
 
 pub fn convert(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
-    let [mtu, header] = ["mtu", "header"].map(|key| keys["transport"][key].clone());
-    let packet = [&mtu, &header].iter().map(|size| size.as_str().unwrap().parse::<Bytes>().unwrap().0).sum();
+    let packet = packet_bytes(keys);
     let is_roce = dice.chance(0.4);
     let is_lossless = dice.chance(if is_roce { 0.8 } else { 0.2 });
     let buffers =
@@ -20,19 +19,42 @@ pub fn convert(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
         "ecn": dice.maybe(0.8, |dice| ecn(dice, packet)),
     });
     keys["router"] = merge(buffers, common);
-    keys["transport"] = merge(transport(dice, is_roce, packet), json!({ "mtu": mtu, "header": header }));
-    if dice.chance(0.5) {
-        keys["routing"] = json!({ "kind": "ecmp" });
-    }
+    replace_transport(dice, is_roce, keys, scenario);
     let slow = |dice: &mut Dice| json!({ "router": dice.index(scenario.routers), "factor": dice.pick(&[0.25, 0.7]) });
     keys["links"]["slow"] = json!(dice.maybe(0.3, |dice| [slow(dice), slow(dice)]));
     for entry in keys["traffic"].as_array_mut().unwrap() {
         entry["class"] = json!(dice.maybe(0.4, |dice| dice.index(3)));
     }
+    scenario.may_deadlock = is_lossless;
+}
+
+/// Gives a scenario such a transport, and leaves it its credit routers.
+pub fn connect_over_credits(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
+    let (packet, is_roce) = (packet_bytes(keys), dice.chance(0.5));
+    keys["router"]["ecn"] = json!(dice.maybe(0.5, |dice| ecn(dice, packet)));
+    replace_transport(dice, is_roce, keys, scenario);
+    vary_transport(dice, &mut keys["transport"]);
+    let transport = &mut keys["transport"];
+    transport["connections"] = json!(dice.maybe(0.5, |dice| dice.pick(&[json!(3), json!("per-message")])));
+    (transport["ack"], transport["entropies"]) = (Value::Null, Value::Null);
+}
+
+fn packet_bytes(keys: &Value) -> u64 {
+    ["mtu", "header"]
+        .map(|key| keys["transport"][key].as_str().unwrap().parse::<Bytes>().unwrap().0)
+        .iter()
+        .sum()
+}
+
+fn replace_transport(dice: &mut Dice, is_roce: bool, keys: &mut Value, scenario: &mut Scenario) {
+    let sizes = json!({ "mtu": keys["transport"]["mtu"], "header": keys["transport"]["header"] });
+    keys["transport"] = merge(transport(dice, is_roce, packet_bytes(keys)), sizes);
+    if dice.chance(0.5) {
+        keys["routing"] = json!({ "kind": "ecmp" });
+    }
     // Go-back-N discards what is out of order, as it is after a detour too.
     let is_in_order = keys["routing"]["kind"] == "ecmp" && keys["transport"]["load_balancing"].is_null();
     scenario.may_discard |= is_roce && !is_in_order;
-    scenario.may_deadlock = is_lossless;
     // A sender may give up a message that is only late, and its receiver then forgets it too.
     scenario.may_give_up = !keys["transport"]["max_retries"].is_null();
     scenario.may_discard |= scenario.may_give_up && is_roce;

@@ -14,7 +14,7 @@ pub fn vary(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
         let planes = dice.number(2..=3);
         (keys["topology"]["planes"], scenario.routers) = (json!(planes), scenario.routers * planes);
     }
-    let is_ethernet = keys["router"]["kind"] == "ethernet";
+    let has_connections = super::has_connections(keys);
     let transport = &mut keys["transport"];
     if transport["kind"] == "uet" && dice.chance(0.3) {
         transport["congestion_control"] = json!("rccc");
@@ -22,7 +22,7 @@ pub fn vary(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
     if transport["kind"] == "none" {
         return;
     }
-    if !is_ethernet && dice.chance(0.4) {
+    if !has_connections && dice.chance(0.4) {
         // With so many retries, a sender gives a message up with its first packet.
         (transport["max_retries"], transport["retransmit_after"]) = (json!(8), json!(dice.time(500..=4000)));
     } else if !(scenario.may_drop || scenario.may_discard || scenario.may_deadlock) && dice.chance(0.5) {

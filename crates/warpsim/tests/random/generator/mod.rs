@@ -49,6 +49,14 @@ pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
 /// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
 pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
 
+/// These seeds have `uet` or `roce` among routers with credits, and so do the next ones up to Ethernet's.
+pub const CONNECTED_CREDIT_SEEDS: Range<u64> = 22_000_550..22_000_620;
+
+/// Whether a scenario's transport is `uet` or `roce`.
+pub fn has_connections(keys: &Value) -> bool {
+    ["uet", "roce"].iter().any(|&kind| keys["transport"]["kind"] == kind)
+}
+
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
 pub struct Scenario {
@@ -133,6 +141,9 @@ pub fn generate(seed: u64) -> Scenario {
         if seed >= TRANSPORT_SEEDS.start {
             ethernet::vary_transport(&mut dice("transport"), &mut keys["transport"]);
         }
+    }
+    if (CONNECTED_CREDIT_SEEDS.start..CONNECTED_CREDIT_SEEDS.start + ETHERNET_SEEDS.start).contains(&seed) {
+        ethernet::connect_over_credits(&mut dice("connections"), &mut keys, &mut scenario);
     }
     keys["topology"] = topology.keys;
     fabric::vary_router(&mut dice("variants"), &mut keys);

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::{Scenario, merge};
+use super::{Scenario, has_connections, merge};
 use crate::dice::Dice;
 
 pub fn add(dice: &mut Dice, keys: &mut Value, scenario: &Scenario) {
@@ -26,7 +26,7 @@ pub fn add_probes(dice: &mut Dice, neighbours: Option<[u64; 2]>, keys: &mut Valu
     let targets = [
         neighbours.map(|ends| json!({ "routers": ends.map(|end| scenario.router_number(end)) })),
         Some(json!({ "endpoint": endpoint() })),
-        (keys["router"]["kind"] == "ethernet").then(|| json!({ "from": endpoint(), "to": endpoint() })),
+        has_connections(keys).then(|| json!({ "from": endpoint(), "to": endpoint() })),
     ];
     let timed = |target| merge(target, json!({ "every": dice.time(2000..=9000) }));
     keys["output"]["probes"] = targets.into_iter().flatten().map(timed).collect();

@@ -1,0 +1,87 @@
+//! Warnings of a transport that does not suit its fabric.
+
+use warpsim_model::{Inputs, Invalid};
+
+use super::design::NicDesign;
+use crate::ethernet::parts::Parts;
+use crate::ethernet::switch::features::Features;
+use crate::scenario::{RouterKind, Scenario};
+
+pub fn warn(given: &Scenario, nic: &NicDesign, parts: Parts, inputs: &mut dyn Inputs) {
+    let (needs, name, features, keys) = (nic.needs, nic.control_name, Features::of(given), &given.transport);
+    let (goes_back, is_lossless) = (!nic.is_selective, nic.is_lossless);
+    let has_credits = given.router.kind == RouterKind::Credit;
+    let ignores_balancing = has_credits && parts.planes == 1;
+    for (applies, key, reason) in [
+        (
+            keys.control_weight.is_some() && is_lossless,
+            "transport.control_weight",
+            if has_credits {
+                "with credits control always goes first"
+            } else {
+                "under PFC control always goes first"
+            },
+        ),
+        (
+            keys.max_trims.is_some() && !features.trims,
+            "transport.max_trims",
+            "these switches trim no packets",
+        ),
+        (
+            keys.ack.is_some() && has_credits,
+            "transport.ack",
+            "with credits a control packet is a bare header",
+        ),
+        (
+            keys.entropies.is_some() && has_credits,
+            "transport.entropies",
+            "routers with credits hash no entropy",
+        ),
+        (
+            keys.load_balancing.is_some() && ignores_balancing,
+            "transport.load_balancing",
+            "with credits `routing.kind` alone picks the paths within a plane",
+        ),
+    ] {
+        if applies {
+            inputs.ignore(key, reason);
+        }
+    }
+    let reorders = "go-back-N takes a packet that is out of order for a loss, and this reorders packets";
+    for (applies, key, problem, fix) in [
+        (
+            needs.marks && features.ecn.is_none(),
+            "router.ecn",
+            format!("\"{name}\" reacts to marks, and these switches make none"),
+            "set it to true, or give its `min`, `max` and `probability`",
+        ),
+        (
+            needs.trimming && !features.trims && !is_lossless,
+            "router.trimming",
+            format!("\"{name}\" learns of losses from trimmed packets, and these switches drop them"),
+            "set it to true",
+        ),
+        (
+            goes_back && !is_lossless,
+            "router.pfc",
+            "RoCE needs a lossless fabric, since it sends everything again from a lost packet on".to_owned(),
+            "set it to true, or `transport.recovery` to \"selective\"",
+        ),
+        (
+            goes_back && nic.is_sprayed() && !ignores_balancing,
+            "transport.load_balancing",
+            reorders.to_owned(),
+            "use \"ecmp\"",
+        ),
+        (
+            goes_back && !parts.routing.keeps_flows_together(),
+            "routing.kind",
+            reorders.to_owned(),
+            "use \"ecmp\"",
+        ),
+    ] {
+        if applies {
+            inputs.warn(Invalid::new(key, problem, fix));
+        }
+    }
+}

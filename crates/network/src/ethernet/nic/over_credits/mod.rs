@@ -1,0 +1,73 @@
+//! The same NIC among routers with credits. `journal/transports-over-credits.md` has the reasons.
+//!
+//! A router's packet has no room for a frame's [transport header](crate::ethernet::transport_header), and no router reads
+//! that. So it goes straight to the destination, as a manifest does, and waits there for its packet.
+
+mod links;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Impossible, Portable, impossible};
+
+use self::links::CreditLinks;
+use super::endpoint::Endpoint;
+use crate::ethernet::frame::Frame;
+use crate::ethernet::transport_header::{Departure, TransportHeader};
+use crate::event::Event;
+use crate::ids::EndpointId;
+use crate::router::Ports;
+use crate::signal::Signal;
+use crate::{Context, Network};
+
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct ConnectedEndpoint {
+    pub endpoint: Endpoint<CreditLinks>,
+    /// Of the packets that are on their way here, by their source.
+    headers: BTreeMap<(EndpointId, Departure), TransportHeader>,
+}
+
+impl ConnectedEndpoint {
+    pub fn start(id: EndpointId, network: &Network, cx: &mut Context) -> Self {
+        let links = CreditLinks::new(id, network, cx);
+        Self { endpoint: Endpoint::start(id, links, network, cx), headers: BTreeMap::new() }
+    }
+
+    #[inline(never)]
+    pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        let sender = &mut self.endpoint.sender;
+        match *event {
+            Event::Arrival(ref packet) => {
+                let departure = Departure { plane: packet.input.0 as u8, time: packet.transmission };
+                let header = self.headers.remove(&(packet.source, departure));
+                let header = header.ok_or_else(|| impossible!("it has come twice, or was never sent"))?;
+                self.endpoint.on_frame(&Frame::of_packet(packet, header), network, cx)?;
+            }
+            Event::Signal(Signal::Header(departure, header)) => {
+                self.headers.insert((header.source(), departure), header);
+            }
+            Event::Signal(Signal::HeaderLoss { source, departure }) => {
+                self.headers.remove(&(source, departure));
+            }
+            Event::Signal(Signal::Credit { port, channel, bytes }) => {
+                let uplink = (port.index(), &mut sender.ports[port.index()]);
+                if sender.link.on_credit(uplink, channel, bytes, network, cx)? && sender.ready.flows > 0 {
+                    sender.link.count_stall(port);
+                    sender.serve(network, cx);
+                }
+            }
+            Event::Signal(Signal::Nic(ref signal)) => self.endpoint.on_signal(signal, network, cx)?,
+            Event::Wake(_) => sender.on_wake(network, cx),
+            _ => self.endpoint.on_other_event(event, network, cx)?,
+        }
+        Ok(())
+    }
+
+    pub fn ports(&self) -> &Ports {
+        &self.endpoint.sender.link.uplinks.ports
+    }
+
+    pub fn ports_mut(&mut self) -> &mut Ports {
+        &mut self.endpoint.sender.link.uplinks.ports
+    }
+}

@@ -1,0 +1,45 @@
+//! When a router with credits marks a packet, for a transport that has congestion control.
+//!
+//! Only the root of a congestion tree marks: an output whose link is busy. One that merely lacks credit is a victim of
+//! congestion further on, and so are many of the packets that wait for it.
+
+use warpsim_model::{Invalid, Random, Time};
+
+use crate::ethernet::parts::Parts;
+use crate::ethernet::switch::design::Marking;
+use crate::link::{LinkKind, Links, Tier};
+use crate::scenario::Ecn;
+
+/// By kind of link.
+pub struct RouterMarking(Vec<Marking>);
+
+impl RouterMarking {
+    /// If `receivers_grant`, the last hop does not mark by default.
+    pub fn new(given: Ecn, receivers_grant: bool, parts: Parts) -> Result<Self, Invalid> {
+        let marking = |kind| {
+            let link = &parts.links[kind];
+            let buffer = link.buffer + parts.router.buffers.unassured(link.tier);
+            let packet = parts.transport.largest_packet();
+            let marking = Marking::new(given, Some(buffer.into()), link.bandwidth, packet.into())?;
+            let is_on = link.tier != Tier::Endpoint || given.last_hop.unwrap_or(!receivers_grant);
+            Ok(if is_on { marking } else { Marking::NEVER })
+        };
+        parts.links.numbers().map(marking).collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Whether to mark a packet that has just got its credit. Its `link` is booked so far `ahead`, unless it is idle, and so
+    /// many more `bytes` want it.
+    pub fn marks(
+        &self,
+        link: LinkKind,
+        ahead: Option<Time>,
+        bytes: u32,
+        links: &Links,
+        random: impl FnOnce() -> Random,
+    ) -> bool {
+        ahead.is_some_and(|ahead| {
+            let queue = links[link].bytes_in(ahead) + u64::from(bytes);
+            self.0[link.index()].marks(queue.try_into().unwrap_or(u32::MAX), random)
+        })
+    }
+}
