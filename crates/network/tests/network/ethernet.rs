@@ -334,7 +334,6 @@ fn a_round_trip_that_is_longer_than_virtual_time_is_refused() {
 fn what_cannot_work_is_refused_by_key() {
     for (keys, key) in [
         ("transport.kind = 'reliable'", "transport.kind"),
-        ("router = { kind = 'credit', buffer = '32KiB' }", "transport.kind"),
         ("router.ecn = { min = '40kB', max = '10kB' }", "router.ecn.max"),
         ("router.ecn.probability = 2", "router.ecn.probability"),
         ("router.queue = '1249B'", "router.queue"),

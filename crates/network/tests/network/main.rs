@@ -48,6 +48,7 @@ mod traces;
 mod traffic;
 mod training;
 mod transport;
+mod transports_over_credits;
 mod trees;
 mod utilisation;
 mod warnings;

@@ -96,3 +96,10 @@ fn messages_that_are_lost_for_good_are_forgotten() {
         );
     }
 }
+
+#[test]
+fn the_transport_headers_of_packets_that_credit_routers_lose_are_not_held() {
+    let keys = "transport = { kind = 'uet', congestion_control = 'none', retransmit_after = '5us' }";
+    let study = mesh("[4]").with(keys).with("links.loss = 0.05\ntopology.planes = 2");
+    assert_flat(&study.with("topology.endpoints_per_router = 4").uniform(100_000, 0.02));
+}

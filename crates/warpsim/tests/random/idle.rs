@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use warpsim_model::Bytes;
 
 use crate::dice::Dice;
-use crate::generator::{merge, remove_nulls};
+use crate::generator::{has_connections, merge, remove_nulls};
 use crate::trial::{Run, Trial};
 
 pub fn check(trial: &Trial) {
@@ -126,7 +126,7 @@ pub fn design(trial: &Trial) -> Value {
 
 fn keep_to_one_path(keys: &mut Value) {
     keys["routing"] = json!({ "kind": "minimal" });
-    if keys["router"]["kind"] == "ethernet" {
+    if has_connections(keys) {
         (keys["transport"]["entropies"], keys["transport"]["connections"]) = (json!(1), json!(1));
     }
 }
@@ -136,8 +136,15 @@ fn make_roomy(keys: &mut Value) {
     if keys["transport"]["kind"] != "none" && keys["transport"]["kind"] != "roce" {
         keys["transport"]["window"] = json!("64MiB");
     }
-    if keys["router"]["kind"] == "ethernet" {
+    if has_connections(keys) {
         keys["transport"]["congestion_control"] = json!("none");
+    }
+    // Go-back-N discards what has been overtaken.
+    if keys["transport"]["kind"] == "roce" {
+        keys["transport"]["load_balancing"] = json!("ecmp");
+        keep_to_one_path(keys);
+    }
+    if keys["router"]["kind"] == "ethernet" {
         make_switches_roomy(keys);
     } else {
         keys["router"] = merge(keys["router"].take(), json!({ "buffer": "16MiB", "virtual_channels": null }));
@@ -148,11 +155,6 @@ fn make_switches_roomy(keys: &mut Value) {
     let Value::Object(router) = &mut keys["router"] else { panic!("`router` is a table") };
     router.retain(|key, _| ["kind", "delay", "forwarding", "trimming"].contains(&key.as_str()));
     router.insert("queue".into(), json!("64MiB"));
-    // Go-back-N discards what has been overtaken.
-    if keys["transport"]["kind"] == "roce" {
-        keys["transport"]["load_balancing"] = json!("ecmp");
-        keep_to_one_path(keys);
-    }
 }
 
 pub fn pair(dice: &mut Dice, endpoints: u64) -> [u64; 2] {
