@@ -33,7 +33,7 @@ use crate::topology::lattice::LatticeKeys;
 use crate::topology::{PlaneKeys, Planes};
 use crate::traffic::{EntryKeys, Fabric, Volume};
 use crate::transports::TransportProtocol;
-use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic, transports};
+use crate::{Network, Scenario, congestion, ethernet, round_trip, routing, topology, traffic, transports};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
@@ -43,7 +43,7 @@ impl FromScenario for Network {
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let is_ethernet = ethernet::design::Fabric::is_wanted(&given)?;
         let protocol = transports::of(given.transport.kind);
-        let mut transport = Transport::new(&given.transport)?;
+        let mut transport = Transport::new(&given.transport, has_telemetry(&given, protocol)?)?;
         transport.forgets_transmissions =
             given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
         let classes = priority_classes(&given)?;
@@ -221,6 +221,21 @@ impl FromScenario for Network {
     fn footprint_caveats(&self) -> Vec<String> {
         Footprint::new(self).caveats()
     }
+}
+
+fn has_telemetry(given: &Scenario, protocol: Option<&dyn TransportProtocol>) -> Result<bool, Invalid> {
+    let (kinds, Some(protocol)) = (Kinds::installed(), protocol) else { return Ok(false) };
+    let name = kinds.controls.select(&protocol.chosen_control(&given.transport), congestion::KEYS)?.0.name;
+    let is_read = kinds.telemetry_readers.contains(&name);
+    if is_read && given.router.kind != RouterKind::Ethernet {
+        let problem = format!("\"{name}\" reads telemetry, which routers with credits don't add");
+        return Err(Invalid::new(
+            congestion::KEYS.0,
+            problem,
+            "use another, or set `router.kind` to \"ethernet\"",
+        ));
+    }
+    Ok(is_read)
 }
 
 fn priority_classes(given: &Scenario) -> Result<Vec<u8>, Invalid> {

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use serde_json::Value;
 use warpsim_model::{Invalid, Malformed};
 
-use crate::congestion::{self, AnyControl, Control, dcqcn, dctcp, fixed, nscc, rccc, swift};
+use crate::congestion::{self, AnyControl, Control, dcqcn, dctcp, fixed, hpcc, nscc, rccc, swift};
 use crate::key_set::{Both, KeySet};
 use crate::registry::{Given, Registry};
 use crate::routing::rules::{adaptive, minimal, progressive, spray, two_choices, ugal, valiant};
@@ -38,6 +38,8 @@ pub struct Kinds {
     pub(crate) rules: Registry<BuildRule>,
     pub(crate) patterns: Registry<BuildPattern>,
     pub(crate) controls: Registry<BuildControl>,
+    /// The names of those that [read telemetry](Control::READS_TELEMETRY).
+    pub(crate) telemetry_readers: Vec<&'static str>,
     states: Vec<StateType>,
 }
 
@@ -51,6 +53,7 @@ impl Kinds {
             rules: Registry::new("The rule.", Some("minimal")),
             patterns: Registry::new("The pattern.", None),
             controls: Registry::new("The algorithm.", None),
+            telemetry_readers: Vec::new(),
             states: Vec::new(),
         }
         .topology("dragonfly", dragonfly::ABOUT, dragonfly::Dragonfly::new)
@@ -93,6 +96,7 @@ impl Kinds {
         .congestion_control("dcqcn", dcqcn::ABOUT, dcqcn::Dcqcn::new)
         .congestion_control("dctcp", dctcp::ABOUT, dctcp::Dctcp::new)
         .congestion_control("swift", swift::ABOUT, swift::Swift::new)
+        .congestion_control("hpcc", hpcc::ABOUT, hpcc::Hpcc::new)
         .congestion_control("none", fixed::ABOUT, fixed::FixedWindow::new)
         .marked_built_in()
     }
@@ -168,6 +172,8 @@ impl Kinds {
     ) -> Self {
         let build: Box<BuildControl> =
             Box::new(move |given, blueprint| Ok(Box::new(new(given.parse()?, blueprint)?)));
+        self.telemetry_readers.retain(|&other| other != name);
+        self.telemetry_readers.extend(C::READS_TELEMETRY.then_some(name));
         self.controls.add::<K>(name, about, build);
         self.states.push(StateType::of::<C::State>());
         self

@@ -38,6 +38,7 @@ pub fn utilisation(bytes: u64, bits_a_second: u128, time: Time) -> f64 {
     Default,
     PartialEq,
     Eq,
+    Hash,
     Serialize,
     Deserialize,
     zerocopy::IntoBytes,

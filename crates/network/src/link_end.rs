@@ -47,7 +47,8 @@ pub struct LinkEnd {
     pub peer_port: PortId,
     pub link: LinkKind,
     pub far: Far,
-    /// Whether the link can lose a packet: by corrupting it, or through one of the scenario's faults.
+    /// Whether the link can lose a packet: by corrupting it, or through one of the scenario's faults. With telemetry
+    /// all count as such, since their packets too need the slower way out.
     pub fragile: bool,
     /// Whether the hello protocol has given up on it.
     pub dead: bool,
@@ -72,6 +73,7 @@ impl LinkEnd {
     pub fn refit(&mut self, network: &Network) -> Option<Booking> {
         let (lp, port) = (self.far != Far::Nothing).then(|| (self.peer.lp(), self.peer_port))?;
         self.fragile = network.links.given.loss > 0.0 || network.faults.ever_down(lp, port);
+        self.fragile |= network.transport.has_telemetry;
         Some(Booking { far_end: (lp, port), until: self.free_at })
     }
 

@@ -221,6 +221,8 @@ pub struct Ecn {
     pub probability: Option<f64>,
     /// Whether the ports that lead to endpoints mark too. Default: they do, unless receivers give grants.
     pub last_hop: Option<bool>,
+    /// Whether an Ethernet switch marks a packet as it joins its queue, and not as it leaves. Default: only under `dctcp`.
+    pub on_arrival: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
@@ -268,6 +270,8 @@ pub struct Transport {
     pub control_weight: Option<u64>,
     /// For `uet`, `roce`: the size of an acknowledgement, a request or a grant. Default: `header`.
     pub ack: Option<Bytes>,
+    /// For `uet`, `roce`: what telemetry adds to `header`, if the congestion control reads it, as `hpcc` does. Default: `"42B"`.
+    pub telemetry: Option<Bytes>,
     /// For `uet`: a receiver acknowledges when so much has come, if nothing has made it do so sooner. Default:
     /// `"16KiB"`.
     pub ack_every: Option<Bytes>,

@@ -13,6 +13,12 @@ pub trait Control: Send + Sync {
     /// What the sender remembers for each flow.
     type State: State;
 
+    /// Whether packets are to carry [telemetry](Self::on_telemetry), which only Ethernet switches add.
+    const READS_TELEMETRY: bool = false;
+
+    /// Whether it is made for switches that mark a packet as it joins its queue. They then do so by default.
+    const EXPECTS_MARKS_ON_ARRIVAL: bool = false;
+
     /// What it relies on. A scenario whose switches lack that gets a warning.
     fn needs(&self) -> Needs {
         Needs::default()
@@ -52,6 +58,9 @@ pub trait Control: Send + Sync {
 
     /// An acknowledgement has come, and `flow` counts it already.
     fn on_ack(&self, _state: &mut Self::State, _ack: Ack, _flow: &Flow) {}
+
+    /// After [`Self::on_ack`]: what each switch on the packet's `path` added to it. A retransmission has none.
+    fn on_telemetry(&self, _state: &mut Self::State, _path: &[Telemetry], _flow: &Flow) {}
 
     /// The receiver has reported a packet of so many `bytes` as trimmed or missing.
     fn on_nack(&self, _state: &mut Self::State, _bytes: u32, _round_trip: Option<Time>, _flow: &Flow) {}
@@ -174,6 +183,22 @@ pub struct Ack {
     pub round_trip: Option<Time>,
 }
 
+/// A switch's output, as a packet began to leave by it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[non_exhaustive]
+pub struct Telemetry {
+    /// A hash that tells its link from others.
+    pub link: u16,
+    /// That link's.
+    pub bandwidth: Bandwidth,
+    /// The virtual time.
+    pub time: Time,
+    /// All that it had sent before. It wraps round.
+    pub bytes_sent: u32,
+    /// The bytes of data that waited behind the packet, in all classes.
+    pub queue: u32,
+}
+
 pub type ControlState = AnyState<Wide>;
 
 /// A packet that asks for grants needs the control in any case.
@@ -186,6 +211,7 @@ fn window_of<C: Control>(control: &C, state: &C::State) -> Option<Window> {
 pub trait AnyControl: Send + Sync {
     fn rate(&self, state: &ControlState) -> Option<Bandwidth>;
     fn needs(&self) -> Needs;
+    fn expects_marks_on_arrival(&self) -> bool;
     fn start(&self, now: Time) -> ControlState;
     fn is_as_new(&self, state: &ControlState) -> bool;
     fn window(&self, state: &ControlState) -> Option<Window>;
@@ -193,6 +219,7 @@ pub trait AnyControl: Send + Sync {
     /// Returns whether the flow [is then at its largest window](Control::is_at_largest_window), too.
     fn on_send(&self, state: &mut ControlState, bytes: u32, flow: &Flow) -> (bool, bool);
     fn on_ack(&self, state: &mut ControlState, ack: Ack, flow: &Flow) -> Option<Window>;
+    fn on_telemetry(&self, state: &mut ControlState, path: &[Telemetry], flow: &Flow) -> Option<Window>;
     fn on_nack(
         &self,
         state: &mut ControlState,
@@ -212,6 +239,10 @@ impl<C: Control> AnyControl for C {
 
     fn needs(&self) -> Needs {
         Control::needs(self)
+    }
+
+    fn expects_marks_on_arrival(&self) -> bool {
+        C::EXPECTS_MARKS_ON_ARRIVAL
     }
 
     fn start(&self, now: Time) -> ControlState {
@@ -238,6 +269,12 @@ impl<C: Control> AnyControl for C {
     fn on_ack(&self, state: &mut ControlState, ack: Ack, flow: &Flow) -> Option<Window> {
         let state = state.get_mut();
         Control::on_ack(self, state, ack, flow);
+        window_of(self, state)
+    }
+
+    fn on_telemetry(&self, state: &mut ControlState, path: &[Telemetry], flow: &Flow) -> Option<Window> {
+        let state = state.get_mut();
+        Control::on_telemetry(self, state, path, flow);
         window_of(self, state)
     }
 

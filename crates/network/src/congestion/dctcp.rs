@@ -54,6 +54,7 @@ impl Dctcp {
 
 impl Control for Dctcp {
     type State = Estimate;
+    const EXPECTS_MARKS_ON_ARRIVAL: bool = true;
 
     fn needs(&self) -> Needs {
         Needs { marks: true, ..Needs::default() }

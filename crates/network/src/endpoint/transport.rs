@@ -8,6 +8,8 @@ use crate::scenario::{self, TransportKind};
 
 const DEFAULT_MTU: Bytes = Bytes(4096);
 const DEFAULT_HEADER: Bytes = Bytes(64);
+/// As in HPCC's simulator: a count of hops, and eight bytes for each of five.
+const DEFAULT_TELEMETRY: Bytes = Bytes(42);
 /// The default window is so many full packets, or what an endpoint sends in 1.5 round trips of a large fabric if that is more.
 const LEAST_WINDOW: u64 = 32;
 const WINDOW_SECONDS: f64 = 15e-6;
@@ -21,6 +23,8 @@ pub const WATCHED_TRANSMISSIONS: u32 = 4;
 pub struct Transport {
     pub mtu: u32,
     pub header: u32,
+    /// Whether some of that is [telemetry](crate::ethernet::telemetry).
+    pub has_telemetry: bool,
     /// Whether packets are acknowledged.
     pub reliable: bool,
     /// The most unacknowledged payload from one source to one destination.
@@ -34,14 +38,17 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn new(given: &scenario::Transport) -> Result<Self, Invalid> {
+    pub fn new(given: &scenario::Transport, has_telemetry: bool) -> Result<Self, Invalid> {
         let keys = Keys("transport");
         let largest = Bytes(Packet::MAX_PAYLOAD.into());
         let mtu = keys.within("mtu", given.mtu.or(Some(DEFAULT_MTU)), Bytes(1)..=largest)?;
         let header = keys.within("header", given.header.or(Some(DEFAULT_HEADER)), Bytes(0)..=largest)?;
+        let telemetry =
+            keys.within("telemetry", given.telemetry.unwrap_or(DEFAULT_TELEMETRY), Bytes(0)..=largest)?;
         let mut transport = Self {
             mtu: mtu.0 as u32,
-            header: header.0 as u32,
+            header: (header.0 + if has_telemetry { telemetry.0 } else { 0 }) as u32,
+            has_telemetry,
             reliable: given.kind != TransportKind::None,
             window: u64::MAX,
             retransmit_after: Time::MAX,

@@ -37,7 +37,10 @@ impl Fabric {
         parts: Parts,
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
-        let features = Features::of(given);
+        let mut features = Features::of(given);
+        if let Some(ecn) = &mut features.ecn {
+            ecn.on_arrival.get_or_insert(nic.expects_marks_on_arrival());
+        }
         let switch = SwitchDesign::new(
             &given.router,
             features,

@@ -14,6 +14,7 @@ mod path_cost;
 pub mod port;
 pub mod signal;
 pub mod switch;
+mod telemetry;
 pub mod transport_header;
 
 pub type Event = crate::event::Event<frame::Frame>;

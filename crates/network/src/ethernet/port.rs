@@ -6,11 +6,13 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Link, Portable, Random, Time, ensure};
+use warpsim_model::{Impossible, Link, Portable, Random, Time, ensure, mix};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-use super::frame::{Flag, Frame, Loss, Signal};
+use super::frame::{Flag, Frame, Kind, Loss, Signal};
+use super::telemetry::record::Record;
 use super::{Context, Event};
+use crate::congestion::Telemetry;
 use crate::fabric::AnyPacket;
 use crate::ids::PortId;
 use crate::link::LinkKind;
@@ -146,10 +148,11 @@ impl Port {
         }
     }
 
-    /// For a frame that may be lost, or has an extension.
+    /// For a frame that may be lost, or has an extension or telemetry.
     #[cold]
     #[inline(never)]
     fn send_with_care(&self, [start, delay]: [Time; 2], frame: Frame, network: &Network, cx: &mut Context) {
+        self.add_telemetry(start, &frame, network, cx);
         let onward = frame.on_link(self.peer_port, self.hops);
         if self.loses(start, network, |loss| self.random(Draw::Loss, start.0, network).chance(loss)) {
             drop_frame(&frame, start, self.drop_site(), network, cx);
@@ -158,6 +161,32 @@ impl Port {
         } else {
             cx.send_over(self.peer, cx.within_step_limit(delay), || Event::Arrival(onward));
         }
+    }
+
+    /// Adds a switch's [record](super::telemetry) to a packet that has just been booked from `start` on.
+    fn add_telemetry(&self, start: Time, frame: &Frame, network: &Network, cx: &mut Context) {
+        if !network.transport.has_telemetry
+            || self.hops == 0
+            || frame.kind() != Kind::Data
+            || frame.has(Flag::Retransmitted)
+        {
+            return;
+        }
+        let reading = Telemetry {
+            link: mix(self.identity()) as u16,
+            bandwidth: network.links[self.link].bandwidth,
+            time: start,
+            bytes_sent: (self.bytes_sent as u32).wrapping_sub(network.ethernet().wire_bytes(frame)),
+            queue: self.waiting,
+        };
+        let record = Record::new((frame.destination(), frame.sequence), self.link, reading);
+        loss::tell(frame.source(), Event::Signal(Signal::Telemetry(record)), Time::ZERO, network, cx);
+    }
+
+    /// No other port has the same.
+    #[inline]
+    fn identity(&self) -> u64 {
+        u64::from(self.peer.lp().0) << 32 | u64::from(self.peer_port.0) << 16
     }
 
     /// How much of a packet's time on the link the far end waits for. Its event can be sent that long after its first bit
@@ -184,8 +213,7 @@ impl Port {
     /// no other's luck.
     #[inline]
     pub fn random(&self, draw: Draw, occasion: u64, network: &Network) -> Random {
-        let port = u64::from(self.peer.lp().0) << 32 | u64::from(self.peer_port.0) << 16;
-        Random::new(network.ethernet().salt ^ port ^ draw as u64, occasion)
+        Random::new(network.ethernet().salt ^ self.identity() ^ draw as u64, occasion)
     }
 
     /// Tells the neighbour to pause a class, or to resume it. The frame waits only for the data packet on the wire,

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
+use super::telemetry::record::Record;
 use crate::fabric::AnySignal;
 use crate::ids::{EndpointId, PortId};
 
@@ -45,6 +46,8 @@ pub enum Signal {
     /// A sender has forgotten the part of a message that has this `first` packet, so its receiver can. It takes no
     /// bandwidth, like the manifest that opened it.
     Close { source: EndpointId, first: u32, is_acknowledged: bool },
+    /// What a switch has added to one of this endpoint's packets.
+    Telemetry(Record),
 }
 
 impl warpsim_model::Event for Signal {}
@@ -58,6 +61,7 @@ impl AnySignal for Signal {
             Self::Pause { .. } => 15,
             Self::Resume { .. } => 16,
             Self::Close { .. } => 17,
+            Self::Telemetry(_) => 23,
         }
     }
 

@@ -3,6 +3,7 @@
 use warpsim_model::Bytes;
 
 use crate::congestion::Protocol;
+use crate::registry::{KindChoice, KindTable};
 use crate::scenario::{self, LoadBalancing};
 
 /// Which of the NIC's mechanisms a transport uses. It is asked only while a network is built, so it costs a packet nothing.
@@ -12,6 +13,11 @@ pub trait TransportProtocol: Sync {
 
     /// The default of `transport.congestion_control`.
     fn congestion_control(&self) -> &'static str;
+
+    /// That key's table, or else its default's.
+    fn chosen_control(&self, given: &scenario::Transport) -> KindTable {
+        given.congestion_control.clone().unwrap_or(KindChoice::named(self.congestion_control())).table
+    }
 
     /// The default of `transport.load_balancing`.
     fn load_balancing(&self) -> LoadBalancing;

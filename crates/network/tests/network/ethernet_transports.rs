@@ -1,4 +1,4 @@
-//! DCTCP, Swift and selective RoCE, against the analyses and the claims of their papers.
+//! HPCC, DCTCP, Swift and selective RoCE, against the analyses and the claims of their papers.
 
 use crate::study::*;
 
@@ -33,12 +33,16 @@ fn steady_state(outcome: &Outcome) -> [f64; 2] {
 }
 
 fn dctcp(flows: u32, threshold: u32, gain: f64) -> [f64; 2] {
+    steady_state(&dctcp_incast(flows, threshold, gain).run())
+}
+
+fn dctcp_incast(flows: u32, threshold: u32, gain: f64) -> Study {
     let bytes = 1250 * threshold;
     let keys = format!(
         "router.ecn = {{ min = '{bytes}B', max = '{bytes}B' }}
         transport.congestion_control = {{ kind = 'dctcp', gain = {gain:?} }}"
     );
-    steady_state(&incast(flows, &keys).with(EACH_ACKNOWLEDGED).run())
+    incast(flows, &keys).with(EACH_ACKNOWLEDGED)
 }
 
 #[test]
@@ -48,6 +52,59 @@ fn under_dctcp_the_longest_queue_is_the_threshold_and_a_packet_for_each_flow() {
         assert_near(longest, (threshold + flows).into(), 0.1);
         assert_near(utilisation, 1.0, 0.001);
     }
+}
+
+/// A queue is above the threshold for as long as a sender takes to hear of that. On departure that is sooner, by the wait.
+#[test]
+fn dctcp_has_the_share_of_marks_of_its_paper_unless_switches_mark_on_departure() {
+    let share = |study: &Study| {
+        let rows = study.run().rows("time_series", ["packets_marked"]);
+        rows[8..14].iter().map(|row| row[0]).sum::<u64>() as f64 / 60_000.0
+    };
+    for (flows, threshold) in [(2, 40), (10, 40), (4, 80)] {
+        let window = (ROUND_TRIP_PACKETS + f64::from(threshold)) / f64::from(flows);
+        assert_near(share(&dctcp_incast(flows, threshold, 0.0625)), (2.0 / window).sqrt(), 0.1);
+    }
+    assert!(
+        share(&dctcp_incast(4, 80, 0.0625).with("router.ecn.on_arrival = false"))
+            < 0.9 * (2.0_f64 / 45.0).sqrt()
+    );
+}
+
+/// With its telemetry, a header is as large as in the other tests.
+const HPCC: &str = "transport = { kind = 'roce', header = '8B', congestion_control = { kind = 'hpcc' } }";
+
+/// A rate is steady where its increase makes up for the cut, so the link's use is the target plus all the flows' increases.
+#[test]
+fn hpcc_uses_its_target_share_of_a_link_and_keeps_no_queue() {
+    for (flows, target) in [(1, 0.95), (4, 0.95), (4, 0.6), (20, 0.8)] {
+        let keys = format!(
+            "transport.congestion_control = {{ target_utilisation = {target}, additive_increase = '200Mbps' }}"
+        );
+        let [utilisation, longest] = steady_state(&incast(flows, HPCC).with(&keys).run());
+        assert_near(utilisation, target + 0.002 * f64::from(flows), 0.02);
+        assert!(longest <= flows.into(), "{longest}");
+    }
+}
+
+#[test]
+fn hpcc_finds_a_slow_link_in_the_middle_of_its_path() {
+    let study = incast(2, HPCC).file("0,e0\n0,1,100ns\n1,2,100ns,50Gbps\n2,3,100ns\n3,e1\n3,e2\n");
+    let [utilisation, longest] = steady_state(&study.run());
+    assert_near(utilisation, 0.95 / 2.0, 0.02);
+    assert!(longest <= 2.0, "{longest}");
+}
+
+#[test]
+fn telemetry_takes_its_bytes_in_packets_and_in_acknowledgements() {
+    let study = star(2, HPCC).with("transport.telemetry = '92B'");
+    let outcome = study.flow(0, 1, "messages = 1, arrivals = 'together', size = '12kB'").check();
+    assert_eq!(outcome.rows("endpoints", ["wire_bytes"]), [[13_000], [1000]]);
+}
+
+#[test]
+fn hpcc_is_refused_among_routers_with_credits() {
+    assert_eq!(switch(2).with(HPCC).build().err().unwrap().key, "transport.congestion_control");
 }
 
 /// Its paper needs a threshold of over a seventh. With no gain alpha stays at 1, which is TCP's halving.

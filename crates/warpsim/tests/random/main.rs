@@ -35,7 +35,7 @@ use std::{env, thread};
 use serde_json::Value;
 use trial::Trial;
 
-const DEFAULT_SEEDS: [Range<u64>; 8] = [
+const DEFAULT_SEEDS: [Range<u64>; 9] = [
     0..generator::ETHERNET_SEEDS.end,
     generator::PRIORITY_SEEDS,
     generator::CROWDED_SEEDS,
@@ -44,6 +44,7 @@ const DEFAULT_SEEDS: [Range<u64>; 8] = [
     generator::APPLICATION_SEEDS,
     generator::TRANSPORT_SEEDS,
     generator::CONNECTED_CREDIT_SEEDS,
+    generator::TELEMETRY_SEEDS,
 ];
 /// No more seeds are begun after this many have failed.
 const MAX_FAILURES: usize = 10;

@@ -15,6 +15,7 @@ use crate::Network;
 use crate::congestion::{self, Ack, AnyControl, ControlState, Window};
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind, Loss, serial_difference};
+use crate::ethernet::telemetry::held::HeldTelemetry;
 use crate::ids::EndpointId;
 use crate::keys::LONGEST_DELAY;
 use crate::probe::readings::ConnectionReading;
@@ -58,6 +59,7 @@ pub struct Connection {
     congestion: Congestion,
     /// The latest that it has seen.
     round_trip: Time,
+    pub telemetry: Option<Box<HeldTelemetry>>,
     pub timeout: Time,
     profile: ProfileId,
     /// The total of its receiver's grants, as far as it has heard.
@@ -169,6 +171,7 @@ impl Connection {
             requests: 0,
             filled_window_at: Time::MAX,
             round_trip: Time::ZERO,
+            telemetry: None,
             granted: 0,
             profile: terms.profile,
             timeout: terms.timeout,
@@ -388,12 +391,26 @@ impl Connection {
             self.on_gap(packet, nic);
         }
         let (is_marked, view) = (ack.has(Flag::Marked), self.view(nic));
-        let ack = Ack { bytes: feedback.bytes, is_marked, round_trip: feedback.round_trip };
-        let window = self.control(nic).on_ack(&mut self.congestion.control, ack, &view);
+        let news = Ack { bytes: feedback.bytes, is_marked, round_trip: feedback.round_trip };
+        let window = self.control(nic).on_ack(&mut self.congestion.control, news, &view);
         if window != self.window {
             (self.window, self.routine_until) = (window, 0);
         }
+        if self.telemetry.is_some() {
+            self.read_telemetry(ack, packet, nic);
+        }
         Ok(())
+    }
+
+    /// Gives the control what the acknowledgement of a `packet` has brought.
+    #[cold]
+    fn read_telemetry(&mut self, ack: &Frame, packet: u32, nic: NicContext) {
+        let path = self.telemetry.as_mut().and_then(|held| held.take(packet, self.progress.unacknowledged));
+        if let Some(path) = path.filter(|_| !ack.has(Flag::Retransmitted) && !ack.has(Flag::Probe)) {
+            let view = self.view(nic);
+            self.window = self.control(nic).on_telemetry(&mut self.congestion.control, &path, &view);
+            self.routine_until = 0;
+        }
     }
 
     /// A `packet` has overtaken others on a path that keeps their order.

@@ -16,7 +16,6 @@ use crate::ids::EndpointId;
 use crate::keys::{Keys, LONGEST_DELAY};
 use crate::kinds::Kinds;
 use crate::link::{LinkKind, Tier};
-use crate::registry::KindChoice;
 use crate::scenario::{Connections, LoadBalancing, RouterKind, Scenario};
 use crate::transports::{Retransmission, TransportProtocol};
 
@@ -151,11 +150,7 @@ impl NicDesign {
                 mtu: parts.transport.mtu,
             }
         };
-        let table = given
-            .congestion_control
-            .clone()
-            .unwrap_or(KindChoice::named(transport.congestion_control()))
-            .table;
+        let table = transport.chosen_control(given);
         let (kind, keys) = Kinds::installed().controls.select(&table, congestion::KEYS)?;
         let (mut profiles, mut built, mut ladders) = (Vec::new(), BTreeMap::new(), Vec::new());
         for link in parts.links.numbers() {
@@ -290,6 +285,10 @@ impl NicDesign {
     /// How the NIC that has this `link` grants, to all its connections alike.
     pub fn grants(&self, link: LinkKind) -> Option<&Grants> {
         self.profile(ProfileId(self.ladders[link.index()].first)).grants.as_ref()
+    }
+
+    pub fn expects_marks_on_arrival(&self) -> bool {
+        self.profiles[0].control.expects_marks_on_arrival()
     }
 
     /// How many acknowledgements a `packet` of so many bytes draws, when there is no congestion.

@@ -136,6 +136,7 @@ impl<L: LinkLayer> Endpoint<L> {
                 let closed = self.receiver.close(source, first, is_acknowledged)?;
                 self.on_close(source, closed, network, cx);
             }
+            Signal::Telemetry(record) => sender.on_telemetry(record, network),
             Signal::Sweep => return Err(L::event(*signal).unexpected_at("an endpoint")),
         }
         Ok(())

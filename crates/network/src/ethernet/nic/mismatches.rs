@@ -42,6 +42,16 @@ pub fn warn(given: &Scenario, nic: &NicDesign, parts: Parts, inputs: &mut dyn In
             "transport.load_balancing",
             "with credits `routing.kind` alone picks the paths within a plane",
         ),
+        (
+            keys.telemetry.is_some() && !parts.transport.has_telemetry,
+            "transport.telemetry",
+            "the congestion control reads none",
+        ),
+        (
+            features.ecn.is_some_and(|ecn| ecn.on_arrival.is_some()) && has_credits,
+            "router.ecn.on_arrival",
+            "a router marks a packet as that gets its credit",
+        ),
     ] {
         if applies {
             inputs.ignore(key, reason);

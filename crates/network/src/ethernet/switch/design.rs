@@ -77,7 +77,9 @@ pub struct Limits {
     pub queue_time: Time,
     /// How long a full control queue takes to send.
     pub control_backlog: Time,
+    /// As a packet leaves its queue, and as it joins it. One of them never marks.
     pub marking: Marking,
+    pub marking_on_arrival: Marking,
 }
 
 /// Random early marking: never up to `min` bytes, always above `max`, and in between with a chance that rises linearly.
@@ -91,7 +93,7 @@ pub struct Marking {
 impl Marking {
     pub const NEVER: Self = Self { min: u32::MAX, max: u32::MAX, chance_at_max: 0.0 };
 
-    /// Whether to mark the first packet of a queue of so many `bytes`.
+    /// Whether to mark a packet that is in a queue of so many `bytes`.
     #[inline(always)]
     pub fn marks(&self, bytes: u32, random: impl FnOnce() -> Random) -> bool {
         bytes > self.min
@@ -164,6 +166,7 @@ impl SwitchDesign {
         let factor = given.dynamic_threshold.unwrap_or(if features.pfc { 1.0 / 16.0 } else { 1.0 });
         let factor = KEYS.within("dynamic_threshold", factor, 1e-6..=1000.0)?;
         let marks_last_hop = features.ecn.and_then(|ecn| ecn.last_hop).unwrap_or(!receivers_grant);
+        let on_arrival = features.ecn.is_some_and(|ecn| ecn.on_arrival == Some(true));
         let control_queue =
             given.control_queue.map(|bytes| KEYS.within("control_queue", bytes, Bytes(1)..=LARGEST_BUFFER));
         let control_queue = control_queue.transpose()?.map(|bytes| bytes.0);
@@ -180,15 +183,17 @@ impl SwitchDesign {
             let private = |bytes| (!features.is_shared).then_some(bytes);
             let range = private(size.unwrap_or(round_trip)).or((!features.is_roce).then_some(round_trip));
             let marking = |ecn| Marking::new(ecn, range, rate, packet);
+            let marking = (features.ecn.map(marking).transpose()?)
+                .filter(|_| marks_last_hop || link.tier != Tier::Endpoint)
+                .map_or(Marking::NEVER, |marking| marking.scaled(share));
             Ok(Limits {
                 queue: ((queue as f64 * share) as u32).max(packet as u32),
                 queue_time: rate.time_for(Bytes(queue)),
                 control_backlog: control_queue.or(private(2 * queue)).map_or(Time::MAX, |bytes| {
                     link.bandwidth.time_for(Bytes((bytes as f64 * share).ceil() as u64))
                 }),
-                marking: (features.ecn.map(marking).transpose()?)
-                    .filter(|_| marks_last_hop || link.tier != Tier::Endpoint)
-                    .map_or(Marking::NEVER, |marking| marking.scaled(share)),
+                marking: if on_arrival { Marking::NEVER } else { marking },
+                marking_on_arrival: if on_arrival { marking } else { Marking::NEVER },
             })
         };
         let limits = links.numbers().zip(links.shares()).map(limits).collect::<Result<Vec<_>, Invalid>>()?;

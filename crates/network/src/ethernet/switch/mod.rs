@@ -223,6 +223,12 @@ impl Switch {
         }
         self.queues.push(output, frame, bytes);
         let port = &mut self.ports[output.index()];
+        let random = || port.random(Draw::Mark, occasion(frame, cx), network);
+        if design.limits(port.link).marking_on_arrival.marks(queued + bytes, random) {
+            std::hint::cold_path();
+            self.queues.last(output, class).set(Flag::Marked, true);
+            counters(&mut self.counters, output).marked += 1;
+        }
         // Control packets count against their weight only while data waits.
         port.control_run *= u32::from(port.waiting > 0);
         port.backlogged |= 1 << class;
@@ -290,9 +296,7 @@ impl Switch {
         if !design.is_lossless()
             && let Some(last) =
                 self.queues.last_bytes(output, frame.class()).filter(|last| bytes <= room + last)
-            && port
-                .random(Draw::Victim, cx.now().0.rotate_left(u16::BITS) ^ u64::from(frame.input.0), network)
-                .chance(0.5)
+            && port.random(Draw::Victim, occasion(frame, cx), network).chance(0.5)
         {
             victim = self.queues.replace_last(output, frame, bytes);
             port.waiting = port.waiting - last + bytes;
@@ -352,6 +356,11 @@ impl Switch {
     pub fn queued(&self) -> impl Iterator<Item = (PortId, &Frame)> {
         self.queues.iter()
     }
+}
+
+/// What tells an arrival from all others at its switch.
+fn occasion(frame: &Frame, cx: &Context) -> u64 {
+    cx.now().0.rotate_left(u16::BITS) ^ u64::from(frame.input.0)
 }
 
 fn counters(all: &mut Vec<PortCounters>, port: PortId) -> &mut PortCounters {

@@ -121,6 +121,12 @@ impl Queues {
         (queue.bytes > 0).then(|| self.cells[queue.tail as usize].bytes)
     }
 
+    /// The last packet of a queue that has one.
+    pub fn last(&mut self, output: PortId, class: u8) -> &mut Frame {
+        let tail = self.queues[self.place(output, class)].tail;
+        &mut self.cells[tail as usize].frame
+    }
+
     /// Puts a packet in the place of the last one of its queue, and returns that one.
     pub fn replace_last(&mut self, output: PortId, frame: &Frame, bytes: u32) -> Frame {
         let place = self.place(output, frame.class());

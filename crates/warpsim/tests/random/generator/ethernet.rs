@@ -85,6 +85,20 @@ pub fn vary_transport(dice: &mut Dice, transport: &mut Value) {
     }
 }
 
+/// Gives RoCE a congestion control that reads telemetry, and varies when switches mark.
+pub fn vary_signals(dice: &mut Dice, keys: &mut Value) {
+    if keys["router"]["ecn"].is_object() {
+        keys["router"]["ecn"]["on_arrival"] = json!(dice.chance(0.7));
+    }
+    let transport = &mut keys["transport"];
+    if transport["kind"] == "roce" {
+        let table = hpcc(dice);
+        transport["congestion_control"] = dice.pick(&[json!("hpcc"), table]);
+        // Queues have been sized for the packets as they are.
+        transport["telemetry"] = std::mem::replace(&mut transport["header"], json!("0B"));
+    }
+}
+
 /// Varies the limits that end a flood of trimmed headers, or prevent it.
 pub fn vary_flood_limits(dice: &mut Dice, keys: &mut Value) {
     if keys["router"]["pfc"] != true {
@@ -202,6 +216,16 @@ fn nscc(dice: &mut Dice) -> Value {
 
 fn dctcp(dice: &mut Dice) -> Value {
     json!({ "kind": "dctcp", "gain": dice.pick(&[0.0, 0.0625, 1.0]) })
+}
+
+fn hpcc(dice: &mut Dice) -> Value {
+    json!({
+        "kind": "hpcc",
+        "target_utilisation": dice.pick(&[0.5, 1.2]),
+        "additive_increase": dice.pick(&["10Mbps", "2Gbps"]),
+        "max_stage": dice.number(0..=5),
+        "min_rate": "1Gbps",
+    })
 }
 
 fn swift(dice: &mut Dice) -> Value {

@@ -52,6 +52,9 @@ pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
 /// These seeds have `uet` or `roce` among routers with credits, and so do the next ones up to Ethernet's.
 pub const CONNECTED_CREDIT_SEEDS: Range<u64> = 22_000_550..22_000_620;
 
+/// These seeds, and the Ethernet seeds that directly follow them, have HPCC under RoCE, and may mark on arrival.
+pub const TELEMETRY_SEEDS: Range<u64> = 22_000_950..22_001_010;
+
 /// Whether a scenario's transport is `uet` or `roce`.
 pub fn has_connections(keys: &Value) -> bool {
     ["uet", "roce"].iter().any(|&kind| keys["transport"]["kind"] == kind)
@@ -140,6 +143,9 @@ pub fn generate(seed: u64) -> Scenario {
         ethernet::vary_defaults(&mut dice("defaults"), &mut keys);
         if seed >= TRANSPORT_SEEDS.start {
             ethernet::vary_transport(&mut dice("transport"), &mut keys["transport"]);
+        }
+        if seed / ETHERNET_SEEDS.end == TELEMETRY_SEEDS.start / ETHERNET_SEEDS.end {
+            ethernet::vary_signals(&mut dice("signals"), &mut keys);
         }
     }
     if (CONNECTED_CREDIT_SEEDS.start..CONNECTED_CREDIT_SEEDS.start + ETHERNET_SEEDS.start).contains(&seed) {
