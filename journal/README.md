@@ -50,6 +50,7 @@ Some things that the entries take for granted:
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
 - [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
+- [HPCC, and four transports against their peers](hpcc.md): telemetry that takes no room in a frame, and why DCTCP marked too little.
 - [Transports over credits](transports-over-credits.md): one trait for a transport, and one NIC for both fabrics.
 - [DCTCP, Swift and selective RoCE](more-transports.md): what was checked against their papers, and what was left out.
 - [Time and memory that do not grow](memory.md): a long backlog is generated again and not stored.
@@ -87,10 +88,12 @@ Some things that the entries take for granted:
 - [What UGAL compares](ugal.md): how it draws an intermediate router, and its default bias.
 - [Detours around dead links](detours.md): they always arrive, never deadlock, and cost little to find.
 - [Verdicts on deadlock](deadlock-verdicts.md): the fewest classes, the graph of channel dependencies, and when it is not built.
+- [Replay on a link](link-retry.md): go-back-N with no event and no state, for both fabrics.
 - [One list of warnings](one-list-of-warnings.md): how a warning about the scenario reaches every result, and what `window_limited` can honestly say.
 - [Ethernet](ethernet.md): few events a packet, and how the last case came to agree with htsim.
 - [Lasting connections](connections.md): how a frame finds its connection, a round trip for each path, and the defaults of real fabrics.
 - [Jobs, servers and planes](jobs.md): one executor for all jobs, and how well real machines can be predicted.
+- [Reduction and multicast in switches](in-network.md): a protocol from hop to hop, for both fabrics.
 - [A ring through each NIC](multi-ring.md): the default collectives among servers.
 - [Choosing a collective's algorithm](choosing-algorithms.md): by an estimate of its time.
 - [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
@@ -122,6 +125,7 @@ Some things that the entries take for granted:
 - [Fuzzing](fuzzing.md): bad input, hostile connections and the ends of virtual time.
 - [What the fault campaigns found](fault-findings.md): each bug, and why the other tests had missed it.
 - [The fault campaigns on earlier versions](earlier-campaigns.md): what was run, on which commit.
+- [The campaigns up to release 0.1.0](campaigns-of-the-first-release.md), and [how each promise stood then](promises-of-the-first-release.md).
 - [What the fixes before 0.1.0 cost](cost-of-fixes.md): a few per cent, on four hosts and for Ethernet.
 - [The kept results at version 22](version-22.md): which figures the fixes moved, and why.
 - [Version 23](version-23.md): likewise.

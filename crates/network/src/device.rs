@@ -10,10 +10,11 @@ use crate::ethernet::nic::over_credits::ConnectedEndpoint;
 use crate::event::Event;
 use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
-use crate::link_end::Booking;
+use crate::link_end::{Booking, Loan};
 use crate::packet::Packet;
 use crate::placement::Node;
 use crate::probe::readings::{ConnectionReading, OutputReading};
+use crate::reduction::Aggregator;
 use crate::router::Router;
 use crate::{Context, CreditModel, Network};
 
@@ -128,6 +129,24 @@ impl AnyDevice for Device {
         it.endpoint.sender.read_connections(peer, now, network)
     }
 
+    fn aggregator(&mut self) -> &mut Option<Box<Aggregator>> {
+        match self {
+            Self::Router(router) => &mut router.aggregator,
+            Self::Endpoint(endpoint) => endpoint.host.aggregator(),
+            Self::MultiQueue(endpoint) => endpoint.host.aggregator(),
+            Self::Connected(it) => it.endpoint.host.aggregator(),
+        }
+    }
+
+    fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
+        match self {
+            Self::Router(router) => router.ports.lend(port, bytes, network, cx),
+            Self::Endpoint(Endpoint { nic, .. }) => nic.port.lend(bytes, &mut nic.counters.port, network, cx),
+            Self::MultiQueue(endpoint) => endpoint.nic.ports_mut().lend(port, bytes, network, cx),
+            Self::Connected(endpoint) => endpoint.lend(port, bytes, network, cx),
+        }
+    }
+
     fn endpoint(&self) -> Option<EndpointId> {
         match self {
             Self::Endpoint(endpoint) => Some(endpoint.nic.id()),
@@ -150,7 +169,7 @@ impl AnyDevice for Device {
         let ports = match self {
             Self::Router(router) => &mut router.ports.all[..],
             Self::Endpoint(endpoint) => std::slice::from_mut(&mut endpoint.nic.port),
-            Self::MultiQueue(endpoint) => endpoint.nic.ports_mut(),
+            Self::MultiQueue(endpoint) => &mut endpoint.nic.ports_mut().all,
             Self::Connected(endpoint) => &mut endpoint.ports_mut().all,
         };
         ports.iter_mut().filter_map(|port| port.refit(network)).collect()

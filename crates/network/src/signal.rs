@@ -39,7 +39,7 @@ impl AnySignal for Signal {
                 10
             }
             Self::Nic(signal) => signal.event_kind(),
-            Self::Header(..) => 23,
+            Self::Header(..) => 24,
         }
     }
 

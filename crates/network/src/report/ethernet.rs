@@ -134,7 +134,7 @@ pub fn finish_connections(
         }
     }
     if has_ended {
-        output.statistics.waiting_endpoints += u64::from(endpoint.host.is_waiting(network));
+        super::tables::count_waiting(endpoint.sender.id, &endpoint.host, network, output);
         endpoint.host.finish_traffic(network, &mut output.statistics.patterns);
     }
 }

@@ -33,8 +33,11 @@ statistics! {
         pub(super) scale_up_messages: Sum,
         pub(super) scale_up_bytes: Sum,
         pub(super) forwarded_messages: Sum,
+        /// The losses of reductions' packets that were made good, and those that were not.
+        pub(super) reduction_losses: [Sum; 2],
         pub(super) duplicates: Sum,
         pub(super) reordered: Sum,
+        pub(super) link_replays: Sum,
         /// Acknowledgements, requests and grants that found a switch's control queue full.
         pub(super) control_dropped: Sum,
         /// Delivered by way of a waypoint, and round dead links.
@@ -180,6 +183,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Lost { .. } => {}
         Observation::ControlDropped => totals.control_dropped += 1,
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
+        Observation::Replayed { .. } => totals.link_replays += 1,
         Observation::Duplicate => totals.duplicates += 1,
         Observation::Reordered => totals.reordered += 1,
         Observation::Probed(sample) => records::record_sample(sample, network, output),
@@ -234,6 +238,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
                 totals.patterns.at(entry).distributions.at(distribution).record((until - since).0);
             }
         }
+        Observation::ReductionLoss { is_final } => totals.reduction_losses[usize::from(is_final)] += 1,
         Observation::Forwarded => totals.forwarded_messages += 1,
         Observation::ScaledUp { time, size } => {
             totals.scale_up_messages += 1;

@@ -84,7 +84,8 @@ impl CreditLinks {
         let payload = if frame.kind() == Kind::Data { frame.payload() } else { 0 };
         let packet = Packet::new(source, destination, time, frame.sequence, payload)
             .watched_if(frame.has(Flag::Watched));
-        port.free_at = self.uplinks.transmit(plane, priority, &packet, network, cx);
+        self.uplinks.transmit(plane, priority, &packet, network, cx);
+        port.free_at = self.uplinks.ports.all[plane].free_at;
     }
 }
 

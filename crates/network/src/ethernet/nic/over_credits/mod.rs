@@ -15,7 +15,8 @@ use super::endpoint::Endpoint;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::transport_header::{Departure, TransportHeader};
 use crate::event::Event;
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, PortId};
+use crate::link_end::Loan;
 use crate::router::Ports;
 use crate::signal::Signal;
 use crate::{Context, Network};
@@ -61,6 +62,13 @@ impl ConnectedEndpoint {
             _ => self.endpoint.on_other_event(event, network, cx)?,
         }
         Ok(())
+    }
+
+    pub fn lend(&mut self, plane: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
+        let sender = &mut self.endpoint.sender;
+        let loan = sender.link.uplinks.ports.lend(plane, bytes, network, cx);
+        sender.ports[plane.index()].free_at = loan.end.free_at;
+        loan
     }
 
     pub fn ports(&self) -> &Ports {
