@@ -54,10 +54,10 @@ pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
 pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
 
 /// These seeds have `uet` or `roce` among routers with credits, and so do the next ones up to Ethernet's.
-pub const CONNECTED_CREDIT_SEEDS: Range<u64> = 22_000_550..22_000_620;
+pub const CONNECTED_CREDIT_SEEDS: Range<u64> = 66_000_550..66_000_620;
 
 /// These seeds, and the Ethernet seeds that directly follow them, have HPCC under RoCE, and may mark on arrival.
-pub const TELEMETRY_SEEDS: Range<u64> = 22_000_950..22_001_010;
+pub const TELEMETRY_SEEDS: Range<u64> = 66_000_950..66_001_010;
 
 /// Whether a scenario's transport is `uet` or `roce`.
 pub fn has_connections(keys: &Value) -> bool {
