@@ -10,6 +10,7 @@ use warpsim_model::{Impossible, Link, Portable, Random, Time, ensure, mix};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
+use super::slices::foresight;
 use super::telemetry::record::Record;
 use super::{Context, Event};
 use crate::congestion::Telemetry;
@@ -142,8 +143,11 @@ impl Port {
         self.book(start, bytes, network);
         let delay = start + flight - cx.now();
         match frame.header_on_link(self.hops) {
-            Some((header, amend)) if !self.fragile => {
-                cx.send_packet(self.peer, self.peer_port.0, delay, header, amend)
+            Some((header, amend))
+                if !self.fragile
+                    && let Some((to, port)) = self.address(frame, network, cx) =>
+            {
+                cx.send_packet(to, port.0, delay, header, amend)
             }
             _ => self.send_with_care([start, delay], *frame, network, cx),
         }
@@ -157,7 +161,16 @@ impl Port {
         Loan { end: self, start, gets_across }
     }
 
-    /// For a frame that may be lost, or has an extension or telemetry.
+    /// Where a frame's event goes, unless that takes care.
+    #[inline(always)]
+    fn address(&self, frame: &Frame, network: &Network, cx: &Context) -> Option<(Link, PortId)> {
+        match self.far == Far::Router && self.hops > 0 {
+            true => foresight::address(self, frame, network, cx),
+            false => Some((self.peer, self.peer_port)),
+        }
+    }
+
+    /// For a frame that may be lost or rerouted, or has an extension or telemetry.
     #[cold]
     #[inline(never)]
     fn send_with_care(
@@ -173,11 +186,13 @@ impl Port {
         let Some(delay) = late.map(|late| delay + late) else {
             return drop_frame(&frame, start, self.drop_site(), network, cx);
         };
-        let onward = frame.on_link(self.peer_port, self.hops);
+        let mut onward = frame.on_link(self.peer_port, self.hops);
+        let to;
+        (to, onward.input) = foresight::address_with_care(self, &mut onward, cx.now() + delay, network, cx);
         if let Some((port, header)) = onward.to_header() {
-            cx.send_packet(self.peer, port, delay, &header, |_| {});
+            cx.send_packet(to, port, delay, &header, |_| {});
         } else {
-            cx.send_over(self.peer, cx.within_step_limit(delay), || Event::Arrival(onward));
+            cx.send_over(to, cx.within_step_limit(delay), || Event::Arrival(onward));
         }
     }
 
@@ -191,7 +206,7 @@ impl Port {
             return;
         }
         let reading = Telemetry {
-            link: mix(self.identity()) as u16,
+            link: mix(self.identity(network)) as u16,
             bandwidth: network.links[self.link].bandwidth,
             time: start,
             bytes_sent: (self.bytes_sent as u32).wrapping_sub(network.ethernet().wire_bytes(frame)),
@@ -203,8 +218,8 @@ impl Port {
 
     /// No other port has the same.
     #[inline]
-    fn identity(&self) -> u64 {
-        u64::from(self.peer.lp().0) << 32 | u64::from(self.peer_port.0) << 16
+    fn identity(&self, network: &Network) -> u64 {
+        network.placement.ordinal(self.peer.lp()) << 32 | u64::from(self.peer_port.0) << 16
     }
 
     /// See [`errors::cross`].
@@ -249,7 +264,7 @@ impl Port {
     /// no other's luck.
     #[inline]
     pub fn random(&self, draw: Draw, occasion: u64, network: &Network) -> Random {
-        Random::new(network.ethernet().salt ^ self.identity() ^ draw as u64, occasion)
+        Random::new(network.ethernet().salt ^ self.identity(network) ^ draw as u64, occasion)
     }
 
     /// Tells the neighbour to pause a class, or to resume it. The frame waits only for the data packet on the wire,

@@ -99,7 +99,9 @@ fn hpcc_finds_a_slow_link_in_the_middle_of_its_path() {
 fn telemetry_takes_its_bytes_in_packets_and_in_acknowledgements() {
     let study = star(2, HPCC).with("transport.telemetry = '92B'");
     let outcome = study.flow(0, 1, "messages = 1, arrivals = 'together', size = '12kB'").check();
-    assert_eq!(outcome.rows("endpoints", ["wire_bytes"]), [[13_000], [1000]]);
+    let mut rows = outcome.rows("endpoints", ["endpoint", "wire_bytes"]);
+    rows.sort_unstable();
+    assert_eq!(rows, [[0, 13_000], [1, 1000]]);
 }
 
 #[test]
