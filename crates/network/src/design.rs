@@ -20,6 +20,7 @@ use crate::inventory::{Inventory, describe_cost};
 use crate::keys::Keys;
 use crate::kinds::Kinds;
 use crate::link::{BANDWIDTHS, Links, Tier};
+use crate::link_layer::circuits::Circuits;
 use crate::names::Names;
 use crate::placement::Placement;
 use crate::priority::Priorities;
@@ -32,7 +33,7 @@ use crate::router::marking::RouterMarking;
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Detours, Routing};
 use crate::scale_up::Contention;
-use crate::scenario::{FaultKind, RouterKind};
+use crate::scenario::{FaultKind, Queueing, RouterKind};
 use crate::servers::Servers;
 use crate::topology::lattice::LatticeKeys;
 use crate::topology::slicing::Slicing;
@@ -55,18 +56,17 @@ impl FromScenario for Network {
         let classes = priority_classes(&given)?;
         let priorities = Priorities::new(if is_ethernet { &[] } else { &classes });
         let mut router = RouterDesign::new(&given.router, transport.largest_packet(), &priorities)?;
-        let buffers = Tier::ALL.map(|tier| router.buffers.assured(tier));
         let mut links = Links::new(
             given.links.clone(),
-            buffers,
-            router.delay + router.credit_delay,
-            transport.largest_packet(),
+            router.usual().receiver(),
+            [transport.largest_packet(), router.credit_unit],
         )?;
         let kinds = Kinds::installed();
         let (routing, rule_keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
         let rule = |router: &RouterDesign| {
-            let buffer = Bytes(router.buffers.smallest().into());
+            let buffer =
+                Bytes(router.buffers().map(|buffers| buffers.smallest()).min().unwrap_or_default().into());
             (routing.build)(&rule_keys, &routing::Blueprint { largest_packet, buffer })
         };
         let routing::Traits { paths, reconsiders, .. } = rule(&router)?.traits();
@@ -87,16 +87,22 @@ impl FromScenario for Network {
         let topology = Planes::of((kind.build)(&keys, &mut blueprint)?, planes)?;
         let topology::Blueprint { names, servers, .. } = blueprint;
         let topology = topology::slow::apply(topology, &names, &mut links)?;
+        let topology = router.fit_to((topology, &names), &mut links, &priorities, inputs)?;
         let mut servers = Servers::new(servers, kind.name, &*topology)?;
         links.report_unused_keys(given.router.buffer.filter(|_| !is_ethernet), inputs);
-        if !is_ethernet && given.router.dynamic_threshold.is_some() && router.buffers.shared == 0 {
-            inputs.ignore("router.dynamic_threshold", "no buffer is shared");
+        if !is_ethernet && !router.has_pools {
+            let usual = given.router.dynamic_threshold.map(|_| "router.dynamic_threshold".to_owned());
+            for key in router.overrides.paths_of("dynamic_threshold").chain(usual) {
+                inputs.ignore(&key, "no buffer is shared");
+            }
+        }
+        if router.is_wormhole && given.router.queueing == Some(Queueing::Voq) {
+            inputs.ignore("router.queueing", "under wormhole switching each channel is a FIFO");
         }
         if protocol.is_none() && given.router.ecn.is_some() {
             inputs.ignore("router.ecn", "only the transports \"uet\" and \"roce\" react to marks");
         }
         // The topology needed the rule's paths, and the rule needs the buffers of the topology's links.
-        router.buffers.fit_to(&links);
         let rule = rule(&router)?;
         let overhead = router.least_overhead(&links, transport.wire_bytes(0));
         let hello = given.hello.as_ref().map(|given| Hello::new(given, overhead)).transpose()?;
@@ -118,6 +124,7 @@ impl FromScenario for Network {
             deadlock: Deadlock::new(kind.is_built_in, routing.is_built_in),
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
+            circuits: Circuits::new(&given.circuits, &*topology, &placement)?,
             recording: Recording::new(&given.output)?,
             probes: Probe::all(&given.output.probes, protocol.is_some(), &*topology, &placement)?,
             expectations: Vec::new(),
@@ -151,9 +158,9 @@ impl FromScenario for Network {
             network.transport.largest_packet(),
             network.routing.waypoints_from,
         );
-        if let Some(hello) = network.hello {
-            network.routing.detours = Detours::new(hello.foresee(&network));
-        }
+        let mut dead = network.hello.map(|hello| hello.foresee(&network)).unwrap_or_default();
+        network.circuits.foresee(&mut dead);
+        network.routing.detours = Detours::new(dead);
         if let Some(slicing) = &mut network.placement.slicing {
             slicing.expect_dead_ports(
                 &network.routing.detours.dead_periods().map(|(router, ..)| router).collect(),
@@ -189,7 +196,8 @@ impl FromScenario for Network {
 
     fn describe(&self) -> Vec<String> {
         let shape = self.topology.shape();
-        let detours = if self.hello.is_some() { ", and more for detours" } else { "" };
+        let detours =
+            if self.hello.is_some() || !self.circuits.are_none() { ", and more for detours" } else { "" };
         let classes = match self.priorities.count() {
             1 => String::new(),
             count => format!(", in each of {count} priority classes"),
@@ -217,7 +225,9 @@ impl FromScenario for Network {
                 self.total(|volume| volume.packets)
             ),
         ];
-        lines.into_iter().chain(describe_cost(self)).collect()
+        let flit = Bytes(self.router.credit_unit.into());
+        let wormhole = self.router.is_wormhole.then(|| format!("wormhole switching, with flits of {flit}"));
+        lines.into_iter().chain(wormhole).chain(describe_cost(self)).collect()
     }
 
     fn inventory(&self) -> Option<Value> {
@@ -275,6 +285,14 @@ impl Network {
         protocol: &dyn TransportProtocol,
         inputs: &mut dyn Inputs,
     ) -> Result<(), Invalid> {
+        if self.router.is_wormhole {
+            let problem = "this transport can't run under wormhole switching";
+            return Err(Invalid::new(
+                "transport.kind",
+                problem,
+                "use \"reliable\", or buffers that hold a packet and no `router.flit`",
+            ));
+        }
         let mut nic = NicDesign::new(given, protocol, self.parts(), inputs)?;
         if given.router.kind == RouterKind::Ethernet {
             self.ethernet =
@@ -318,7 +336,6 @@ impl Network {
                 servers: &self.servers,
                 host: &self.host,
                 lattice: lattice.as_deref(),
-                router_delay: self.router.delay,
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,

@@ -28,7 +28,7 @@ use crate::{Context, CreditModel, Network};
 pub enum Device {
     Router(Router),
     Endpoint(Endpoint),
-    /// An endpoint of a network with several planes or priority classes.
+    /// An endpoint of a network with several planes or priority classes, or with flits.
     MultiQueue(Box<Endpoint<MultiQueueNic>>),
     /// One whose transport has connections.
     Connected(Box<ConnectedEndpoint>),
@@ -58,7 +58,11 @@ impl AnyDevice for Device {
             Node::Endpoint(id) if network.nic.is_some() => {
                 Self::Connected(Box::new(ConnectedEndpoint::start(id, network, cx)))
             }
-            Node::Endpoint(id) if network.placement.planes > 1 || network.priorities.are_several() => {
+            Node::Endpoint(id)
+                if network.placement.planes > 1
+                    || network.priorities.are_several()
+                    || network.router.is_wormhole =>
+            {
                 Self::MultiQueue(Box::new(Endpoint::start(id, network, cx)))
             }
             Node::Endpoint(id) => Self::Endpoint(Endpoint::start(id, network, cx)),

@@ -22,6 +22,8 @@ pub enum Signal {
     Abandonment { source: EndpointId, sequence: u32 } = 17,
     /// A watched transmission of this endpoint's has been [dropped](crate::loss), or the answer to it has.
     OwnLoss { destination: EndpointId, sequence: u32 } = 18,
+    /// Under wormhole switching, a flit behind a packet's head has come through a router's delay.
+    Flit { port: PortId, channel: Channel } = 29,
     /// One for a NIC that has connections.
     Nic(ethernet::signal::Signal) = 40,
     /// What a packet that is on its way to such a NIC has to say.
@@ -35,11 +37,12 @@ impl AnySignal for Signal {
         match self {
             Self::Credit { .. } => 2,
             Self::Timeout => 6,
+            Self::Flit { .. } => 24,
             Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. } | Self::HeaderLoss { .. } => {
                 10
             }
             Self::Nic(signal) => signal.event_kind(),
-            Self::Header(..) => 24,
+            Self::Header(..) => 25,
         }
     }
 

@@ -42,10 +42,7 @@ impl Fabric {
         parts: Parts,
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
-        let mut features = Features::of(given);
-        if let Some(ecn) = &mut features.ecn {
-            ecn.on_arrival.get_or_insert(nic.expects_marks_on_arrival());
-        }
+        let features = Features { marks_on_arrival: nic.expects_marks_on_arrival(), ..Features::of(given) };
         let switch = SwitchDesign::new(
             &given.router,
             features,

@@ -61,7 +61,7 @@ impl AnySignal for Signal {
             Self::Pause { .. } => 15,
             Self::Resume { .. } => 16,
             Self::Close { .. } => 17,
-            Self::Telemetry(_) => 24,
+            Self::Telemetry(_) => 25,
         }
     }
 

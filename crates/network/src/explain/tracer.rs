@@ -168,9 +168,12 @@ impl<'a> Tracer<'a> {
         seen: &[Observation],
     ) {
         let (here, now) = (event.to, event.key.time());
+        // Whatever a credit makes a wormhole router send to others is a flit, or that flit's own credit.
+        let has_left = |sent: &Envelope<Event<P>>| {
+            matches!(sent.event, Event::Arrival(_)) || self.network.router.is_wormhole && sent.to != here
+        };
         if let Event::Signal(signal) = event.event
-            && let Some(port) =
-                signal.released_port(sends.iter().any(|sent| matches!(sent.event, Event::Arrival(_))))
+            && let Some(port) = signal.released_port(sends.iter().any(has_left))
         {
             self.links.release((here, port), now);
         }
@@ -256,9 +259,7 @@ impl<'a> Tracer<'a> {
         let network = self.network;
         let mut to = |lp, port| self.links.enter(here, (lp, port), network);
         let (link, reason) = match (site, flight.hops.last()) {
-            (DropSite::Link(lp, port), _) if network.faults.is_down(lp, port, time) => {
-                (to(lp, port), Reason::Down)
-            }
+            (DropSite::Link(lp, port), _) if network.is_out((lp, port), time) => (to(lp, port), Reason::Down),
             (DropSite::Link(lp, port), _) => (to(lp, port), Reason::Corrupting),
             (DropSite::Queue(lp, port), _) => (to(lp, port), Reason::Congested),
             (DropSite::NoPath, Some(hop)) => (hop.link, Reason::NoPath),

@@ -18,9 +18,8 @@ impl RouterMarking {
     pub fn new(given: Ecn, receivers_grant: bool, parts: Parts) -> Result<Self, Invalid> {
         let marking = |kind| {
             let link = &parts.links[kind];
-            let buffer = link.buffer + parts.router.buffers.unassured(link.tier);
             let packet = parts.transport.largest_packet();
-            let marking = Marking::new(given, Some(buffer.into()), link.bandwidth, packet.into())?;
+            let marking = Marking::new(given, Some(link.most_held.into()), link.bandwidth, packet.into())?;
             let is_on = link.tier != Tier::Endpoint || given.last_hop.unwrap_or(!receivers_grant);
             Ok(if is_on { marking } else { Marking::NEVER })
         };

@@ -24,8 +24,11 @@ fn lone_message(dice: &mut Dice, trial: &Trial) {
         tree.use_in(&mut keys, &Vec::from_iter(0..endpoints), "lone.csv", trial);
     }
     let size = if dice.chance(0.5) { dice.number(1..=256) } else { dice.number(1..=100_000) };
-    // The first packet waits for no window, and takes the same time on all of the shortest paths.
-    if size > 256 || ["valiant", "ugal", "progressive"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
+    // The first packet waits for no window, and takes the same time on all of the shortest paths. But its flits may wait for credits.
+    if size > 256
+        || !keys["router"]["flit"].is_null()
+        || ["valiant", "ugal", "progressive"].iter().any(|&kind| keys["routing"]["kind"] == kind)
+    {
         keep_to_one_path(&mut keys);
         make_roomy(&mut keys);
     }
@@ -36,11 +39,16 @@ fn lone_message(dice: &mut Dice, trial: &Trial) {
         && keys["links"]["bandwidth"].is_object()
         && size > mtu
         && size % mtu > 0;
+    // Where flits cross links that differ in bandwidth, the figure may be short. This allows one flit's time at 25 Gb/s.
+    let is_mixed = keys["links"]["bandwidth"].is_object() || keys["topology"]["kind"] == "graph";
+    let flit = keys["router"]["flit"].as_str().filter(|_| is_mixed);
+    let slack = flit.map_or(0, |flit| 320 * flit.parse::<Bytes>().unwrap().0);
     let keys = with_flow(keys, pair(dice, endpoints), size);
     let takes_idle_latency = (0..if has_choice { 30 } else { 1 }).any(|draw| {
         let run =
             run(trial, &format!("lone-{draw}"), merge(keys.clone(), json!({ "seed": trial.seed + draw })));
-        only_message(&run, "latency_ps") == only_message(&run, "idle_latency_ps")
+        let idle = only_message(&run, "idle_latency_ps");
+        (idle..=idle + slack).contains(&only_message(&run, "latency_ps"))
     });
     assert!(takes_idle_latency, "a lone message does not take its idle latency");
 }
@@ -120,6 +128,13 @@ pub fn design(trial: &Trial) -> Value {
     for key in ["loss", "bit_error_rate", "slow"] {
         keys["links"][key] = Value::Null;
     }
+    // Other wirings are put in the topology's place, and all of those have a router 0. Planes are kept alike.
+    let has_own_router = trial.scenario.router_number(0) == 0 && keys["topology"]["planes"].is_null();
+    for entry in
+        keys["router"]["overrides"].as_array_mut().into_iter().flatten().filter(|it| it["tier"].is_null())
+    {
+        entry["routers"] = json!(Vec::from_iter(has_own_router.then_some(0)));
+    }
     if keys["transport"]["kind"] != "none" {
         keys["transport"]["retransmit_after"] = json!("10s");
     }
@@ -135,6 +150,9 @@ fn keep_to_one_path(keys: &mut Value) {
 
 /// Leaves no window, credit or pause to wait for.
 fn make_roomy(keys: &mut Value) {
+    for entry in keys["router"]["overrides"].as_array_mut().into_iter().flatten() {
+        entry.as_object_mut().unwrap().retain(|key, _| ["tier", "routers", "delay"].contains(&key.as_str()));
+    }
     if keys["transport"]["kind"] != "none" && keys["transport"]["kind"] != "roce" {
         keys["transport"]["window"] = json!("64MiB");
     }
@@ -155,7 +173,7 @@ fn make_roomy(keys: &mut Value) {
 
 fn make_switches_roomy(keys: &mut Value) {
     let Value::Object(router) = &mut keys["router"] else { panic!("`router` is a table") };
-    router.retain(|key, _| ["kind", "delay", "forwarding", "trimming"].contains(&key.as_str()));
+    router.retain(|key, _| ["kind", "delay", "forwarding", "trimming", "overrides"].contains(&key.as_str()));
     router.insert("queue".into(), json!("64MiB"));
 }
 

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, prefetch_one};
 
 use self::control::ControlQueues;
-use self::design::{Buffer, Pfc};
+use self::design::{Buffer, Pfc, Pool};
 use self::pfc::{Ingress, Input};
 use self::queues::Queues;
 use self::sweeps::Sweeps;
@@ -33,7 +33,7 @@ use super::frame::{Flag, Frame, Kind, Loss, Signal};
 use super::port::{Draw, Port, PortCounters, drop_frame, report_loss};
 use super::{Context, Event};
 use crate::Network;
-use crate::event::Greeting;
+use crate::event::{Fault, Greeting};
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
 use crate::probe::occupancy::Occupancy;
@@ -63,8 +63,8 @@ pub struct Switch {
     queues: Queues,
     sweeps: Sweeps,
     control: ControlQueues,
-    /// The bytes that its queues share, if they do.
-    pool: u64,
+    /// What its queues share, if they do.
+    pool: Pool,
     /// The longest queue that it has reported in an interval of the time series, and when that interval ends.
     reported_queue: (u32, Time),
     /// Under PFC: for each class of each input.
@@ -162,7 +162,10 @@ impl Switch {
             }
             Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports, network, cx),
             Event::Greeting(Greeting { port, sequence }) => {
-                self.hello.on_greeting(port, sequence, &mut self.ports[port.index()])?;
+                self.hello.on_greeting(port, sequence, &mut self.ports[port.index()], network, cx.now())?;
+            }
+            Event::Fault(Fault::Reconfiguration) => {
+                self.hello.on_reconfiguration(self.id, &mut self.ports, network, cx.now())
             }
             Event::Fault(_) => {}
             _ => return Err(event.unexpected_at("an Ethernet switch")),
@@ -225,8 +228,9 @@ impl Switch {
                 design.limits(port.link).queue.saturating_sub(queued + port.leaving_bytes_of(class, cx.now()))
             }
             Buffer::Shared => {
+                let pool = self.pool;
                 let room =
-                    |unused| if u64::from(queued) < design.threshold(unused) { unused as u32 } else { 0 };
+                    |unused| if u64::from(queued) < pool.threshold(unused) { unused as u32 } else { 0 };
                 if bytes > room(self.unused()) {
                     self.sweep(network, cx);
                 }
@@ -241,7 +245,7 @@ impl Switch {
         }
         self.queues.push(output, frame, bytes);
         let port = &mut self.ports[output.index()];
-        let random = || port.random(Draw::Mark, occasion(input, cx), network);
+        let random = || port.random(Draw::Mark, occasion(frame, self.input_bits, cx), network);
         if design.limits(port.link).marking_on_arrival.marks(queued + bytes, random) {
             std::hint::cold_path();
             self.queues.last(output, class).set(Flag::Marked, true);
@@ -272,8 +276,8 @@ impl Switch {
     ) -> Result<bool, Impossible> {
         let design = &network.ethernet().switch;
         let ingress = design.ingress_of(frame);
-        let threshold = |switch: &Self| design.threshold(switch.unused().saturating_sub(bytes.into()));
-        let pauses = |switch: &Self| switch.ingress[ingress].would_pause(bytes, threshold(switch), pfc);
+        let threshold = |switch: &Self| switch.pool.threshold(switch.unused().saturating_sub(bytes.into()));
+        let pauses = |switch: &Self| switch.ingress[ingress].would_pause(bytes, threshold(switch));
         if pauses(self) {
             // It may show that there is room after all.
             self.sweep(network, cx);
@@ -294,7 +298,7 @@ impl Switch {
     /// The bytes of the pool that no packet has.
     #[inline(always)]
     fn unused(&self) -> u64 {
-        self.pool.saturating_sub(self.queues.total_bytes())
+        self.pool.bytes.saturating_sub(self.queues.total_bytes())
     }
 
     /// Drops or trims a packet of so many `bytes`, for which there is only so much `room`.
@@ -309,13 +313,12 @@ impl Switch {
     ) {
         let (design, port, mut victim) =
             (&network.ethernet().switch, &mut self.ports[output.index()], *frame);
-        let input = self.input_bits.map_or(frame.input, |bits| Slicing::split(frame.input, bits.into())[1]);
         // If it were always the newcomer, a sender whose packets come just as room is made would never lose one.
         // Under PFC it is the newcomer's input that is full, and not the queue.
         if !design.is_lossless()
             && let Some(last) =
                 self.queues.last_bytes(output, frame.class()).filter(|last| bytes <= room + last)
-            && port.random(Draw::Victim, occasion(input, cx), network).chance(0.5)
+            && port.random(Draw::Victim, occasion(frame, self.input_bits, cx), network).chance(0.5)
         {
             victim = self.queues.replace_last(output, frame, bytes);
             port.waiting = port.waiting - last + bytes;
@@ -377,8 +380,9 @@ impl Switch {
     }
 }
 
-/// What tells an arrival from all others at its switch.
-fn occasion(input: PortId, cx: &Context) -> u64 {
+/// What tells an arrival from all others at its switch, or at its slice with these `input_bits`.
+fn occasion(frame: &Frame, input_bits: Option<u8>, cx: &Context) -> u64 {
+    let input = input_bits.map_or(frame.input, |bits| Slicing::split(frame.input, bits.into())[1]);
     cx.now().0.rotate_left(u16::BITS) ^ u64::from(input.0)
 }
 
