@@ -26,6 +26,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "lossless-incast.toml",
     "inference.toml",
     "mpi.toml",
+    "simai.toml",
     "failing-link.toml",
     "bad-cable.toml",
     "deep-spines.toml",
@@ -37,6 +38,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "sign-off.toml",
     "probes.toml",
     "topologies.designs",
+    "simai-workload.txt",
 ];
 /// The examples point editors at this schema, which is written beside them.
 const SCHEMA: (&str, &str) = ("network.json", include_str!("../../../schemas/network.json"));

@@ -95,6 +95,13 @@ fn a_taper_slows_the_solver_s_halo_but_not_its_sweep() {
 }
 
 #[test]
+fn a_taper_doubles_what_a_workload_of_experts_waits() {
+    let runs = run_commands_in("examples/simai.toml");
+    let [whole, quarter] = runs.map(|run| figure(&run, "traffic/0/exposed_communication_ps"));
+    assert!((1.9..2.1).contains(&(quarter / whole)), "{quarter} against {whole}");
+}
+
+#[test]
 fn switches_that_reduce_halve_a_large_allreduce_and_gain_a_small_one_more() {
     let [switches, hosts] = run_commands_in("examples/in-network.toml");
     let gain = |path| figure(&hosts, path) / figure(&switches, path);
