@@ -6,7 +6,9 @@ use std::hint::select_unpredictable;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::kernel::{Counters, Effects, STAGES, TRAP, UNFILED, credit_event, packet_event, stage_of};
+use crate::kernel::{
+    Counters, Effects, LazyKey, Quantum, STAGES, TRAP, UNFILED, credit_event, packet_event, stage_of,
+};
 use crate::{
     Credit, Envelope, Event, Header, Key, LpId, Model, Moment, Output, PORTS, Portable, Random, Time, Wires,
 };
@@ -71,6 +73,18 @@ pub fn context<'a, M: Model>(
     Context { me, key, counters, model: call.model, effects: call.effects, output: call.output }
 }
 
+/// Makes a context that of its LP's next event, which has no depth, as far as a [visit](crate::Visits) needs it.
+#[inline(always)]
+pub fn move_to(cx: &mut Context<impl Model>, time: Time) {
+    cx.key = cx.key.moved_to(time);
+}
+
+/// The quantum that a context's sends go into.
+#[inline(always)]
+pub fn quantum<'a, M: Model>(cx: &'a mut Context<M>) -> &'a mut Quantum<M::Event> {
+    &mut cx.effects.quantum
+}
+
 impl<M: Model> Context<'_, M> {
     /// The LP at which the event happens.
     #[inline]
@@ -108,7 +122,9 @@ impl<M: Model> Context<'_, M> {
     /// time from an earlier one.
     #[inline(always)]
     pub fn send(&mut self, to: LpId, delay: Time, event: M::Event) {
-        self.send_over(self.link_to(to), delay, || event);
+        // Elsewhere the stage makes no difference, and asking for it would miss the cache.
+        let is_staged = self.effects.quantum.block.holds(to);
+        self.send_over(self.link(to, is_staged), delay, || event);
     }
 
     /// The same `delay`, or a picosecond in place of none once 4,000 events in a row have taken no time. A run ends
@@ -125,9 +141,16 @@ impl<M: Model> Context<'_, M> {
     /// Works out once what [`Self::send`] does each time, for an LP that is sent many events.
     #[inline(always)]
     pub fn link_to(&self, to: LpId) -> Link {
+        self.link(to, true)
+    }
+
+    #[inline(always)]
+    fn link(&self, to: LpId, is_staged: bool) -> Link {
         assert!(to.0 < self.effects.lps, "an event was sent to LP {}, which does not exist", { to.0 });
-        let (class, stage) =
-            (self.counters.neighbours.class(self.model, self.me, to), stage_of(self.model, to));
+        let (class, stage) = (
+            self.counters.neighbours.class(self.model, self.me, to),
+            if is_staged { stage_of(self.model, to) } else { 0 },
+        );
         Link((class as u32) << Link::CLASS_SHIFT | (stage as u32) << Link::STAGE_SHIFT | to.0)
     }
 
@@ -166,7 +189,7 @@ impl<M: Model> Context<'_, M> {
     /// The event's place among those of its instant.
     #[inline(always)]
     pub fn moment(&self) -> Moment<'_> {
-        Moment { key: self.key, early: &self.effects.quantum.early }
+        Moment { now: LazyKey::of(self.key), early: &self.effects.quantum.early }
     }
 
     /// As [`Wires::send_packet`], for any port and any delay.

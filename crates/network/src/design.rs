@@ -13,6 +13,7 @@ use crate::ethernet::frame::Frame;
 use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::slices;
 use crate::ethernet::switch::features::Features;
+use crate::ethernet::transit::Transits;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::ids::EntryId;
@@ -140,9 +141,11 @@ impl FromScenario for Network {
             traffic_names: Vec::new(),
             traffic_scopes: Vec::new(),
             traffic_awaits_acks: false,
+            traffic_often_reacts: false,
             classes,
             priorities,
             ethernet: None,
+            transits: Transits::default(),
             nic: None,
             marking: None,
             timings: Timings::default(),
@@ -176,6 +179,7 @@ impl FromScenario for Network {
         }
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
+        network.traffic_often_reacts = often_reacts(&network.traffic);
         if network.transport.reliable && !inputs.was_validated() {
             round_trip::check(&network, inputs);
         }
@@ -295,15 +299,16 @@ impl Network {
         }
         let mut nic = NicDesign::new(given, protocol, self.parts(), inputs)?;
         if given.router.kind == RouterKind::Ethernet {
-            self.ethernet =
-                Some(Box::new(ethernet::design::Fabric::new(given, &mut nic, self.parts(), inputs)?));
+            let fabric = ethernet::design::Fabric::new(given, &mut nic, self.parts(), inputs)?;
+            self.transits = Transits::new(fabric.switch.cuts_through_to, nic.ack_bytes, self.parts());
+            self.ethernet = Some(fabric);
         } else if let Some(ecn) = Features::of(given).ecn {
             self.marking = Some(Box::new(RouterMarking::new(ecn, nic.needs.grants.is_some(), self.parts())?));
         }
         ethernet::nic::mismatches::warn(given, &nic, self.parts(), inputs);
         self.transport.retransmit_after = nic.longest_timeout(self.parts());
         self.transport.window = nic.window.0;
-        self.nic = Some(Box::new(nic));
+        self.nic = Some(nic);
         Ok(())
     }
 
@@ -359,4 +364,11 @@ impl Network {
     fn total(&self, part: impl Fn(Volume) -> f64) -> f64 {
         self.traffic.iter().fold(0.0, |sum, pattern| sum + part(pattern.volume()))
     }
+}
+
+/// Whether at least one packet in 32 ends a message that a pattern reacts to.
+fn often_reacts(traffic: &[Box<dyn crate::traffic::AnyPattern>]) -> bool {
+    let reactions =
+        traffic.iter().filter(|pattern| pattern.reacts()).map(|pattern| pattern.volume().messages);
+    32.0 * reactions.sum::<f64>() >= traffic.iter().map(|pattern| pattern.volume().packets).sum()
 }

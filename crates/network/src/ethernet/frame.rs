@@ -24,10 +24,11 @@ pub struct Frame {
     /// Above the 24 bits of the source are its kind, its priority class and its leg.
     source_and_kind: u32,
     destination_and_flags: u32,
+    /// A time of sending, or a selective acknowledgement's map. It lies within one half of the header, or reading it
+    /// would wait for both halves of a fresh copy to reach the cache.
+    time_or_map: u64,
     /// The data packet that it is or that it answers, by its place among all the packets of its sender.
     pub sequence: u32,
-    /// A time of sending, or a selective acknowledgement's map.
-    time_or_map: u64,
     /// A running count of bytes, which wraps round.
     running_total: u32,
     /// What switches hash, together with its two ends.
@@ -103,6 +104,14 @@ impl Frame {
         }
     }
 
+    /// Makes a frame that has no extension into the one that has come to a `port`.
+    #[inline(always)]
+    pub fn refill(&mut self, (port, header): (u16, &Header)) -> &Self {
+        self.as_mut_bytes()[..size_of::<Header>()].copy_from_slice(header.as_bytes());
+        self.input = PortId(port);
+        self
+    }
+
     /// Fills in a data packet's `class`, its `payload`, and when its first bit is `sent`.
     #[inline]
     pub fn set_data(&mut self, class: u8, payload: u32, sent: Time) {
@@ -147,10 +156,15 @@ impl Frame {
     /// The same, if that has no extension: its present header, and what is to be done to a copy of it. A header that was
     /// changed before it was copied would go by way of the stack.
     #[inline(always)]
-    pub fn header_on_link(&self, hops: u8) -> Option<(&Header, impl FnOnce(&mut Header))> {
+    pub fn header_on_link<const IS_PLAIN: bool>(
+        &self,
+        hops: u8,
+    ) -> Option<(&Header, impl FnOnce(&mut Header))> {
         const WORD: usize = offset_of!(Frame, waypoint_and_hops) / size_of::<u32>();
-        let word = self.waypoint_and_hops.checked_add(u32::from(hops) << ID_BITS)?;
-        Some((self.header()?, move |header: &mut Header| header[WORD] = word))
+        let (word, overflows) = self.waypoint_and_hops.overflowing_add(u32::from(hops) << ID_BITS);
+        let (header, _) = Header::ref_from_prefix(self.as_bytes()).ok()?;
+        let is_narrow = IS_PLAIN || !overflows && self.header().is_some();
+        is_narrow.then_some((header, move |header: &mut Header| header[WORD] = word))
     }
 
     /// It is `None` if the frame has an extension.
@@ -175,6 +189,14 @@ impl Frame {
             4 => Kind::Nack,
             _ => Kind::Grant,
         }
+    }
+
+    /// Whether it is a control packet or has the `full` payload, stays narrow on its next link, and may be lost in silence.
+    #[inline(always)]
+    pub fn is_plain(&self, full: u32) -> bool {
+        std::hint::select_unpredictable(self.kind() == Kind::Data, self.payload(), full) == full
+            && self.header_on_link::<false>(1).is_some()
+            && !self.has(Flag::Watched)
     }
 
     /// Whether it goes from a connection's receiver back to its sender.

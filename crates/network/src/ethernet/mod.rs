@@ -17,7 +17,9 @@ pub mod signal;
 pub mod slices;
 pub mod switch;
 mod telemetry;
+pub mod transit;
 pub mod transport_header;
+pub mod visits;
 
 pub type Event = crate::event::Event<frame::Frame>;
 pub type Context<'a> = crate::Context<'a, crate::EthernetModel>;

@@ -50,7 +50,20 @@ pub enum Signal {
     Telemetry(Record),
 }
 
-impl warpsim_model::Event for Signal {}
+/// The number of a sweep's alarm. Those below are ports' wake-ups.
+const SWEEP: u32 = 1 << u16::BITS;
+
+impl warpsim_model::Event for Signal {
+    #[inline(always)]
+    fn as_alarm(&self) -> Option<u32> {
+        matches!(self, Self::Sweep).then_some(SWEEP)
+    }
+
+    #[inline(always)]
+    fn from_alarm(number: u32) -> Option<Self> {
+        (number == SWEEP).then_some(Self::Sweep)
+    }
+}
 
 impl AnySignal for Signal {
     fn event_kind(&self) -> u8 {

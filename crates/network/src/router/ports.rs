@@ -16,7 +16,7 @@ use crate::packet::Packet;
 use crate::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
 use crate::probe::occupancy::{Lane, Occupancy};
 use crate::signal::Signal;
-use crate::{Context, Network};
+use crate::{Context, Network, Wires};
 
 #[derive(Serialize, Deserialize, Portable)]
 #[repr(C)]
@@ -242,7 +242,7 @@ impl Ports {
         if backlog == Time::ZERO {
             cx.schedule(busy_for, Event::Wake(hop.output));
         }
-        port.note_queue(&mut self.counters[hop.output.index()], busy_for + backlog, hop.bytes, network);
+        port.note_queue(busy_for + backlog, hop.bytes, network.links[port.link].rate);
         egress.push(Buffered { packet: *packet, hop }, network.links[port.link].time_for(hop.bytes), network);
     }
 
@@ -302,13 +302,12 @@ impl Ports {
     #[inline(always)]
     pub fn hold(
         &mut self,
-        packet: &Packet,
-        hop: Hop,
+        (input, input_channel): (PortId, Channel),
+        Hop { bytes, output, .. }: Hop,
         is_stalled: bool,
         network: &Network,
-        cx: &mut Context,
+        wires: &mut Wires,
     ) -> Result<(), Impossible> {
-        let (input, input_channel, Hop { bytes, output, .. }) = (packet.input, packet.channel, hop);
         let buffer = network.links[self[input].link].most_held;
         let held = self.held.at(input, input_channel);
         ensure!(
@@ -318,8 +317,8 @@ impl Ports {
         *held += bytes;
         let (port, counters) = self.add_waiting(output, bytes.into());
         counters.stalls = counters.stalls.saturating_add(is_stalled.into());
-        port.credits.await_credit(cx);
-        port.note_queue(counters, port.free_at.saturating_sub(cx.now()), 0, network);
+        port.credits.await_credit_at(wires);
+        port.note_queue(port.free_at.saturating_sub(wires.now()), 0, network.links[port.link].rate);
         Ok(())
     }
 
@@ -349,7 +348,7 @@ impl Ports {
     fn add_waiting(&mut self, output: PortId, bytes: i64) -> (&mut Port, &mut PortCounters) {
         let (port, counters) = (&mut self.all[output.index()], &mut self.counters[output.index()]);
         counters.waiting = counters.waiting.wrapping_add_signed(bytes);
-        port.set_waiting(counters.waiting);
+        port.waiting = counters.waiting.try_into().unwrap_or(u32::MAX);
         (port, counters)
     }
 }

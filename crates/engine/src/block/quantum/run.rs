@@ -51,7 +51,7 @@ pub(super) struct Run<'a, M: Model> {
     /// How many alarms have run that had no place.
     pub alarms: usize,
     pub totals: &'a mut Totals,
-    /// How many of the events are credits that had been counted already.
+    /// How many of the events are counted otherwise: credits that were recalled, and envelopes that became the alarm.
     pub recalled: usize,
     /// The earliest failure so far.
     pub bug: Option<(Key, Box<Diagnostic>)>,
@@ -64,6 +64,7 @@ impl<M: Model> Run<'_, M> {
         let had_alarm = self.call.effects.quantum.alarm.is_some();
         self.handle(self.tickets[self.in_hand].place, &CurrentEvent::installed().marker())?;
         let quantum = &mut self.call.effects.quantum;
+        quantum.handlers_run += 1;
         quantum.needs_attention |= quantum.alarm.is_some() != had_alarm;
         Ok(())
     }
@@ -120,7 +121,7 @@ impl<M: Model> Run<'_, M> {
     }
 
     #[inline(always)]
-    fn running_event(&self) -> Envelope<M::Event> {
+    pub fn running_event(&self) -> Envelope<M::Event> {
         let place = match self.running {
             Running::Hop => self.tickets[self.in_hand].place,
             Running::At(place) => place,

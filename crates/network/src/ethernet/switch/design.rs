@@ -4,10 +4,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Random, Time};
 
 use super::features::Features;
-use crate::ethernet::frame::Frame;
 use crate::ethernet::parts::Parts;
 use crate::ethernet::path::{Paths, bytes_in};
-use crate::ids::RouterId;
+use crate::ids::{PortId, RouterId};
 use crate::keys::Keys;
 use crate::link::{Link, LinkKind, Tier, VariantId};
 use crate::scenario::{self, Forwarding};
@@ -148,10 +147,15 @@ pub struct Marking {
 impl Marking {
     pub const NEVER: Self = Self { min: u32::MAX, max: u32::MAX, chance_at_max: 0.0 };
 
+    #[inline(always)]
+    pub fn may_mark(&self, bytes: u32) -> bool {
+        bytes > self.min
+    }
+
     /// Whether to mark a packet that is in a queue of so many `bytes`.
     #[inline(always)]
     pub fn marks(&self, bytes: u32, random: impl FnOnce() -> Random) -> bool {
-        bytes > self.min
+        self.may_mark(bytes)
             && (bytes > self.max
                 || random().fraction() * f64::from(self.max - self.min)
                     < self.chance_at_max * f64::from(bytes - self.min))
@@ -283,10 +287,10 @@ impl SwitchDesign {
         &self.limits[link.index()]
     }
 
-    /// The place of a frame's input and class in a list of them all.
+    /// The place of an input's class in a list of them all.
     #[inline(always)]
-    pub fn ingress_of(&self, frame: &Frame) -> usize {
-        frame.input.index() * usize::from(self.classes) + usize::from(frame.class())
+    pub fn ingress_of(&self, input: PortId, class: u8) -> usize {
+        input.index() * usize::from(self.classes) + usize::from(class)
     }
 
     pub fn describe(&self, parts: Parts) -> String {

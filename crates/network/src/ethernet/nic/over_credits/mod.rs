@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, impossible};
 
 use self::links::CreditLinks;
+use super::counter::OneByOne;
 use super::endpoint::Endpoint;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::transport_header::{Departure, TransportHeader};
@@ -42,7 +43,7 @@ impl ConnectedEndpoint {
                 let departure = Departure { plane: packet.input.0 as u8, time: packet.transmission };
                 let header = self.headers.remove(&(packet.source, departure));
                 let header = header.ok_or_else(|| impossible!("it has come twice, or was never sent"))?;
-                self.endpoint.on_frame(&Frame::of_packet(packet, header), network, cx)?;
+                self.endpoint.on_frame(&Frame::of_packet(packet, header), &mut OneByOne, network, cx)?;
             }
             Event::Signal(Signal::Header(departure, header)) => {
                 self.headers.insert((header.source(), departure), header);
@@ -58,7 +59,7 @@ impl ConnectedEndpoint {
                 }
             }
             Event::Signal(Signal::Nic(ref signal)) => self.endpoint.on_signal(signal, network, cx)?,
-            Event::Wake(_) => sender.on_wake(network, cx),
+            Event::Wake(_) => sender.on_wake(&mut OneByOne, network, cx),
             _ => self.endpoint.on_other_event(event, network, cx)?,
         }
         Ok(())

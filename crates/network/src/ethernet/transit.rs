@@ -1,0 +1,74 @@
+//! How long a frame takes on each kind of link. Nearly all frames have one of two sizes, for which it is worked out once.
+
+use warpsim_model::Time;
+
+use super::frame::Frame;
+use super::parts::Parts;
+use crate::link::{Link, LinkKind};
+
+/// A frame's way over a link.
+#[derive(Clone, Copy)]
+pub struct Transit {
+    pub bytes: u32,
+    /// For how long it keeps the link.
+    pub length: Time,
+    /// How much of that the far end waits for. Its event can be sent that long after its first bit has left, and still take
+    /// the link's latency and a switch's delay, as the lookahead needs.
+    pub slack: Time,
+    /// From its first bit's leaving to its event.
+    pub flight: Time,
+}
+
+/// Those of a full data packet and of an acknowledgement.
+#[repr(align(64))]
+pub struct UsualTransits {
+    pub full: Transit,
+    pub ack: Transit,
+}
+
+impl UsualTransits {
+    /// The size of a `data` packet, which may be known to be [plain](Frame::is_plain).
+    #[inline(always)]
+    pub fn data_bytes<const IS_PLAIN: bool>(&self, data: &Frame, header: u32) -> u32 {
+        if IS_PLAIN { self.full.bytes } else { data.payload() + header }
+    }
+}
+
+#[derive(Default)]
+pub struct Transits {
+    /// By kind of link, and then by whether it leads to a switch.
+    usual: Vec<[UsualTransits; 2]>,
+    /// Under cut-through: the fastest link that a packet might leave by.
+    cuts_through_to: Option<Link>,
+}
+
+impl Transits {
+    pub fn new(cuts_through_to: Option<Link>, ack_bytes: u32, parts: Parts) -> Self {
+        let rule = Self { usual: Vec::new(), cuts_through_to };
+        let usual = |link, to_switch| UsualTransits {
+            full: rule.of(parts.transport.largest_packet(), link, to_switch),
+            ack: rule.of(ack_bytes, link, to_switch),
+        };
+        let both = |link| [false, true].map(|to_switch| usual(link, to_switch));
+        Self { usual: parts.links.kinds().iter().map(both).collect(), ..rule }
+    }
+
+    /// That of a frame of so many `bytes`.
+    #[inline(always)]
+    pub fn of(&self, bytes: u32, link: &Link, to_switch: bool) -> Transit {
+        let length = link.time_for(bytes);
+        let slack = match &self.cuts_through_to {
+            // Even the fastest link must not send a packet's last bit before it has come.
+            Some(fastest) if to_switch => length - fastest.time_for(bytes),
+            _ => length,
+        };
+        // A packet's time and a scenario's delays are far too short to overflow.
+        let delay = u64::from(to_switch) * link.delay.0;
+        Transit { bytes, length, slack, flight: Time(slack.0 + link.latency.0 + delay) }
+    }
+
+    #[inline(always)]
+    pub fn usual(&self, link: LinkKind, to_switch: bool) -> &UsualTransits {
+        &self.usual[link.index()][usize::from(to_switch)]
+    }
+}
