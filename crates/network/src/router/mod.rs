@@ -11,6 +11,7 @@ pub mod design;
 mod egress;
 pub mod express;
 pub mod hello;
+pub mod marking;
 mod overrides;
 mod per_channel;
 mod ports;
@@ -136,6 +137,7 @@ impl Router {
                 && speedup.is_none()
                 && !has_mixed_links
                 && !is_watched
+                && network.marking.is_none()
                 && !network.priorities.are_several(),
             has_mixed_links,
             plane,

@@ -188,6 +188,7 @@ impl Override {
                 max: own.max.or(base.max),
                 probability: own.probability.or(base.probability),
                 last_hop: own.last_hop.or(base.last_hop),
+                on_arrival: own.on_arrival.or(base.on_arrival),
             })),
             (Some(EcnChoice::Flag(true)), Some(EcnChoice::Table(_))) | (None, _) => base.ecn,
             (own, _) => own,

@@ -131,7 +131,9 @@ pub struct Limits {
     pub queue_time: Time,
     /// How long a full control queue takes to send.
     pub control_backlog: Time,
+    /// As a packet leaves its queue, and as it joins it. One of them never marks.
     pub marking: Marking,
+    pub marking_on_arrival: Marking,
 }
 
 /// Random early marking: never up to `min` bytes, always above `max`, and in between with a chance that rises linearly.
@@ -143,19 +145,29 @@ pub struct Marking {
 }
 
 impl Marking {
-    const NEVER: Self = Self { min: u32::MAX, max: u32::MAX, chance_at_max: 0.0 };
+    pub const NEVER: Self = Self { min: u32::MAX, max: u32::MAX, chance_at_max: 0.0 };
 
-    /// Whether to mark the first packet of a queue of so many `bytes`.
+    #[inline(always)]
+    pub fn may_mark(&self, bytes: u32) -> bool {
+        bytes > self.min
+    }
+
+    /// Whether to mark a packet that is in a queue of so many `bytes`.
     #[inline(always)]
     pub fn marks(&self, bytes: u32, random: impl FnOnce() -> Random) -> bool {
-        bytes > self.min
+        self.may_mark(bytes)
             && (bytes > self.max
                 || random().fraction() * f64::from(self.max - self.min)
                     < self.chance_at_max * f64::from(bytes - self.min))
     }
 
     /// By default it spans a `queue` of that size if one is named, and is otherwise DCQCN's for the `link`.
-    fn new(given: scenario::Ecn, queue: Option<u64>, link: Bandwidth, packet: u64) -> Result<Self, Invalid> {
+    pub fn new(
+        given: scenario::Ecn,
+        queue: Option<u64>,
+        link: Bandwidth,
+        packet: u64,
+    ) -> Result<Self, Invalid> {
         let (keys, (thresholds, usual)) = (Keys("router.ecn"), SHARED_THRESHOLDS);
         let scale = link.max(usual).0 as f64 / usual.0 as f64;
         let ([min, max], chance) = match queue {
@@ -227,15 +239,18 @@ impl SwitchDesign {
             let range = private(size.unwrap_or(round_trip)).or((!features.is_roce).then_some(round_trip));
             let marking =
                 |ecn| Marking::new(ecn, range, rate, packet).map_err(|it| overrides.blame(link.near, it));
+            let marking = (ecn.map(marking).transpose()?)
+                .filter(|_| marks_last_hop || link.tier != Tier::Endpoint)
+                .map_or(Marking::NEVER, |marking| marking.scaled(share));
+            let on_arrival = ecn.and_then(|ecn| ecn.on_arrival).unwrap_or(features.marks_on_arrival);
             Ok(Limits {
                 queue: ((queue as f64 * share) as u32).max(packet as u32),
                 queue_time: rate.time_for(Bytes(queue)),
                 control_backlog: control_queue.or(private(2 * queue)).map_or(Time::MAX, |bytes| {
                     link.bandwidth.time_for(Bytes((bytes as f64 * share).ceil() as u64))
                 }),
-                marking: (ecn.map(marking).transpose()?)
-                    .filter(|_| marks_last_hop || link.tier != Tier::Endpoint)
-                    .map_or(Marking::NEVER, |marking| marking.scaled(share)),
+                marking: if on_arrival { Marking::NEVER } else { marking },
+                marking_on_arrival: if on_arrival { marking } else { Marking::NEVER },
             })
         };
         let limits = links.numbers().map(limits).collect::<Result<Vec<_>, Invalid>>()?;
