@@ -1,13 +1,11 @@
 //! The direction of a port that leads out of the switch. It works on a message from when its head comes, and the message
 //! has arrived when both that work is done and its tail has come.
 
-use std::collections::{BTreeMap, VecDeque};
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use warpsim_model::{Bandwidth, Portable};
 
-use super::fair_share::FairShare;
+use super::fair_share::{Ended, FairShare};
 use super::{Flow, Side, Transfer};
 use crate::event::Event;
 use crate::{AnyNetwork, Context, Network};
@@ -16,14 +14,14 @@ use crate::{AnyNetwork, Context, Network};
 pub struct Receiver {
     port: FairShare,
     /// For each flow in which the one port is ahead of the other.
-    unmatched: BTreeMap<Flow, Unmatched>,
+    unmatched: Vec<(Flow, Unmatched)>,
 }
 
 /// One of the two is empty.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct Unmatched {
-    /// Those that this port has finished with.
-    messages: VecDeque<Transfer>,
+    /// One that this port has finished with. No other head of its flow comes before its tail.
+    message: Option<Transfer>,
     tails: u64,
 }
 
@@ -37,8 +35,8 @@ impl Receiver {
         cx: &mut Context<M>,
     ) -> SmallVec<[Transfer; 2]> {
         let mut arrived = SmallVec::new();
-        while let Some((flow, message)) = self.port.pop(cx.now(), rate) {
-            arrived.extend(self.pair(flow, |unmatched| unmatched.messages.push_back(message)));
+        while let Some(Ended { flow, message, .. }) = self.port.pop(cx.now(), rate) {
+            arrived.extend(self.pair(flow, |unmatched| unmatched.message = Some(message)));
         }
         match *event {
             Event::ScaleUpHead(message @ Transfer { source, entry, .. }) => {
@@ -53,12 +51,16 @@ impl Receiver {
 
     /// Adds a message or a tail, and returns the message that then has both.
     fn pair(&mut self, flow: Flow, add: impl FnOnce(&mut Unmatched)) -> Option<Transfer> {
-        let unmatched = self.unmatched.entry(flow).or_default();
+        let place = self.unmatched.iter().position(|&(other, _)| other == flow).unwrap_or_else(|| {
+            self.unmatched.push((flow, Unmatched::default()));
+            self.unmatched.len() - 1
+        });
+        let (_, unmatched) = &mut self.unmatched[place];
         add(unmatched);
-        let message = unmatched.messages.pop_front_if(|_| unmatched.tails > 0)?;
+        let message = unmatched.message.take_if(|_| unmatched.tails > 0)?;
         unmatched.tails -= 1;
-        if unmatched.tails == 0 && unmatched.messages.is_empty() {
-            self.unmatched.remove(&flow);
+        if unmatched.tails == 0 {
+            self.unmatched.swap_remove(place);
         }
         Some(message)
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
-use super::fair_share::FairShare;
+use super::fair_share::{Ended, FairShare};
 use super::{Flow, Side, Transfer};
 use crate::capacity::ReleaseSpare;
 use crate::event::Event;
@@ -57,9 +57,9 @@ impl Sender {
         let tell = |flow: Flow, event, cx: &mut Context<_>| {
             cx.send(network.placement.endpoint_lp(flow.peer), switch.latency, event)
         };
-        while let Some((flow, _)) = self.port.pop(cx.now(), switch.bandwidth) {
+        while let Some(Ended { flow, next, .. }) = self.port.pop(cx.now(), switch.bandwidth) {
             tell(flow, Event::ScaleUpTail(Flow { peer: me, ..flow }), cx);
-            if let Some(next) = self.port.first(flow) {
+            if let Some(next) = next {
                 tell(flow, Event::ScaleUpHead(next), cx);
             }
         }
