@@ -33,7 +33,9 @@ pub struct Rank<Progress> {
     number: u32,
     has_begun: bool,
     progress: Progress,
-    /// By their keys.
+    /// How many tasks are under way.
+    unfinished: u32,
+    /// By their keys: those that wait for a timer, or for acknowledgements.
     tasks: PortableMap<u32, Running>,
     keys_drawn: u64,
     /// By the number of a task that has several rings: how many of them it has yet to finish.
@@ -85,8 +87,8 @@ impl Running {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
 struct Mailbox {
     arrived: u32,
-    /// The key of the task that waits, and for how many messages.
-    awaited: Option<(u32, u32)>,
+    /// The task that waits, and for how many messages.
+    awaited: Option<(Running, u32)>,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -102,6 +104,7 @@ impl<Progress> Rank<Progress> {
             number,
             has_begun: false,
             progress,
+            unfinished: 0,
             tasks: PortableMap::default(),
             keys_drawn: 0,
             open_rings: PortableMap::default(),
@@ -151,7 +154,7 @@ impl<Progress> Rank<Progress> {
 
     /// No program has a cycle, so one with nothing under way has ended.
     pub fn has_finished(&self) -> bool {
-        self.has_begun && self.tasks.is_empty()
+        self.has_begun && self.unfinished == 0
     }
 }
 
@@ -179,7 +182,9 @@ impl<P: Program> Turn<'_, P> {
 
     /// The task with this key has had its time, or its acknowledgements.
     pub fn end_wait(&mut self, key: u32) -> Result<(), Impossible> {
-        self.proceed(self.running(key)?)?;
+        let running =
+            self.rank.tasks.remove(key).ok_or_else(|| impossible!("its job has no task {key} under way"))?;
+        self.proceed(running)?;
         self.start_ready_tasks()
     }
 
@@ -191,11 +196,11 @@ impl<P: Program> Turn<'_, P> {
     pub fn on_message(&mut self, source: EndpointId, tag: u32) -> Result<(), Impossible> {
         let mailbox = self.rank.mailboxes.entry(tag, Mailbox::default);
         mailbox.arrived += 1;
-        let Some((key, count)) = mailbox.awaited else { return Ok(()) };
+        let Some((ref running, count)) = mailbox.awaited else { return Ok(()) };
         ensure!(mailbox.arrived <= count, "{source:?} sent one message too many with the tag {tag}");
         if mailbox.arrived == count {
+            let mut running = *running;
             self.rank.mailboxes.remove(tag);
-            let mut running = self.running(key)?;
             if self.end_step(&mut running) {
                 self.proceed(running)?;
             }
@@ -204,14 +209,11 @@ impl<P: Program> Turn<'_, P> {
         Ok(())
     }
 
-    fn running(&self, key: u32) -> Result<Running, Impossible> {
-        self.rank.tasks.get(key).copied().ok_or_else(|| impossible!("its job has no task {key} under way"))
-    }
-
     pub fn start_ready_tasks(&mut self) -> Result<(), Impossible> {
         let (now, mut started) = (self.host.now(), 0_u64);
         while let Some((id, task)) = self.program.next(self.rank.number, &mut self.rank.progress) {
             started += 1;
+            self.rank.unfinished += 1;
             let mut running = Running {
                 key: self.rank.new_key(self.members.slots()),
                 id,
@@ -287,7 +289,6 @@ impl<P: Program> Turn<'_, P> {
         seats: impl ExactSizeIterator<Item = Seat>,
     ) -> Result<(), Impossible> {
         let of = seats.len() as u32;
-        self.rank.tasks.remove(whole.key);
         self.rank.open_rings.entry(whole.id, || of);
         let start = |(number, seat)| Running {
             key: self.rank.new_key(self.members.slots()),
@@ -349,8 +350,7 @@ impl<P: Program> Turn<'_, P> {
         if are_there {
             self.rank.mailboxes.remove(tag);
         } else {
-            mailbox.awaited = Some((running.key, count));
-            *self.rank.tasks.entry(running.key, || running) = running;
+            mailbox.awaited = Some((running, count));
         }
         Ok(are_there)
     }
@@ -363,7 +363,7 @@ impl<P: Program> Turn<'_, P> {
     }
 
     fn work_for(&mut self, time: Time, running: Running) {
-        *self.rank.tasks.entry(running.key, || running) = running;
+        self.rank.tasks.entry(running.key, || running);
         self.host.set_timer(time, self.tag_for(self.rank.number, running.key));
     }
 
@@ -387,15 +387,15 @@ impl<P: Program> Turn<'_, P> {
         self.members.slots().join(tag, self.members.slot_of(rank))
     }
 
-    fn finish(&mut self, Running { key, id, task, since, ring, .. }: Running) {
+    fn finish(&mut self, Running { id, task, since, ring, .. }: Running) {
         let now = self.host.now();
-        self.rank.tasks.remove(key);
         if ring.is_some()
             && let Some(open @ 2..) = self.rank.open_rings.remove(id)
         {
             self.rank.open_rings.entry(id, || open - 1);
             return;
         }
+        self.rank.unfinished -= 1;
         self.rank.account.add(&task, now);
         if let Some(activity) = task.activity().filter(|_| self.is_shown && since < now) {
             self.host.record_activity(self.rank.number, activity, since);
