@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use warpsim_model::Portable;
 
 /// A map may always keep room for so many entries.
-const SMALL: usize = 56;
+const SMALL: usize = 14;
 
 /// Its hash has no seed, so it works in every process. The order of its table depends on its history, which a rollback
 /// changes, so it only ever shows its entries in the order of their keys.

@@ -93,7 +93,7 @@ impl<C> Table<C> {
             self.lasting.remove((peer, lane));
         }
         self.used -= 1;
-        if self.is_empty() && self.slots.len() > 64 {
+        if self.is_empty() && self.slots.len() > SPARE_SLOTS {
             (self.slots, self.free) = (Vec::new(), 0);
         }
         connection
