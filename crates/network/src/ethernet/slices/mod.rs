@@ -13,4 +13,5 @@ pub fn are_ports_independent(given: &Scenario, rule: &str) -> bool {
         && super::design::is_hashed(rule)
         && !Features::of(given).is_shared
         && !given.router.reduction
+        && given.circuits.is_empty()
 }
