@@ -163,6 +163,18 @@ def test_an_inference_job_has_its_times_to_tokens_and_a_timeline(run, report):
     assert len(traces(page, "Timeline of chat")[0]["z"]) == 6
 
 
+def test_a_goal_schedule_has_its_end_and_a_timeline_and_a_sweeps_table_has_each_jobs_figure(warpsim, report, tmp_path):
+    schedule = tmp_path / "a.goal"
+    schedule.write_text("num_ranks 2\nrank 0 {\ncalc 9000\nsend 8b to 1\n}\nrank 1 { recv 8b from 0 }")
+    entries = f"traffic=[{{name='app',kind='trace',file='{schedule}'}},{{kind='allreduce',size='8B'}}]"
+    warpsim("sweep", ROOT / "examples/simai.toml", "--set", entries, "--vary", "seed=1", "--workers=1", "--out=sweep")
+    heading, row = (tmp_path / "sweep/summary.txt").read_text().splitlines()[:2]
+    assert "trace µs" in heading and "1: iteration µs" in heading and " 9.000 " in row
+    page = report(next((tmp_path / "sweep/runs").iterdir()))
+    assert card(page, "Traces").locator("td").all_text_contents() == ["app (trace)", "3", "0", "9 µs"]
+    assert [rank[0] for rank in traces(page, "Timeline of app")[0]["z"]] == [1, 4]
+
+
 def test_hot_spots_begin_with_the_worst_link_and_the_slowest_endpoint(folder, report):
     page, links = report(folder), table(folder, "links")
     worst = links.loc[links["peak_queue_bytes"].idxmax()]

@@ -184,3 +184,15 @@ fn an_application_that_does_not_fit_is_refused_with_its_key_and_a_value_that_wou
         assert!(refusal.key == format!("traffic.2.{key}") && refusal.fix.contains(fix), "{refusal:?}");
     }
 }
+
+#[test]
+fn a_group_that_does_not_fit_is_refused_with_a_size_that_would() {
+    for (keys, size) in [("group_size = 5", 6), ("algorithm = 'rabenseifner'", 4)] {
+        let study = |keys: &str| switch(12).traffic(&format!("kind = 'allreduce', size = '1KiB', {keys}"));
+        let refusal = study(keys).build().err().expect(keys);
+        assert!(
+            refusal.key == "traffic.0.group_size" && refusal.fix.contains(&format!("such as {size},")),
+            "{refusal}"
+        );
+    }
+}

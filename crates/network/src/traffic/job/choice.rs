@@ -55,7 +55,11 @@ pub fn check(
     }
     if !algorithm.suits(ranks) {
         let problem = format!("a group of {ranks} can't be halved down to one");
-        let fix = format!("use a power of two, or the {} algorithm", quoted(known[0]));
+        let fix = format!(
+            "use a power of two, such as {}, or the {} algorithm",
+            (1 << ranks.trailing_zeros()).max(2),
+            quoted(known[0])
+        );
         return Err(entry.keys.invalid("group_size", problem, fix));
     }
     check_servers(Some(algorithm), entry)

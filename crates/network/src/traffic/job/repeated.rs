@@ -117,7 +117,13 @@ impl GroupKeys {
             keys.within("group_size", self.group_size.unwrap_or(all.into()), 2..=all.max(2).into())? as u32;
         if !all.is_multiple_of(size) {
             let problem = format!("{all} endpoints do not divide into groups of {size}");
-            return Err(keys.invalid("group_size", problem, "change it, or the `endpoints` that take part"));
+            let fix = match (size..=all).find(|&larger| all.is_multiple_of(larger)) {
+                Some(divisor) => format!(
+                    "use a divisor of {all}, such as {divisor}, or change the `endpoints` that take part"
+                ),
+                None => "let 2 or more `endpoints` take part".into(),
+            };
+            return Err(keys.invalid("group_size", problem, fix));
         }
         Ok(Layout::new((0..all / size).map(|group| group * size..(group + 1) * size), entry))
     }

@@ -115,10 +115,11 @@ fn list_of_layers<'a>(words: &mut impl Iterator<Item = &'a str>) -> Result<Vec<u
 
 fn data_parallelism(file: &File, ranks: Option<u32>, terms: &Terms) -> Result<u32, Flaw> {
     let &File { line, tensor, expert, stages, .. } = file;
-    let unit = terms.seat(tensor.saturating_mul(expert).saturating_mul(stages), line)?;
-    let ranks = terms.seat(ranks.unwrap_or(terms.endpoints / unit * unit), line)?;
+    let unit = tensor.saturating_mul(expert).saturating_mul(stages);
+    let fitting = |most: u32| (most / unit).max(1) * unit;
+    let ranks = terms.seat(ranks.unwrap_or(fitting(terms.endpoints)), line)?;
     if !ranks.is_multiple_of(unit) {
-        let fix = format!("use a multiple of {unit}, such as `all_gpus: {}`", (ranks / unit).max(1) * unit);
+        let fix = format!("use a multiple of {unit}, such as `all_gpus: {}`", fitting(ranks));
         return Err(at(line, &fix)(format!(
             "{ranks} GPUs don't divide by tensor {tensor} × ep {expert} × pp {stages}"
         )));
