@@ -260,7 +260,8 @@ def test_saturate_finds_the_rate_that_an_inference_job_can_serve(design):
     # One rank serves a request at a time. Its one token takes 24h² + 4h operations, which is a millisecond here.
     job = {"kind": "inference", "layers": 1, "hidden": 100, "batch": 1, "prompt": 1, "output": 1, "requests": 200}
     job |= {"rate": 1, "burstiness": 0, "memory_bandwidth": "100Tbps", "endpoints": {"count": 1}}
-    found = warpsim.saturate(design.set({"traffic": [job], "host.flops": 240_400e3, "faults": []}), workers=2)
+    service = warpsim.Scenario.load(ROOT / "examples/inference.toml").set({"traffic": [job], "host.flops": 240_400e3})
+    found = warpsim.saturate(service, workers=2)
     assert found["rate"] == pytest.approx(1000, rel=0.01) and "load" not in found
     assert list(found["curve"]["rate"]) == pytest.approx([250, 500, 750, 900], rel=0.01)
     assert list(found["curve"]["time_to_first_token_ps.mean"]) == pytest.approx([1e9] * 4, rel=0.01)

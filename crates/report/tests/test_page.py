@@ -167,9 +167,8 @@ def test_a_goal_schedule_has_its_end_and_a_timeline_and_a_sweeps_table_has_each_
     schedule = tmp_path / "a.goal"
     schedule.write_text("num_ranks 2\nrank 0 {\ncalc 9000\nsend 8b to 1\n}\nrank 1 { recv 8b from 0 }")
     entries = f"traffic=[{{name='app',kind='trace',file='{schedule}'}},{{kind='allreduce',size='8B'}}]"
-    warpsim("sweep", ROOT / "examples/simai.toml", "--set", entries, "--vary", "seed=1", "--workers=1", "--out=sweep")
-    heading, row = (tmp_path / "sweep/summary.txt").read_text().splitlines()[:2]
-    assert "trace µs" in heading and "1: iteration µs" in heading and " 9.000 " in row
+    printed = warpsim("sweep", ROOT / "examples/simai.toml", "--set", entries, "--vary=seed=1", "--out=sweep").stdout
+    assert "trace µs  1: iteration µs" in printed and " 9.000 " in printed
     page = report(next((tmp_path / "sweep/runs").iterdir()))
     assert card(page, "Traces").locator("td").all_text_contents() == ["app (trace)", "3", "0", "9 µs"]
     assert [rank[0] for rank in traces(page, "Timeline of app")[0]["z"]] == [1, 4]
