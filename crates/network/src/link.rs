@@ -112,8 +112,19 @@ pub struct Link {
     pub delay: Time,
     /// A byte's time on the wire, times two to the power of [`TIME_FRACTION`] and rounded down: the low and high words.
     byte_time: [u64; 2],
-    /// Its rate, times two to the power of [`FRACTION`].
-    bytes_per_picosecond: u64,
+    pub rate: Rate,
+}
+
+/// Bytes in a picosecond, times two to the power of [`FRACTION`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rate(u64);
+
+impl Rate {
+    /// How many bytes are transmitted in `time`, to the nearest.
+    #[inline(always)]
+    pub fn bytes_in(self, time: Time) -> u64 {
+        ((u128::from(time.0) * u128::from(self.0) + (1 << FRACTION) / 2) >> FRACTION) as u64
+    }
 }
 
 const _: () = assert!(size_of::<Link>() == 64);
@@ -130,8 +141,7 @@ impl Link {
     /// How many bytes it transmits in `time`, to the nearest.
     #[inline]
     pub fn bytes_in(&self, time: Time) -> u64 {
-        ((u128::from(time.0) * u128::from(self.bytes_per_picosecond) + (1 << FRACTION) / 2) >> FRACTION)
-            as u64
+        self.rate.bytes_in(time)
     }
 }
 
@@ -338,7 +348,7 @@ impl Links {
             far,
             delay,
             byte_time,
-            bytes_per_picosecond,
+            rate: Rate(bytes_per_picosecond),
         };
         let pipe = link.bytes_in(latency * 2 + delay + credit_delay) + u64::from(self.credit_unit);
         link.pipe = pipe.try_into().unwrap_or(u32::MAX);

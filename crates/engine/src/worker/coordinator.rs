@@ -65,6 +65,8 @@ pub(super) struct Coordinator {
     stride: Stride,
     /// The buckets that calendars prefer, if the model has a least delay.
     buckets: Option<Spacing>,
+    /// The lookahead that they divide.
+    divided: Option<Time>,
     window: Window,
     long_windows: LongWindows,
     /// The earliest event that came from another host in the last round.
@@ -114,6 +116,7 @@ impl Coordinator {
                 long_window: None,
                 verdict: None,
                 holds_frames: false,
+                bucket_length: Time::ZERO,
                 limit: Key::ZERO,
                 is_certain: false,
                 barrier: termination.barrier(),
@@ -143,6 +146,7 @@ impl Coordinator {
             anti_messages_gone: 0,
             termination,
             buckets: None,
+            divided: None,
             stride: Stride::new(layout, &options.tuning),
             window: Window::new(options.optimism, &options.tuning, host.has_peers()),
             long_windows: LongWindows::new(options, host.has_peers()),
@@ -276,9 +280,14 @@ impl Coordinator {
         report
     }
 
-    /// Has rounds end where buckets of this length do, unless it is zero.
-    pub fn expect_buckets(&mut self, length: Time) {
-        self.buckets = (length > Time::ZERO).then(|| Spacing::new(length));
+    /// Has calendars and rounds keep to buckets of the length that suits the lookahead between blocks, unless that is zero.
+    pub fn fit_buckets(&mut self, length_for: impl FnOnce(Time) -> Time) {
+        let lookahead = self.lookahead().min(self.balancer.lookahead);
+        if self.divided.replace(lookahead) != Some(lookahead) {
+            let length = length_for(lookahead);
+            (self.plan.bucket_length, self.buckets) =
+                (length, (length > Time::ZERO).then(|| Spacing::new(length)));
+        }
     }
 
     /// Merges the workers' reports.

@@ -166,7 +166,7 @@ impl<'p, M: Model> Worker<'p, M> {
             me,
             enter_arena: &|_, _| {},
             phase: Phase::Claiming,
-            workspace: Workspace::new(model, &pool.setup, me),
+            workspace: Workspace::new(model, &pool.setup),
             coders: Box::new(Coders::new(&pool.setup.tuning)),
             origin,
             shards: Vec::new(),
@@ -400,9 +400,7 @@ impl<'p, M: Model> Worker<'p, M> {
                 .run(report.gvt())?;
         }
         let coordinator = self.participant.closing().expect("it finished the last task").control;
-        if coordinator.plan.decision.is_none() {
-            coordinator.expect_buckets(self.workspace.bucket_length());
-        }
+        coordinator.fit_buckets(|lookahead| self.workspace.bucket_length(lookahead));
         let closed =
             coordinator.close_round(report, self.model.least_delay(), self.workspace.saving_time.clock)?;
         self.awaited.clear();

@@ -6,11 +6,12 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Link, Portable, Random, Time, ensure};
+use warpsim_model::{Impossible, Link, PORTS, Portable, Random, Time, ensure};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
 use super::slices::foresight;
+use super::transit::{Transit, UsualTransits};
 use super::{Context, Event};
 use crate::fabric::AnyPacket;
 use crate::ids::PortId;
@@ -83,6 +84,12 @@ impl Port {
         Self { hops: 1, ..self }
     }
 
+    /// Whether all that it sends arrives, and can take the engine's narrow lane.
+    #[inline(always)]
+    pub fn is_plain(&self) -> bool {
+        !self.fragile && self.peer_port.0 < PORTS
+    }
+
     #[inline(always)]
     pub fn is_paused(&self, class: u8) -> bool {
         self.paused >> class & 1 == 1
@@ -97,7 +104,7 @@ impl Port {
     /// The size of the data packet that is on the wire, or zero.
     #[inline(always)]
     pub fn leaving_bytes(&self, now: Time) -> u32 {
-        if now < self.data_gone_at { self.data_bytes.into() } else { 0 }
+        std::hint::select_unpredictable(now < self.data_gone_at, self.data_bytes.into(), 0)
     }
 
     /// The same, if that packet is of this class.
@@ -115,34 +122,54 @@ impl Port {
     /// Gives a data packet the next free stretch of the link.
     #[inline(always)]
     pub fn send_data(&mut self, frame: &Frame, network: &Network, cx: &mut Context) {
-        self.send_data_from(self.free_at.max(cx.now()), frame, network, cx);
+        self.send_data_from::<false>(self.free_at.max(cx.now()), frame, self.usual(network), network, cx);
     }
 
-    /// Gives it a free stretch from `start` on, which may be as long ago as the packet's [slack](Self::slack).
+    /// Gives it a free stretch from `start` on, which may be as long ago as the packet's [slack](Self::slack). If it
+    /// `IS_PLAIN`, so are the [port](Self::is_plain) and the [frame](Frame::is_plain).
     #[inline(always)]
-    pub fn send_data_from(&mut self, start: Time, frame: &Frame, network: &Network, cx: &mut Context) {
-        let bytes = frame.payload() + network.transport.header;
-        self.send(start, frame, bytes, network, cx);
-        (self.data_gone_at, self.data_bytes, self.data_class) = (self.free_at, bytes as u16, frame.class());
-        self.control_run = 0;
+    pub fn send_data_from<const IS_PLAIN: bool>(
+        &mut self,
+        start: Time,
+        frame: &Frame,
+        usual: &UsualTransits,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let bytes = usual.data_bytes::<IS_PLAIN>(frame, network.transport.header);
+        let transit = self.transit(bytes, &usual.full, network);
+        (self.data_bytes, self.data_class, self.control_run) = (bytes as u16, frame.class(), 0);
+        self.send::<IS_PLAIN>(start, frame, transit, network, cx);
+        self.data_gone_at = self.free_at;
     }
 
     #[inline(always)]
-    pub fn send_control(&mut self, frame: &Frame, network: &Network, cx: &mut Context) {
-        self.send(self.free_at.max(cx.now()), frame, network.ethernet().wire_bytes(frame), network, cx);
+    pub fn send_control<const IS_PLAIN: bool>(
+        &mut self,
+        frame: &Frame,
+        usual: &UsualTransits,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let transit = self.transit(network.ethernet().wire_bytes(frame), &usual.ack, network);
+        self.send::<IS_PLAIN>(self.free_at.max(cx.now()), frame, transit, network, cx);
         self.control_run = self.control_run.saturating_add(1);
     }
 
     #[inline(always)]
-    fn send(&mut self, start: Time, frame: &Frame, bytes: u32, network: &Network, cx: &mut Context) {
-        // A packet's time and a scenario's delays are far too short to overflow.
-        let delay = u64::from(self.far == Far::Router) * network.links[self.link].delay.0;
-        let flight = Time(self.slack(bytes, network).0 + network.links[self.link].latency.0 + delay);
-        self.book(start, bytes, network);
-        let delay = start + flight - cx.now();
-        match frame.header_on_link(self.hops) {
+    fn send<const IS_PLAIN: bool>(
+        &mut self,
+        start: Time,
+        frame: &Frame,
+        transit: Transit,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let delay = start + transit.flight - cx.now();
+        self.book(start, transit, network);
+        match frame.header_on_link::<IS_PLAIN>(self.hops) {
             Some((header, amend))
-                if !self.fragile
+                if (IS_PLAIN || !self.fragile)
                     && let Some((to, port)) = self.address(frame, network, cx) =>
             {
                 cx.send_packet(to, port.0, delay, header, amend)
@@ -154,7 +181,7 @@ impl Port {
     /// Books the next free stretch of the link for so many bytes that are no frame.
     pub fn lend(&mut self, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
         let start = self.free_at.max(cx.now());
-        self.book(start, bytes, network);
+        self.book(start, self.any_transit(bytes, network), network);
         let gets_across = !self.fragile || self.cross((start, bytes), false, network, cx).is_some();
         Loan { end: self, start, gets_across }
     }
@@ -211,22 +238,36 @@ impl Port {
         late
     }
 
-    /// How much of a packet's time on the link the far end waits for. Its event can be sent that long after its first bit
-    /// has left, and still take the link's latency and a switch's delay, as the lookahead needs.
     #[inline(always)]
-    pub fn slack(&self, bytes: u32, network: &Network) -> Time {
-        let length = network.links[self.link].time_for(bytes);
-        match &network.ethernet().switch.cuts_through_to {
-            // Even the fastest link must not send a packet's last bit before it has come.
-            Some(fastest) if self.far == Far::Router => length - fastest.time_for(bytes),
-            _ => length,
-        }
+    pub fn usual<'a>(&self, network: &'a Network) -> &'a UsualTransits {
+        network.transits.usual(self.link, self.far == Far::Router)
     }
 
     #[inline(always)]
-    fn book(&mut self, start: Time, bytes: u32, network: &Network) {
+    fn any_transit(&self, bytes: u32, network: &Network) -> Transit {
+        network.transits.of(bytes, &network.links[self.link], self.far == Far::Router)
+    }
+
+    /// That of a frame of so many `bytes`, which is `likely` to be the one that is given.
+    #[inline(always)]
+    fn transit(&self, bytes: u32, likely: &Transit, network: &Network) -> Transit {
+        if bytes == likely.bytes {
+            return *likely;
+        }
+        std::hint::cold_path();
+        self.any_transit(bytes, network)
+    }
+
+    /// The [slack](Transit::slack) of a data packet.
+    #[inline(always)]
+    pub fn slack(&self, bytes: u32, network: &Network) -> Time {
+        self.transit(bytes, &self.usual(network).full, network).slack
+    }
+
+    #[inline(always)]
+    fn book(&mut self, start: Time, Transit { bytes, length, .. }: Transit, network: &Network) {
         let was_free_at = self.free_at;
-        self.free_at = start + network.links[self.link].time_for(bytes);
+        self.free_at = start + length;
         self.bytes_sent += u64::from(bytes);
         self.meter.update(&mut self.end, was_free_at, bytes, network);
     }
@@ -243,7 +284,7 @@ impl Port {
     /// and is never lost, which stands for the refreshing and the expiry of real pauses.
     pub fn send_pause(&mut self, class: u8, pauses: bool, network: &Network, cx: &mut Context) {
         let (link, bytes) = (&network.links[self.link], network.ethernet().switch.pause_frame);
-        self.book(self.free_at.max(cx.now()), bytes, network);
+        self.book(self.free_at.max(cx.now()), self.any_transit(bytes, network), network);
         // It does not wait for a replay.
         let wait =
             self.data_gone_at.saturating_sub(cx.now()).min(link.time_for(network.transport.largest_packet()));

@@ -23,6 +23,7 @@ mod ethernet_figures;
 mod ethernet_nics;
 mod ethernet_slices;
 mod ethernet_transports;
+mod ethernet_visits;
 mod failures;
 mod graphs;
 mod idle_network;

@@ -24,6 +24,16 @@ impl<E: Event> Calendar<E> {
         }
     }
 
+    /// Takes another least delay. Buckets that were as long as the old one follow at once.
+    #[inline]
+    pub fn prefer(&mut self, least_delay: Time) {
+        if least_delay != self.least_delay
+            && std::mem::replace(&mut self.least_delay, least_delay) == self.spacing.length()
+        {
+            self.refile(Spacing::new(least_delay));
+        }
+    }
+
     /// Only for a ring that is empty.
     pub(super) fn space(&mut self, spacing: Spacing, now: Time) {
         (self.spacing, self.time_scale, self.now) = (spacing, u64::MAX / spacing.length().0, now.0);
@@ -38,12 +48,13 @@ impl<E: Event> Calendar<E> {
         self.census.count(time.saturating_sub(from).max(self.least_delay.0), events as u32);
     }
 
-    /// Tells the census of an event that stands for so many. One on a downlink is no reason for shorter buckets.
+    /// Tells the census of an event that stands for so many. A short delay on a downlink, or before an alarm, `is_harmless`:
+    /// it is no reason for shorter buckets.
     #[inline(always)]
-    pub fn count_delay(&mut self, Time(time): Time, is_on_link: bool, events: u32) {
+    pub fn count_delay(&mut self, Time(time): Time, is_harmless: bool, events: u32) {
         // A straggler's delay says how long buckets should be once the block has gone back.
         let delay = time.checked_sub(self.now).unwrap_or(time.saturating_sub(self.horizon.0));
-        self.census.count(delay.max(if is_on_link { self.least_delay.0 } else { 0 }), events);
+        self.census.count(delay.max(if is_harmless { self.least_delay.0 } else { 0 }), events);
     }
 
     #[inline]
@@ -63,9 +74,13 @@ impl<E: Event> Calendar<E> {
         let has_run_ahead =
             census.has_many_early() && self.next_bucket > self.spacing.bucket_of(Time(self.now)) + 1;
         self.is_tuned = true;
-        if spacing == self.spacing && !has_run_ahead {
-            return;
+        if spacing != self.spacing || has_run_ahead {
+            self.refile(spacing);
         }
+    }
+
+    #[cold]
+    fn refile(&mut self, spacing: Spacing) {
         let now = Time(self.now).min(self.earliest().time());
         let (current, outliers) = (take(&mut self.current), take(&mut self.outliers));
         let (mut buckets, held, old_spacing) = (take(&mut self.buckets), self.held(), self.spacing);

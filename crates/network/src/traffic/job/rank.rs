@@ -12,6 +12,7 @@ use super::groups::Groups;
 use super::in_network::InNetwork;
 use super::program::{Bookings, News, Planned, Program, Task};
 use super::rings::Seat;
+use super::small_map::SmallMap;
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
@@ -36,12 +37,12 @@ pub struct Rank<Progress> {
     /// How many tasks are under way.
     unfinished: u32,
     /// By their keys: those that wait for a timer, or for acknowledgements.
-    tasks: PortableMap<u32, Running>,
+    tasks: SmallMap<Running>,
     keys_drawn: u64,
     /// By the number of a task that has several rings: how many of them it has yet to finish.
     open_rings: PortableMap<u32, u32>,
     /// By tag: those that have messages, or that a task waits at.
-    mailboxes: PortableMap<u32, Mailbox>,
+    mailboxes: SmallMap<Mailbox>,
     /// By the sequence number after that of their last packet.
     transfers: BTreeMap<u32, Unacknowledged>,
     bookings: Bookings,
@@ -105,10 +106,10 @@ impl<Progress> Rank<Progress> {
             has_begun: false,
             progress,
             unfinished: 0,
-            tasks: PortableMap::default(),
+            tasks: SmallMap::default(),
             keys_drawn: 0,
             open_rings: PortableMap::default(),
-            mailboxes: PortableMap::default(),
+            mailboxes: SmallMap::default(),
             transfers: BTreeMap::new(),
             bookings: Bookings::default(),
             reducing_until: Time::ZERO,

@@ -22,7 +22,7 @@ const NONE: u32 = u32::MAX;
 pub struct Graph<B = Vec<u8>> {
     pub outline: Outline,
     nodes: B,
-    /// The nodes that wait for each node, one node's after another's.
+    /// The nodes that wait for each node, one node's after another's. Once it is shared, the outline follows them.
     waiters: B,
     /// While a rank is added: the places of its forms.
     known: HashMap<Task, u32>,
@@ -83,14 +83,9 @@ impl Graph {
     pub fn share(self, key: &str, path: &str, inputs: &mut dyn Inputs) -> Graph<SharedBytes> {
         let mut share = |part, bytes| inputs.share_compiled(&format!("{key} {part}"), path, bytes);
         let nodes = share("nodes", self.nodes);
-        let (length, mut rest) = (self.waiters.len(), self.waiters);
+        let mut rest = self.waiters;
         postcard::to_io(&self.outline, &mut rest).expect("it is plain data");
-        Graph {
-            outline: self.outline,
-            nodes,
-            waiters: share("rest", rest).slice(..length),
-            known: self.known,
-        }
+        Graph { outline: self.outline, nodes, waiters: share("rest", rest), known: self.known }
     }
 }
 
@@ -101,7 +96,7 @@ impl Graph<SharedBytes> {
         let Some((nodes, waiters)) = find("nodes")?.zip(find("rest")?) else { return Ok(None) };
         let mut graph = Self { nodes, waiters, ..Self::default() };
         let length = graph.nodes().last().map_or(0, |last| last.waiters_end as usize * size_of::<u32>());
-        graph.outline = postcard::from_bytes(&graph.waiters.split_off(length)).map_err(io::Error::other)?;
+        graph.outline = postcard::from_bytes(&graph.waiters[length..]).map_err(io::Error::other)?;
         Ok(Some(graph))
     }
 }
