@@ -18,10 +18,6 @@ impl<V> Default for SmallMap<V> {
 }
 
 impl<V> SmallMap<V> {
-    pub fn is_empty(&self) -> bool {
-        self.near.iter().all(Option::is_none) && self.rest.is_empty()
-    }
-
     #[inline]
     fn place_of(&self, key: u32) -> Option<usize> {
         self.near.iter().position(|slot| slot.as_ref().is_some_and(|&(own, _)| own == key))
@@ -46,10 +42,10 @@ impl<V> SmallMap<V> {
     }
 
     #[inline]
-    pub fn remove(&mut self, key: u32) {
+    pub fn remove(&mut self, key: u32) -> Option<V> {
         match self.place_of(key) {
-            Some(place) => self.near[place] = None,
-            None => drop(self.rest.remove(key)),
+            Some(place) => self.near[place].take().map(|(_, value)| value),
+            None => self.rest.remove(key),
         }
     }
 }
@@ -71,11 +67,9 @@ mod tests {
                 *small.entry(key, || 0) += 1;
                 *plain.entry(key).or_insert(0) += 1;
             } else {
-                small.remove(key);
-                plain.remove(&key);
+                assert_eq!(small.remove(key), plain.remove(&key));
             }
             assert!((0..5).all(|key| small.get(key) == plain.get(&key)));
-            assert_eq!(small.is_empty(), plain.is_empty());
         }
     }
 }
