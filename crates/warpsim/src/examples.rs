@@ -23,6 +23,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "two-jobs.toml",
     "llama3.toml",
     "in-network.toml",
+    "lossless-incast.toml",
     "inference.toml",
     "mpi.toml",
     "simai.toml",

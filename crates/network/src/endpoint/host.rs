@@ -137,8 +137,8 @@ impl HostState {
         network: &Network,
         cx: &mut Context<M>,
     ) -> Result<(), Impossible> {
-        // An Ethernet fabric records a message when it is closed, and no sender will close this one.
-        if network.ethernet.is_some() {
+        // A NIC with connections records a message when it is closed, and no sender will close this one.
+        if network.nic.is_some() {
             let message = Message::new(source, nic.id(), manifest, cx.now());
             cx.observe(Observation::Closed { message, acknowledged: Time::MAX });
         }

@@ -4,6 +4,7 @@ use serde_json::json;
 use warpsim_model::Bytes;
 
 use crate::dice::Dice;
+use crate::generator::has_connections;
 use crate::idle::{design, pair, run};
 use crate::trial::Trial;
 
@@ -12,7 +13,7 @@ pub fn check(trial: &Trial) -> &'static str {
     let (dice, mut keys) = (&mut Dice::new(trial.seed, "cut transfer"), design(trial));
     let connections = keys["transport"]["connections"].as_u64().unwrap_or(1);
     keys["routing"] = json!({ "kind": "ecmp" });
-    if keys["router"]["kind"] == "ethernet" {
+    if has_connections(&keys) {
         let transport = &mut keys["transport"];
         (transport["load_balancing"], transport["connections"]) = (json!("ecmp"), json!(connections));
         // A receiver's grants are sprayed.

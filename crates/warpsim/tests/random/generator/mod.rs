@@ -58,6 +58,17 @@ pub const IMPORT_SEEDS: Range<u64> = 13_200_380..13_200_420;
 /// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
 pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
 
+/// These seeds have `uet` or `roce` among routers with credits, and so do the next ones up to Ethernet's.
+pub const CONNECTED_CREDIT_SEEDS: Range<u64> = 66_000_550..66_000_620;
+
+/// These seeds, and the Ethernet seeds that directly follow them, have HPCC under RoCE, and may mark on arrival.
+pub const TELEMETRY_SEEDS: Range<u64> = 66_000_950..66_001_010;
+
+/// Whether a scenario's transport is `uet` or `roce`.
+pub fn has_connections(keys: &Value) -> bool {
+    ["uet", "roce"].iter().any(|&kind| keys["transport"]["kind"] == kind)
+}
+
 /// From the first of these seeds on, links and switches may have the features of [`hardware`]. A third of these are Ethernet's.
 pub const HARDWARE_SEEDS: Range<u64> = 55_000_300..55_000_450;
 
@@ -145,6 +156,12 @@ pub fn generate(seed: u64) -> Scenario {
         if seed >= TRANSPORT_SEEDS.start {
             ethernet::vary_transport(&mut dice("transport"), &mut keys["transport"]);
         }
+        if seed / ETHERNET_SEEDS.end == TELEMETRY_SEEDS.start / ETHERNET_SEEDS.end {
+            ethernet::vary_signals(&mut dice("signals"), &mut keys);
+        }
+    }
+    if (CONNECTED_CREDIT_SEEDS.start..CONNECTED_CREDIT_SEEDS.start + ETHERNET_SEEDS.start).contains(&seed) {
+        ethernet::connect_over_credits(&mut dice("connections"), &mut keys, &mut scenario);
     }
     keys["topology"] = topology.keys;
     fabric::vary_router(&mut dice("variants"), &mut keys);
@@ -176,7 +193,7 @@ pub fn generate(seed: u64) -> Scenario {
     if has("has bit errors") {
         hardware::add_bit_errors(&mut dice("bit errors"), &mut keys, &mut scenario);
     }
-    if has("has flits") && keys["router"]["kind"] != "ethernet" {
+    if has("has flits") && !has_connections(&keys) {
         hardware::add_flits(&mut dice("flits"), &mut keys);
     }
     if let Some(ends) = topology.neighbours.filter(|_| has("has circuits")) {
