@@ -8,7 +8,7 @@ use warpsim_model::kernel::{Key, Spacing};
 use warpsim_model::{Model, Segment, Time, prefetch_one};
 
 use super::balancer::{Balancer, EVENT_TIME};
-use super::choice::{Merging, Sharing};
+use super::choice::{Merging, SOLO_ROUNDS, Sharing};
 use super::long_window::LongWindows;
 use super::stride::Stride;
 use super::window::Window;
@@ -340,12 +340,13 @@ impl Coordinator {
             }
         };
         let (time, is_typical) = (pace.elapsed - before, self.plan.decision == Some(Decision::Continue));
+        let is_serial = self.solo_work.is_some() || self.sharing.gains_little();
         if !self.is_always_solo() {
             self.sharing
                 .note_round(round.processed + blocks, (is_typical && clock.is_some()).then_some(time));
         }
         if is_typical && self.merging.is_wanted() == self.balancer.is_merged() {
-            self.merging.note_round(round.processed, round.window.rounds, time, self.solo_work.is_some());
+            self.merging.note_round(round.processed, round.window.rounds, time, is_serial);
             self.balancer.want_merged(self.merging.is_wanted());
         }
         self.pace
@@ -369,10 +370,21 @@ impl Coordinator {
         self.plan.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
             let is_needless = self.long_windows.are_thriving() && !self.window.is_open();
+            let run =
+                &Report { pace: Pace { busiest: self.as_if_shared(run.pace.busiest), ..run.pace }, ..*run };
             self.window.adapt(run, safe_span, decision == Decision::Continue && !is_needless);
         }
         self.wants_cut &= !matches!(decision, Decision::Cut(_));
         decision
+    }
+
+    /// What the `busiest` worker of a solo round would have had in a shared one that is as full, beside its own cost.
+    fn as_if_shared(&self, busiest: u64) -> u64 {
+        match self.solo_work {
+            None => busiest,
+            Some(_) if self.is_always_solo() => busiest.saturating_mul(SOLO_ROUNDS),
+            Some(_) => busiest / self.workers as u64,
+        }
     }
 
     /// How far past GVT events are safe.

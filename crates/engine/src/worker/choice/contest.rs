@@ -85,6 +85,12 @@ impl Contest {
         }
     }
 
+    /// How many times as quick as the other the way in use is, if both have been timed.
+    pub fn lead(&self) -> Option<f64> {
+        let (Record { time, work }, rival) = (self.own, self.rival);
+        (time * rival.work > 0.0).then(|| rival.time * work / (time * rival.work))
+    }
+
     /// Gives up a way that has lost so much. The winner keeps its record, so that one lost time slice does not end its turn.
     pub fn concede(&mut self, loss: f64) {
         self.switch(self.rival, loss);

@@ -52,9 +52,10 @@ impl Merging {
         self.contest.is_serial
     }
 
-    /// Takes a round that was run as wanted, and that stood for so many plain `rounds`.
+    /// Takes a round that was run as wanted, and that stood for so many plain `rounds`. It `is_serial` if sharing gains
+    /// little or nothing.
     #[inline]
-    pub fn note_round(&mut self, events: u64, rounds: u64, time: u64, is_solo: bool) {
+    pub fn note_round(&mut self, events: u64, rounds: u64, time: u64, is_serial: bool) {
         if self.thin_round == 0.0 || std::mem::take(&mut self.is_moving) {
             return;
         }
@@ -65,7 +66,7 @@ impl Merging {
         } else {
             self.density += (density - self.density) / RECENT;
             self.bursts.wait(time as f64);
-            if is_solo || density < self.thin_round { SAVED } else { -LOST }
+            if is_serial || density < self.thin_round { SAVED } else { -LOST }
         };
         // One round proves little, however long it takes: it may be a trial of going solo.
         let most = if was_wanted { f64::MAX } else { self.contest.switching / BURST + 1.0 };

@@ -14,4 +14,4 @@ mod sharing;
 
 pub(super) use backoff::Backoff;
 pub(super) use merging::Merging;
-pub(super) use sharing::Sharing;
+pub(super) use sharing::{SOLO_ROUNDS, Sharing};

@@ -7,6 +7,10 @@ use super::contest::Contest;
 use crate::round::options::Tuning;
 use crate::worker::balancer::EVENT_TIME;
 
+/// A shared round costs about as much as so many solo ones, besides its events.
+pub(in crate::worker) const SOLO_ROUNDS: u64 = 16;
+/// One worker might make up for so much, if it had fewer blocks.
+const LITTLE_GAIN: f64 = 1.5;
 /// About what a switch costs, since the first rounds after it wake workers and move blocks between caches.
 const SWITCHING: f64 = 0.25e6;
 /// About how many rounds make up the moving average of their size.
@@ -46,6 +50,11 @@ impl Sharing {
         self.kind = is_long.into();
         let most = SURPRISE * self.expected[self.kind].max(self.solo_round);
         (self.is_tiny() || self.size().is_serial).then_some(most as usize)
+    }
+
+    /// Whether rounds like the open one are known to be hardly quicker for being shared.
+    pub fn gains_little(&mut self) -> bool {
+        self.size().lead().is_some_and(|lead| lead < LITTLE_GAIN)
     }
 
     fn is_tiny(&self) -> bool {

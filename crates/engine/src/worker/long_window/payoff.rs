@@ -7,14 +7,13 @@ use crate::gvt::Report;
 use crate::round::long_window::Verdict;
 use crate::round::options::Tuning;
 use crate::worker::balancer::EVENT_TIME;
-use crate::worker::choice::Backoff;
+use crate::worker::choice::{Backoff, SOLO_ROUNDS};
 
 /// The account holds the cost of so many rounds at most, so that windows soon end when they no longer pay.
 const MOST_SAVED: f64 = 32.0;
 /// The lead covers a quarter of a second of plain rounds at most.
 const MOST_LEAD: f64 = 0.25e9 / EVENT_TIME as f64;
-/// What a round costs if one worker does all of it, and if it is between hosts, beside one that a host's workers share.
-const SOLO: f64 = 1.0 / 16.0;
+/// What a round costs if it is between hosts, beside one that a host's workers share.
 const BETWEEN_HOSTS: f64 = 32.0;
 /// Loading a block takes so many times as long as saving it.
 const LOADING: f64 = 2.0;
@@ -80,6 +79,6 @@ impl Payoff {
 
     fn cost_of_round(&self, run: &Report, events: u64) -> f64 {
         let is_solo = self.solo_round.is_some_and(|most| events <= most || run.pace.workers == 1);
-        self.round * if is_solo { SOLO } else { 1.0 }
+        self.round / if is_solo { SOLO_ROUNDS as f64 } else { 1.0 }
     }
 }

@@ -137,8 +137,7 @@ impl Window {
         self.trials.note_round(now, self.width, is_routine);
         // A round commits what GVT moved past in the one before.
         let moved = std::mem::replace(&mut self.last_move, round.advance).max(round.advance);
-        let is_solo = round.busiest + 0.5 >= round.committed * f64::from(run.pace.workers);
-        if was_open && !is_solo {
+        if was_open {
             self.trials.shut_in_a_burst(now, round.busiest * (span.0 as f64 / moved.max(1.0)).min(1.0));
         }
         if was_open && round.rolled_back > round.committed.max(BURST) {
