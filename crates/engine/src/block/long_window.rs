@@ -68,6 +68,7 @@ impl<M: Model> Turn<'_, M> {
             saved,
             ledger: Ledger::default(),
             last_real: Key::ZERO,
+            steps: 0,
             processed: 0,
             next_weighing: self.setup.tuning.speculation as u64,
             has_stopped,
@@ -114,8 +115,7 @@ impl<M: Model> Turn<'_, M> {
     }
 
     fn run_stretch(&mut self, window: &OpenWindow, own: &mut Tentative<M>) -> Result<bool, Malformed> {
-        let (enough, mut steps, mut is_done) =
-            (self.worker.work + self.setup.tuning.safe_stretch, 0, own.has_stopped);
+        let (enough, mut is_done) = (self.worker.work + self.setup.tuning.safe_stretch, own.has_stopped);
         while !is_done && self.worker.work < enough {
             let (horizon, before) = (self.plan.horizon.min(window.end()), self.worker.activity.processed);
             let Some(reached) = self.run_next_before(horizon)? else {
@@ -124,7 +124,7 @@ impl<M: Model> Turn<'_, M> {
             };
             let events = self.worker.activity.processed - before;
             self.worker.activity.speculated += events;
-            (own.processed, steps) = (own.processed + events, steps + 1);
+            (own.processed, own.steps) = (own.processed + events, own.steps + 1);
             let report = &mut self.output.report.window;
             report.front = report.front.max(if events > 0 { reached } else { Key::ZERO });
             if !self.worker.outgoing.is_empty() {
@@ -142,7 +142,7 @@ impl<M: Model> Turn<'_, M> {
             }
             is_done = own.has_stopped || reached >= horizon;
         }
-        self.output.report.window.rounds = self.output.report.window.rounds.max(steps);
+        self.output.report.window.rounds = self.output.report.window.rounds.max(own.steps);
         Ok(is_done)
     }
 

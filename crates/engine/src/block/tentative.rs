@@ -10,6 +10,8 @@ pub(super) struct Tentative<M: Model> {
     pub saved: Saved<M::Event>,
     pub ledger: Ledger<M::Statistics>,
     pub last_real: Key,
+    /// How many quanta and single events it has run.
+    pub steps: u64,
     /// How many events it has run, and after how many it next weighs what it holds.
     pub processed: u64,
     pub next_weighing: u64,

@@ -346,7 +346,10 @@ impl Coordinator {
                 .note_round(round.processed + blocks, (is_typical && clock.is_some()).then_some(time));
         }
         if is_typical && self.merging.is_wanted() == self.balancer.is_merged() {
-            self.merging.note_round(round.processed, round.window.rounds, time, is_serial);
+            // A replay's density has been seen in its window.
+            let rounds =
+                if self.plan.verdict == Some(Verdict::Undo) { u64::MAX } else { round.window.rounds };
+            self.merging.note_round(round.processed, rounds, time, is_serial);
             self.balancer.want_merged(self.merging.is_wanted());
         }
         self.pace
