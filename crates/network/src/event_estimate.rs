@@ -1,4 +1,4 @@
-//! A low estimate of how many events a run has, for its progress bar.
+//! A low estimate of how many events a run has, for its progress bar and its forecast.
 //!
 //! Congestion can stretch a run's virtual time without limit, but it adds few events: each packet
 //! still crosses the same routers.
@@ -6,11 +6,15 @@
 use warpsim_model::Random;
 
 use crate::link::BIT_PICOSECONDS_PER_BYTE;
+use crate::scenario::Queueing;
 use crate::traffic::Workload;
 use crate::{Network, round_trip};
 
 /// How many flows are followed through the network, for all traffic entries together.
 const SAMPLES: usize = 32;
+/// The wake-ups that a packet costs each Ethernet switch, and each router with FIFOs at its inputs, under a fair load.
+const SWEEPS: f64 = 0.15;
+const ALLOCATIONS: f64 = 1.4;
 
 pub fn expected_events(network: &Network) -> u64 {
     let samples = SAMPLES.div_ceil(network.traffic.len().max(1));
@@ -24,7 +28,10 @@ pub fn expected_events(network: &Network) -> u64 {
         // On Ethernet it causes no credits, but a wake-up at its source. With credits, a transport header is an event too.
         let routers = mean_routers(&**pattern, samples, network);
         let per_packet = match network.ethernet {
-            Some(_) => trips * (routers + 1.0) + 1.0,
+            Some(_) => trips * ((1.0 + SWEEPS) * routers + 1.0) + 1.0,
+            None if network.router.queueing == Queueing::Fifo => {
+                trips * ((2.0 + ALLOCATIONS) * routers + 2.0)
+            }
             None if network.nic.is_some() => trips * (2.0 * routers + 2.0),
             None => trips * (2.0 * routers + 1.0),
         };
@@ -35,7 +42,15 @@ pub fn expected_events(network: &Network) -> u64 {
             if network.router.is_wormhole { bytes / f64::from(network.router.credit_unit) } else { 0.0 };
         volume.messages + volume.packets * per_packet + (flits - volume.packets).max(0.0) * 2.0 * routers
     });
-    events.sum::<f64>() as u64
+    (events.sum::<f64>() + greetings(network)) as u64
+}
+
+/// Each router has a timer, and hears from each neighbour, for as long as there is traffic.
+fn greetings(network: &Network) -> f64 {
+    let (shape, ends) =
+        (network.topology.shape(), network.traffic.iter().map(|pattern| pattern.volume().end));
+    let rounds = network.hello.zip(ends.max()).map_or(0, |(hello, end)| end.0 / hello.every.0);
+    rounds as f64 * (f64::from(shape.routers) + 2.0 * shape.links as f64)
 }
 
 /// The routers on a packet's path. Where the flows are not known, it is the least possible.

@@ -40,7 +40,13 @@ pub trait Simulation: Any + Send + Sync {
 
     /// How many machines it can use.
     fn scaling(&self) -> Scaling {
-        Scaling::new(&self.layout(), self.expected_events().zip(self.expected_end()))
+        // A long wait for a last timeout takes next to no rounds.
+        let end = self
+            .expected_end()
+            .into_iter()
+            .chain(self.busy_until().map(|busy| busy.saturating_add(busy)))
+            .min();
+        Scaling::new(&self.layout(), self.expected_events().zip(end))
     }
 
     /// Starts a sequential run. It is in the check mode if it is given a twin and a witness, which were built from the

@@ -12,10 +12,13 @@ use crate::host::{count_machines, parse_hosts};
 use crate::outcome::Warning;
 use crate::scenario::{Finding, ModelKind, Scenario, Source, memory};
 
-/// What an event of the main job costs one core of a recent server, with its share of waiting and checkpoints.
-const SECONDS_AN_EVENT: f64 = 95e-9;
-/// The events of a congested network cost about this many times as much. The same goes for a run whose workers often
-/// wait.
+/// What an event costs one core of a recent server, in a model of a thousand LPs. The second part is for misses of the
+/// cache, and grows with the fourth root of their number.
+const SECONDS_AN_EVENT: [f64; 2] = [62e-9, 16e-9];
+/// What it costs besides if it is alone in its round, and the events in a round with which that is halved.
+const SECONDS_ALONE: f64 = 350e-9;
+const FEW_EVENTS: f64 = 40.0;
+/// A congested network costs about this many times as much. So does one with very many connections open at once.
 const SLOW_RUN: f64 = 4.0;
 
 #[derive(clap::Args)]
@@ -54,7 +57,7 @@ pub(crate) fn command(
 }
 
 fn as_text(scenario: &Scenario) -> String {
-    let lps = count_lps(&scenario.simulation.layout());
+    let (lps, scaling) = (count_lps(&scenario.simulation.layout()), scenario.simulation.scaling());
     let mut lines = vec![format!("{} is a valid {} scenario", scenario.name(), scenario.job.model)];
     lines.extend(scenario.overview.description());
     lines.extend(scenario.overview.verdicts().text.lines().map(String::from));
@@ -65,15 +68,14 @@ fn as_text(scenario: &Scenario) -> String {
     ));
     lines.extend(scenario.memory.caveats.iter().map(|caveat| format!("memory is uncertain: {caveat}")));
     lines.extend(scenario.simulation.expected_events().map(|events| {
-        let core_s = core_seconds(events);
+        let core_s = core_seconds(events, lps, scaling);
         format!(
-            "about {} events, which take about {} core-seconds, or up to {} if it is congested or its events are sparse",
+            "about {} events, which take about {} core-seconds, or up to {} if it is congested",
             roughly(events as f64),
             roughly(core_s),
             roughly(SLOW_RUN * core_s),
         )
     }));
-    let scaling = scenario.simulation.scaling();
     lines.push(match scaling.useful_vms() {
         1 => format!("it should be quickest on one machine: {}", reason(scaling)),
         machines => format!(
@@ -85,8 +87,12 @@ fn as_text(scenario: &Scenario) -> String {
     lines.join("\n  ")
 }
 
-fn core_seconds(events: u64) -> f64 {
-    events as f64 * SECONDS_AN_EVENT
+/// That is what one worker takes. Several also wait for each other.
+fn core_seconds(events: u64, lps: u32, scaling: Scaling) -> f64 {
+    let [running, missing] = SECONDS_AN_EVENT;
+    let alone =
+        scaling.lookahead.map_or(0.0, |_| SECONDS_ALONE / (1.0 + scaling.events_in_a_round / FEW_EVENTS));
+    events as f64 * (running + missing * (f64::from(lps) / 1000.0).sqrt().sqrt() + alone)
 }
 
 /// Why a run can use no more machines than it can.
@@ -120,6 +126,7 @@ fn as_json(scenario: &Scenario) -> Value {
     let mut warnings = Vec::from_iter(scenario.model_warnings.iter().map(|warning| json!(warning)));
     warnings.extend(scenario.warnings().iter().map(Finding::json));
     let (events, scaling) = (scenario.simulation.expected_events(), scenario.simulation.scaling());
+    let lps = count_lps(&scenario.simulation.layout());
     let mut checked = json!({
         "type": "check",
         "scenario": scenario.name(),
@@ -127,12 +134,12 @@ fn as_json(scenario: &Scenario) -> Value {
         "errors": [],
         "warnings": warnings,
         "model": scenario.job.model,
-        "logical_processes": count_lps(&scenario.simulation.layout()),
+        "logical_processes": lps,
         "memory_bytes": scenario.memory.total().0,
         "memory_bytes_per_worker": memory::PROCESS.0,
         "memory_caveats": scenario.memory.caveats,
         "expected_events": events,
-        "expected_core_s": events.map(core_seconds),
+        "expected_core_s": events.map(|events| core_seconds(events, lps, scaling)),
         "useful_machines": scaling.useful_vms(),
         "useful_machines_reason": reason(scaling),
         "inventory": scenario.overview.inventory(),

@@ -184,7 +184,7 @@ impl RouterDesign {
 /// The settings of the [hello protocol](super::hello).
 #[derive(Clone, Copy)]
 pub struct Hello {
-    pub(super) every: Time,
+    pub every: Time,
     pub(super) dead_after: u64,
     /// How far ahead of its time a greeting's event is sent.
     pub lead: Time,

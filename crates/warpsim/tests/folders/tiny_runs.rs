@@ -33,12 +33,13 @@ fn a_tiny_run_goes_on_from_a_checkpoint_that_its_folder_has() {
     assert_eq!(desk.run("--out out").times("resumed"), [5]);
 }
 
-/// The forecast does not count the greetings of a network that waits for a late message.
+/// The forecast does not count the greetings of a network that waits for a timeout.
 #[test]
 fn a_run_that_is_far_longer_than_its_forecast_is_left_to_a_host_which_takes_checkpoints() {
     let desk = Desk::new();
     let run = desk.start(
-        "run design.toml --json --out out --set traffic.0.start=1000s --set hello={every='1us',dead_after=3}",
+        "run design.toml --json --out out --set hello={every='1us',dead_after=3} \
+         --set transport.retransmit_after=100s --set faults=[{kind='link-down',at='0us',endpoint=0}]",
     );
     run.await_line("started");
     desk.shell(&format!("kill -USR1 {}", run.child.id()));

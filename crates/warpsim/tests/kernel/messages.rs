@@ -113,6 +113,15 @@ fn varying_a_key_that_applies_in_none_of_the_runs_is_refused() {
 }
 
 #[test]
+fn a_long_timeout_does_not_thin_out_the_rounds_that_check_forecasts() {
+    let terminal = Terminal::new();
+    let [short, long] = ["10ms", "10s"].map(|timeout| {
+        terminal.json(0, &format!("check design.toml --json --set transport.retransmit_after={timeout}"))
+    });
+    assert_eq!(short["useful_machines_reason"], long["useful_machines_reason"]);
+}
+
+#[test]
 fn check_forecasts_the_work_and_says_why_one_machine_is_best() {
     let terminal = Terminal::new();
     terminal.expect(
@@ -127,6 +136,8 @@ fn check_forecasts_the_work_and_says_why_one_machine_is_best() {
         "design.toml --set traffic=[{kind='alltoall',size='64KiB'}]",
         "design.toml --set traffic=[{kind='trace',file='flows.csv'}]",
         "design.toml --set traffic=[{kind='rpc',servers={count=2},exponent=0,requests=9,request_size='1B',response_size='40KiB'}]",
+        "design.toml --set router.queueing=fifo",
+        "design.toml --set traffic.0.start=2ms --set hello={every='1us',dead_after=3}",
         "phold.toml",
     ].iter().enumerate() {
         let forecast = terminal.json(0, &format!("check {scenario} --json"));
