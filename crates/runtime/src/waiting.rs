@@ -28,8 +28,8 @@ const SPIN_ON_A_SLOW_NETWORK: Duration = STEAL_AFTER;
 const SPIN_WHILE_CROWDED: Duration = Duration::from_micros(200);
 /// So they do while one runs rounds alone, which their spinning would slow where cores share hardware.
 const SPIN_WHILE_SOLO: Duration = Duration::from_micros(500);
-/// This often, a spinning worker offers its core to other threads. It is deaf to a new round meanwhile.
-const YIELD_EVERY: Duration = Duration::from_micros(30);
+/// After this long, a spinning worker offers its core to other threads between looks.
+const YIELD_AFTER: Duration = Duration::from_micros(30);
 /// A block is slower in another core's cache, so it is stolen only from a worker that is this late.
 const STEAL_AFTER: Duration = Duration::from_micros(15);
 
@@ -210,7 +210,7 @@ impl<'r> Waiter<'r> {
 
 /// Returns true if it `is_ready` within this long of `start`.
 fn spin(start: Instant, longest: Duration, is_ready: impl Fn() -> bool) -> bool {
-    let (mut elapsed, mut yielded) = (Duration::ZERO, Duration::ZERO);
+    let mut elapsed = Duration::ZERO;
     while elapsed < longest {
         for _ in 0..8 {
             if is_ready() {
@@ -218,8 +218,7 @@ fn spin(start: Instant, longest: Duration, is_ready: impl Fn() -> bool) -> bool 
             }
             std::hint::spin_loop();
         }
-        if elapsed > yielded + YIELD_EVERY {
-            yielded = elapsed;
+        if elapsed > YIELD_AFTER {
             std::thread::yield_now();
         }
         elapsed = start.elapsed();
