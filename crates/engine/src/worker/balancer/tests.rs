@@ -98,3 +98,16 @@ fn a_hot_group_stays_whole_if_its_rounds_would_be_empty() {
     host.run(100, hot(64..128));
     assert_eq!(host.balancer.lookahead, GLOBAL);
 }
+
+#[test]
+fn blocks_that_were_merged_for_one_worker_are_cut_as_before() {
+    let mut host = Host::new(2, GLOBAL);
+    let blocks = |host: &Host| Vec::from_iter(host.balancer.parts.iter().map(|part| part.lps.clone()));
+    let before = blocks(&host);
+    host.balancer.want_merged(true);
+    host.run(1000, |_| 1);
+    assert_eq!((before.len(), blocks(&host).len()), (WORKERS, 2));
+    host.balancer.want_merged(false);
+    host.run(1000, |_| 1);
+    assert_eq!(blocks(&host), before);
+}

@@ -24,7 +24,7 @@ impl Workload {
         let [committed, processed] =
             [stride, LOOKAHEAD + width].map(|span| span * self.events_in_a_lookahead / LOOKAHEAD);
         run.floor = Key::at(run.floor.time() + Time(stride));
-        run.committed += committed;
+        (run.committed, run.pace.busiest) = (run.committed + committed, committed);
         run.rolled_back += processed - committed;
         run.pace.waited += self.round_time;
         run.pace.elapsed += self.round_time + processed * if width == 0 { 100 } else { 200 };
@@ -105,4 +105,20 @@ fn a_gap_in_the_traffic_neither_opens_the_window_nor_widens_it() {
     }
     let share = run.committed as f64 / run.pace.elapsed as f64 / DENSE.rate_at(0);
     assert!(share > 0.9, "it ran at {share} of the rate with no window");
+}
+
+#[test]
+fn a_lone_host_does_not_speculate_in_full_rounds_however_long_its_workers_wait() {
+    let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default(), false), no_rounds());
+    run_rounds(&DENSE, 1000, &mut window, &mut run);
+    assert_eq!(run.rolled_back, 0);
+}
+
+#[test]
+fn a_lone_hosts_window_shuts_within_two_rounds_of_a_burst() {
+    let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default(), false), no_rounds());
+    run_rounds(&THIN, 100, &mut window, &mut run);
+    assert!(window.is_open());
+    run_rounds(&DENSE, 2, &mut window, &mut run);
+    assert!(!window.is_open());
 }
