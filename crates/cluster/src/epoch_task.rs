@@ -32,6 +32,8 @@ const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// On a network with a shorter round trip than this, compressing frames takes more time than it saves.
 const FAST_NETWORK: Duration = Duration::from_micros(100);
+/// A frame costs little there, so packets and credits leave in smaller ones while blocks still run.
+const FULL_LANES_ON_A_FAST_NETWORK: usize = 64 << 10;
 
 pub(crate) struct EpochTask {
     pub plan: Arc<Plan>,
@@ -186,6 +188,9 @@ impl Work {
         options.cut_at.extend(plan.lost());
         let round_trip = self.context.network.as_ref().and_then(|network| network.round_trip());
         options.tuning.compresses = round_trip.is_none_or(|round_trip| round_trip > FAST_NETWORK);
+        if !options.tuning.compresses {
+            options.tuning.full_lanes = FULL_LANES_ON_A_FAST_NETWORK;
+        }
         if plan.conservative_until.is_some() {
             options.optimism = Optimism::None;
         }

@@ -77,7 +77,7 @@ pub struct Tuning {
     pub speculation: usize,
     /// A round with no more events and blocks than this is quicker if one worker does all of it.
     pub solo_round: u64,
-    /// Whether frames for other hosts are compressed, which pays only on a slow network.
+    /// Whether envelopes for other hosts are compressed, which pays only on a slow network. Parcels always are.
     pub compresses: bool,
     /// A worker sends packets and credits before the round ends, once it has so many bytes of them for one link.
     pub full_lanes: usize,

@@ -1,7 +1,7 @@
 //! Packets and credits as they travel between hosts: in their narrow forms, many to a *parcel*.
 //!
 //! A parcel has the events of one lane for one host. It refers to nothing outside itself, so any worker can write one at
-//! any time, and a relay passes it on unread. Its contents are the lane's own bytes, or are [compressed](super::lane).
+//! any time, and a relay passes it on unread. Its contents are [compressed](super::lane), unless the lane's own bytes are fewer.
 //!
 //! ```text
 //! the tag of a parcel | its label | its contents
@@ -78,8 +78,6 @@ impl<'frame> Parcel<'frame> {
 /// Writes and opens parcels. It keeps nothing between them but its memory.
 #[derive(Default)]
 pub(crate) struct Packer {
-    /// Whether it compresses what it writes. It opens both kinds.
-    compresses: bool,
     coder: LaneCoder,
     compressed: Vec<u8>,
     /// The events of the last parcel that was opened, in words that are aligned for any.
@@ -87,22 +85,15 @@ pub(crate) struct Packer {
 }
 
 impl Packer {
-    pub fn new(compresses: bool) -> Self {
-        Self { compresses, ..Self::default() }
-    }
-
     /// Appends events that all take one route to `frame`. They keep no order.
     pub fn write<T: Parcelled>(&mut self, events: &[T], base: Time, frame: &mut Vec<u8>) {
         for events in events.chunks(MOST_EVENTS) {
-            let mut contents = events.as_bytes();
-            if self.compresses {
-                let words = <[u32]>::ref_from_bytes(contents).expect("a narrow event is whole words");
-                let addresses = events.iter().map(Narrow::address);
-                let links = addresses.map(|it| u64::from(it.to().0) << u16::BITS | u64::from(it.port()));
-                self.compressed.clear();
-                self.coder.write(words, T::WORDS, links, &mut self.compressed);
-                contents = std::cmp::min_by_key(contents, &self.compressed, |contents| contents.len());
-            }
+            let words = <[u32]>::ref_from_bytes(events.as_bytes()).expect("a narrow event is whole words");
+            let addresses = events.iter().map(Narrow::address);
+            let links = addresses.map(|it| u64::from(it.to().0) << u16::BITS | u64::from(it.port()));
+            self.compressed.clear();
+            self.coder.write(words, T::WORDS, links, &mut self.compressed);
+            let contents = std::cmp::min_by_key(events.as_bytes(), &self.compressed, |it| it.len());
             let label = Label {
                 to: events[0].address().to(),
                 base,
@@ -153,9 +144,9 @@ mod tests {
         (0..count).map(packet).collect()
     }
 
-    fn write(packets: &[Arrival], compresses: bool) -> Vec<u8> {
+    fn write(packets: &[Arrival]) -> Vec<u8> {
         let mut frame = Vec::new();
-        Packer::new(compresses).write(packets, Time::ZERO, &mut frame);
+        Packer::default().write(packets, Time::ZERO, &mut frame);
         frame
     }
 
@@ -175,21 +166,21 @@ mod tests {
             all
         };
         for count in (1..40).chain([5000]) {
-            for (bits, compresses) in [(0, true), (1, true), (13, true), (31, true), (32, true), (9, false)] {
+            for bits in [0, 1, 9, 13, 31, 32] {
                 let packets = packets(count, bits);
-                assert!(as_set(&read(&write(&packets, compresses)).unwrap()) == as_set(&packets));
+                assert!(as_set(&read(&write(&packets)).unwrap()) == as_set(&packets));
             }
         }
     }
 
     #[test]
     fn a_compressed_packet_takes_a_byte_more_than_the_bits_that_vary_in_its_header_at_most() {
-        assert!(write(&packets(1000, 8), true).len() < 1000 * (Arrival::WORDS - 2 + 1));
+        assert!(write(&packets(1000, 8)).len() < 1000 * (Arrival::WORDS - 2 + 1));
     }
 
     #[test]
     fn a_compressed_parcel_that_is_cut_short_is_refused_and_a_garbled_one_causes_no_panic() {
-        let frame = write(&packets(40, 5), true);
+        let frame = write(&packets(40, 5));
         for at in 1..frame.len() {
             assert_eq!(read(&frame[..at]).err(), Some(Malformed::Framing));
             for flipped in [1, 0x80, 0xff, mix(at as u64) as u8] {

@@ -29,7 +29,7 @@ impl Coders {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             codec: Codec::new(tuning.compresses),
-            packer: Packer::new(tuning.compresses),
+            packer: Packer::default(),
             by_host: Vec::new(),
             hosts: Vec::new(),
             full_lanes: tuning.full_lanes,
