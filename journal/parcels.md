@@ -83,3 +83,24 @@ Frames and checkpoints alone add over a third, so the aim also needs cheaper che
 With 100 hosts on two cores, to 12 µs and with frames compressed, coding and sorting took 6.5 s in 24 rounds before. They now take 3.8 s in 30 rounds, and 5.7 s in 37, which is 0.47 and 0.57 of the time for a round.
 That leaves out the sockets. The added rounds are recoveries: in the run that was looked into, a starved host did not answer in time. All three such runs of the new build recovered, and neither of two of the old.
 The builds also differ in their recovery code, and the cause was not found.
+
+## On 32 cores: one thread was the bottleneck
+
+With eight workers, four hosts took 164 core-seconds over the main job against one host's 129, with no checkpoints. Of the difference, 16 went on the gateway and the sockets' threads (the cipher had 1.4), and 13 on workers.
+The copies into and out of the rings, a word at a time, had 4.3 of those. So work alone explains 1.27. The rest was waiting: with 32 workers no mailbox holds 256 KiB in a round, so nothing left early, and all waited while one thread sent its host's bytes.
+
+The whole job, on 32 quiet cores. Few runs were made of each, so differences under a second mean little.
+
+| | wall time | workers' idle seconds | sent |
+| --- | --- | --- | --- |
+| one host, one checkpoint | 8.08 s | 33 | |
+| four hosts, five checkpoints | 13.56 s | 176 | 9.8 GiB |
+| … with no checkpoints | 12.25, 13.09 s | 152, 174 | 8.8 GiB |
+| … and early frames of 64 KiB: kept | 10.99, 11.54, 11.56 s | 98 to 109 | |
+| … of 24 KiB | 11.50 s | 102 | |
+| … of 64 KiB, with five checkpoints | 11.67 s | 111 | |
+| … of 64 KiB, compressed, with no checkpoints | 10.05 s | 62 | 2.7 GiB |
+
+**Wrong guess:** that the two forms are level on one machine. They are in processor time, but workers compress side by side, and the bytes go through one thread. Parcels are now always compressed.
+The last row, which is 1.24 times one host's time, also compressed envelopes and spun for less long, as on a slow network. A fast one still does neither, and that exact setting was not timed. Checkpoints should bring it to about 1.3.
+All rows already copy through the rings in bulk, whose own gain was not measured.

@@ -30,7 +30,7 @@ const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
 const RECORD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// On a network with a shorter round trip than this, compressing frames takes more time than it saves.
+/// On a network with a shorter round trip than this, compressing envelopes takes more time than it saves.
 const FAST_NETWORK: Duration = Duration::from_micros(100);
 /// A frame costs little there, so packets and credits leave in smaller ones while blocks still run.
 const FULL_LANES_ON_A_FAST_NETWORK: usize = 64 << 10;

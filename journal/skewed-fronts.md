@@ -1,0 +1,54 @@
+# Skewed fronts
+
+**The problem.** While a cut is busy, hosts exchange once in each lookahead. `step-real2`'s bursts last 10.46 ms, which is 14,950 exchanges at 700 ns, however quiet its rings are. The aim was 11,000 for the whole step.
+
+| option | |
+| --- | --- |
+| Time Warp. Frames' keys now follow from their ports, so lazy cancellation might have spared more than it used to. | Spraying on four hosts took 215 exchanges with none, 171 with 2 µs and 160 with 5 µs, for 3 and 12 times the processor time. |
+| Run ahead from a snapshot at the speed of safe events, send what that gives, and compare it in the next round. | About three times the work, on paper. Not built. |
+| Shift the clocks of some ports in the model, so that the links that cross get the delay of those that don't. | The links inside would get shorter than a quantum, and the layout would still have to promise the scale-up switch's 700 ns. Not built. |
+| **A safe time for each layer.** | Chosen. Nothing is undone, and GVT, cuts and the end of a run stay as they were. |
+
+## The design
+
+The model gives each LP a layer, and the least delays between layers, with whether they cross hosts under this partition. In a [sliced](switch-slices.md) tree the layers are the hops of a path. Whole switches have none,
+since a spine that hears from a core may answer it at once.
+
+A report gains one number: the earliest time at which any block stopped short of its front. From that, all hosts work out the same next fronts. An exchange then covers the least mean delay for a crossing, over all circles of layers.
+
+| hosts are cut | crossings on a path | an exchange covers | before |
+| --- | --- | --- | --- |
+| between pods | 1 | 3,500 ns | 1,000 |
+| between rails | 3 | 1,166 ns | 700 |
+
+Whatever is no frame must be as slow, or it closes a short circle:
+
+| | |
+| --- | --- |
+| manifests | They already take the path's latency. |
+| scale-up messages | One that has its ports to itself is due after its whole length. A training job gives its smallest message. Other jobs whose servers are cut keep the switch's latency. |
+| greetings | They are sent a whole path ahead, and at most 10 µs. |
+| notices of traces and of inference | They take one link, so those get no skew. |
+| notices of losses, under go-back-N | Likewise. |
+
+The check mode holds every event to the layers. If they are wrong all the same, a block finds an event behind its front, and the epoch fails as on a bad frame.
+
+## What it gave
+
+| | exchanges before | after |
+| --- | --- | --- |
+| spraying over three tiers, four hosts | 215 with no optimism; 194 by default | 61 |
+| `step-real2`, eight hosts by rails | 15,707, in 12.9 s and 118 core-seconds | 9,874 to 9,934, in 11.1 to 13.0 s and 95 to 107 core-seconds |
+| a congested tree with greetings and five dead links, four hosts | 643 with no optimism | 272 |
+
+Those hosts were processes on one machine, where an exchange is cheap. No VMs were used.
+
+**What it costs.** A block has one layer, so a leaf, its slices, a spine and its slices are four blocks, which are dealt to workers but never merged. Each gets an equal part of `--memory`, and
+`step-16k` on eight hosts of one worker often met that limit. Fronts are used only where they cover a quarter more than the lookahead.
+
+**A debt that outlasted the burst.** One long window that a burst undid kept windows shut for 5,000 quiet exchanges after it. Between hosts, each round of a quiet spell now pays off the cost of an exchange. That was not measured by itself.
+
+## Planted bugs
+
+A fifth as many seeds again have random layers. Of 2,000 of them, between 2 and 676 fail for each of the eight bugs in `scripts/weakened-rules skewed fronts`. The rarest is a host that runs on after its report.
+Two more weakenings failed no seed: letting a block that has speculated run to its front, and letting it count as having got there. That rule may be more careful than it need be.
