@@ -50,5 +50,5 @@ Those hosts were processes on one machine, where an exchange is cheap. No VMs we
 
 ## Planted bugs
 
-A fifth as many seeds again have random layers. Of 2,000 of them, between 2 and 676 fail for each of the eight bugs in `scripts/weakened-rules skewed fronts`. The rarest is a host that runs on after its report.
+A fifth as many seeds again have random layers. Within 2,000 of them, some fail for each of the eight bugs in `scripts/weakened-rules skewed fronts`. The rarest is a host that runs on after its report.
 Two more weakenings failed no seed: letting a block that has speculated run to its front, and letting it count as having got there. That rule may be more careful than it need be.

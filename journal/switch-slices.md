@@ -2,7 +2,7 @@
 
 **The problem.** A spine was one LP, so a packet between two leaves of one host left that host whenever its spine lay elsewhere. Sprayed traffic then has no quiet cut below a pod.
 `step-real2` (128 GPUs, four pods, 233 M events) took 13,338 and 14,300 exchanges on eight hosts, but only because a host kept a whole pod for most of the run, and one pod is busy at a time.
-Of the 14,300, 13,994 were one lookahead long: 10.46 ms of pipeline bursts, and 2 ms of rings, partly after a move had cut a pod. The other 200 ms took 300.
+Of the 14,300, 13,994 were one lookahead long: 10.46 ms of pipeline bursts, and about 2 ms of rings. The other 200 ms took 300.
 
 ## Where a port goes
 
