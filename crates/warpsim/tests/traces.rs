@@ -256,6 +256,20 @@ fn a_very_large_trace_is_known_by_its_hash_and_is_never_held_whole() {
 }
 
 #[test]
+fn workers_find_a_chakra_trace_that_has_no_dependencies_or_no_nodes() {
+    let (program, folder) = workload(1);
+    for nodes in [&[chakra_writer::Node::collective(0, 4096, "")][..], &[]] {
+        for name in ["job.0.et", "job.1.et"] {
+            fs::write(folder.path().join(name), chakra_writer::file(nodes)).unwrap();
+        }
+        let run = |flags| {
+            program.run(&format!("--set traffic=[{{kind='trace',file='job.0.et'}}] {flags}")).result()
+        };
+        assert_eq!(run("--workers 2"), run("--sequential"));
+    }
+}
+
+#[test]
 fn a_what_if_notices_that_files_of_a_trace_have_come_or_gone() {
     let (program, folder) = workload(1);
     let flags = "--set traffic=[{kind='trace',file='job.0.et'}] --workers 2";

@@ -17,7 +17,7 @@ pub mod submission;
 pub mod timer;
 pub mod transport;
 mod unanswered;
-mod uplinks;
+pub mod uplinks;
 mod windows;
 
 use std::hint::select_unpredictable;
@@ -25,7 +25,7 @@ use std::hint::select_unpredictable;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, prefetch, prefetch_at};
 
-pub use self::any_nic::AnyNic;
+pub use self::any_nic::{AnyNic, NicCounts};
 pub use self::host::HostState;
 pub use self::host_view::HostInterface;
 use self::inbox::{Closed, Inbox, PacketId, Progress};

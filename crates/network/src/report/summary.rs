@@ -231,6 +231,8 @@ impl<'a> Findings<'a> {
             let Sample { marked, trimmed, pauses, longest_queue, .. } = packets;
             let longest = Bytes((*longest_queue).into());
             lines.push(format!("congestion       {marked} marked, {trimmed} trimmed, {pauses} pauses, queues of up to {longest}"));
+        } else if network.nic.is_some() {
+            lines.push(format!("congestion       {} marked", packets.marked));
         }
         if let [resent, lost] = totals.reduction_losses
             && resent + lost > 0
