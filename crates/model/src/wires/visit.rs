@@ -22,10 +22,14 @@ pub trait Visitor<M: Model>: Sized {
 
     /// Prefetches what an LP points to, a few visits before it has so many `events`. If it returns false, the first few of
     /// those are [anticipated](Model::anticipate).
-    fn fetch_early(&self, lp: &M::Lp, events: usize) -> bool;
+    #[inline]
+    fn fetch_early(&self, _lp: &M::Lp, _events: usize) -> bool {
+        false
+    }
 
     /// Prefetches what that points to in its turn, one visit before it has these `packets`.
-    fn fetch_late<'h>(&self, lp: &M::Lp, packets: impl Iterator<Item = &'h Header>);
+    #[inline]
+    fn fetch_late<'h>(&self, _lp: &M::Lp, _packets: impl Iterator<Item = &'h Header>) {}
 
     /// Finds its state in an LP, unless the handler is to get all its events.
     fn select<'lp>(&self, lp: &'lp mut M::Lp) -> Option<&'lp mut Self::State>;

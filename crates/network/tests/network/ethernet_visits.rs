@@ -57,6 +57,9 @@ fn busy_switches_and_their_endpoints_have_the_states_of_the_reference_at_every_c
         "traffic = [{ kind = 'shift', by = 16, size = '2400kB', messages = 1, arrivals = 'together' }]",
         "traffic = [{ kind = 'uniform', size = '200001B', messages = 20, load = 0.9 }]",
         "traffic = [{ kind = 'uniform', size = '12kB', messages = 50, load = 0.2 }]",
+        "topology.planes = 2\ntraffic = [{ kind = 'uniform', size = '120kB', messages = 40, load = 0.9 }]",
+        "faults = [{ kind = 'link-down', at = '30us', random = 3 }]\n\
+         traffic = [{ kind = 'shift', by = 1, size = '2400kB', messages = 1, arrivals = 'together' }]",
         "transport = { kind = 'roce', retransmit_after = '12us' }\nrouter.trimming = false",
     ] {
         assert_states_are_the_references(keys);

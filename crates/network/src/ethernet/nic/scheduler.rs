@@ -1,6 +1,7 @@
 //! Which packet a NIC sends next. Its connections take turns, a packet each, and higher classes go first.
 //!
-//! What takes a [`Shape`] is compiled once for [`Shape::SINGLE`], which leaves it no loops, and once for any.
+//! What takes a [`Shape`] is compiled once for [`Shape::SINGLE`], which leaves it no loops; once for planes
+//! that serve one queue; and once for any.
 
 use warpsim_model::Time;
 
@@ -11,6 +12,7 @@ use super::ready::Shape;
 use super::sender::{Sender, set_timer};
 use crate::Network;
 use crate::ethernet::frame::{Frame, Handle, Signal};
+use crate::ethernet::port::Port;
 use crate::event::Event;
 use crate::ids::PortId;
 use crate::report::Observation;
@@ -89,6 +91,7 @@ impl<L: LinkLayer> Sender<L> {
     pub(super) fn serve(&mut self, network: &Network, cx: &mut Context<L>) {
         match network.nic().shape {
             Shape { planes: 1, classes: 1, .. } => self.serve_single(network, cx),
+            Shape { classes: 1, has_queues_by_plane: false, .. } => self.serve_one_queue(network, cx),
             _ => self.serve_any(network, cx),
         }
     }
@@ -96,6 +99,11 @@ impl<L: LinkLayer> Sender<L> {
     #[inline(never)]
     fn serve_single(&mut self, network: &Network, cx: &mut Context<L>) {
         self.serve_as(Shape::SINGLE, network, cx);
+    }
+
+    #[inline(never)]
+    fn serve_one_queue(&mut self, network: &Network, cx: &mut Context<L>) {
+        self.serve_as(Shape { planes: network.nic().shape.planes, ..Shape::SINGLE }, network, cx);
     }
 
     #[inline(never)]
@@ -108,7 +116,7 @@ impl<L: LinkLayer> Sender<L> {
         let planes = usize::from(shape.planes);
         let mut plane = usize::from(self.next_plane).min(planes - 1);
         for _ in 0..planes {
-            if self.free_at(plane, shape) <= cx.now() {
+            if self.ports[plane].free_at <= cx.now() && self.earliest_start(shape) <= cx.now() {
                 self.send_data(plane, shape, network, cx);
             }
             if self.ready.flows == 0 {
@@ -116,28 +124,29 @@ impl<L: LinkLayer> Sender<L> {
             }
             plane = if plane + 1 == planes { 0 } else { plane + 1 };
         }
-        let mut time = Time::MAX;
-        for plane in 0..planes {
-            if self.next_turn(plane, shape).is_some() {
-                time = time.min(self.free_at(plane, shape).max(cx.now()));
-            }
-        }
-        self.wake_by(time, cx);
+        let served =
+            self.ports[..planes].iter().enumerate().filter(|&port| self.turn_at(port, shape).is_some());
+        let time = served.map(|(_, port)| port.free_at).fold(Time::MAX, Time::min);
+        self.wake_by(time.max(self.earliest_start(shape)).max(cx.now()), cx);
     }
 
-    /// When a data packet may start into a plane.
     #[inline(always)]
-    fn free_at(&self, plane: usize, shape: Shape) -> Time {
-        self.ports[plane].free_at.max(if shape.planes > 1 { self.earliest_start } else { Time::ZERO })
+    fn earliest_start(&self, shape: Shape) -> Time {
+        if shape.planes > 1 { self.earliest_start } else { Time::ZERO }
     }
 
     /// The connection whose turn it is in a plane, and its queue. That is of the highest class that is not paused there.
     #[inline(always)]
     fn next_turn(&self, plane: usize, shape: Shape) -> Option<(Handle, usize)> {
+        self.turn_at((plane, &self.ports[plane]), shape)
+    }
+
+    #[inline(always)]
+    fn turn_at(&self, (plane, port): (usize, &Port), shape: Shape) -> Option<(Handle, usize)> {
         for class in (0..shape.classes).rev() {
             let queue = shape.queue(plane, class);
             if let Some(handle) = self.ready.front(queue)
-                && !self.ports[plane].is_paused(class)
+                && !port.is_paused(class)
             {
                 return Some((handle, queue));
             }

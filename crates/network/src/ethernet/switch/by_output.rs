@@ -11,6 +11,7 @@ use super::Switch;
 use crate::Network;
 use crate::ethernet::Context;
 use crate::ethernet::frame::Frame;
+use crate::ethernet::port::Port;
 use crate::ids::PortId;
 
 /// A batch must have a frame for every so many outputs.
@@ -37,7 +38,7 @@ impl Switch {
             && self.records.is_in_interval(batch.end())
     }
 
-    /// Takes a batch that it [may](Self::may_take), unless a frame or a port needs care.
+    /// Takes a batch that it [may](Self::may_take), unless a frame needs care, or a port that has one to send.
     #[inline(never)]
     pub fn take_by_output(&mut self, batch: Batch, network: &Network, cx: &mut Context) -> bool {
         let (count, last_sweep) = (batch.count(), self.sweeps.last_before(batch.end()));
@@ -76,9 +77,9 @@ impl Switch {
 
     #[inline(never)]
     fn deal<'a>(&self, batch: Batch<'a>, network: &Network) -> Option<Lanes<'a>> {
-        if network.ethernet().switch.classes > 1
-            || self.ports.iter().any(|port| port.dead || !port.is_plain())
-        {
+        let needs_care = |port: &Port| port.dead || !port.is_plain();
+        let most_waiting = self.ports.iter().filter(|port| needs_care(port)).map(|port| port.waiting).max();
+        if network.ethernet().switch.classes > 1 || most_waiting > Some(0) {
             return None;
         }
         batch.deal(
@@ -88,7 +89,8 @@ impl Switch {
                 let frame = &mut Frame::new_zeroed();
                 let frame =
                     Some(frame.refill(packet)).filter(|frame| frame.is_plain(network.transport.mtu))?;
-                self.plain_output(frame, network).map(PortId::index)
+                let output = self.plain_output(frame, network)?.index();
+                (most_waiting.is_none() || !needs_care(&self.ports[output])).then_some(output)
             },
         )
     }
