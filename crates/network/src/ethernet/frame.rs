@@ -110,16 +110,6 @@ impl Frame {
         self
     }
 
-    /// Copies a frame in the pieces in which it was [refilled](Self::refill). A wider read can't be served from the processor's
-    /// pending writes, and would wait until they had all reached the cache.
-    #[inline(always)]
-    pub fn copy_to(&self, copy: &mut Self) {
-        const LENGTH: usize = size_of::<Header>();
-        copy.as_mut_bytes()[..LENGTH].copy_from_slice(&self.as_bytes()[..LENGTH]);
-        // The compiler would merge the two reads.
-        (copy.input, copy.extension) = (std::hint::black_box(self.input), self.extension);
-    }
-
     /// Fills in a data packet's `class`, its `payload`, and when its first bit is `sent`.
     #[inline]
     pub fn set_data(&mut self, class: u8, payload: u32, sent: Time) {

@@ -52,9 +52,7 @@ impl Switch {
             self.queues.totals.bytes > self.ports.len() as u64 * u64::from(network.transport.mtu) / 4;
         for lane in 0..self.ports.len() {
             if fetches && self.ports.get(lane + AHEAD).is_some_and(|port| port.waiting > 0) {
-                let later = PortId((lane + AHEAD) as u16);
-                self.queues.get(later, 0).prefetch(FETCHED);
-                self.records.prefetch(later);
+                self.queues.get(PortId((lane + AHEAD) as u16), 0).prefetch(FETCHED);
             }
             if lanes.is_empty(lane) && self.ports[lane].waiting == 0 {
                 continue;

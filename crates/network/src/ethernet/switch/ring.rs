@@ -58,7 +58,7 @@ impl Ring {
         if self.len() as usize == self.room.len() {
             self.refit();
         }
-        frame.copy_to(&mut self.room[self.place(self.tail)]);
+        self.room[self.place(self.tail)] = *frame;
         self.tail = self.tail.wrapping_add(1);
     }
 
