@@ -50,6 +50,7 @@ Some things that the entries take for granted:
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
 - [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
+- [Visits, and a switch that works output by output](visits.md): what an Ethernet packet costs by stage, and a quantum that is run LP by LP.
 - [DCTCP, Swift and selective RoCE](more-transports.md): what was checked against their papers, and what was left out.
 - [Time and memory that do not grow](memory.md): a long backlog is generated again and not stored.
 - [Tiny runs](tiny-runs.md): a run of milliseconds starts no host, and a report of thousands draws a hundred.
