@@ -5,12 +5,13 @@
 //! handler can't tell, since every way to read [`Credits`] adds back those that are not due yet.
 
 use std::fmt;
+use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::kernel::{Counter, EarlyCredits, Envelope, Quantum, try_hop};
-use crate::{Context, Event, Impossible, Key, Model, Output, Portable, Wires};
+use crate::kernel::{Counter, EarlyCredits, Envelope, LazyKey, Quantum, try_hop};
+use crate::{Context, Event, Impossible, Key, Model, Output, Portable, Time, Wires};
 
 /// Gives back part of what one channel of one of the receiver's ports has [spent](Credits::spend).
 #[derive(
@@ -76,8 +77,16 @@ impl fmt::Debug for Credit {
 /// The point in the order of all events at which a handler or a [hop](Model::hop) reads [`Credits`].
 #[derive(Clone, Copy)]
 pub struct Moment<'a> {
-    pub(crate) key: Key,
+    pub(crate) now: LazyKey<'a>,
     pub(crate) early: &'a EarlyCredits,
+}
+
+impl Moment<'_> {
+    /// Its time.
+    #[inline(always)]
+    pub fn time(self) -> Time {
+        self.now.time
+    }
 }
 
 /// What one port has spent and is still owed, for each of its channels. It belongs in an LP's state, where
@@ -94,7 +103,8 @@ pub struct Credits {
     mark: Mark,
 }
 
-/// [`Mark::AWAITED`], or else the mark of the last credit that was [counted early](crate::kernel::EarlyCredits).
+/// [`Mark::AWAITED`], or else the mark of the last credit that was [counted early](crate::kernel::EarlyCredits). Below
+/// that is the sum of its quantum's early credits, in whole units and a little too high, so that a bound takes no other read.
 #[derive(
     Clone, Copy, Default, PartialEq, Serialize, Deserialize, IntoBytes, FromBytes, Immutable, Portable,
 )]
@@ -105,6 +115,24 @@ struct Mark(u64);
 impl Mark {
     const NONE: Self = Self(0);
     const AWAITED: Self = Self(u64::MAX);
+    const UNIT: u32 = 64;
+
+    /// Its 48 bits last a block for months.
+    #[inline(always)]
+    fn number(self) -> u64 {
+        self.0 >> u16::BITS
+    }
+
+    #[inline(always)]
+    fn units(self) -> u16 {
+        self.0 as u16
+    }
+
+    /// No less than the sum of the credits that were counted early for its port.
+    #[inline(always)]
+    fn bound(self, early: &EarlyCredits) -> u32 {
+        select_unpredictable(early.has(self.number()), u32::from(self.units()) * Self::UNIT, 0)
+    }
 }
 
 impl From<bool> for Mark {
@@ -126,7 +154,15 @@ impl Credits {
     /// What a channel is owed now.
     #[inline(always)]
     pub fn owed<M: Model>(&self, channel: u8, cx: &Context<M>) -> u32 {
-        self.owed[usize::from(channel)] + self.not_yet_due(Some(channel), cx.moment())
+        self.owed[usize::from(channel)] + self.not_yet_due(channel, cx.moment())
+    }
+
+    /// Whether a channel is owed no more than the `limit`. It is quicker than asking how much it [is](Self::owed).
+    #[inline(always)]
+    pub fn is_owed_at_most(&self, channel: u8, limit: u32, now: Moment) -> bool {
+        limit
+            .checked_sub(self.owed[usize::from(channel)])
+            .is_some_and(|room| self.mark.bound(now.early) <= room || self.not_yet_due(channel, now) <= room)
     }
 
     /// What all channels are owed now. It wraps round.
@@ -138,14 +174,26 @@ impl Credits {
     /// The same for a hop, which has no context.
     #[inline(always)]
     pub fn total_at(&self, now: Moment) -> u32 {
-        self.total.wrapping_add(self.not_yet_due(None, now))
+        self.total_above(0, &now).0
+    }
+
+    /// For speed only: by how much that total exceeds a `floor`, and a time before which that falls only if a
+    /// [handler runs](Wires::handlers_run) or the offer of [`Hops`](crate::Hops) ends. The time differs between engines.
+    #[inline(always)]
+    pub fn total_above(&self, floor: u32, Moment { now, early }: &Moment) -> (u32, Time) {
+        let bound = self.mark.bound(early);
+        if bound <= floor.saturating_sub(self.total) {
+            return (self.total.saturating_sub(floor), Time::MAX);
+        }
+        let pending = early.pending(self.mark.number(), now);
+        (self.total.wrapping_add(pending.sum).saturating_sub(floor), pending.until)
     }
 
     /// For speed only: no less than a channel [is owed](Self::owed), and no less than [all are](Self::total) unless
     /// that has wrapped round. Both differ between engines, so they may only choose between two ways to one result.
     #[inline(always)]
     pub fn bounds<M: Model>(&self, channel: u8, wires: &Wires<M>) -> [u64; 2] {
-        let early = u64::from(wires.effects.quantum.early.sum(self.mark.0));
+        let early = u64::from(self.mark.bound(&wires.effects.quantum.early));
         [self.owed[usize::from(channel)], self.total].map(|owed| u64::from(owed) + early)
     }
 
@@ -178,7 +226,13 @@ impl Credits {
     /// From now on, every credit goes to the handler. Call it when something waits for a credit.
     #[inline]
     pub fn await_credit<M: Model>(&mut self, cx: &mut Context<M>) {
-        recall(self, cx.key, &mut cx.effects.quantum);
+        self.await_credit_at(&mut cx.wires());
+    }
+
+    /// The same for a hop, which has no context.
+    #[inline]
+    pub fn await_credit_at<M: Model>(&mut self, wires: &mut Wires<M>) {
+        recall(self, wires.now.key(), &mut wires.effects.quantum);
         self.mark = Mark::AWAITED;
     }
 
@@ -205,17 +259,19 @@ impl Credits {
         self.mark != Mark::AWAITED && self.subtract(credit.channel(), credit.amount()).is_ok()
     }
 
-    /// The sum of the credits that were counted early for a channel, or for all, and come after the event in hand.
+    /// The sum of the credits that were counted early for a channel, and come after the event in hand.
     #[inline(always)]
-    fn not_yet_due(&self, channel: Option<u8>, Moment { key, early }: Moment) -> u32 {
+    fn not_yet_due(&self, channel: u8, Moment { now, early }: Moment) -> u32 {
         #[inline(never)]
-        fn sum(early: &EarlyCredits, mark: u64, channel: Option<u8>, now: Key) -> u32 {
+        fn sum(early: &EarlyCredits, mark: u64, channel: u8, now: Key) -> u32 {
             let credits = early.after(mark, now).map(|refund| refund.credit());
-            let own = credits.filter(|credit| channel.is_none_or(|own| own == credit.channel()));
-            own.map(Credit::amount).fold(0, u32::wrapping_add)
+            credits
+                .filter(|credit| credit.channel() == channel)
+                .map(Credit::amount)
+                .fold(0, u32::wrapping_add)
         }
 
-        if early.has(self.mark.0) { sum(early, self.mark.0, channel, key) } else { 0 }
+        if early.has(self.mark.number()) { sum(early, self.mark.number(), channel, now.key()) } else { 0 }
     }
 }
 
@@ -255,9 +311,12 @@ pub fn deliver<M: Model>(lp: &mut M::Lp, event: &M::Event, cx: &mut Context<M>) 
 /// Counts the `nth` credit of a quantum before it is due. Returns false if it must happen in its turn.
 #[inline(always)]
 pub fn count_early(credits: &mut Credits, credit: Credit, nth: usize, counter: &mut Counter) -> bool {
-    let is_counted = credits.count(credit);
+    let previous = counter.place_of(credits.mark.number());
+    let units = select_unpredictable(previous == 0, 0, credits.mark.units());
+    let units = u32::from(units) + credit.amount() / Mark::UNIT + 1;
+    let is_counted = units <= u16::MAX.into() && credits.count(credit);
     if is_counted {
-        credits.mark = Mark(counter.note(nth, credit.amount(), credits.mark.0));
+        credits.mark = Mark(counter.note(nth, previous) << u16::BITS | u64::from(units));
     }
     is_counted
 }
@@ -268,7 +327,7 @@ pub fn recall<E: Copy>(credits: &mut Credits, now: Key, quantum: &mut Quantum<E>
     #[inline(never)]
     fn take_back<E: Copy>(credits: &mut Credits, now: Key, quantum: &mut Quantum<E>) {
         let mut recalled = std::mem::take(&mut quantum.early.recalled);
-        for refund in quantum.early.after(std::mem::take(&mut credits.mark).0, now) {
+        for refund in quantum.early.after(std::mem::take(&mut credits.mark).number(), now) {
             credits.spend(refund.credit().channel(), refund.credit().amount());
             recalled.push(*refund);
             quantum.needs_attention = true;
@@ -276,7 +335,7 @@ pub fn recall<E: Copy>(credits: &mut Credits, now: Key, quantum: &mut Quantum<E>
         quantum.early.recalled = recalled;
     }
 
-    if quantum.early.has(credits.mark.0) {
+    if quantum.early.has(credits.mark.number()) {
         take_back(credits, now, quantum);
     }
 }

@@ -11,9 +11,9 @@ use warpsim_model::{Credit, Credits, Impossible, Link, Moment, PORTS, Portable, 
 
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
-use crate::link::{self, LinkKind, Tier};
+use crate::link::{self, LinkKind, Rate, Tier};
 pub use crate::link_end::Far;
-use crate::link_end::{Booking, LinkEnd, Loan, extends_link_end};
+use crate::link_end::{LinkEnd, Loan, extends_link_end};
 use crate::link_layer::errors;
 use crate::loss::drop_packet;
 use crate::meter::Meter;
@@ -35,9 +35,8 @@ use crate::{Context, Network, Wires};
 pub struct Port {
     /// The bytes of each far buffer that are spoken for.
     pub credits: Credits,
-    /// A packet that waits fewer picoseconds than this for the link sets no record, and can't be lost. It is zero while
-    /// any waits for credit.
-    uneventful_wait: u32,
+    /// The most bytes that were ever yet to be sent, booked or not, when a packet had to wait.
+    pub peak_queue: u32,
     end: LinkEnd,
 }
 
@@ -79,6 +78,13 @@ pub struct Slot {
     pub end: Time,
 }
 
+impl Slot {
+    #[inline(always)]
+    pub fn wait(self) -> Time {
+        Time(self.wait)
+    }
+}
+
 /// What a port keeps that few packets touch.
 #[derive(
     Clone,
@@ -96,8 +102,8 @@ pub struct PortCounters {
     pub meter: Meter,
     /// How many packets found no credit.
     pub stalls: u32,
-    /// The most bytes that were ever yet to be sent, booked or not, when a packet had to wait.
-    pub peak_queue: u32,
+    #[serde(skip)]
+    padding: u32,
     /// [`Port::waiting`], however large.
     pub waiting: u64,
 }
@@ -109,15 +115,6 @@ impl Port {
         Self { end: LinkEnd::new(network, far, peer, peer_port, link), ..Self::default() }
     }
 
-    /// See [`LinkEnd::refit`].
-    pub fn refit(&mut self, network: &Network) -> Option<Booking> {
-        let booking = self.end.refit(network);
-        if self.fragile {
-            self.uneventful_wait = 0;
-        }
-        booking
-    }
-
     /// The next free stretch of the link, for a packet that takes so long. Its end may have wrapped round.
     #[inline(always)]
     pub fn next_slot(&self, length: Time, now: Time) -> Slot {
@@ -126,10 +123,11 @@ impl Port {
         Slot { wait, gone_after, end: Time(now.0.wrapping_add(gone_after)) }
     }
 
-    /// Whether there is nothing to a packet's slot but to [book](Self::book) it and send the packet.
+    /// Whether there is nothing to a packet's slot but to [book](Self::book) it, [note its queue](Self::note_queue)
+    /// and send the packet.
     #[inline(always)]
     pub fn is_uneventful(&self, slot: Slot, network: &Network) -> bool {
-        slot.wait < self.uneventful_wait.into()
+        (slot.wait >> u32::BITS) as u32 | self.waiting | u32::from(self.fragile) == 0
             && slot.end <= network.recording.window.edge(self.edges_passed)
     }
 
@@ -214,11 +212,8 @@ impl Port {
         let (slot, start) = (self.next_slot(length, cx.now()), was_free_at.max(cx.now()));
         // Unlike the slot's, these sums are checked.
         let _ = (start + length, start + network.links[self.link].delay);
-        let is_uneventful = self.is_uneventful(slot, network);
         self.book(slot, hop);
-        if !is_uneventful {
-            self.update_counters(counters, [cx.now(), was_free_at], hop.bytes, network);
-        }
+        self.update_counters(counters, [cx.now(), was_free_at], hop.bytes, network);
         if !self.fragile {
             return Some(slot);
         }
@@ -248,11 +243,11 @@ impl Port {
     /// Whether a slot that is not [uneventful](Self::is_uneventful) needs no more than [`Self::update_counters`].
     #[inline(always)]
     pub fn is_only_counted(&self, slot: Slot, now: Time) -> bool {
-        self.waiting == 0 && !self.fragile && slot.wait < u32::MAX.into() && slot.end >= now
+        !self.fragile && slot.wait < u32::MAX.into() && slot.end >= now
     }
 
-    /// For the few packets that set a record or pass an edge of the window. The packet has just been booked.
-    #[inline(never)]
+    /// For a packet that has just been booked, and may set a record or pass an edge of the window.
+    #[inline(always)]
     pub fn update_counters(
         &mut self,
         counters: &mut PortCounters,
@@ -260,7 +255,7 @@ impl Port {
         bytes: u32,
         network: &Network,
     ) {
-        self.note_queue(counters, was_free_at.saturating_sub(now), bytes, network);
+        self.note_queue(was_free_at.saturating_sub(now), bytes, network.links[self.link].rate);
         counters.meter.update(&mut self.end, was_free_at, bytes, network);
     }
 
@@ -279,31 +274,27 @@ impl Port {
         }
     }
 
-    /// Keeps [`PortCounters::peak_queue`] up to date, where the link is booked so far `ahead` of a packet of so many `bytes`.
-    /// Those are zero if it is counted as [waiting](Self::waiting) already.
-    #[inline]
-    pub fn note_queue(&mut self, counters: &mut PortCounters, ahead: Time, bytes: u32, network: &Network) {
-        let link = &network.links[self.link];
-        let queue =
-            link.bytes_in(ahead) + counters.waiting + if ahead > Time::ZERO { bytes.into() } else { 0 };
-        counters.peak_queue = counters.peak_queue.max(queue.try_into().unwrap_or(u32::MAX));
-        if self.waiting == 0 && !self.fragile {
-            // A larger packet would set a record with less ahead of it.
-            let ahead = ahead.saturating_sub(link.time_for(network.transport.largest_packet() - bytes));
-            self.uneventful_wait =
-                self.uneventful_wait.max(ahead.0.saturating_add(1).try_into().unwrap_or(u32::MAX));
-        }
-    }
-
-    #[inline]
-    pub fn set_waiting(&mut self, bytes: u64) {
-        (self.waiting, self.uneventful_wait) = (bytes.try_into().unwrap_or(u32::MAX), 0);
+    /// Keeps [`Self::peak_queue`] up to date, where a link of this `rate` is booked so far `ahead` of a packet of so many
+    /// `bytes`. Those are zero if it is counted as [waiting](LinkEnd::waiting) already.
+    #[inline(always)]
+    pub fn note_queue(&mut self, ahead: Time, bytes: u32, rate: Rate) {
+        let own = select_unpredictable(ahead > Time::ZERO, bytes, 0);
+        let queue = rate.bytes_in(ahead) + u64::from(self.waiting) + u64::from(own);
+        self.peak_queue = self.peak_queue.max(queue.try_into().unwrap_or(u32::MAX));
     }
 
     /// Whether the far buffer of one of the channels that it counts itself has room for so many `bytes`.
     #[inline(always)]
     pub fn has_credit(&self, channel: Channel, bytes: u32, link: &link::Link, cx: &Context) -> bool {
-        self.credits.owed(channel.0, cx) + bytes <= link.buffer
+        self.has_credit_at(channel, bytes, link, cx.moment())
+    }
+
+    /// The same for a hop, which has no context.
+    #[inline(always)]
+    pub fn has_credit_at(&self, channel: Channel, bytes: u32, link: &link::Link, now: Moment) -> bool {
+        link.buffer
+            .checked_sub(bytes)
+            .is_some_and(|limit| self.credits.is_owed_at_most(channel.0, limit, now))
     }
 
     /// How congested it is: the bytes queued here or in the next router, leaving out those that
@@ -316,8 +307,14 @@ impl Port {
     /// The same for a hop, which has no context.
     #[inline(always)]
     pub fn load_at(&self, network: &Network, now: Moment) -> u64 {
-        let pipe = network.links[self.link].pipe;
-        u64::from(self.credits.total_at(now).saturating_sub(pipe)) + u64::from(self.waiting)
+        self.load_until(network, &now).0
+    }
+
+    /// That load, and [how long](Credits::total_until) it will be no lower.
+    #[inline(always)]
+    pub fn load_until(&self, network: &Network, now: &Moment) -> (u64, Time) {
+        let (queued, until) = self.credits.total_above(network.links[self.link].pipe, now);
+        (u64::from(queued) + u64::from(self.waiting), until)
     }
 
     /// For diagnostics.

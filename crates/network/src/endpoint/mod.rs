@@ -20,13 +20,15 @@ mod unanswered;
 mod uplinks;
 mod windows;
 
+use std::hint::select_unpredictable;
+
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, prefetch};
+use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, prefetch, prefetch_at};
 
 pub use self::any_nic::AnyNic;
 pub use self::host::HostState;
 pub use self::host_view::HostInterface;
-use self::inbox::{Closed, Inbox, PacketId};
+use self::inbox::{Closed, Inbox, PacketId, Progress};
 pub use self::multi_queue::MultiQueueNic;
 use self::nic::Nic;
 use crate::event::{Announcement, Event, Fault, Manifest};
@@ -49,18 +51,28 @@ pub struct Endpoint<N = Nic> {
 impl Endpoint {
     /// Prefetches the lists that an event will probably use.
     #[inline(always)]
-    pub fn anticipate(&self, event: &Event) {
+    pub fn anticipate(&self, event: &Event, network: &Network) {
         let in_flight = &self.nic.queue.in_flight;
+        self.nic.queue.outbox.prefetch_windows();
         match *event {
             // A wrong guess at whether it is an acknowledgement would cost more than fetching for both.
             Event::Arrival(ref packet) => {
                 in_flight.prefetch_attempt(packet.sequence);
                 self.inbox.prefetch(packet.source);
+                if network.traffic_often_reacts {
+                    prefetch(&self.host.roles);
+                }
             }
             Event::Manifest(Announcement { source, .. }) => self.inbox.prefetch(source),
             _ => {
                 in_flight.prefetch_newest();
                 self.nic.queue.outbox.prefetch();
+                let counters = std::ptr::from_ref(&*self.nic.counters);
+                prefetch_at(select_unpredictable(
+                    self.nic.has_stalled,
+                    counters,
+                    std::ptr::from_ref(self).cast(),
+                ));
                 if matches!(event, Event::Traffic { .. }) {
                     prefetch(&self.host.roles);
                 }
@@ -138,11 +150,17 @@ impl<N: AnyNic> Endpoint<N> {
 
     #[inline(never)]
     fn on_data(&mut self, packet: &Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        let id = PacketId { source: packet.source, sequence: packet.sequence };
+        let progress = self.inbox.accept(id);
+        if network.traffic_often_reacts
+            && let Some(Progress { seems_over: true, entry, .. }) = progress
+        {
+            self.host.prefetch_role(entry);
+        }
         if network.transport.reliable {
             self.nic.acknowledge(packet, network, cx);
         }
-        let id = PacketId { source: packet.source, sequence: packet.sequence };
-        let Some(progress) = self.inbox.accept(id) else {
+        let Some(progress) = progress else {
             ensure!(network.transport.reliable, "a packet came twice, though nothing is retransmitted");
             cx.observe(Observation::Duplicate);
             return Ok(());

@@ -27,6 +27,8 @@ pub struct Nic {
     pub port: Port,
     pub id: EndpointId,
     status: Status,
+    /// Whether it has ever lacked a credit for data, and so is likely to count more stalls.
+    pub has_stalled: bool,
     /// A planted bug.
     pub duplicates_next_ack: bool,
     pub next_sequence: u32,
@@ -68,16 +70,13 @@ impl Nic {
     pub fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
         let (router, port, link) = network.placement.attachment(id, 0, &*network.topology);
         let lp = network.placement.router_lp(router);
-        let mut port = Port::new(network, Far::Router, cx.link_to(lp), port, link);
-        // An endpoint's longest queue is not reported. With a record that is hard to beat, no time goes into keeping it.
-        let mut counters = Box::<NicCounters>::default();
-        port.note_queue(&mut counters.port, Time(u32::MAX.into()), 0, network);
         Self {
             id,
-            port,
-            counters,
+            port: Port::new(network, Far::Router, cx.link_to(lp), port, link),
+            counters: Box::default(),
             data_gone_at: Time::ZERO,
             status: Status::Idle,
+            has_stalled: false,
             duplicates_next_ack: false,
             acks: None,
             queue: SendQueue::default(),
@@ -205,6 +204,7 @@ impl Nic {
             if self.acks.is_some() || !self.has_credit(next.piece.payload, network, cx) {
                 self.counters.port.stalls =
                     self.counters.port.stalls.saturating_add((self.status != Status::Stalled).into());
+                self.has_stalled = true;
                 return Status::Stalled;
             }
             self.send_piece(next, network, cx);
@@ -255,6 +255,7 @@ impl Nic {
         }
         let delay = self.port.flight(slot, link.delay) + link.latency;
         self.port.spend_credit(hop);
+        // An endpoint's longest queue is not reported.
         self.port.book(slot, hop);
         cx.send_packet(self.port.peer, self.port.peer_port.0, delay, &packet.words(), |_| {});
         slot.end
