@@ -5,7 +5,8 @@ A packet of a gradient ring took 2,250 instructions, and a sprayed one over five
 
 ## The roofline
 
-Instructions for each packet of the gradient rings, by callgrind, with four workers stepped in turn in one process. The floor is a count on paper, with no check that is not the model's own.
+Instructions for each packet of the gradient rings, by callgrind, with four workers stepped in turn in one process. The engine's loop and its cache misses are shared out roughly among the stages that it calls.
+The floor is a count on paper, with no check that is not the model's own.
 
 | | floor | before | now | lines from outside the first cache, before |
 | --- | --- | --- | --- | --- |
@@ -38,6 +39,7 @@ A steady switch has a few more sweeps: up to 2% of all events. The figures of ni
 ## What each change gained
 
 Each row is the one before with that change. Times are from builds that shared one core of a crowded machine, as *times as fast* as the first row.
+The sprayed times, and the last count, are of a larger fabric, which began at 6,864.
 
 | | rings: instructions | time | sprayed: instructions | time |
 | --- | --- | --- | --- | --- |

@@ -55,7 +55,7 @@ pub(super) fn sort<'a>(
             stubs.iter_mut().for_each(|stub| *stub = with_turn(*stub));
             return sort_few(stubs, room);
         }
-        ..=160 => by_digits::<{ 1 << 5 }>(stubs, room, length, with_turn),
+        count if count <= 160 => by_digits::<{ 1 << 5 }>(stubs, room, length, with_turn),
         _ => by_digits::<{ 1 << 7 }>(stubs, room, length, with_turn),
     };
     finish(sorted);
