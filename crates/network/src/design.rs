@@ -12,6 +12,7 @@ use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::slices;
+use crate::ethernet::switch::features::Features;
 use crate::ethernet::transit::Transits;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
@@ -29,16 +30,18 @@ use crate::reduction::{Forest, Group};
 use crate::report::cost::Costs;
 use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
+use crate::router::marking::RouterMarking;
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Detours, Routing};
 use crate::scale_up::Contention;
-use crate::scenario::{FaultKind, Queueing};
+use crate::scenario::{FaultKind, Queueing, RouterKind};
 use crate::servers::Servers;
 use crate::topology::lattice::LatticeKeys;
 use crate::topology::slicing::Slicing;
 use crate::topology::{PlaneKeys, Planes};
 use crate::traffic::{EntryKeys, Fabric, Volume};
-use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic, transports};
+use crate::transports::TransportProtocol;
+use crate::{Network, Scenario, congestion, ethernet, round_trip, routing, topology, traffic, transports};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
@@ -47,7 +50,8 @@ impl FromScenario for Network {
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let is_ethernet = ethernet::design::Fabric::is_wanted(&given)?;
-        let mut transport = Transport::new(&given.transport)?;
+        let protocol = transports::of(given.transport.kind);
+        let mut transport = Transport::new(&given.transport, has_telemetry(&given, protocol)?)?;
         transport.forgets_transmissions =
             given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
         let classes = priority_classes(&given)?;
@@ -96,6 +100,9 @@ impl FromScenario for Network {
         if router.is_wormhole && given.router.queueing == Some(Queueing::Voq) {
             inputs.ignore("router.queueing", "under wormhole switching each channel is a FIFO");
         }
+        if protocol.is_none() && given.router.ecn.is_some() {
+            inputs.ignore("router.ecn", "only the transports \"uet\" and \"roce\" react to marks");
+        }
         // The topology needed the rule's paths, and the rule needs the buffers of the topology's links.
         let rule = rule(&router)?;
         let overhead = router.least_overhead(&links, transport.wire_bytes(0));
@@ -120,7 +127,7 @@ impl FromScenario for Network {
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             circuits: Circuits::new(&given.circuits, &*topology, &placement)?,
             recording: Recording::new(&given.output)?,
-            probes: Probe::all(&given.output.probes, is_ethernet, &*topology, &placement)?,
+            probes: Probe::all(&given.output.probes, protocol.is_some(), &*topology, &placement)?,
             expectations: Vec::new(),
             costs: given.cost.map(Costs::checked).transpose()?,
             least_delay,
@@ -140,6 +147,7 @@ impl FromScenario for Network {
             ethernet: None,
             transits: Transits::default(),
             nic: None,
+            marking: None,
             timings: Timings::default(),
             topology,
             placement,
@@ -166,17 +174,8 @@ impl FromScenario for Network {
         network.forest = Forest::new(reducing, &given, network.parts(), inputs)?;
         network.contention =
             Contention::new(&network.servers, &network.traffic, &network.traffic_scopes, &network.classes);
-        if let Some(transport) = transports::of(given.transport.kind) {
-            let mut nic = NicDesign::new(&given, transport, network.parts(), inputs)?;
-            let fabric = ethernet::design::Fabric::new(&given, &mut nic, network.parts(), inputs)?;
-            network.transport.retransmit_after = nic.longest_timeout(network.parts());
-            network.transport.window = nic.window.0;
-            (network.ethernet, network.nic) = (Some(fabric), Some(nic));
-            network.transits = Transits::new(
-                network.ethernet().switch.cuts_through_to,
-                network.nic().ack_bytes,
-                network.parts(),
-            );
+        if let Some(protocol) = protocol {
+            network.add_nics(&given, protocol, inputs)?;
         }
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
@@ -257,6 +256,21 @@ impl FromScenario for Network {
     }
 }
 
+fn has_telemetry(given: &Scenario, protocol: Option<&dyn TransportProtocol>) -> Result<bool, Invalid> {
+    let (kinds, Some(protocol)) = (Kinds::installed(), protocol) else { return Ok(false) };
+    let name = kinds.controls.select(&protocol.chosen_control(&given.transport), congestion::KEYS)?.0.name;
+    let is_read = kinds.telemetry_readers.contains(&name);
+    if is_read && given.router.kind != RouterKind::Ethernet {
+        let problem = format!("\"{name}\" reads telemetry, which routers with credits don't add");
+        return Err(Invalid::new(
+            congestion::KEYS.0,
+            problem,
+            "use another, or set `router.kind` to \"ethernet\"",
+        ));
+    }
+    Ok(is_read)
+}
+
 fn priority_classes(given: &Scenario) -> Result<Vec<u8>, Invalid> {
     let class = |(number, entry)| {
         let path = format!("traffic.{number}");
@@ -268,6 +282,36 @@ fn priority_classes(given: &Scenario) -> Result<Vec<u8>, Invalid> {
 }
 
 impl Network {
+    /// Adds the design of NICs that have connections, and what switches or routers do for those.
+    fn add_nics(
+        &mut self,
+        given: &Scenario,
+        protocol: &dyn TransportProtocol,
+        inputs: &mut dyn Inputs,
+    ) -> Result<(), Invalid> {
+        if self.router.is_wormhole {
+            let problem = "this transport can't run under wormhole switching";
+            return Err(Invalid::new(
+                "transport.kind",
+                problem,
+                "use \"reliable\", or buffers that hold a packet and no `router.flit`",
+            ));
+        }
+        let mut nic = NicDesign::new(given, protocol, self.parts(), inputs)?;
+        if given.router.kind == RouterKind::Ethernet {
+            let fabric = ethernet::design::Fabric::new(given, &mut nic, self.parts(), inputs)?;
+            self.transits = Transits::new(fabric.switch.cuts_through_to, nic.ack_bytes, self.parts());
+            self.ethernet = Some(fabric);
+        } else if let Some(ecn) = Features::of(given).ecn {
+            self.marking = Some(Box::new(RouterMarking::new(ecn, nic.needs.grants.is_some(), self.parts())?));
+        }
+        ethernet::nic::mismatches::warn(given, &nic, self.parts(), inputs);
+        self.transport.retransmit_after = nic.longest_timeout(self.parts());
+        self.transport.window = nic.window.0;
+        self.nic = Some(nic);
+        Ok(())
+    }
+
     /// It returns the groups that reduce in the network.
     fn add_traffic(&mut self, given: &Scenario, inputs: &mut dyn Inputs) -> Result<Vec<Group>, Invalid> {
         let reducing = RefCell::default();

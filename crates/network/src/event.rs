@@ -85,6 +85,7 @@ impl Event {
         "probe",
         "reduction",
         "flit",
+        "header",
     ];
 }
 

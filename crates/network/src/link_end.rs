@@ -48,6 +48,7 @@ pub struct LinkEnd {
     pub link: LinkKind,
     pub far: Far,
     /// Whether the link can lose or delay a packet: by corrupting it, or through one of the scenario's faults or circuits.
+    /// With telemetry all count as such, since their packets too need the slower way out.
     pub fragile: bool,
     /// Whether the hello protocol has given up on it, or its circuit is dark or about to be.
     pub dead: bool,
@@ -82,6 +83,7 @@ impl LinkEnd {
         self.fragile = network.links.corruption(self.link, 1) > 0.0
             || network.faults.ever_down(lp, port)
             || network.circuits.has((lp, port));
+        self.fragile |= network.transport.has_telemetry;
         Some(Booking { far_end: (lp, port), until: self.free_at })
     }
 

@@ -45,6 +45,8 @@ const DEFAULT_SEEDS: &[Range<u64>] = &[
     generator::APPLICATION_SEEDS,
     generator::IMPORT_SEEDS,
     generator::TRANSPORT_SEEDS,
+    generator::CONNECTED_CREDIT_SEEDS,
+    generator::TELEMETRY_SEEDS,
     generator::HARDWARE_SEEDS,
 ];
 /// No more seeds are begun after this many have failed.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, prefetch_at};
 
 use super::ring::Ring;
-use crate::ethernet::frame::Frame;
+use crate::ethernet::frame::{Flag, Frame};
 use crate::ids::PortId;
 
 /// All of a switch's queues.
@@ -120,6 +120,13 @@ impl Queue {
 
     pub fn last(&self) -> Option<&Frame> {
         (self.bytes > 0).then(|| self.frames.last())
+    }
+
+    pub fn mark_last(&mut self) {
+        let mut frame = *self.frames.last();
+        frame.set(Flag::Marked, true);
+        self.frames.remove_last();
+        self.frames.push(&frame);
     }
 
     /// Removes the last packet, which has so many `bytes`, for another to take its place.
