@@ -219,27 +219,27 @@ pub struct Override {
     pub routers: Option<Vec<NumberOrText>>,
     /// Their own `router.delay`. Default: the others'.
     pub delay: Option<Time>,
-    /// For `credit`: their own `router.credit_delay`. Default: the others'.
+    /// Among credit routers, their own `router.credit_delay`. Default: the others'.
     pub credit_delay: Option<Time>,
-    /// For `credit`: their own `router.buffer`. Default: the others'.
+    /// Among credit routers, their own `router.buffer`. Default: the others'.
     pub buffer: Option<ByTier<Bytes>>,
-    /// For `credit`: their own `router.speedup`. Default: the others'.
+    /// Among credit routers, their own `router.speedup`. Default: the others'.
     pub speedup: Option<f64>,
-    /// For `ethernet`: their own `router.queue`. Default: the others'.
+    /// Among Ethernet switches, their own `router.queue`. Default: the others'.
     pub queue: Option<Bytes>,
     /// Their own `router.shared_buffer`. Default: the others'.
     pub shared_buffer: Option<Bytes>,
     /// Their own `router.dynamic_threshold`. Default: the others'.
     pub dynamic_threshold: Option<f64>,
-    /// For `ethernet`: their own `router.control_queue`. Default: the others'.
+    /// Among Ethernet switches, their own `router.control_queue`. Default: the others'.
     pub control_queue: Option<Bytes>,
-    /// For `ethernet`: their own `router.ecn`. Default: the others'.
+    /// Among Ethernet switches, their own `router.ecn`. Default: the others'.
     pub ecn: Option<EcnChoice>,
-    /// For `ethernet`: their own `router.headroom`. Default: the others'.
+    /// Among Ethernet switches, their own `router.headroom`. Default: the others'.
     pub headroom: Option<Bytes>,
-    /// For `ethernet`: their own `router.reserved`. Default: the others'.
+    /// Among Ethernet switches, their own `router.reserved`. Default: the others'.
     pub reserved: Option<Bytes>,
-    /// For `ethernet`: their own `router.resume_offset`. Default: the others'.
+    /// Among Ethernet switches, their own `router.resume_offset`. Default: the others'.
     pub resume_offset: Option<Bytes>,
 }
 
@@ -417,16 +417,16 @@ pub struct Hello {
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Circuit {
-    /// When the links that it does not name go dark. Default: `"0ns"`.
+    /// When the links that it does not name go dark. Default: the start of the run.
     #[serde(default)]
     pub at: Time,
-    /// How much later those that it names are lit. One that is lit already stays so. Default: `"0ns"`.
+    /// How much later those that it names are lit. One that is lit already stays so. Default: no time.
     #[serde(default)]
     pub reconfiguration: Time,
     /// The pairs of routers whose links it lights, as in `[[0, 2], [1, 3]]`, by their numbers or their names.
     pub connect: Vec<Vec<NumberOrText>>,
     /// For how long before `at` routing avoids the links that go dark. Packets that still wait for them at `at` are lost.
-    /// Default: `"0ns"`.
+    /// Default: no time.
     #[serde(default)]
     pub drain: Time,
 }

@@ -110,13 +110,7 @@ impl FlitQueues {
             occupancy.enter(lane, hop.bytes, came_at, network);
         }
         let is_stalled = !ports.has_credit(hop, network, cx);
-        ports.hold(
-            (worm.whole.packet.input, worm.whole.packet.channel),
-            hop,
-            is_stalled,
-            network,
-            &mut cx.wires(),
-        )?;
+        ports.hold(lane, hop, is_stalled, network, &mut cx.wires())?;
         (queue.flits, queue.last_came_at) = (queue.flits + 1, cx.now());
         // Behind another flit, it changes nothing yet.
         if queue.flits == 1 {
