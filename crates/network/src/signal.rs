@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Credit, Packed, Portable};
 
+use crate::ethernet;
+use crate::ethernet::transport_header::{Departure, TransportHeader};
 use crate::fabric::{AnySignal, SIGNAL_FORM};
 use crate::ids::{Channel, EndpointId, PortId};
 
@@ -22,6 +24,12 @@ pub enum Signal {
     OwnLoss { destination: EndpointId, sequence: u32 } = 18,
     /// Under wormhole switching, a flit behind a packet's head has come through a router's delay.
     Flit { port: PortId, channel: Channel } = 29,
+    /// One for a NIC that has connections.
+    Nic(ethernet::signal::Signal) = 40,
+    /// What a packet that is on its way to such a NIC has to say.
+    Header(Departure, TransportHeader) = 41,
+    /// That packet has been [dropped](crate::loss).
+    HeaderLoss { source: EndpointId, departure: Departure } = 42,
 }
 
 impl AnySignal for Signal {
@@ -30,7 +38,11 @@ impl AnySignal for Signal {
             Self::Credit { .. } => 2,
             Self::Timeout => 6,
             Self::Flit { .. } => 24,
-            Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. } => 10,
+            Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. } | Self::HeaderLoss { .. } => {
+                10
+            }
+            Self::Nic(signal) => signal.event_kind(),
+            Self::Header(..) => 25,
         }
     }
 
@@ -50,7 +62,10 @@ impl AnySignal for Signal {
 impl warpsim_model::Event for Signal {
     #[inline]
     fn is_maintenance(&self) -> bool {
-        matches!(self, Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. })
+        matches!(
+            self,
+            Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. } | Self::HeaderLoss { .. }
+        )
     }
 
     #[inline(always)]

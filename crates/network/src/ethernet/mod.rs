@@ -13,9 +13,12 @@ mod path;
 mod path_cost;
 pub mod port;
 mod routes;
+pub mod signal;
 pub mod slices;
 pub mod switch;
+mod telemetry;
 pub mod transit;
+pub mod transport_header;
 pub mod visits;
 
 pub type Event = crate::event::Event<frame::Frame>;

@@ -50,8 +50,11 @@ pub fn lead_of_greetings(topology: &dyn Topology, links: &Links, overhead: Time)
 /// See [`Model::layers`](warpsim_model::Model::layers).
 pub fn layers(network: &Network, host_of: &dyn Fn(LpId) -> usize) -> Option<Layers> {
     let Network { placement, topology, links, .. } = network;
-    // Under go-back-N, any switch may tell any endpoint of a loss.
-    let slicing = placement.slicing.as_ref().filter(|_| network.nic().is_selective)?;
+    // Under go-back-N, any switch may tell any endpoint of a loss, and with telemetry each tells every sender.
+    let slicing = placement
+        .slicing
+        .as_ref()
+        .filter(|_| network.nic().is_selective && !network.transport.has_telemetry)?;
     let (tiers, latencies) = tiers(&**topology, links);
     let (switches, slices) = (|tier: u8| 2 * tier, |tier: u8| 2 * tier + 1);
     let routers = (0..topology.shape().routers).map(RouterId);
