@@ -12,7 +12,6 @@ use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::slices;
-use crate::ethernet::switch::features::Features;
 use crate::ethernet::transit::Transits;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
@@ -100,8 +99,12 @@ impl FromScenario for Network {
         if router.is_wormhole && given.router.queueing == Some(Queueing::Voq) {
             inputs.ignore("router.queueing", "under wormhole switching each channel is a FIFO");
         }
-        if protocol.is_none() && given.router.ecn.is_some() {
-            inputs.ignore("router.ecn", "only the transports \"uet\" and \"roce\" react to marks");
+        if protocol.is_none() {
+            for key in
+                router.overrides.paths_of("ecn").chain(given.router.ecn.map(|_| "router.ecn".to_owned()))
+            {
+                inputs.ignore(&key, "only the transports \"uet\" and \"roce\" react to marks");
+            }
         }
         // The topology needed the rule's paths, and the rule needs the buffers of the topology's links.
         let rule = rule(&router)?;
@@ -302,8 +305,8 @@ impl Network {
             let fabric = ethernet::design::Fabric::new(given, &mut nic, self.parts(), inputs)?;
             self.transits = Transits::new(fabric.switch.cuts_through_to, nic.ack_bytes, self.parts());
             self.ethernet = Some(fabric);
-        } else if let Some(ecn) = Features::of(given).ecn {
-            self.marking = Some(Box::new(RouterMarking::new(ecn, nic.needs.grants.is_some(), self.parts())?));
+        } else {
+            self.marking = RouterMarking::new(nic.needs.grants.is_some(), self.parts())?.map(Box::new);
         }
         ethernet::nic::mismatches::warn(given, &nic, self.parts(), inputs);
         self.transport.retransmit_after = nic.longest_timeout(self.parts());

@@ -233,7 +233,7 @@ pub struct Override {
     pub dynamic_threshold: Option<f64>,
     /// Among Ethernet switches, their own `router.control_queue`. Default: the others'.
     pub control_queue: Option<Bytes>,
-    /// Among Ethernet switches, their own `router.ecn`. Default: the others'.
+    /// Their own `router.ecn`. Default: the others'.
     pub ecn: Option<EcnChoice>,
     /// Among Ethernet switches, their own `router.headroom`. Default: the others'.
     pub headroom: Option<Bytes>,
@@ -423,17 +423,14 @@ pub struct Hello {
 #[serde(deny_unknown_fields)]
 pub struct Circuit {
     /// When the links that it does not name go dark. Default: the start of the run.
-    #[serde(default)]
-    pub at: Time,
+    pub at: Option<Time>,
     /// How much later those that it names are lit. One that is lit already stays so. Default: no time.
-    #[serde(default)]
-    pub reconfiguration: Time,
+    pub reconfiguration: Option<Time>,
     /// The pairs of routers whose links it lights, as in `[[0, 2], [1, 3]]`, by their numbers or their names.
     pub connect: Vec<Vec<NumberOrText>>,
     /// For how long before `at` routing avoids the links that go dark. Packets that still wait for them at `at` are lost.
     /// Default: no time.
-    #[serde(default)]
-    pub drain: Time,
+    pub drain: Option<Time>,
 }
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]

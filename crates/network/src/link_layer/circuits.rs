@@ -62,7 +62,7 @@ impl Circuits {
         for (number, circuit) in entries {
             let path = format!("circuits.{number}");
             let keys = Keys(&path);
-            let at = keys.within("at", circuit.at, Time::ZERO..=HORIZON)?;
+            let at = keys.within("at", circuit.at.unwrap_or_default(), Time::ZERO..=HORIZON)?;
             if at < settled_at {
                 let problem = format!("at {at} the circuits before it are only just being set up");
                 return Err(keys.invalid(
@@ -71,9 +71,9 @@ impl Circuits {
                     "make it later, or list all the links of one time in one `connect`",
                 ));
             }
-            let lit_at = at + keys.delay("reconfiguration", circuit.reconfiguration)?;
+            let lit_at = at + keys.delay("reconfiguration", circuit.reconfiguration.unwrap_or_default())?;
             // A packet that is routed at the very instant must avoid the link too.
-            let drain = keys.delay("drain", circuit.drain)?.max(Time(1));
+            let drain = keys.delay("drain", circuit.drain.unwrap_or_default())?.max(Time(1));
             let wanted = connected(circuit, keys, topology, placement)?;
             for end @ &(router, port) in lit.symmetric_difference(&wanted) {
                 let darkness =

@@ -7,23 +7,28 @@ use warpsim_model::{Invalid, Random, Time};
 
 use crate::ethernet::parts::Parts;
 use crate::ethernet::switch::design::Marking;
+use crate::ethernet::switch::features::Features;
 use crate::link::{LinkKind, Links, Tier};
-use crate::scenario::Ecn;
 
 /// By kind of link.
 pub struct RouterMarking(Vec<Marking>);
 
 impl RouterMarking {
-    /// If `receivers_grant`, the last hop does not mark by default.
-    pub fn new(given: Ecn, receivers_grant: bool, parts: Parts) -> Result<Self, Invalid> {
+    /// There is none if no router marks. If `receivers_grant`, the last hop does not mark by default.
+    pub fn new(receivers_grant: bool, parts: Parts) -> Result<Option<Self>, Invalid> {
+        let overrides = &parts.router.overrides;
+        let by_variant = overrides.each(|_, given| Ok(Features::ecn_of(given)))?;
         let marking = |kind| {
             let link = &parts.links[kind];
+            let Some(given) = by_variant[link.near.index()] else { return Ok(Marking::NEVER) };
             let packet = parts.transport.largest_packet();
-            let marking = Marking::new(given, Some(link.most_held.into()), link.bandwidth, packet.into())?;
+            let marking = Marking::new(given, Some(link.most_held.into()), link.bandwidth, packet.into())
+                .map_err(|it| overrides.blame(link.near, it))?;
             let is_on = link.tier != Tier::Endpoint || given.last_hop.unwrap_or(!receivers_grant);
             Ok(if is_on { marking } else { Marking::NEVER })
         };
-        parts.links.numbers().map(marking).collect::<Result<_, _>>().map(Self)
+        let by_link = parts.links.numbers().map(marking).collect::<Result<_, Invalid>>()?;
+        Ok(by_variant.iter().any(Option::is_some).then_some(Self(by_link)))
     }
 
     /// Whether to mark a packet that has just got its credit. Its `link` is booked so far `ahead`, unless it is idle, and so

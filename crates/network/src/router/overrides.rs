@@ -58,10 +58,9 @@ impl Overrides {
             self.variants.push(VariantId(number.try_into().map_err(too_many)?));
         }
         let (keys, reason): (&[_], _) = match self.given.kind {
-            RouterKind::Credit => (
-                &["queue", "control_queue", "ecn", "headroom", "reserved", "resume_offset"],
-                "it is for `ethernet`",
-            ),
+            RouterKind::Credit => {
+                (&["queue", "control_queue", "headroom", "reserved", "resume_offset"], "it is for `ethernet`")
+            }
             RouterKind::Ethernet => (&["credit_delay", "buffer", "speedup"], "it is for `credit`"),
         };
         keys.iter().flat_map(|key| self.paths_of(key)).for_each(|path| inputs.ignore(&path, reason));

@@ -77,6 +77,14 @@ fn a_switch_has_its_own_queues_and_marks() {
 }
 
 #[test]
+fn a_credit_router_marks_by_its_own_thresholds() {
+    let study = two_floods().with("router.kind = 'credit'");
+    let marked = |study: &Study| study.run().real("packets/marked");
+    let only_one = overridden(&study.with("router.ecn = false"), "{ routers = [1], ecn = true }");
+    assert_near(marked(&only_one), marked(&study) / 2.0, 0.05);
+}
+
+#[test]
 fn a_switch_under_pfc_does_what_it_would_if_all_were_like_it() {
     let study = two_floods()
         .with("transport.kind = 'roce'\nrouter = { shared_buffer = '1MB', dynamic_threshold = 0.125 }");
