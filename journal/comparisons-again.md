@@ -32,6 +32,8 @@ That E1 moves `poisson_rccc` is from reading the fix, and was not isolated.
 
 With [version 24's fix of `rccc`](bugs/many-flows-under-rccc.md) all 20 cases were run once more. All 134 figures are still within tolerance, the means above are the same, and so are the 54 means of the variants that run `rccc`.
 
+With version 28 they were run again, and the plot is of that run. All 134 are within tolerance. The RoCE victims' means are 15% and 26% low on five seeds, and 3% high and 7% low on forty.
+
 ### The variants
 
 Of [the variants'](ethernet.md#cases-that-it-was-not-written-against) 247 means, 237 are within the tolerance of the unchanged case, in both versions. Nine of the ten misses are the same. The tenth is of

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Credit, Packed, Portable};
 
-use crate::ethernet;
+use crate::ethernet::signal::Signal as NicSignal;
 use crate::ethernet::transport_header::{Departure, TransportHeader};
 use crate::fabric::{AnySignal, SIGNAL_FORM};
 use crate::ids::{Channel, EndpointId, PortId};
@@ -25,7 +25,7 @@ pub enum Signal {
     /// Under wormhole switching, a flit behind a packet's head has come through a router's delay.
     Flit { port: PortId, channel: Channel } = 29,
     /// One for a NIC that has connections.
-    Nic(ethernet::signal::Signal) = 40,
+    Nic(NicSignal) = 40,
     /// What a packet that is on its way to such a NIC has to say.
     Header(Departure, TransportHeader) = 41,
     /// That packet has been [dropped](crate::loss).

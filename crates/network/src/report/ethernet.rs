@@ -4,15 +4,14 @@ use warpsim_model::{Cell, LpId, Output, Time};
 
 use super::bottleneck::LinkName;
 use super::deadlock::Buffer;
-use super::records::{node, record_buffers, record_message};
-use super::tables::{ENDPOINTS, LINKS};
+use super::records::{node, record_buffers};
+use super::tables::{ENDPOINTS, LINKS, finish_connections};
 use super::totals::Tally;
 use super::utilisation;
 use crate::Network;
 use crate::endpoint::HostInterface;
 use crate::ethernet::device::Device;
 use crate::ethernet::nic::endpoint::Endpoint;
-use crate::ethernet::nic::link_layer::LinkLayer;
 use crate::ethernet::port::Port;
 use crate::ethernet::switch::Switch;
 use crate::ids::{Channel, PortId};
@@ -121,29 +120,4 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
     ];
     output.record(ENDPOINTS, &row);
     finish_connections(endpoint, network, output);
-}
-
-/// What an endpoint that has connections adds, whatever its links are.
-pub fn finish_connections(
-    endpoint: &Endpoint<impl LinkLayer>,
-    network: &Network,
-    output: &mut Output<Tally>,
-) {
-    output.statistics.window_stalls.held_back += u128::from(endpoint.sender.held_back.0);
-    // While a run goes on, nobody can tell which messages will fail.
-    let has_ended = output.stopped_at().is_none();
-    for message in endpoint.open_messages() {
-        let is_delivered = message.delivered != Time::MAX;
-        if is_delivered || has_ended {
-            record_message(&message, Time::MAX, network, output);
-        }
-        if !is_delivered && has_ended {
-            network.traffic[message.entry.index()]
-                .note_failed(message.tag, output.statistics.patterns.at(message.entry));
-        }
-    }
-    if has_ended {
-        super::tables::count_waiting(endpoint.sender.id, &endpoint.host, network, output);
-        endpoint.host.finish_traffic(network, &mut output.statistics.patterns);
-    }
 }

@@ -9,6 +9,8 @@ use super::series::Sample;
 use super::totals::{Tally, Totals};
 use crate::Network;
 use crate::endpoint::{AnyNic, Endpoint, HostInterface, HostState, NicCounts};
+use crate::ethernet::nic;
+use crate::ethernet::nic::link_layer::LinkLayer;
 use crate::ethernet::nic::over_credits::ConnectedEndpoint;
 use crate::event::Event;
 use crate::ids::EndpointId;
@@ -237,7 +239,32 @@ pub fn finish_connected(it: &ConnectedEndpoint, network: &Network, output: &mut 
         window_stalls: sender.window_stalls.as_deref(),
     };
     record_endpoint((sender, &it.endpoint.host), ports, counts, network, output);
-    super::ethernet::finish_connections(&it.endpoint, network, output);
+    finish_connections(&it.endpoint, network, output);
+}
+
+/// What an endpoint that has connections adds, whatever its links are.
+pub fn finish_connections(
+    endpoint: &nic::endpoint::Endpoint<impl LinkLayer>,
+    network: &Network,
+    output: &mut Output<Tally>,
+) {
+    output.statistics.window_stalls.held_back += u128::from(endpoint.sender.held_back.0);
+    // While a run goes on, nobody can tell which messages will fail.
+    let has_ended = output.stopped_at().is_none();
+    for message in endpoint.open_messages() {
+        let is_delivered = message.delivered != Time::MAX;
+        if is_delivered || has_ended {
+            record_message(&message, Time::MAX, network, output);
+        }
+        if !is_delivered && has_ended {
+            network.traffic[message.entry.index()]
+                .note_failed(message.tag, output.statistics.patterns.at(message.entry));
+        }
+    }
+    if has_ended {
+        count_waiting(endpoint.sender.id, &endpoint.host, network, output);
+        endpoint.host.finish_traffic(network, &mut output.statistics.patterns);
+    }
 }
 
 pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, output: &mut Output<Tally>) {
@@ -253,7 +280,7 @@ pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, outp
 }
 
 /// Counts what an endpoint's host still waits for at the end.
-pub(super) fn count_waiting(id: EndpointId, host: &HostState, network: &Network, output: &mut Output<Tally>) {
+fn count_waiting(id: EndpointId, host: &HostState, network: &Network, output: &mut Output<Tally>) {
     output.statistics.waiting_endpoints += u64::from(host.is_waiting(network));
     for (message, unanswered) in host.unreduced(id, network) {
         output.statistics.stuck += unanswered;
