@@ -80,7 +80,7 @@ pub struct Tuning {
     /// A lone host may merge its blocks as for one worker, while its rounds are solo or a lookahead has fewer events than
     /// this. With zero it never does.
     pub thin_round: u64,
-    /// Whether frames for other hosts are compressed, which pays only on a slow network.
+    /// Whether envelopes for other hosts are compressed, which pays only on a slow network. Parcels always are.
     pub compresses: bool,
     /// A worker sends packets and credits before the round ends, once it has so many bytes of them for one link.
     pub full_lanes: usize,
