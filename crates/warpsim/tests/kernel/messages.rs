@@ -116,7 +116,8 @@ fn varying_a_key_that_applies_in_none_of_the_runs_is_refused() {
 fn a_long_timeout_does_not_thin_out_the_rounds_that_check_forecasts() {
     let terminal = Terminal::new();
     let [short, long] = ["10ms", "10s"].map(|timeout| {
-        terminal.json(0, &format!("check design.toml --json --set transport.retransmit_after={timeout}"))
+        terminal
+            .json(0, &format!("check design.toml --json --set transport={{retransmit_after='{timeout}'}}"))
     });
     assert_eq!(short["useful_machines_reason"], long["useful_machines_reason"]);
 }
