@@ -9,7 +9,7 @@ Inference needed a generator of one's own, and an MPI job a trace with one rank 
 
 Groups were evenly spaced ranks. With Llama's order the pipeline lies between the context and data dimensions, which sum their gradients together. So a group is now a set of a grid's dimensions.
 The usual interleaved schedule needs a multiple of p micro-batches. Here a round has the least divisor of m that is at least p, so any batch runs, and the tests find the ideal bubble with 6 on 4 stages and 7 on 3.
-The two examples with training jobs kept their digests. The 405B preset on 131,072 ranks starts in 5.5 s of processor time.
+The two examples with training jobs kept their digests. On 131,072 ranks, both presets, inference, a halo and a SimAI workload each start, save and stop in 4 to 9 s of processor time.
 
 ## Inference: how a rank learns its batch
 
@@ -32,22 +32,41 @@ Their difference gives 7.36, and arithmetic 7.35.
 A pattern says when it has finished, and the endpoint then sets its followers' timers. To ask after each event would have put a branch on every message of every scenario.
 The ranks of an endpoint are told apart by the low bits of a tag, so no event grew.
 
-GOAL still has its own executor, and so no timeline. Its matching of wildcards and its rendezvous have no counterpart among a job's tasks.
+## GOAL on the same executor
+
+| option | |
+| --- | --- |
+| GOAL's sends, receives and computations as the jobs' own tasks | Not built. A job books its processor at once and matches by tag, so wildcards and [the order of ties](goal-ties.md) would be lost. |
+| GOAL's lines and matching inside the executor | Not built. Every job would carry their state. |
+| **a schedule is a program, which decides the order and hands out tasks** | The executor has the timers, sends, acknowledgements, slots and timeline. It gained five small tasks. |
+
+904 random scenarios gave the same figures and the same table of messages as before. Digests changed, since timers have other tags. A rank that shares its endpoint now sends to itself without the network, as in any job.
 
 ## The cost of a packet
 
-The aim was at most twice a ring's. These are microseconds of processor time for each packet delivered, and events for each, on the Ethernet fabric of `step-16k.toml` or two tiers of it.
-Each is one run of the development build, with one worker and `--until`, on a crowded machine. Computing took no time, except in the sweep.
+The aim was at most twice a ring's. `scripts/compare-jobs` gives microseconds of processor time for each packet, on the fabrics of the steps. These are of the development build on a crowded machine,
+the least of three runs at 256 ranks and one run at 16,384. They move by a fifth or more between runs. The last three columns are at 16,384.
 
-| | 256 ranks | events | 16,384 ranks | events |
-| --- | --- | --- | --- | --- |
-| a `multi-ring` allreduce | 0.37 | 3.9 | 0.85 | 4.1 |
-| `llama3-405b`, while it gathers weights | 0.42 | 3.8 | 1.10 | 6.5 |
-| a halo of 256 KiB | 0.50 | 3.8 | 2.90 | 8.7 |
-| a sweep of 32 KiB | 0.62 | 4.6 | 1.86 | 7.0 |
-| a halo of 64 KiB, with four times the ranks on as many endpoints | 0.95 | 6.3 | 2.93 | 7.9 |
-| `deepseek-v3` with a skew of 1 | 0.92 | 8.1 | 3.04 | 9.3 |
-| its inference | 3.70 | 10.7 | 5.96 | 11.2 |
+| | 256 ranks | over a ring's | 16,384 ranks | over a ring's | switches | events | packets in a message |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a `multi-ring` allreduce | 0.16 | | 0.27 | | 1.1 | 3.9 | 29 |
+| `llama3-405b`, while it gathers weights | 0.38 | 2.4 | 0.57 | 2.1 | 2.2 | 5.5 | 222 |
+| a halo of 256 KiB | 0.39 | 2.5 | 1.79 | 6.8 | 3.0 | 6.8 | 32 |
+| a sweep of 32 KiB | 0.56 | 3.5 | 1.52 | 5.7 | 2.3 | 5.9 | 4.4 |
+| a halo of 64 KiB, with four ranks on each endpoint | 0.90 | 5.7 | 1.59 | 6.0 | 2.5 | 6.2 | 10 |
+| `deepseek-v3`, while it gathers weights | 0.29 | 1.9 | 1.59 | 6.0 | 1.1 | 6.2 | 1.7 |
+| its inference, with one request for each rank | 4.91 | 31 | 6.81 | 26 | 2.8 | 11.6 | 0.8 |
 
-**The aim is missed in eight of the twelve cases.** A ring's packet mostly crosses one switch, on one connection that stays in the cache. The others cross more switches, on many connections, and in inference most messages are one packet.
-In profiles at 256 ranks, all of the traffic's own code takes 3% of inference and 5% of the shared halo, and the largest parts are the NIC's. So a gain must come from there.
+**The aim is missed in eleven of the twelve cases.** It was eight, with other sizes, before the NIC learned to take a ring's packets in runs, which halved the ring's cost and did little for short messages. There are three causes:
+
+- **Switches.** On rails a ring's packet crosses one, and the others' two or three. An inference packet has three times a ring's events, so it would miss the aim if events all cost the same.
+- **Messages.** Each has a manifest and a close, and opens and closes a connection at both ends. In inference it has one packet. Sequentially that took 22,600 instructions where a ring's packet took 5,600, and no function of the model had over 3% of them.
+- **The cache.** A halo has six connections at each endpoint, and uses every switch.
+
+| tried | gain |
+| --- | --- |
+| a scale-up port's flows in one list, in place of three trees | In DeepSeek at 16,384 ranks, the ports' two costliest functions fell from 11% of the time to 7%. Inference gained 2 to 4%, with another change of main's. Kept. |
+| a waiting task in its mailbox, and no look-up for a port that is always shared | 4 to 6% of DeepSeek, in three pairs of runs that shared a core. Kept. |
+| keeping the room of a NIC's tables between bursts | Nothing, or 2% worse, in three such pairs of inference. We had guessed that growing them again was the cost. Dropped. |
+
+What is left needs a path for a message of one packet that opens no connection. That was not tried.
