@@ -19,6 +19,8 @@ They were checked against the papers' formulas and claims, as we remember them, 
 
 **The share of marks is a quarter too low in two cases.** The paper marks a packet as it joins a queue, and our switch as it leaves, so a sender hears sooner by the queue's delay. That is about the right size, but we did not try the other marking.
 
+They were [compared with other simulators](hpcc.md) later, which also mended the marks.
+
 ## Choices
 
 - **A gap is a loss only where order is kept.** With spraying, IRN's rule would send most packets twice. There a loss waits for a trim or a timeout.

@@ -6,13 +6,15 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Link, PORTS, Portable, Random, Time, ensure};
+use warpsim_model::{Impossible, Link, PORTS, Portable, Random, Time, ensure, mix};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
 use super::slices::foresight;
+use super::telemetry::record::Record;
 use super::transit::{Transit, UsualTransits};
 use super::{Context, Event};
+use crate::congestion::Telemetry;
 use crate::fabric::AnyPacket;
 use crate::ids::PortId;
 use crate::link::LinkKind;
@@ -195,7 +197,7 @@ impl Port {
         }
     }
 
-    /// For a frame that may be lost or rerouted, or has an extension.
+    /// For a frame that may be lost or rerouted, or has an extension or telemetry.
     #[cold]
     #[inline(never)]
     fn send_with_care(
@@ -205,6 +207,7 @@ impl Port {
         network: &Network,
         cx: &mut Context,
     ) {
+        self.add_telemetry(start, &frame, network, cx);
         let (booked, is_data) = ((start, network.ethernet().wire_bytes(&frame)), frame.kind() == Kind::Data);
         let late = if self.fragile { self.cross(booked, is_data, network, cx) } else { Some(Time::ZERO) };
         let Some(delay) = late.map(|late| delay + late) else {
@@ -218,6 +221,32 @@ impl Port {
         } else {
             cx.send_over(to, cx.within_step_limit(delay), || Event::Arrival(onward));
         }
+    }
+
+    /// Adds a switch's [record](super::telemetry) to a packet that has just been booked from `start` on.
+    fn add_telemetry(&self, start: Time, frame: &Frame, network: &Network, cx: &mut Context) {
+        if !network.transport.has_telemetry
+            || self.hops == 0
+            || frame.kind() != Kind::Data
+            || frame.has(Flag::Retransmitted)
+        {
+            return;
+        }
+        let reading = Telemetry {
+            link: mix(self.identity(network)) as u16,
+            bandwidth: network.links[self.link].bandwidth,
+            time: start,
+            bytes_sent: (self.bytes_sent as u32).wrapping_sub(network.ethernet().wire_bytes(frame)),
+            queue: self.waiting,
+        };
+        let record = Record::new((frame.destination(), frame.sequence), self.link, reading);
+        loss::tell(frame.source(), Event::Signal(Signal::Telemetry(record)), Time::ZERO, network, cx);
+    }
+
+    /// No other port has the same.
+    #[inline]
+    fn identity(&self, network: &Network) -> u64 {
+        network.placement.ordinal(self.peer.lp()) << 32 | u64::from(self.peer_port.0) << 16
     }
 
     /// See [`errors::cross`].
@@ -276,8 +305,7 @@ impl Port {
     /// no other's luck.
     #[inline]
     pub fn random(&self, draw: Draw, occasion: u64, network: &Network) -> Random {
-        let port = network.placement.ordinal(self.peer.lp()) << 32 | u64::from(self.peer_port.0) << 16;
-        Random::new(network.ethernet().salt ^ port ^ draw as u64, occasion)
+        Random::new(network.ethernet().salt ^ self.identity(network) ^ draw as u64, occasion)
     }
 
     /// Tells the neighbour to pause a class, or to resume it. The frame waits only for the data packet on the wire,

@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use warpsim_model::Time;
+use warpsim_model::{Random, Time};
 
 use super::Switch;
 use super::control::ControlQueues;
@@ -118,6 +118,30 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
         port.peak_queue = port.peak_queue.max(waiting);
         self.queues[usize::from(class)].push(frame, bytes, self.totals);
         self.records.report_queue(waiting, self.network, cx);
+        if self.limits.marking_on_arrival.may_mark(waiting) {
+            self.reborrow().mark_newcomer(frame, cx.now());
+        }
+    }
+
+    /// It may mark the packet that has just joined its queue.
+    #[cold]
+    #[inline(never)]
+    fn mark_newcomer(self, frame: &Frame, now: Time) {
+        let class = usize::from(frame.class());
+        if self
+            .limits
+            .marking_on_arrival
+            .marks(self.queues[class].bytes(), || self.random(Draw::Mark, frame, now))
+        {
+            self.queues[class].mark_last();
+            self.records.counters_mut(self.id).marked += 1;
+        }
+    }
+
+    /// For a frame that arrives `now`.
+    fn random(&self, draw: Draw, frame: &Frame, now: Time) -> Random {
+        let input = self.input_bits.map_or(frame.input, |bits| Slicing::split(frame.input, bits.into())[1]);
+        self.port.random(draw, now.0.rotate_left(u16::BITS) ^ u64::from(input.0), self.network)
     }
 
     /// Drops or trims a packet for which there is too little `room`, or the one before it.
@@ -126,15 +150,13 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
     fn overflow(self, frame: &Frame, room: u32, cx: &mut Context) {
         let (network, bytes, mut victim) = (self.network, self.bytes_of(frame), *frame);
         let last = self.queues[usize::from(frame.class())].last().map(|last| (*last, self.bytes_of(last)));
+        let mut coin = self.random(Draw::Victim, frame, cx.now());
         let (design, port) = (&network.ethernet().switch, self.port);
-        let input = self.input_bits.map_or(frame.input, |bits| Slicing::split(frame.input, bits.into())[1]);
         // If it were always the newcomer, a sender whose packets come just as room is made would never lose one.
         // Under PFC it is the newcomer's input that is full, and not the queue.
         if !design.is_lossless()
             && let Some((last, last_bytes)) = last.filter(|(_, last_bytes)| bytes <= room + last_bytes)
-            && port
-                .random(Draw::Victim, cx.now().0.rotate_left(u16::BITS) ^ u64::from(input.0), network)
-                .chance(0.5)
+            && coin.chance(0.5)
         {
             let queue = &mut self.queues[usize::from(frame.class())];
             queue.evict_last(last_bytes, self.totals);
