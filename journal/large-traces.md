@@ -38,7 +38,9 @@ of the rest, so its time is about what 32 idle cores would take. Memory is that 
 | CSV, skewed, in the order of time | 16,384 | 1,635 | 53 | 15 | 61 |
 | ns-3's flows | 16,384 | 1,349 | 37 | 11 | 39 |
 | a connection matrix, with no triggers | 16,384 | 1,736 | 31 | 10 | 44 |
-| Chakra, 18 million nodes | 2,048 | 1,136 | 64 | CHAKRA | 36 |
+| Chakra, 18 million nodes | 2,048 | 1,135 | 70 | 27 | 143, and 36 in another run |
+
+Chakra is at the limit. With the first file, the largest worker held 26 MiB on one host and 12 MiB on four, at 20 µs.
 
 ## SimAI's and ns-3's files
 
