@@ -224,7 +224,7 @@ fn shards_whose_statistics_cannot_be_added_up_are_refused() {
             Shard {
                 lps: lp..lp + 1,
                 totals: Default::default(),
-                bytes: postcard::to_stdvec(&contents).unwrap(),
+                bytes: lz4_flex::block::compress_prepend_size(&postcard::to_stdvec(&contents).unwrap()),
             }
         };
         let plan = Partition::new(&Pair.layout(), &ClusterShape::even(1, 1)).plan(0, 1);

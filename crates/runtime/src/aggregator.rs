@@ -17,6 +17,8 @@ struct State {
     workers: usize,
     emit: Box<dyn FnMut(PoolEvent) + Send>,
     stats: Vec<WorkerStats>,
+    /// The shards that each worker has sent of its next checkpoint.
+    shards: Vec<Vec<Shard>>,
     /// The parts of checkpoints and of the result that have come so far, each with their count.
     checkpoints: BTreeMap<Time, (usize, Vec<Shard>)>,
     done: Option<(usize, WorkerResult)>,
@@ -34,6 +36,7 @@ impl Aggregator {
             workers,
             emit,
             stats,
+            shards: vec![Vec::new(); workers],
             checkpoints: BTreeMap::new(),
             done: None,
             checkpoints_ahead: vec![0; workers],
@@ -54,7 +57,8 @@ impl Aggregator {
             WorkerMessage::HookPanicked(why) => self.emit(PoolEvent::HookPanicked(why)),
             WorkerMessage::WorkerStats(stats) => self.lock().stats[worker] = stats,
             WorkerMessage::Rows(rows) => self.pass_rows_on(worker, rows),
-            WorkerMessage::Checkpoint(part) => self.lock().add_checkpoint(worker, part),
+            WorkerMessage::Shard(shard) => self.lock().shards[worker].push(shard),
+            WorkerMessage::Checkpoint(time) => self.lock().add_checkpoint(worker, time),
             WorkerMessage::ShiftOver => {}
             WorkerMessage::Done(result) => self.lock().add_result(result),
         }
@@ -104,11 +108,11 @@ impl State {
         }
     }
 
-    fn add_checkpoint(&mut self, worker: usize, Checkpoint { time, shards: part }: Checkpoint) {
+    fn add_checkpoint(&mut self, worker: usize, time: Time) {
         self.checkpoints_ahead.get_mut(worker).into_iter().for_each(|ahead| *ahead += 1);
         let (parts, shards) = self.checkpoints.entry(time).or_default();
         *parts += 1;
-        shards.extend(part);
+        shards.append(&mut self.shards[worker]);
         if *parts == self.workers {
             let mut shards = std::mem::take(shards);
             shards.sort_by_key(|shard| shard.lps.start);
@@ -142,7 +146,7 @@ mod tests {
             Aggregator::new(2, move |event| _ = sender.send(matches!(event, PoolEvent::Rows(_))));
         let hand_in_both = |worker| {
             for time in [Time(1), Time(2)] {
-                aggregator.lock().add_checkpoint(worker, Checkpoint { time, shards: Vec::new() });
+                aggregator.lock().add_checkpoint(worker, time);
             }
         };
         hand_in_both(0);

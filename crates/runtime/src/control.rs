@@ -8,7 +8,7 @@ use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use warpsim_engine::partition::HostPlan;
-use warpsim_engine::worker::{Checkpoint, Options};
+use warpsim_engine::worker::{Checkpoint, Options, Shard};
 use warpsim_engine::{Diagnostic, Load};
 use warpsim_model::Time;
 use warpsim_model::kernel::Rows;
@@ -50,7 +50,10 @@ pub(crate) enum WorkerMessage {
     WorkerStats(WorkerStats),
     /// Committed rows of tables. All that belong to a checkpoint come before it.
     Rows(Rows),
-    Checkpoint(Checkpoint),
+    /// One shard of its next checkpoint. Each is a message, so that neither side holds them all twice.
+    Shard(Shard),
+    /// It has sent all its shards of the checkpoint at this time.
+    Checkpoint(Time),
     Halted(Diagnostic),
     /// The worker has received a corrupt frame or checkpoint, and exits.
     Failed(String),
@@ -75,7 +78,18 @@ impl Write for ToHost {
     }
 }
 
-/// Writes a message's length and then its bytes. It makes no copy of a large one, such as a checkpoint, since
+/// Sends a worker the time of the checkpoint to resume from, if there is one, and then its shards one by one.
+pub(crate) fn write_origin(mut socket: impl Write, origin: Option<(Time, Vec<&Shard>)>) -> io::Result<()> {
+    write(&mut socket, &origin.as_ref().map(|(time, shards)| (time, shards.len())))?;
+    origin.into_iter().flat_map(|(_, shards)| shards).try_for_each(|shard| write(&mut socket, shard))
+}
+
+pub(crate) fn read_origin(mut socket: impl Read) -> io::Result<Option<Checkpoint>> {
+    let Some((time, count)): Option<(Time, usize)> = read(&mut socket)? else { return Ok(None) };
+    Ok(Some(Checkpoint { time, shards: (0..count).map(|_| read(&mut socket)).collect::<io::Result<_>>()? }))
+}
+
+/// Writes a message's length and then its bytes. It makes no copy of a large one, since
 /// a worker never gives memory back.
 pub(crate) fn write(socket: impl Write, message: &impl Serialize) -> io::Result<()> {
     let length = postcard::serialize_with_flavor(message, Size::default()).map_err(io::Error::other)?;
@@ -88,7 +102,7 @@ pub(crate) fn write(socket: impl Write, message: &impl Serialize) -> io::Result<
 pub(crate) fn read<T: DeserializeOwned>(mut socket: impl Read) -> io::Result<T> {
     let mut length = [0; 8];
     socket.read_exact(&mut length)?;
-    // A list that grew as it was read would take several times the room of a checkpoint.
+    // A list that grew as it was read would take several times the room.
     let mut bytes = vec![0; u64::from_le_bytes(length) as usize];
     socket.read_exact(&mut bytes)?;
     postcard::from_bytes(&bytes).map_err(io::Error::other)

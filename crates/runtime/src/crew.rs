@@ -8,12 +8,13 @@
 //! The host passes the seat on, once it has read all that the last worker sent. A seat's messages thus stay in order.
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
-use warpsim_engine::worker::Checkpoint;
+use warpsim_engine::worker::{Checkpoint, Shard};
 
 use crate::aggregator::Aggregator;
 use crate::control::{self, WorkerMessage};
@@ -38,18 +39,18 @@ pub(crate) struct Crew {
 }
 
 impl Crew {
-    /// Sends the seat its part of the checkpoint, and listens to its workers until they are done. `seated` is kept at
-    /// the worker that has the seat. The error is a worker that has died.
-    pub fn serve(
-        &self,
-        origin: Option<Checkpoint>,
-        seated: &AtomicUsize,
-        aggregator: &Aggregator,
-    ) -> Result<(), usize> {
-        let mut origin = origin;
-        for (worker, socket) in &self.members {
-            control::write(socket, &origin.take()).map_err(|_| *worker)?;
-        }
+    /// Sends the seat the shards of its `lps`. The error is a worker that has died.
+    pub fn send_origin(&self, origin: Option<&Checkpoint>, lps: &[Range<u32>]) -> Result<(), usize> {
+        let is_needed = |shard: &&Shard| lps.iter().any(|lps| shard.overlaps(lps));
+        let mut share = origin.map(|all| (all.time, all.shards.iter().filter(is_needed).collect()));
+        self.members
+            .iter()
+            .try_for_each(|(worker, socket)| control::write_origin(socket, share.take()).map_err(|_| *worker))
+    }
+
+    /// Listens to the seat's workers until they are done. `seated` is kept at the worker that has the seat. The error is a
+    /// worker that has died.
+    pub fn serve(&self, seated: &AtomicUsize, aggregator: &Aggregator) -> Result<(), usize> {
         for (worker, socket) in self.members.iter().cycle() {
             seated.store(*worker, Relaxed);
             (&*socket).write_all(&[0]).map_err(|_| *worker)?;

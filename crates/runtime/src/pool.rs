@@ -182,9 +182,9 @@ impl WorkerPool {
     ) -> io::Result<()> {
         let (shared, aggregator) = (self.shared.clone(), self.aggregator.clone());
         let listen = move || {
-            let share = (*checkpoint).as_ref().map(|all| share_of(all, &lps));
+            let sent = crew.send_origin((*checkpoint).as_ref(), &lps);
             drop(checkpoint);
-            if let Err(worker) = crew.serve(share, &shared.seated[crew.seat], &aggregator) {
+            if let Err(worker) = sent.and_then(|()| crew.serve(&shared.seated[crew.seat], &aggregator)) {
                 aggregator.emit(PoolEvent::Failed {
                     worker: Some(worker),
                     reason: format!("worker {worker} died"),
@@ -292,10 +292,4 @@ impl Drop for WorkerPool {
         // Dropping each would wait for it to die before killing the next.
         self.workers.iter().for_each(WorkerProcess::kill);
     }
-}
-
-fn share_of(checkpoint: &Checkpoint, lps: &[Range<u32>]) -> Checkpoint {
-    let shards =
-        checkpoint.shards.iter().filter(|shard| lps.iter().any(|lps| shard.overlaps(lps))).cloned().collect();
-    Checkpoint { time: checkpoint.time, shards }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use spin::mutex::SpinMutex;
 use warpsim_engine::gvt::Report;
-use warpsim_engine::worker::{Checkpoint, Demand, Outcome, Pool, Step, Work, Worker};
+use warpsim_engine::worker::{Demand, Outcome, Pool, Step, Work, Worker};
 use warpsim_engine::{Ledger, catch_hook_panics, on_poisoned_lock};
 use warpsim_model::{Bytes, Model, Random};
 
@@ -94,7 +94,7 @@ impl Template {
         fork::die_with(config.host_pid)?;
         // Under a limit on address space, the shared heap is the only place that has room for a checkpoint.
         heap.enter(me);
-        let mut origin: Option<Checkpoint> = control::read(&host)?;
+        let mut origin = control::read_origin(&host)?;
         region.current_event(me).install();
         // To end the process in a handler has the run pass its event in new workers, without speculation.
         on_poisoned_lock(|| signal_hook::low_level::exit(1));
@@ -306,7 +306,10 @@ impl<M: Model> Seat<'_, M> {
                 self.cuts += 1;
                 self.send_stats()?;
                 self.send_rows(1)?;
-                control::write(ToHost, &WorkerMessage::Checkpoint(checkpoint))?;
+                for shard in checkpoint.shards {
+                    control::write(ToHost, &WorkerMessage::Shard(shard))?;
+                }
+                control::write(ToHost, &WorkerMessage::Checkpoint(checkpoint.time))?;
                 Ok(if is_last { Break(None) } else { Continue(()) })
             }
             Outcome::Ended(ledger) => Ok(Break(Some(ledger))),

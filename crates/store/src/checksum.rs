@@ -3,6 +3,7 @@
 use std::io::{self, Read};
 
 use bytes::Bytes;
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 const TAG: &[u8; 8] = b"warpsim1";
@@ -13,8 +14,13 @@ const HEADER: usize = TAG.len() + blake3::OUT_LEN;
 #[error("it is damaged: its checksum or its name does not match its contents")]
 pub struct Damaged;
 
+pub(crate) fn encoded_size(contents: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(contents, Size::default()).expect("a file holds plain data")
+}
+
 pub(crate) fn wrap(contents: &impl Serialize) -> Bytes {
-    let mut file = TAG.to_vec();
+    let mut file = Vec::with_capacity(HEADER + encoded_size(contents));
+    file.extend(TAG);
     file.resize(HEADER, 0);
     postcard::to_io(contents, &mut file).expect("a vector can always be written");
     let checksum = blake3::hash(&file[HEADER..]);

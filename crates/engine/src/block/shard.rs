@@ -29,7 +29,7 @@ pub struct Shard {
     pub lps: Range<u32>,
     /// The totals of its part of the ledger. Those of a whole checkpoint add up to the run's so far.
     pub totals: Totals,
-    /// The rest, which only a worker can read.
+    /// The rest, which only a worker can read. The worker compresses it, while it is still in its cache.
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }
@@ -57,8 +57,9 @@ impl Shard {
 
     /// What it adds to the partial result of its checkpoint, which was taken at `time`.
     pub fn partial_ledger<M: Model>(&self, model: &M, time: Time) -> Result<Ledger<M::Statistics>, Damaged> {
+        let plain = decompress(&self.bytes).ok_or(Damaged(self.lps.start))?;
         let (processes, _, output): Contents<M> =
-            attempt(|| postcard::from_bytes(&self.bytes).ok()).ok_or(Damaged(self.lps.start))?;
+            attempt(|| postcard::from_bytes(&plain).ok()).ok_or(Damaged(self.lps.start))?;
         let mut ledger = Ledger { totals: self.totals, output: output.unwrap_or_default(), failure: None };
         ledger.finish_early(model, self.lps.clone().zip(processes.iter().map(|lp| &lp.state)), time);
         Ok(ledger)
@@ -74,14 +75,14 @@ impl Shard {
         hook("a state's or an event's `Serialize`", || {
             wire::append(&(processes, Bytes::new(&encode(pending)), None::<()>), &mut bytes)
         });
-        bytes.shrink_to_fit();
-        Self { lps, totals: Totals::default(), bytes }
+        Self { lps, totals: Totals::default(), bytes: compress(&bytes) }
     }
 
     /// Reads a shard of the checkpoint at `time`.
     pub(crate) fn open<M: Model>(&self, time: Time) -> Result<OpenShard<M>, Damaged> {
         let read = || {
-            let (processes, pending, output): Contents<M> = postcard::from_bytes(&self.bytes).ok()?;
+            let plain = decompress(&self.bytes)?;
+            let (processes, pending, output): Contents<M> = postcard::from_bytes(&plain).ok()?;
             let pending = decode(pending)?;
             let belongs =
                 |envelope: &Envelope<_>| self.lps.contains(&envelope.to.0) && envelope.key.time() >= time;
@@ -98,7 +99,7 @@ impl Shard {
     pub(crate) fn of_ledger<M: Model>(ledger: &Ledger<M::Statistics>, beside: u32) -> Self {
         let (none, mut bytes): (&[()], _) = (&[], Vec::new());
         wire::append(&(none, none, Some(&ledger.output)), &mut bytes);
-        Self { lps: beside..beside, totals: ledger.totals, bytes }
+        Self { lps: beside..beside, totals: ledger.totals, bytes: compress(&bytes) }
     }
 }
 
@@ -142,6 +143,19 @@ impl<M: Model> Turn<'_, M> {
         }
         Some(())
     }
+}
+
+fn compress(plain: &[u8]) -> Vec<u8> {
+    let mut bytes = lz4_flex::block::compress_prepend_size(plain);
+    bytes.shrink_to_fit();
+    bytes
+}
+
+fn decompress(bytes: &[u8]) -> Option<Vec<u8>> {
+    /// LZ4 can do no better, so a greater stated size is false.
+    const BEST_RATIO: usize = 255;
+    let (size, compressed) = lz4_flex::block::uncompressed_size(bytes).ok()?;
+    (size <= compressed.len() * BEST_RATIO).then(|| lz4_flex::block::decompress(compressed, size).ok())?
 }
 
 /// Events that follow each other on a link differ least, so they are put in that order.
