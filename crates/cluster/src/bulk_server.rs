@@ -41,7 +41,7 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
                 replication::put(&context, &file).await.map(|()| None)
             }
             Request::Get(id, lps) => {
-                let file = replication::get(&context, &context.disk, id).await?;
+                let file = replication::get_own(&context, id, lps.is_some()).await?;
                 let excerpt = offload(move || lps.map_or(Ok(file.clone()), |lps| file.excerpt(&lps)));
                 excerpt.await.map(|file| Some(file.bytes().clone())).map_err(|error| garbled(&error))
             }

@@ -19,6 +19,7 @@ use warpsim_transport::{Hosts, Network, PendingLinks};
 use crate::authority::MemoryFile;
 use crate::keepers::Keepers;
 use crate::outcome::{HostResult, Outcome};
+use crate::recent_reads::RecentReads;
 use crate::{Error, FolderLock, Publication, Settings};
 
 /// Something for the user to see.
@@ -122,6 +123,7 @@ pub(crate) struct Context {
     pub pending_links: Arc<PendingLinks>,
     /// The hosts that could not be reached when a file was last wanted from them.
     pub unreachable_holders: Mutex<BTreeSet<HostId>>,
+    pub recent_reads: RecentReads,
     pub keepers: Keepers,
     /// What this host's workers did in the epochs that are over.
     pub earlier_stats: Mutex<WorkerStats>,

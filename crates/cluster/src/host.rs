@@ -196,6 +196,7 @@ impl Host {
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
             unreachable_holders: Default::default(),
+            recent_reads: Default::default(),
             keepers: Default::default(),
             earlier_stats: Default::default(),
             events,

@@ -33,6 +33,7 @@ mod processor_time;
 mod publication;
 mod publication_writer;
 mod receipts;
+mod recent_reads;
 mod record_transfer;
 mod removal;
 mod replication;

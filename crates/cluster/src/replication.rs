@@ -119,6 +119,20 @@ pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<
     Err(Failure::Transient(error.to_string()))
 }
 
+/// Likewise from this host's disk. Other hosts may want parts of a file that `is_being_loaded`, so they share one read.
+pub(crate) async fn get_own(
+    context: &Context,
+    id: FileId,
+    is_being_loaded: bool,
+) -> Result<DataFile, Failure> {
+    let read = get(context, &context.disk, id);
+    if is_being_loaded && context.network.is_some() {
+        context.recent_reads.get_or_read(id, read).await
+    } else {
+        read.await
+    }
+}
+
 /// Tries this host's disk, then each other holder's, then the shared store. With `lps`, only their shards may come.
 ///
 /// A holder that could not be reached is tried last from then on, or each of a run's files would wait for it in vain.
@@ -133,11 +147,16 @@ pub(crate) async fn fetch(
     let mut file = Err(Failure::Transient("a file is on no disk".into()));
     let (is_here, is_suspect) = (holders.contains(&context.me), context.hangs.doublings.load(Relaxed) > 0);
     if is_here && !is_suspect {
-        file = get(context, &context.disk, id).await;
+        file = get_own(context, id, lps.is_some()).await;
     }
     let unreachable = || context.unreachable_holders.lock().expect("nothing panics while it is locked");
     let mut others = Vec::from_iter(holders.iter().copied().filter(|&holder| holder != context.me));
-    others.sort_by_cached_key(|&holder| (unreachable().contains(&holder), plan.member(holder).is_none()));
+    // Each host begins with another holder, so that they share the sending.
+    let first = context.me.index().checked_rem(others.len()).unwrap_or(0);
+    others.rotate_left(first);
+    others.sort_by_cached_key(|&holder| {
+        (unreachable().contains(&holder), plan.member(holder).is_none(), plan.evicted.contains(&holder))
+    });
     for holder in others {
         if file.is_err() {
             let garbled = |error| Failure::Crashed(format!("a file from {holder}: {error}"));
