@@ -133,11 +133,13 @@ impl<M: Model> Turn<'_, M> {
 
     fn load(&mut self, shard: &Shard, time: Time) -> Option<()> {
         let mine = self.block.ids.clone();
-        let OpenShard { processes, pending, ledger } = shard.open::<M>(time).ok()?;
+        let OpenShard { processes, mut pending, ledger } = shard.open::<M>(time).ok()?;
         let processes = shard.lps.clone().zip(processes).filter(|(id, _)| mine.contains(id));
         self.block.lps.extend(processes.map(|(_, process)| Lp::new(process)));
-        self.worker.effects.sends.extend(pending.iter().filter(|envelope| mine.contains(&envelope.to.0)));
-        self.commit_sends();
+        pending.retain(|envelope| mine.contains(&envelope.to.0));
+        let real = pending.iter().filter(|envelope| !envelope.event.is_maintenance());
+        self.worker.last_real = real.map(|envelope| envelope.key).fold(self.worker.last_real, Key::max);
+        self.block.calendar.extend(&pending);
         if mine.contains(&shard.lps.start) {
             self.worker.ledger.merge(ledger);
         }
