@@ -14,6 +14,7 @@ mod announcement;
 mod authority;
 mod config;
 mod context;
+mod failure_rate;
 mod io;
 mod leader;
 mod lease;

@@ -7,6 +7,7 @@ use warpsim_catalog::{CheckpointId, CommitDelta, EpochId, Retention};
 use warpsim_model::Time;
 
 use crate::authority::Voter;
+use crate::failure_rate::FailureRate;
 use crate::leader::slowdown::Reading;
 use crate::message::{
     Activity, Heartbeat, Measurements, Participation, Relayed, Report, Stage, Status, Work,
@@ -71,6 +72,7 @@ pub(crate) struct Participant {
     pub round_trip: Duration,
     /// How far the workers of this epoch had got when they last said so.
     pub progress: Option<Reading>,
+    pub failure_rate: FailureRate,
     /// When this host last recorded a checkpoint.
     pub recorded_at: Duration,
     /// When it was told that the run will soon be stopped.
@@ -233,7 +235,7 @@ impl Participant {
                         && plan.is_well_formed(config)
                 };
                 if let Some(plan) = self.next_plan.value().filter(is_usable).cloned() {
-                    self.start(&plan, config, out);
+                    self.start(now, &plan, config, out);
                 }
             }
             Activity::Listing(epoch) if *epoch == orders.epoch => {}
@@ -272,7 +274,7 @@ impl Participant {
         }
     }
 
-    fn start(&mut self, plan: &Arc<Plan>, config: &Config, out: &mut Outbox) {
+    fn start(&mut self, now: Duration, plan: &Arc<Plan>, config: &Config, out: &mut Outbox) {
         out.act(Action::Start(plan.clone(), self.suspicion(config) * timeouts::LINK_FACTOR));
         out.lease.note_plan(plan);
         // A disk that was lost or away catches up on the records that the others have.
@@ -281,6 +283,8 @@ impl Participant {
         known.retain(|commit| !self.listed_records.contains(&commit.checkpoint));
         known.into_iter().for_each(|commit| out.act(Action::Record(commit.clone())));
         self.activity = Activity::Working(plan.epoch, Work::default());
+        self.failure_rate
+            .note_epoch(now, self.plan.as_ref().is_some_and(|last| last.recoveries < plan.recoveries));
         (self.plan, self.floor) = (Some(plan.clone()), self.floor.max(plan.floor));
         (self.recording, self.retention, self.resumption, self.blocked_since) = Default::default();
     }

@@ -68,8 +68,10 @@ pub(crate) struct Epoch {
     /// The last commit that the authority has taken.
     pub committed: Option<CommitDelta>,
     /// What the last checkpoint cost the median host's workers, and what checkpoints cost the whole run.
-    pub cost: Option<Duration>,
+    cost: Option<Duration>,
     slowdown: SlowdownMeter,
+    /// What a checkpoint cost in this leader's last epoch.
+    pub inherited_cost: Option<Duration>,
     pub migration: Option<Migration>,
     /// Whether that is for the sake of hosts that are to leave.
     pub is_handing_over: bool,
@@ -147,6 +149,7 @@ impl Epoch {
             lacks_etcd_lease: config.authority == AuthorityKind::Etcd,
             lacks_store_lease: config.shared_store,
             slowdown: SlowdownMeter::default(),
+            inherited_cost: None,
             slow_hosts: SlowHostDetector::default(),
             balancer: Balancer::new(now, placement, config.size, plan.moves),
             has_advised: false,
@@ -358,16 +361,13 @@ impl Epoch {
         (self.committed, self.printed) = (Some(commit), Printed::Resumed);
     }
 
-    /// Asks for a checkpoint, if one is due. The interval runs on from the last one of an earlier epoch, or
-    /// failures that came more often would stop all progress.
+    /// Asks for a checkpoint, if one is due.
     pub fn request_checkpoint(&mut self, cx: &mut Context) {
         if let Some(reading) = cx.me.progress {
             self.slowdown.note(reading, Some(self.recorded_at).filter(|&at| Some(at) > self.requested));
         }
         let interval = cx.config.checkpoint_every.unwrap_or_else(|| self.interval_by_cost(cx));
-        let first = cx.me.recorded_at.saturating_add(interval).max(
-            self.began + interval.min(timeouts::FIRST_CHECKPOINT / cx.me.recent_view_changes.clamp(1, 4)),
-        );
+        let first = self.first_checkpoint(interval, cx);
         let is_due = cx.now >= self.requested.map_or(first, |requested| requested.saturating_add(interval))
             || self.migration.as_ref().is_some_and(|migration| self.requested < Some(migration.decided));
         // Where storing takes longer than the interval, checkpoints would queue up, and a stop would wait for them all.
@@ -395,17 +395,36 @@ impl Epoch {
         cx.now < until && cx.me.stopping_since.zip(self.requested).is_some_and(was_for_stop)
     }
 
+    /// When the epoch's first checkpoint is due. The interval runs on from the last one of an earlier epoch, or failures
+    /// that came more often would stop all progress. But there must be some work to save.
+    fn first_checkpoint(&self, interval: Duration, cx: &Context) -> Duration {
+        let is_informed = self.inherited_cost.is_some() && cx.config.checkpoint_every.is_none();
+        let longest = match cx.me.recent_view_changes {
+            ..=1 if is_informed => timeouts::REPAIR,
+            view_changes => timeouts::FIRST_CHECKPOINT / view_changes.clamp(1, 4),
+        };
+        cx.me.recorded_at.saturating_add(interval).max(self.began + interval.min(longest))
+    }
+
+    /// What its checkpoints have been measured to cost, or else the last epoch's.
+    pub fn measured_cost(&self) -> Option<Duration> {
+        self.cost.max(self.slowdown.measured()).or(self.inherited_cost)
+    }
+
     fn interval_by_cost(&self, cx: &Context) -> Duration {
         let [least, most] = timeouts::CHECKPOINT_INTERVAL;
-        let by_cost =
-            match (self.cost.map(|cost| cost.max(self.slowdown.cost(cx.now))), cx.config.host_count()) {
-                (None, 1) => timeouts::FIRST_CHECKPOINT_ALONE,
-                (None, _) => timeouts::FIRST_CHECKPOINT,
-                (Some(cost), 1) => cost.saturating_mul(INTERVAL_OVER_COST_ALONE),
-                (Some(cost), _) => cost.saturating_mul(INTERVAL_OVER_COST),
-            };
+        let cost = self.measured_cost().map(|cost| cost.max(self.slowdown.cost(cx.now)));
+        let by_cost = match (cost, cx.config.host_count()) {
+            (None, 1) => timeouts::FIRST_CHECKPOINT_ALONE,
+            (None, _) => timeouts::FIRST_CHECKPOINT,
+            (Some(cost), 1) => cost.saturating_mul(INTERVAL_OVER_COST_ALONE),
+            (Some(cost), _) => cost.saturating_mul(INTERVAL_OVER_COST),
+        };
+        let by_failures =
+            cost.and_then(|cost| cx.me.failure_rate.best_interval(cx.now, cost)).unwrap_or(most);
         // The longer nothing has failed, the less likely it is to. And each epoch that has ended before its first
         // checkpoint was stored brings this one's forward.
-        by_cost.max((cx.now - self.began) / 20).clamp(least, most) / cx.me.recent_view_changes.clamp(1, 4)
+        let interval = by_cost.max((cx.now - self.began) / 20).min(by_failures);
+        interval.clamp(least, most) / cx.me.recent_view_changes.clamp(1, 4)
     }
 }

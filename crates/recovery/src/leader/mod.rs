@@ -56,6 +56,8 @@ pub(crate) struct Leader {
     policy: FailurePolicy,
     /// How the next epoch is to share the work, unless it is the first.
     sharing: Option<Arc<Sharing>>,
+    /// What a checkpoint cost in its last epoch.
+    checkpoint_cost: Option<Duration>,
     next_review: Duration,
     wait_notice: WaitNotice,
     holdup_notice: HoldupNotice,
@@ -85,6 +87,7 @@ impl Leader {
             holdup_notice: HoldupNotice::default(),
             policy: FailurePolicy::new(cx.me.failure_counts.clone()),
             sharing: cx.me.plan.as_ref().map(|plan| plan.sharing.clone()),
+            checkpoint_cost: None,
             next_review: cx.now,
             wait_notice: WaitNotice::default(),
         }
@@ -358,6 +361,9 @@ impl Leader {
     }
 
     fn change_view(&mut self, is_move: bool, cx: &mut Context) {
+        if let Phase::Epoch(epoch) = &self.phase {
+            self.checkpoint_cost = epoch.measured_cost();
+        }
         self.phase = Phase::ViewChange(ViewChange::new(is_move, cx));
     }
 
@@ -421,6 +427,7 @@ impl Leader {
         }
         let outsiders = cx.out.lease.left_to_outsiders(&plan);
         let mut epoch = Epoch::new(cx.now, plan, cx.config);
+        epoch.inherited_cost = self.checkpoint_cost;
         if cx.config.needs_leases() {
             epoch.await_leases(cx.now + outsiders);
         }

@@ -53,6 +53,10 @@ impl SlowdownMeter {
         Some((now - last).saturating_sub(Duration::try_from_secs_f64(needed).ok()?).max((now - last) / NOISE))
     }
 
+    pub fn measured(&self) -> Option<Duration> {
+        self.lost
+    }
+
     /// What a checkpoint costs, as far as is known. One that is still being measured may have cost all of its time.
     pub fn cost(&self, now: Duration) -> Duration {
         let unmeasured = self.undisturbed.back().filter(|_| self.is_disturbed).map(|&(last, _)| now - last);

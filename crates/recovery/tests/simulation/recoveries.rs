@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use std::time::Duration;
+
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, HostId, Input};
 
@@ -244,6 +246,48 @@ fn the_interval_between_checkpoints_follows_their_cost_up_to_a_minute() {
         world.run_for(seconds * SECOND);
         assert!(commits.contains(&world.promises.records.len()), "{}", world.promises.records.len());
     }
+}
+
+/// The intervals between checkpoints that cost this much, after a worker has been killed four times at this period.
+fn intervals_after_failures(setup: Setup, cost: Duration, period: Duration) -> Vec<Duration> {
+    let mut world = World::new(1, Setup { end: Time::MAX, ..setup });
+    world.checkpoint_cost = cost;
+    world.boot_all();
+    for _ in 0..4 {
+        world.run_for(period);
+        world.kill_worker(HostId(0));
+    }
+    let next_interval = |_| {
+        let (since, records) = (world.now, world.promises.records.len());
+        assert!(world.run_until(100 * SECOND, |world| world.promises.records.len() > records));
+        world.now - since
+    };
+    (0..2).map(next_interval).collect()
+}
+
+#[test]
+fn frequent_failures_bring_checkpoints_at_youngs_interval_unless_the_user_has_set_one() {
+    for (hosts, every, period, expected) in
+        [(5, None, 16, 4), (1, None, 120, 11), (5, Some(9 * SECOND), 16, 9)]
+    {
+        let setup = Setup { checkpoint_every: every, ..Setup::of(hosts) };
+        let intervals = intervals_after_failures(setup, SECOND / 2, period * SECOND);
+        assert_eq!((intervals[1] + SECOND / 2).as_secs(), expected, "{hosts} hosts");
+    }
+}
+
+#[test]
+fn failures_that_come_faster_than_the_best_interval_do_not_stop_commits() {
+    let mut world = World::new(1, Setup { checkpoint_every: None, end: Time::MAX, ..Setup::of(1) });
+    world.checkpoint_cost = 10 * SECOND;
+    world.boot_all();
+    assert!(world.commits_within(10 * SECOND));
+    let before = world.promises.announced;
+    for _ in 0..3 {
+        world.kill_worker(HostId(0));
+        world.run_for(SECOND);
+    }
+    assert!(world.promises.announced > before);
 }
 
 #[test]
