@@ -138,6 +138,22 @@ impl Hosts {
         (0..).zip(&self.0).map(|(index, host)| *first.entry(&host.name).or_insert(HostId(index))).collect()
     }
 
+    /// Fails if a name that is not among the `known` ones has no address, which may block. Nothing is held against it if
+    /// no known name has one either, since this machine then uses other names than the hosts do.
+    pub fn refuse_unknown_names(&self, known: &Self) -> Result<(), String> {
+        let [listed, known] =
+            [self, known].map(|hosts| HashSet::<_>::from_iter(hosts.0.iter().map(|host| &host.name)));
+        let new = Vec::from_iter(listed.difference(&known).copied());
+        let found =
+            HashSet::<_>::from_iter(resolve_all(&new, HostName::resolve).into_iter().map(|(_, name)| name));
+        match new.into_iter().find(|name| !found.contains(name)) {
+            Some(name) if !resolve_all(&Vec::from_iter(known), HostName::resolve).is_empty() => {
+                Err(format!("no address can be found for {name}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if two names stand for one address, which may block. That machine would count as two, and might be given
     /// all copies of a file. They can't be counted as one instead, since not every host need find the same addresses.
     pub fn refuse_aliases(&self) -> Result<(), String> {

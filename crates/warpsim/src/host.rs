@@ -127,14 +127,19 @@ pub(crate) fn parse_hosts(file: &Path, may_have_aliases: bool) -> Result<Hosts, 
     let hosts = text.map_err(|error| error.to_string()).and_then(|text| text.parse::<Hosts>());
     let hosts = hosts.and_then(|hosts| {
         if !may_have_aliases {
-            let what = "the names of the hosts to be looked up".into();
-            let _notice = warpsim_cluster::say_if_slow(what, |text| crate::display::warn(&text));
+            let _notice = say_if_lookups_are_slow();
             hosts.refuse_aliases()?;
         }
         Ok(hosts)
     });
     let help = "a hosts file has one name, or name:port, on each line, which may end in rack=NAME";
     hosts.map_err(|why| Failure::BadInput(miette!(help = help, "can't use {}: {why}", file.display())))
+}
+
+pub(crate) fn say_if_lookups_are_slow() -> mpsc::Sender<()> {
+    warpsim_cluster::say_if_slow("the names of the hosts to be looked up".into(), |text| {
+        crate::display::warn(&text)
+    })
 }
 
 pub(crate) fn count_machines(hosts: &Hosts) -> usize {

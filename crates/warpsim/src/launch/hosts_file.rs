@@ -64,7 +64,10 @@ impl HostsFile {
         if running.0.len() == 1 {
             return Err("a lone host has no port, so start the run again to give it others".into());
         }
-        crate::scenario::read_text(&self.path).map_err(|error| error.to_string())?.parse()
+        let listed: Hosts =
+            crate::scenario::read_text(&self.path).map_err(|error| error.to_string())?.parse()?;
+        let _notice = crate::host::say_if_lookups_are_slow();
+        listed.refuse_unknown_names(running).map(|()| listed)
     }
 }
 

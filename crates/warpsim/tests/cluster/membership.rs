@@ -61,6 +61,20 @@ fn a_hosts_file_that_cannot_be_used_at_sighup_is_named_and_changes_nothing() {
 }
 
 #[test]
+fn a_new_name_that_has_no_address_is_refused_at_sighup() {
+    let mut site = launched(3);
+    // No name server is asked about a label of over 63 letters.
+    let name = "x".repeat(64);
+    site.await_notice(&format!("no address can be found for {name}"), |site| {
+        fs::write(site.path("hosts"), format!("{}\n{name}\n", site.wiring.address(0))).unwrap();
+        signal(&site.pid(0), Signal::HUP);
+    });
+    (0..3).for_each(|_| site.await_commit());
+    site.finish();
+    assert!(!site.stderr().contains("handed over"), "{}", site.stderr());
+}
+
+#[test]
 fn a_machine_that_no_file_lists_joins_and_takes_over_from_a_leader_that_leaves_at_sigterm() {
     let mut site = Site::under_way(Wiring::loopback(4));
     site.survive(5, |site| site.spawn(guest_command(site), site.disk(4)));
