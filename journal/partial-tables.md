@@ -20,4 +20,7 @@ Rows are not compared: pieces are cut where workers happened to spill them, so t
 Two mistakes were caught by older tests. A failed write while sorting rows was taken for "the rows are on other machines", and so hidden. And a folder that had lost `job.json` was refused
 because of its own partial tables.
 
-Left: a launcher whose hosts have their own disks gets no rows, which can be gigabytes, over its lines of text.
+## A launcher whose hosts have their own disks
+
+At first it got no rows, since they can be gigabytes. Now each host sends the pieces that it holds, one at a time, and the launcher keeps the first copy of each in a file with no name.
+Every piece so travels up to three times. Sending it once would need the launcher to ask for what a dead host had owed, after the others may have left. The launcher stops the hosts as soon as it has one copy of all.

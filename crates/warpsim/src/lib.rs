@@ -23,6 +23,7 @@ mod overwrite;
 mod partial;
 mod preemption;
 mod publish;
+mod received_pieces;
 mod records;
 mod report;
 mod run;

@@ -10,12 +10,11 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_catalog::CheckpointId;
+use warpsim_catalog::{CheckpointId, Commit, PieceId, PieceRange};
 use warpsim_cluster::{
     DraftFolder, PARTIAL_TABLES, Publication, Settings, draft_of, is_written, reveal_partial_tables,
 };
 use warpsim_model::Time;
-use warpsim_model::kernel::Rows;
 use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Job, Simulation, Verdict};
 use warpsim_store::{DataFile, FileId, is_absent, unless_absent};
@@ -23,6 +22,7 @@ use warpsim_store::{DataFile, FileId, is_absent, unless_absent};
 use crate::directory::{self, JOB, PARTIAL};
 use crate::display::Display;
 use crate::failure::{Failure, While};
+use crate::received_pieces::ReceivedPieces;
 use crate::records::Stores;
 use crate::{claim, publish, tables};
 
@@ -36,15 +36,26 @@ pub(crate) struct Part {
     /// How many files the checkpoint has.
     of: u32,
     ledger: ByteBuf,
+    /// The rows that those LPs add to the tables, packed.
+    rows: ByteBuf,
+}
+
+/// What a host sends its launcher towards a partial result.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Contribution {
+    Part(Part),
+    /// The checkpoint's record, which lists its pieces.
+    Record(Commit),
+    Piece(PieceId, ByteBuf),
 }
 
 impl Part {
-    /// Also returns the rows that the file's LPs add to the tables.
-    pub fn new(file: &DataFile, simulation: &dyn Simulation) -> io::Result<(Self, Rows)> {
+    pub fn new(file: &DataFile, simulation: &dyn Simulation) -> io::Result<Self> {
         let FileId::Checkpoint(id) = file.id() else { return Err(io::Error::other("it is no checkpoint")) };
         let shards = crate::what_if::all_shards(file).map_err(io::Error::other)?;
         let (ledger, rows) = simulation.partial_ledger(&shards, id.checkpoint.time)?;
-        Ok((Self { checkpoint: id.checkpoint, rank: id.rank, of: id.of, ledger: ledger.into() }, rows))
+        let rows = warpsim_rows::pack(&simulation.tables(), &rows).into();
+        Ok(Self { checkpoint: id.checkpoint, rank: id.rank, of: id.of, ledger: ledger.into(), rows })
     }
 
     /// The parts of a checkpoint whose files are in these stores, and have a rank that `is_wanted`.
@@ -57,24 +68,59 @@ impl Part {
         let mut ids = stores.listing().while_(READING)?;
         ids.retain(|id| id.checkpoint == checkpoint && is_wanted(id.rank));
         let files = ids.into_iter().map(|id| stores.get(FileId::Checkpoint(id)).while_(READING));
-        Ok(files.map(|file| Ok(Self::new(&file?, simulation).while_(READING)?.0)).collect())
+        Ok(files.map(|file| Self::new(&file?, simulation).while_(READING)).collect())
     }
 }
 
-/// The parts that have arrived so far. A part that arrives from several hosts is kept once.
+/// What has arrived so far. Anything that arrives from several hosts is kept once.
 #[derive(Default)]
-pub(crate) struct Parts(BTreeMap<(CheckpointId, u32), Part>);
+pub(crate) struct Parts {
+    parts: BTreeMap<(CheckpointId, u32), Part>,
+    listed_pieces: BTreeMap<CheckpointId, Vec<PieceRange>>,
+    pieces: ReceivedPieces,
+}
 
 impl Extend<Part> for Parts {
     fn extend<I: IntoIterator<Item = Part>>(&mut self, parts: I) {
-        self.0.extend(parts.into_iter().map(|part| ((part.checkpoint, part.rank), part)));
+        self.parts.extend(parts.into_iter().map(|part| ((part.checkpoint, part.rank), part)));
     }
 }
 
 impl Parts {
+    /// Pieces are kept on the disk of the `scratch` folder.
+    pub fn add(&mut self, contribution: Contribution, scratch: &Path) -> Result<(), Failure> {
+        match contribution {
+            Contribution::Part(part) => self.extend([part]),
+            Contribution::Record(commit) => _ = self.listed_pieces.insert(commit.checkpoint, commit.rows),
+            Contribution::Piece(id, rows) => self.pieces.add(id, &rows, scratch).while_(READING)?,
+        }
+        Ok(())
+    }
+
+    fn of(&self, checkpoint: CheckpointId) -> impl Iterator<Item = &Part> {
+        self.parts.values().filter(move |part| part.checkpoint == checkpoint)
+    }
+
+    /// The pieces of a checkpoint, if all have come.
+    pub fn pieces(&self, checkpoint: CheckpointId) -> Option<Vec<PieceId>> {
+        let ids = self.listed_pieces.get(&checkpoint)?.iter().flat_map(|pieces| pieces.ids());
+        ids.map(|id| self.pieces.contains(id).then_some(id)).collect()
+    }
+
+    /// A sorter that has the rows of a checkpoint's parts, and is yet to be given its pieces.
+    fn sorter(
+        &self,
+        checkpoint: CheckpointId,
+        simulation: &dyn Simulation,
+        scratch: &Path,
+    ) -> io::Result<Sorter> {
+        let mut rows = Sorter::new(simulation.tables(), scratch)?;
+        self.of(checkpoint).try_for_each(|part| rows.add_piece(&part.rows)).map(|()| rows)
+    }
+
     /// The ledgers of a checkpoint, if all have come.
     pub fn ledgers(&self, checkpoint: CheckpointId) -> Option<Vec<&[u8]>> {
-        let parts = Vec::from_iter(self.0.values().filter(|part| part.checkpoint == checkpoint));
+        let parts = Vec::from_iter(self.of(checkpoint));
         (parts.first()?.of as usize == parts.len())
             .then(|| parts.iter().map(|part| &part.ledger[..]).collect())
     }
@@ -124,7 +170,12 @@ pub(crate) fn publish_checkpoint(
     if parts.ledgers(checkpoint).is_none() && !may_be_elsewhere {
         return Err("not all of its files have reached this machine").while_(READING);
     }
-    publish(out, job, until, parts.conclude(checkpoint, simulation), None, display)
+    let sort = |pieces: Vec<PieceId>| {
+        let mut rows = parts.sorter(checkpoint, simulation, out)?;
+        pieces.into_iter().try_for_each(|id| rows.add_piece(&parts.pieces.read(id)?)).map(|()| rows)
+    };
+    let rows = parts.pieces(checkpoint).map(sort).transpose().while_(READING)?;
+    publish(out, job, until, parts.conclude(checkpoint, simulation), rows, display)
 }
 
 /// What a run would publish if it ended at a checkpoint whose files and rows are all in these stores. The rows are
@@ -136,13 +187,12 @@ pub(crate) fn with_rows(
     scratch: &Path,
 ) -> Result<(Conclusion, Sorter), Box<dyn Error>> {
     let files: Vec<_> = stores.files_of(checkpoint).and_then(Iterator::collect)?;
-    let (mut parts, mut rows) = (Parts::default(), Sorter::new(simulation.tables(), scratch)?);
+    let mut parts = Parts::default();
     for file in files {
-        let (part, its_rows) = Part::new(&file, simulation)?;
-        parts.extend([part]);
-        rows.add_rows(&its_rows)?;
+        parts.extend([Part::new(&file, simulation)?]);
     }
-    let conclusion = parts.conclude(checkpoint, simulation)?;
+    let (conclusion, mut rows) =
+        (parts.conclude(checkpoint, simulation)?, parts.sorter(checkpoint, simulation, scratch)?);
     for piece in stores.commit(checkpoint)?.rows.into_iter().flat_map(|pieces| pieces.ids()) {
         rows.add_piece(stores.get(FileId::Piece(piece))?.rows()?)?;
     }

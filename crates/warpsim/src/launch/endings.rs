@@ -14,19 +14,22 @@ use super::protocol::HostMessage;
 use super::supervisor::Supervisor;
 use super::{Launcher, POLL_INTERVAL};
 use crate::display;
+use crate::failure::Failure;
 use crate::partial::Parts;
 
-/// How long hosts that have reached `--until` get to send their parts of the partial result.
+/// How long hosts that have reached `--until` get to send each part of the partial result.
 const PARTIAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Launcher<'_> {
     /// Waits for the parts of a partial result, for as long as a host is up that might still send one.
-    pub(super) fn await_partial_result(&mut self, checkpoint: CheckpointId) -> Parts {
-        let (mut parts, deadline) =
+    pub(super) fn await_partial_result(&mut self, checkpoint: CheckpointId) -> Result<Parts, Failure> {
+        let (mut parts, mut deadline) =
             (std::mem::take(&mut self.partial_result), Instant::now() + PARTIAL_TIMEOUT);
         let _notice =
             say_if_slow("the hosts' parts of the partial result".into(), |text| display::warn(&text));
-        while parts.ledgers(checkpoint).is_none()
+        // Local hosts' pieces are read from their folders.
+        let needs_pieces = !self.fleet.is_local();
+        while (parts.ledgers(checkpoint).is_none() || needs_pieces && parts.pieces(checkpoint).is_none())
             && self.supervisors.iter().any(Supervisor::is_up)
             && self.preemption.signals.strongest().is_none()
             && Instant::now() < deadline
@@ -34,12 +37,13 @@ impl Launcher<'_> {
             if let Ok((host, event)) = self.events.recv_timeout(POLL_INTERVAL) {
                 self.supervisors[host.index()].observe(&event);
                 if let ProcessEvent::Message(HostMessage::Partial(part)) = event {
-                    parts.extend([part]);
+                    parts.add(part, self.out)?;
+                    deadline = Instant::now() + PARTIAL_TIMEOUT;
                 }
             }
             self.supervisors.iter_mut().for_each(|supervisor| drop(supervisor.reap()));
         }
-        parts
+        Ok(parts)
     }
 
     /// Decides whether the end of one host is the end of the run.

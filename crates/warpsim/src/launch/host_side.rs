@@ -16,7 +16,7 @@ use warpsim_cluster::{
 };
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, Simulation, note_launched, on_out_of_memory};
-use warpsim_store::is_absent;
+use warpsim_store::{FileId, is_absent};
 use warpsim_transport::Secret;
 
 use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
@@ -28,7 +28,7 @@ use crate::directory::JOB;
 use crate::display::{self, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::host;
-use crate::partial::Part;
+use crate::partial::{Contribution, Part};
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
 
@@ -188,41 +188,48 @@ fn serve(
         on_start,
         on_status,
     )?;
-    if let Ending::Reached(commit) = &ending
-        && let Ok(parts) = parts_to_send(
-            commit.checkpoint,
-            place_in_epoch.unwrap_or((me.0, host_count)),
-            &folder,
-            &settings,
-            &*simulation,
-        )
-    {
-        // Other hosts have copies of what can't be read here, and the launcher fails if none sends them.
-        parts.into_iter().flatten().for_each(|part| launchers.broadcast(&HostMessage::Partial(part)));
+    if let Ending::Reached(commit) = &ending {
+        let send = |contribution| {
+            launchers.broadcast(&HostMessage::Partial(contribution));
+            launchers.flush()
+        };
+        let place = place_in_epoch.unwrap_or((me.0, host_count));
+        // Other hosts have copies of what can't be read here, and the launcher says so if none sends them.
+        _ = send_partial_result(commit.checkpoint, (place, is_local), &folder, &settings, &*simulation, send);
     }
     Ok(ending)
 }
 
-/// This host's share of a partial result: the files on its disk, or some of those in a shared store, which the launcher's
-/// machine may not have mounted. Those are shared out among the hosts of the last epoch, since the others may be down.
-fn parts_to_send(
+/// Sends this host's share of a partial result, for as long as `send` succeeds: the files on its disk, or some of those in
+/// a shared store, which the launcher's machine may not have mounted. Those are shared out among the hosts of the last epoch,
+/// since the others may be down.
+fn send_partial_result(
     checkpoint: CheckpointId,
-    (place, hosts): (u32, u32),
+    ((place, hosts), is_local): ((u32, u32), bool),
     folder: &Folder,
     settings: &Settings,
     simulation: &dyn Simulation,
-) -> Result<Vec<Result<Part, Failure>>, Failure> {
-    let Some(shared) = settings.own_store()? else {
-        return Part::all_in(&Stores::of_host(folder, &settings.job)?, checkpoint, |_| true, simulation);
+    send: impl Fn(Contribution) -> bool,
+) -> Result<(), Failure> {
+    let stores = match settings.own_store()? {
+        None => Stores::of_host(folder, &settings.job)?,
+        shared => Stores::of_run(&settings.out, &settings.job, shared)?,
     };
     // A file's senders are far apart in the hosts file, since neighbours often fail together.
-    let is_mine = |rank| (0..SENDERS).any(|turn| (rank + turn * hosts / SENDERS) % hosts == place);
-    Part::all_in(
-        &Stores::of_run(&settings.out, &settings.job, Some(shared))?,
-        checkpoint,
-        is_mine,
-        simulation,
-    )
+    let is_mine = |rank| {
+        settings.store.is_none() || (0..SENDERS).any(|turn| (rank + turn * hosts / SENDERS) % hosts == place)
+    };
+    for part in Part::all_in(&stores, checkpoint, is_mine, simulation)?.into_iter().flatten() {
+        send(Contribution::Part(part));
+    }
+    if !is_local && let Ok(commit) = stores.commit(checkpoint) {
+        let ids = commit.rows.iter().flat_map(|pieces| pieces.ids()).filter(|id| is_mine(id.rank));
+        let read = |id| {
+            Some(Contribution::Piece(id, stores.get(FileId::Piece(id)).ok()?.rows().ok()?.to_vec().into()))
+        };
+        [Contribution::Record(commit.clone())].into_iter().chain(ids.filter_map(read)).all(send);
+    }
+    Ok(())
 }
 
 /// A follower only repeats its leader, and a local launcher can see the files for itself.

@@ -267,7 +267,7 @@ impl<'a> Launcher<'a> {
             if let Some(ending) = self.handle_events()? {
                 self.claim.confirm()?;
                 if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
-                    let parts = self.await_partial_result(checkpoint);
+                    let parts = self.await_partial_result(checkpoint)?;
                     self.check_not_overtaken(checkpoint.time)?;
                     let published = partial::publish_checkpoint(
                         checkpoint,
@@ -330,13 +330,16 @@ impl<'a> Launcher<'a> {
                     }
                     self.show_status(host, status)
                 }
-                ProcessEvent::Message(HostMessage::Partial(part)) => self.partial_result.extend([part]),
+                ProcessEvent::Message(HostMessage::Partial(part)) => {
+                    self.partial_result.add(part, self.out)?
+                }
                 ProcessEvent::Message(HostMessage::Finished(outcome)) => {
                     if let Some(ending) = self.on_finished(host, outcome)? {
                         return Ok(Some(ending));
                     }
                 }
-                ProcessEvent::Message(_) | ProcessEvent::OutputClosed => {}
+                ProcessEvent::Message(_) | ProcessEvent::Backpressure { .. } | ProcessEvent::OutputClosed => {
+                }
             }
         }
         Ok(None)

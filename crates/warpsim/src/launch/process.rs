@@ -16,6 +16,10 @@ use crate::claim::Claim;
 /// What comes of a process's output.
 pub(super) enum ProcessEvent {
     Message(HostMessage),
+    /// No more of its output is read until this is dropped, so rows do not pile up in memory.
+    Backpressure {
+        _release: mpsc::Sender<()>,
+    },
     /// The files that it sent can't be written.
     DownloadFailed(io::Error),
     /// Its standard output has ended, so no more messages will come.
@@ -54,6 +58,12 @@ impl Process {
         let reader = || {
             let (mut download, report) = (Download::new(claim.clone()), report.clone());
             move |line: &[u8]| match download.filter(HostMessage::from_line(line)) {
+                Ok(Some(message @ HostMessage::Partial(_))) => {
+                    let (_release, released) = mpsc::channel();
+                    report(ProcessEvent::Message(message));
+                    report(ProcessEvent::Backpressure { _release });
+                    _ = released.recv();
+                }
                 Ok(rest) => rest.map(ProcessEvent::Message).into_iter().for_each(&report),
                 Err(error) => report(ProcessEvent::DownloadFailed(error)),
             }

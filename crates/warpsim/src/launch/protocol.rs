@@ -17,7 +17,7 @@ use warpsim_recovery::{Ending, HostId};
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
-use crate::partial::Part;
+use crate::partial::Contribution;
 use crate::preemption::StopSignal;
 
 /// The line with which a launcher asks for a last checkpoint.
@@ -68,8 +68,8 @@ pub(super) enum HostMessage {
     Status(StatusEvent),
     /// A part of the tables of the files that it has just listed. Parts are numbered from zero.
     TableChunk { index: u64, bytes: ByteBuf },
-    /// Once it has reached `--until`: what one of the checkpoint's files on its disk adds to the partial result.
-    Partial(Part),
+    /// Once it has reached `--until`: what one of the files on its disk adds to the partial result.
+    Partial(Contribution),
     /// A signal has told it to stop.
     Signalled(StopSignal),
     /// A line without the marker, such as an error of `ssh`.

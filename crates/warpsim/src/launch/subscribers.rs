@@ -34,12 +34,17 @@ enum Output {
     Line(Arc<str>),
     /// The tables in this folder, which are read only as fast as the launcher takes them.
     Tables(PathBuf, Publication),
+    /// It is dropped once all before it is written.
+    Flush {
+        _done: mpsc::Sender<()>,
+    },
 }
 
 impl Output {
     fn write(self, mut write_line: impl FnMut(&str) -> io::Result<()>) -> io::Result<()> {
         match self {
             Self::Line(line) => write_line(&line),
+            Self::Flush { .. } => Ok(()),
             Self::Tables(out, files) => {
                 // If a table can't be read, or is damaged, the launcher is left without the files, and asks another host.
                 let mut chunks = files.table_chunks(&out);
@@ -129,6 +134,16 @@ impl Subscribers {
     /// Takes note that a launcher is only slow, so that [`Self::close`] goes on waiting for it.
     pub fn note_sign_of_life(&self) {
         self.has_written.store(true, Relaxed);
+    }
+
+    /// Waits until all that is queued has been written. Returns whether any launcher is left that has taken it in time.
+    pub fn flush(&self) -> bool {
+        let (done, written) = mpsc::channel();
+        self.state()
+            .queues
+            .retain(move |(lines, _)| lines.send(Output::Flush { _done: done.clone() }).is_ok());
+        written.recv_timeout(WRITE_TIMEOUT) != Err(mpsc::RecvTimeoutError::Timeout)
+            && !self.state().queues.is_empty()
     }
 
     /// Waits until every queue has been written out.

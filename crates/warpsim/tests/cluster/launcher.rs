@@ -141,7 +141,7 @@ fn the_result_and_the_tables_come_back_from_machines_that_share_no_disk() {
 }
 
 #[test]
-fn a_partial_result_comes_back_though_no_machine_has_the_whole_checkpoint() {
+fn a_partial_result_and_its_tables_come_back_though_no_machine_has_the_whole_checkpoint() {
     if !has_root() {
         return;
     }
@@ -155,7 +155,12 @@ fn a_partial_result_comes_back_though_no_machine_has_the_whole_checkpoint() {
     let [sent, expected] =
         [site.disk(0), site.path("alone")].map(|out| fs::read(out.join("partial.json")).ok());
     assert!(expected.is_some() && sent == expected, "{}", site.stderr());
-    assert!(site.stderr().contains("no tables so far"), "{}", site.stderr());
+    let tables = Vec::from_iter(fs::read_dir(site.path("alone/tables")).unwrap().flatten());
+    assert!(tables.len() > 1);
+    for table in tables {
+        let sent = fs::read(site.disk(0).join("tables").join(table.file_name())).ok();
+        assert!(sent == fs::read(table.path()).ok(), "{table:?}: {}", site.stderr());
+    }
 }
 
 #[test]
