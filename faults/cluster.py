@@ -186,7 +186,7 @@ class Cluster:
             said = stream.log.with_suffix(".err").read_text(errors="replace")
             details = {"killed": stream.killed, "said": said[-2000:], "excuses": stream.excuses + self.excuses}
             details |= {"has_checkpoint": has_checkpoint(stream.out), "until_ps": stream.until_ps}
-            details |= {"partial": partial_in(stream.out), "has_all_disks": self.plan.mode in ("single", "local")}
+            details |= {"partial": partial_in(stream.out), "gets_all_rows": self.plan.mode != "by-hand"}
             self.record.add("exited", stream=stream.name, status=status, files=published_in(stream.out), **details)
             came_too_late = self.finished and re.search(TOO_LATE, said)
             if status == 0 and stream.until_ps:

@@ -2,6 +2,7 @@
 
 import re
 from collections import defaultdict
+from typing import Any
 from itertools import filterfalse, takewhile
 
 from .processes import LAUNCHER
@@ -11,6 +12,8 @@ COPIES = 3
 TABLE_BUDGET = 8 << 20  # The bytes of tables that go to hosts other than the first three.
 SHARD = re.compile(r"(?P<disk>hosts/\d+|store)/.*checkpoints/(?P<time>\d+)-(?P<epoch>\d+).*-(?P<first>\d+)-(?P<end>\d+)$")
 COMMIT_RECORD = re.compile(r"(?P<disk>hosts/\d+|store)/.*commits/(?P<time>\d+)-(?P<epoch>\d+)$")
+DROPPED = "going on without spare"
+READING_LAG_S = 1  # Streams are read in turn, so a notice may be recorded before or after a line that it preceded.
 TOO_LATE = r"only \d+ of the \d+ hosts could be reached"
 WAIT_FOR_A_MAJORITY_S = 120
 PREEMPTION_LIMIT_S = 59  # The documented minute, less what the harness may be late in reading a line.
@@ -85,11 +88,11 @@ def fresh_commits(record):
 
 @check
 def until_stops_at_its_commit(record, reference):
-    """It leaves no verdict, and no table but those of a sequential run to that time. On one machine it leaves them all."""
+    """It leaves no verdict, and no table but those of a sequential run to that time. `warpsim run` leaves them all."""
     for end in filter(stopped_at_until, record.of("exited")):
         commits = [commit["time_ps"] for commit in record.of("commit") if commit["stream"] == end["stream"]]
         files, right = end["files"], reference.partial_tables(end["until_ps"])
-        names = files.keys() | right.keys() if end.get("has_all_disks") else files.keys()
+        names = files.keys() | right.keys() if end.get("gets_all_rows") else files.keys()
         wrong = sorted(name for name in names if files.get(name) != right.get(name))
         if commits[-1:] != [end["until_ps"]] or wrong:
             yield f"{end['stream']} stopped at {commits[-1:]}, not {end['until_ps']} ps, or differs in {wrong}"
@@ -147,12 +150,12 @@ def no_rack_holds_all_copies(record, _):
 def a_commits_record_is_synced_before_it_is_announced(record, _):
     """By every host of its epoch; to the store, or by three hosts at least; and by most, without a store or an etcd.
 
-    Once a fault has struck, the epoch may have dropped a host that has no workers and keeps no copies.
+    A host that has no workers and keeps no copies is excused if the run has said that its epoch goes on without it.
     """
     if not record.of("watching-disks"):
         return
     launches, members, epochs, holders, keepers = {}, {}, {}, defaultdict(set), defaultdict(set)
-    role, listed, is_restored = "hosts", None, False
+    listed, is_restored = None, False
     stops = {end["until_ps"] for end in record.of("exited")}
     for entry in record.entries:
         if entry["kind"] == "launched":
@@ -162,8 +165,6 @@ def a_commits_record_is_synced_before_it_is_announced(record, _):
             members[entry["stream"]] = entry
             if is_restored and len(entry["hosts"]) == launches[entry["stream"]]["hosts"]:
                 listed = None
-        elif entry["kind"] == "fault":
-            role = "workers"
         elif entry["kind"] == "lines-removed":
             listed, is_restored = entry["hosts"], False
         elif entry["kind"] == "lines-restored":
@@ -177,11 +178,21 @@ def a_commits_record_is_synced_before_it_is_announced(record, _):
             launch, disks = launches[entry["stream"]], holders[entry["time_ps"]]
             needed = max(launch["copies"], (listed or launch["hosts"]) // 2 + 1 if launch["needs_majority"] else 0)
             # A host prints the commit at `--until` even if it had no part in that epoch.
-            owing = {f"hosts/{host['host']}" for host in members.get(entry["stream"], {}).get(role, [])}
+            owing = {f"hosts/{host}" for host in owing_records(record, members.get(entry["stream"]), entry["at"])}
             owing |= keepers[entry["time_ps"], epochs.get(entry["time_ps"])]
             lacking = entry["time_ps"] not in stops and owing - disks
             if lacking or len(disks - {"store"}) < needed or (launch["store"] and "store" not in disks):
                 yield f"{entry['time_ps']} ps was announced by {launch['hosts']} hosts with records on {sorted(disks)}"
+
+
+def owing_records(record: Record, started: dict[str, Any] | None, now: float) -> set[int]:
+    """The hosts of the epoch that a `started` line names, but for the spares that it has dropped."""
+    if not started:
+        return set()
+    began = min(line["at"] for line in record.of("started") if line["workers"] == started["workers"])
+    said = [line["text"] for line in record.of("said") if began - READING_LAG_S <= line["at"] <= now + READING_LAG_S]
+    dropped = {int(host) for text in said if DROPPED in text for host in re.findall(r"host (\d+)", text)}
+    return {host["host"] for host in started["hosts"]} - dropped | {worker["host"] for worker in started["workers"]}
 
 
 @check

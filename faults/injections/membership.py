@@ -16,10 +16,13 @@ KEPT_LINES = 4
 async def leave(strike: Strike) -> None:
     """One host gets SIGTERM. Its disk stays in reach until it has handed over, so this hides no copy."""
     cluster = strike.cluster
-    cluster.excuses.append(LEFT)
     cluster.record.add("terminated")
     at_work = {host["pid"] for line in cluster.record.of("started") for host in line["hosts"]}
-    cluster.processes.signal([process for process in strike.machine() if process.pid in at_work], SIGTERM)
+    leaving = [process for process in strike.machine() if process.pid in at_work]
+    for process in leaving:
+        if process.pid in cluster.running:
+            cluster.running[process.pid].excuses.append(LEFT)
+    cluster.processes.signal(leaving, SIGTERM)
 
 
 @fault(modes=())

@@ -17,7 +17,11 @@ use crate::{Failure, HostId};
 
 impl Epoch {
     /// Drops the hosts that are lost. It fails with the first that can't be, or that reports a failure.
-    pub fn check_attendance(&mut self, followers: &Followers, cx: &Context) -> Result<(), (HostId, Failure)> {
+    pub fn check_attendance(
+        &mut self,
+        followers: &Followers,
+        cx: &mut Context,
+    ) -> Result<(), (HostId, Failure)> {
         let mut lost = Vec::new();
         for (&host, &incarnation) in &self.attendance.counted {
             let why = match followers
@@ -49,7 +53,7 @@ impl Epoch {
     }
 
     /// Goes on without these hosts, which are in order, if the epoch can do all that it could with them. Returns whether it can.
-    pub fn drop_spares(&mut self, lost: &[HostId], cx: &Context) -> bool {
+    pub fn drop_spares(&mut self, lost: &[HostId], cx: &mut Context) -> bool {
         let rest = self.attendance.hosts().filter(|host| lost.binary_search(host).is_err());
         if lost.iter().any(|&host| self.plan.needs(host))
             || Self::powers(rest, cx.config) != (self.is_durable, self.may_print)
@@ -62,6 +66,8 @@ impl Epoch {
                 self.await_leases(cx.now + cx.out.lease.left_to(host));
             }
         }
+        let names = Vec::from_iter(lost.iter().map(HostId::to_string));
+        cx.out.notice(format!("going on without spare {}", names.join(", ")));
         true
     }
 

@@ -48,6 +48,7 @@ fn no_fault_of_a_spare_ends_the_epoch() {
         let mut world = under_way(with_spares(3, 7));
         fault(&mut world, HostId(5));
         assert!((0..20).all(|_| world.commits_within(7 * SECOND)), "fault {index}");
+        assert!(world.has_said("going on without spare host 5"), "fault {index}");
         world.machines[5].sickness = None;
         world.heal();
         assert!((0..20).all(|_| world.commits_within(2 * SECOND)), "fault {index}");

@@ -111,6 +111,21 @@ fn a_run_with_thin_rounds_moves_to_one_host_by_itself_and_commits_what_a_sequent
 }
 
 #[test]
+fn hosts_beyond_the_parts_of_a_scenario_are_spares_and_the_run_says_so() {
+    const GROUPS: usize = 128;
+    let (hosts, groups) = ((GROUPS + 2).to_string(), format!("--set=topology.groups={GROUPS}"));
+    let links = "--set=topology.global_links_per_router=32";
+    let mut run = ThinRun::start(&["--hosts", &hosts, "--workers", &hosts, &groups, links]);
+    let mut starts = run.lines().filter(|line| line["type"] == "started");
+    let started = starts.find(|line| line["hosts"].as_array().unwrap().len() > GROUPS).unwrap();
+    let working = started["workers"].as_array().unwrap().iter().map(|worker| worker["host"].as_u64());
+    assert_eq!(BTreeSet::from_iter(working).len(), GROUPS);
+    let notice =
+        lines(run.child.stderr.take().unwrap()).find(|line| line.contains("hosts get work")).unwrap();
+    assert!(notice.starts_with("128 of") && notice.contains("has no more parts"), "{notice}");
+}
+
+#[test]
 fn a_run_that_was_given_too_many_workers_keeps_them_and_says_why_fewer_hosts_would_be_quicker() {
     let mut run = ThinRun::start(&["--hosts", "3", "--workers", "3"]);
     let (errors, mut progress) = (run.child.stderr.take().unwrap(), run.lines());
