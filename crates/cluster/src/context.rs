@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 
 use futures_util::FutureExt;
@@ -203,30 +202,14 @@ impl Context {
 
 /// A failure for another process, which does not know the path of a folder that this one holds open.
 pub(crate) fn named(mut failure: Failure) -> Failure {
-    use Failure::{
-        Crashed, Disconnected, Fatal, Hung, Killed, Runaway, ShortOfProcesses, Transient, Unreachable,
-        Unshared,
-    };
+    use Failure::{Crashed, Disconnected, Fatal, Hung, Killed, Runaway, Transient, Unreachable, Unshared};
     match &mut failure {
-        Transient(why)
-        | Killed(why)
-        | Crashed(why)
-        | Runaway { why, .. }
-        | Fatal(why)
-        | Hung(.., why)
-        | ShortOfProcesses(why) => *why = warpsim_store::held::named(why),
+        Transient(why) | Killed(why) | Crashed(why) | Runaway { why, .. } | Fatal(why) | Hung(.., why) => {
+            *why = warpsim_store::held::named(why)
+        }
         Disconnected(_) | Unreachable(_) | Unshared(_) => {}
     }
     failure
-}
-
-/// How many threads the host's runtime has.
-pub(crate) static THREADS: AtomicUsize = AtomicUsize::new(0);
-
-/// How many more that is than usual. It gets one whenever all are busy, and the probe of the disk keeps them all alive.
-pub(crate) fn spare_threads() -> usize {
-    const USUAL: usize = 5;
-    THREADS.load(Relaxed).saturating_sub(USUAL)
 }
 
 /// Runs work that blocks, off the threads that carry frames.

@@ -13,15 +13,14 @@ use warpsim_engine::{Diagnostic, Owners, Totals};
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, Input, Pids, Plan, Stored, timeouts};
 use warpsim_runtime::{
-    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult,
-    check_process_limit, explain_limit, give_way, has_tries_left, note_refusal,
+    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult, explain_limit,
 };
 use warpsim_store::{DataFile, FileId};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
-use crate::context::{Context, Event, offload, spare_threads};
+use crate::context::{Context, Event, offload};
 use crate::rows::{self, Entry};
-use crate::{Error, Status, hangs, replication, results, scrub};
+use crate::{Status, hangs, replication, results, scrub};
 
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
@@ -115,28 +114,11 @@ impl Work {
         }
         let (sender, events) = mpsc::unbounded_channel();
         let send_frame = move |peer: usize, frame: &[u8]| senders[&peer].send(frame);
-        let places = pool_config.processes_and_threads();
         let workers =
             offload(move || WorkerPool::start(pool_config, send_frame, move |item| drop(sender.send(item))))
                 .await;
-        if let Some(error) = workers.as_ref().err().filter(|it| it.kind() == std::io::ErrorKind::WouldBlock) {
-            self.context
-                .notice(format!("waiting for {} to be able to start workers: {error}", self.context.me));
-            if note_refusal() {
-                offload(give_way).await;
-            }
-            tokio::time::sleep(timeouts::PROCESS_SHORTAGE).await;
-            // By now the last epoch's workers are gone.
-            let wanted = places.saturating_sub(if has_tries_left() { spare_threads() } else { 0 });
-            if let Err(why) = offload(move || check_process_limit(wanted)).await {
-                self.context.raise(Event::Fatal(Error::BadInput(why)));
-            }
-        }
         let workers = workers.map_err(|error| match error.kind() {
             std::io::ErrorKind::Deadlock => Failure::Fatal(error.to_string()),
-            std::io::ErrorKind::WouldBlock => {
-                Failure::ShortOfProcesses(format!("it can't start workers: {error}"))
-            }
             _ => Failure::Crashed(format!("it can't start workers: {error}")),
         })?;
         tracing::info!(round_trip = ?self.context.network.as_ref().and_then(|network| network.round_trip()), "the workers have started");

@@ -23,7 +23,7 @@ use std::{fs, io};
 use tracing_appender::non_blocking::NonBlockingBuilder;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
-use warpsim_runtime::{Job, start_threads};
+use warpsim_runtime::Job;
 use warpsim_store::{Lock, Store, entries_of, is_absent, own};
 use warpsim_transport::Hosts;
 
@@ -140,8 +140,7 @@ impl Folder {
     /// Sends this process's log to the folder until the guard is dropped. A disk that hangs only loses lines.
     pub(crate) fn start_log(&self) -> Option<impl Drop + use<>> {
         let file = LogFile::open(&self.path).ok()?;
-        let start = || Ok(NonBlockingBuilder::default().buffered_lines_limit(1024).finish(file.try_clone()?));
-        let (writer, guard) = start_threads(1, start).ok()?;
+        let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(1024).finish(file);
         // Any crate in the build can turn colours on, and a file should have none.
         let subscriber = tracing_subscriber::fmt().with_writer(writer).with_target(false).with_ansi(false);
         subscriber.try_init().ok().map(|()| guard)

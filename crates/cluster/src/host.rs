@@ -1,7 +1,6 @@
 //! The protocol's thread: it feeds the node, and hands each action to whoever carries it out.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -9,12 +8,12 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, HostId, Input, Node, timeouts};
-use warpsim_runtime::{Simulation, has_given_way, start_threads};
+use warpsim_runtime::Simulation;
 use warpsim_store::held;
 use warpsim_transport::Hosts;
 
 use crate::authority::{Etcd, MemoryFile, note_copied};
-use crate::context::{ConfirmClaim, Context, Event, THREADS, named};
+use crate::context::{ConfirmClaim, Context, Event, named};
 use crate::epoch_task::EpochTask;
 use crate::peers::{Listener, Peers};
 use crate::results::Collector;
@@ -115,15 +114,10 @@ impl Host {
         folder.note_store(self.settings.store.is_some());
         folder.note_peers(&self.place);
         // Two threads carry frames; all that blocks is sent elsewhere.
-        let build = || {
-            let mut builder = tokio::runtime::Builder::new_multi_thread();
-            builder.on_thread_start(|| _ = THREADS.fetch_add(1, Relaxed));
-            builder.on_thread_stop(|| _ = THREADS.fetch_sub(1, Relaxed));
-            builder.worker_threads(2).enable_all().build()
-        };
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+        let runtime = runtime.map_err(Error::other)?;
         // A runtime that has one thread for that makes do with it if it can start no more.
-        let start = || build().inspect(|runtime| drop(runtime.spawn_blocking(|| {})));
-        let runtime = start_threads(3, start).map_err(Error::other)?;
+        drop(runtime.spawn_blocking(|| {}));
         let ((events, inbox), (disk_queue, disk_actions)) = (mpsc::channel(), unbounded_channel());
         on_start(StopHandle(events.clone()));
         let inside = runtime.enter();
@@ -165,10 +159,6 @@ impl Host {
         let notify =
             |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)), None);
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
-        // The others may have finished while it made room for other runs. It then goes on alone, like one that has worked.
-        if listener.is_some() && has_given_way() {
-            _ = tokio::runtime::Handle::current().block_on(disk.note_joining());
-        }
         let etcd = (!settings.etcd.is_empty()).then(|| Etcd::new(settings).map(Arc::new)).transpose()?;
         let mut config = settings.config(place, &**simulation);
         config.machine_id = listener.as_ref().and_then(|listener| listener.network.machine_id());

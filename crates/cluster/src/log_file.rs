@@ -21,10 +21,6 @@ impl LogFile {
         Ok(Self { folder: folder.into(), file: own::append(&folder.join(LOG))? })
     }
 
-    pub fn try_clone(&self) -> io::Result<Self> {
-        Ok(Self { folder: self.folder.clone(), file: self.file.try_clone()? })
-    }
-
     /// Goes on in a copy, if the file has another name too.
     fn leave_links(&mut self) -> io::Result<()> {
         let path = self.folder.join(LOG);

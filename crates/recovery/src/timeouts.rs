@@ -114,8 +114,6 @@ pub const LAPSE: Duration = millis(120_000);
 pub const QUARANTINE: Duration = millis(5_000);
 /// How long a failure counts against its hosts, if commits can't do without all that are under suspicion.
 pub const EVIDENCE: Duration = millis(120_000);
-/// How long a host that is short of processes waits before its epoch fails.
-pub const PROCESS_SHORTAGE: Duration = millis(12_000);
 /// How long one request to etcd may take. It grows while requests fail.
 pub const ETCD_REQUEST: Duration = millis(700);
 /// The pause after a request to etcd has failed.

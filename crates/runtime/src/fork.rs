@@ -24,8 +24,7 @@ use rustix::net::{
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::control::{self, WorkerConfig};
-use crate::places::PROCESS_ADVICE;
-use crate::process_limit::explain_refusal;
+use crate::process_limit::{PROCESS_ADVICE, explain_refusal};
 use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
 use crate::{
     MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits,
@@ -97,8 +96,7 @@ impl Drop for WorkerProcess {
 }
 
 /// For the host: has the template fork the workers, and adopts them. Returns each with the socket to it.
-/// An error of the kind `Deadlock` is the model's fault, and would recur on any host. One of the kind `WouldBlock`
-/// is a shortage of processes or threads, and may pass.
+/// An error of the kind `Deadlock` is the model's fault, and would recur on any host.
 pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
     process::set_child_subreaper(Some(process::getpid()))?;
     let (mut template, socket) = spawn_copy(WORKER_COMMAND, None)?;

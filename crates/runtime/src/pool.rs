@@ -46,15 +46,6 @@ pub struct PoolConfig {
     pub checkpoint: Option<Checkpoint>,
 }
 
-impl PoolConfig {
-    /// How many the pool needs at once: its workers, and either its threads or the template, its watchdog and its helpers.
-    pub fn processes_and_threads(&self) -> usize {
-        let seats = self.plan.workers();
-        let helpers = if self.workers > seats { seats } else { 0 };
-        self.workers + (seats + 2 * usize::from(self.plan.has_peers())).max(2 + helpers)
-    }
-}
-
 /// The worker processes, which are killed when this is dropped.
 pub struct WorkerPool {
     workers: Vec<WorkerProcess>,

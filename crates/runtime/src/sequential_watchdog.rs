@@ -69,7 +69,7 @@ pub fn watch_this_thread(
             }
         }
     };
-    crate::start_thread(|| thread::Builder::new().name("watchdog".into()), watch)
+    crate::start_thread(thread::Builder::new().name("watchdog".into()), watch)
 }
 
 /// Ends that watch for good, once this process leaves the handlers to its workers.

@@ -166,7 +166,7 @@ impl Claim {
     /// hosts, whose folders have the same paths.
     pub fn watch(&self, on_loss: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
         let Self { out, job, .. } = self.clone();
-        warpsim_runtime::start_thread(thread::Builder::new, move || {
+        warpsim_runtime::start_thread(thread::Builder::new(), move || {
             let mut checked = None;
             loop {
                 thread::sleep(WATCH_EVERY);
@@ -183,7 +183,6 @@ impl Claim {
     /// Locks the folder. An `exclusive` lock keeps every other process out, and a shared one only those that want it
     /// exclusively.
     pub fn lock(&self, exclusive: bool) -> Result<Option<Lock>, Failure> {
-        warpsim_runtime::release_former_locks();
         let is_new = is_absent(&self.out.join(LOCK));
         match warpsim_cluster::lock(&self.out, exclusive) {
             // A finished run may have been copied without its lock, to where it can only be read.

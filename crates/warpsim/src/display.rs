@@ -89,8 +89,6 @@ pub(crate) struct Display {
     forecast: Forecast,
     /// The first progress since the workers last started, from which rates are measured.
     first_progress: Option<(Instant, Progress)>,
-    /// How many events were committed at the last progress.
-    committed: u64,
     /// When the next `progress` line is due. None is before the `started` line, which scripts expect first.
     next_line: Option<Instant>,
     /// Whether the run was over before this command began.
@@ -104,7 +102,7 @@ impl Display {
             let terminal = Box::<BarTerminal>::default();
             bar.set_draw_target(ProgressDrawTarget::term_like_with_hz(terminal, BAR_DRAWS_PER_SECOND));
         }
-        Self { bar, forecast, first_progress: None, committed: 0, next_line: None, was_finished: false }
+        Self { bar, forecast, first_progress: None, next_line: None, was_finished: false }
     }
 
     /// Notes that an earlier command finished the run, so that its timing is not shown as new.
@@ -189,9 +187,6 @@ impl Display {
     }
 
     pub fn progress(&mut self, progress: Progress) {
-        if std::mem::replace(&mut self.committed, progress.committed) < progress.committed {
-            warpsim_runtime::note_work();
-        }
         let now = Instant::now();
         let (since, first) = *self.first_progress.get_or_insert((now, progress));
         let seconds = (now - since).as_secs_f64().max(1e-9);
@@ -226,7 +221,6 @@ impl Display {
 
     /// Announces the events before `time`.
     pub fn commit(&self, time: Time, totals: Totals) {
-        warpsim_runtime::note_work();
         let (events, digest) = (totals.events(), totals.digest.to_string());
         self.print_json(&json!({ "type": "commit", "time_ps": time.0, "events": events, "digest": digest }));
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::mpsc::RecvTimeoutError;
-use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use miette::miette;
@@ -14,16 +14,14 @@ use warpsim_cluster::{
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
-use warpsim_runtime::{Peers, Simulation};
+use warpsim_runtime::{Simulation, explain_refusal};
 use warpsim_transport::{Hosts, Secret};
 
 use crate::claim::Claim;
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
-use crate::preemption::{
-    Preemption, STOPPING, StopAction, StopSignals, await_threads, await_turn, explain_interrupt,
-};
+use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_interrupt};
 use crate::records::Stores;
 use crate::scenario::{ModelKind, Scenario};
 use crate::upgrade::show_stored_verdict;
@@ -35,12 +33,9 @@ pub(crate) const TICK: Duration = Duration::from_millis(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
-/// The fewest threads and processes that a host or a launcher starts.
-pub(crate) const HOST_THREADS: usize = 10;
-
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let common = &arguments.common;
-    let launch = await_turn(&common.out())?;
+    let launch = Instant::now();
     let scenario = Scenario::load(&common.source, models)?;
     if let Some(verdict) = show_stored_verdict(&common.out(), &scenario.job, || common.display(&scenario)) {
         return verdict;
@@ -48,7 +43,6 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     let (settings, mut place, hosts) = find_place(arguments, &scenario)?;
     let me = place.me;
     scenario.require_memory(count_machines(&hosts))?;
-    await_threads(HOST_THREADS)?;
     let out = common.out();
     let starting = warn_if_disk_is_slow(&out);
     let claim = Claim::hold(&out, &scenario.job)?;
@@ -77,8 +71,6 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     explain_interrupt(
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
     )?;
-    let peers = if hosts.0.len() > 1 { Peers::Elsewhere } else { Peers::None };
-    warpsim_runtime::allow_giving_way(&scenario.job, peers, launch);
     let ending = supervise(settings, place, (&claim, &folder), &scenario, &mut display, launch, signals)?;
     if let Ending::Published(bytes) = &ending
         && !Publication::is_in(&out)
@@ -123,7 +115,7 @@ pub(crate) fn read_hosts(file: &Path, out: &Path) -> Result<Hosts, Failure> {
 }
 
 pub(crate) fn parse_hosts(file: &Path, may_have_aliases: bool) -> Result<Hosts, Failure> {
-    let text = warpsim_runtime::read_input("hosts", || crate::scenario::read_text(file));
+    let text = crate::scenario::read_text(file);
     let hosts = text.map_err(|error| error.to_string()).and_then(|text| text.parse::<Hosts>());
     let hosts = hosts.and_then(|hosts| {
         if !may_have_aliases {
@@ -306,12 +298,9 @@ pub(crate) fn serve(
     let to_stop = stop_handle.clone();
     claim.watch(move || to_stop.wait().stop()).map_err(Error::other)?;
     let run = || host.run(folder, |given| on_start(stop_handle.get_or_init(|| given).clone()));
-    // A thread that can't be started drops what it was given.
-    let run = Mutex::new(Some(run));
-    let take = || run.lock().ok().and_then(|mut run| run.take()).expect("only one thread is started");
     std::thread::scope(|scope| {
-        let start = || std::thread::Builder::new().spawn_scoped(scope, || take()());
-        let running = warpsim_runtime::start_threads(1, start).map_err(Error::other)?;
+        let running = std::thread::Builder::new().spawn_scoped(scope, run);
+        let running = running.map_err(|error| Error::other(explain_refusal(error)))?;
         let mut wait = TICK;
         while let heard @ (Ok(_) | Err(RecvTimeoutError::Timeout)) = to_show.recv_timeout(wait) {
             wait = if heard.is_ok() { Duration::ZERO } else { TICK };

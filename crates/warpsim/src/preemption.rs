@@ -1,12 +1,10 @@
 //! Stopping at a signal, with a checkpoint. Stopping without one is always safe; this only saves work.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
-use miette::miette;
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
@@ -14,9 +12,7 @@ use signal_hook::low_level::emulate_default_handler;
 use warpsim_cluster::Status;
 use warpsim_model::Time;
 use warpsim_recovery::Announcement;
-use warpsim_store::is_absent;
 
-use crate::directory::JOB;
 use crate::display::{self, Display};
 use crate::failure::{Failure, While, stopped_by_signal};
 use crate::slurm;
@@ -61,8 +57,6 @@ impl StopSignals {
             signal_hook::flag::register(number, signals.received[signal as usize].clone())
                 .while_("catching signals")?;
         }
-        let caught = signals.clone();
-        warpsim_runtime::stop_waiting_if(move || caught.strongest().is_some());
         Ok(signals)
     }
 
@@ -128,29 +122,6 @@ impl StopSignals {
     }
 }
 
-/// Waits until this many threads can be started, unless a signal comes first.
-pub(crate) fn await_threads(count: usize) -> Result<(), Failure> {
-    warpsim_runtime::await_threads(count).map_err(failure_of_wait)
-}
-
-/// Likewise for all that the run needs, if this process has given way to others. Returns when it was launched.
-pub(crate) fn await_turn(out: &Path) -> Result<Instant, Failure> {
-    let (launch, room) = warpsim_runtime::come_back().map_err(failure_of_wait)?;
-    await_threads(room)?;
-    // It would start from zero, and so might announce commits that are behind those that it has announced.
-    if warpsim_runtime::has_given_way() && is_absent(&out.join(JOB)) {
-        return Err(Failure::Other(miette!("{} was removed while the run waited", out.display())));
-    }
-    Ok(launch)
-}
-
-fn failure_of_wait(error: io::Error) -> Failure {
-    match error.kind() {
-        io::ErrorKind::InvalidInput => Failure::BadInput(miette!("{error}")),
-        _ => Failure::Other(miette!("{error}")),
-    }
-}
-
 /// For a process that can't take a checkpoint: Ctrl-C prints `explanation`, and ends it as usual.
 pub(crate) fn explain_interrupt(explanation: &'static str) -> Result<(), Failure> {
     on_interrupt(move || {
@@ -165,13 +136,10 @@ pub(crate) fn ignore_interrupt() -> Result<(), Failure> {
 }
 
 fn on_interrupt(action: impl Fn() + Send + 'static) -> Result<(), Failure> {
-    // The signal is caught only once there is a thread to hear it, so that it also ends the wait for one.
-    let (give, given) = std::sync::mpsc::channel::<Signals>();
-    let listen = move || _ = given.recv().map(|mut signals| signals.forever().for_each(|_| action()));
-    warpsim_runtime::start_thread(|| thread::Builder::new().stack_size(64 << 10), listen)
-        .while_("catching signals")?;
-    _ = give.send(Signals::new([SIGINT]).while_("catching signals")?);
-    Ok(())
+    let mut signals = Signals::new([SIGINT]).while_("catching signals")?;
+    let listen = move || signals.forever().for_each(|_| action());
+    warpsim_runtime::start_thread(thread::Builder::new().stack_size(64 << 10), listen)
+        .while_("catching signals")
 }
 
 /// Follows a run from a signal to the commit that it can stop at.

@@ -16,7 +16,6 @@ use warpsim_store::{DataFile, Entry, Error, FileId, Store};
 
 use crate::directory::{self, warn_if_file_is_slow};
 use crate::failure::{Failure, While};
-use crate::preemption::await_threads;
 
 const OPENING: &str = "opening the checkpoints";
 
@@ -257,9 +256,7 @@ fn stores(out: &Path, job: &Job) -> Result<Vec<PathBuf>, Failure> {
 }
 
 pub(crate) fn runtime() -> Result<Runtime, Failure> {
-    let build = || Builder::new_current_thread().enable_all().thread_keep_alive(Duration::MAX).build();
+    let runtime = Builder::new_current_thread().enable_all().thread_keep_alive(Duration::MAX).build();
     // Files are read and written on other threads. A runtime that has one makes do with it if it can start no more.
-    let start = || build().inspect(|runtime| drop(runtime.spawn_blocking(|| {})));
-    await_threads(1)?;
-    warpsim_runtime::start_threads(1, start).while_("starting")
+    runtime.inspect(|runtime| drop(runtime.spawn_blocking(|| {}))).while_("starting")
 }

@@ -1,23 +1,21 @@
 //! `warpsim run`: it readies the folder, and picks the way to run.
 
+use std::time::Instant;
+
 use warpsim_cluster::{Folder, Place, Publication, Settings, refuse_removed_run};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
-use warpsim_runtime::Peers;
 
 use crate::arguments::{self, HostsFlag};
 use crate::claim::{self, Claim};
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
-use crate::preemption::{StopSignals, await_threads, await_turn, explain_interrupt};
+use crate::preemption::{StopSignals, explain_interrupt};
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
 use crate::{directory, host, overwrite, sequential, tiny_run, upgrade};
-
-/// The fewest threads that a sequential run starts.
-const SEQUENTIAL_THREADS: usize = 3;
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
     // A sequential run is not resumed, so it catches no signal.
@@ -61,7 +59,7 @@ fn run_in_folder(
     models: &[ModelKind],
     signals: StopSignals,
 ) -> Result<(), Failure> {
-    let (launch, common) = (await_turn(&arguments.common.out())?, &arguments.common);
+    let (launch, common) = (Instant::now(), &arguments.common);
     arguments.refuse_unshared_commits()?;
     let scenario = match arguments.claimed_job {
         true => Scenario::of_job(claim::require_job(&common.out())?, models)?,
@@ -81,9 +79,6 @@ fn run_in_folder(
         // As for a sequential run. No other thread has allocated yet.
         warpsim_runtime::use_a_heap_for_each_thread();
     }
-    let threads = if arguments.is_sequential() || is_tiny { SEQUENTIAL_THREADS } else { host::HOST_THREADS };
-    // The check mode has a witness too.
-    await_threads(threads + usize::from(arguments.check_handlers))?;
 
     // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
     let (out, exclusive) = (common.out(), fleet.as_ref().is_none_or(Fleet::is_local));
@@ -140,11 +135,10 @@ fn run_in_folder(
         display.found_finished();
         return display.verdict(&out);
     }
-    if is_tiny {
-        if tiny_run::try_run((&scenario, common.handler_limit), &claim, &mut display, launch, &signals)? {
-            return display.verdict(&out);
-        }
-        await_threads(host::HOST_THREADS)?;
+    if is_tiny
+        && tiny_run::try_run((&scenario, common.handler_limit), &claim, &mut display, launch, &signals)?
+    {
+        return display.verdict(&out);
     }
     let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
     let settings = Settings { cores, ..common.settings(&scenario, &full_path.to_string_lossy())? };
@@ -155,12 +149,6 @@ fn run_in_folder(
     {
         display.warn(&format!("The run starts from zero after all: {failure}"));
     }
-    let peers = match hosts {
-        1 => Peers::None,
-        _ if exclusive => Peers::Here,
-        _ => Peers::Elsewhere,
-    };
-    warpsim_runtime::allow_giving_way(&scenario.job, peers, launch);
     signals.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => {

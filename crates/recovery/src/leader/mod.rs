@@ -656,7 +656,7 @@ fn like_failures(epoch: &Epoch, first: &Failure, followers: &Followers, config: 
                 named.extend(work.failed_peers.iter().map(|&peer| vec![host, peer]))
             }
             Failure::Hung(culprit, ..) => named.push(vec![culprit]),
-            Failure::Crashed(_) | Failure::Killed(_) | Failure::ShortOfProcesses(_) => named.push(vec![host]),
+            Failure::Crashed(_) | Failure::Killed(_) => named.push(vec![host]),
             _ => {}
         }
     }

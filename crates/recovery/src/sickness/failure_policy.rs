@@ -42,21 +42,12 @@ pub enum Failure {
     Fatal(String),
     /// A call on one of this host's files has not returned in so long, though its disk answers.
     Hung(HostId, Duration, String),
-    /// This host can't start its workers while other programs use its processes up. That never ends the run.
-    ShortOfProcesses(String),
 }
 
 impl Failure {
     /// Whether it counts against a host the first time. Others may be chance, or nobody's fault.
     pub(crate) fn is_sign_of_sickness(&self) -> bool {
-        matches!(
-            self,
-            Self::Crashed(_)
-                | Self::Unreachable(_)
-                | Self::Unshared(_)
-                | Self::Hung(..)
-                | Self::ShortOfProcesses(_)
-        )
+        matches!(self, Self::Crashed(_) | Self::Unreachable(_) | Self::Unshared(_) | Self::Hung(..))
     }
 }
 
@@ -125,7 +116,7 @@ impl FailurePolicy {
             Failure::Disconnected(peer) => {
                 Ok((format!("its link to {peer} was closed"), unless_by_chance(&[host, peer])))
             }
-            Failure::Crashed(why) | Failure::ShortOfProcesses(why) => Ok((why, vec![host])),
+            Failure::Crashed(why) => Ok((why, vec![host])),
             Failure::Hung(culprit, _, why) => Ok((why, vec![culprit])),
             Failure::Unreachable(peer) => Ok((format!("it can't reach {peer}"), vec![host, peer])),
             Failure::Unshared(peer) => {

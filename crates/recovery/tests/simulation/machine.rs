@@ -45,7 +45,7 @@ pub enum Sickness {
     DiskHangs,
     WorkersCrash,
     WorkersAreKilled,
-    ShortOfProcesses,
+    WorkersCrashLate,
 }
 
 pub struct Process {

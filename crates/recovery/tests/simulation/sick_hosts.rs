@@ -3,10 +3,10 @@
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, HostId, Input, timeouts};
 
+use crate::SECOND;
 use crate::machine::Sickness;
 use crate::random::for_each_seed;
 use crate::world::{STEP, Setup, World};
-use crate::{SECOND, under_way};
 
 #[test]
 fn no_host_behind_a_firewall_keeps_the_others_from_the_result() {
@@ -46,18 +46,6 @@ fn no_host_that_cannot_start_its_workers_keeps_the_others_from_the_result() {
 #[test]
 fn no_host_whose_workers_are_always_killed_keeps_the_others_from_the_result() {
     for_each_seed(|world| finish_despite(world, Sickness::WorkersAreKilled));
-}
-
-#[test]
-fn a_long_shortage_of_processes_ends_no_run_and_one_host_that_has_it_holds_no_others_up() {
-    for hosts in [1, 2, 3, 5, 9] {
-        let mut world = under_way(Setup { end: Time::MAX, ..Setup::of(hosts) });
-        world.machines.iter_mut().for_each(|machine| machine.sickness = Some(Sickness::ShortOfProcesses));
-        world.kill_worker(HostId(0));
-        world.run_for(1800 * SECOND);
-        world.machines.iter_mut().skip((hosts > 3).into()).for_each(|machine| machine.sickness = None);
-        assert!(world.commits_within(100 * SECOND), "{hosts} hosts: {:?}", world.failures);
-    }
 }
 
 #[test]

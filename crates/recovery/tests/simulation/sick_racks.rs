@@ -12,7 +12,7 @@ const SICKNESSES: [Sickness; 5] = [
     Sickness::OpensNoConnections,
     Sickness::WorkersCrash,
     Sickness::WorkersAreKilled,
-    Sickness::ShortOfProcesses,
+    Sickness::WorkersCrashLate,
 ];
 
 fn three_racks(hosts: u32, has_site_etcd: bool) -> World {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use warpsim_catalog::{CheckpointFileId, CheckpointId, PieceRange};
 use warpsim_engine::{Load, Profile};
 use warpsim_model::Time;
-use warpsim_recovery::{Failure, HostId, Input, Pids, Plan, Stored, timeouts};
+use warpsim_recovery::{Failure, HostId, Input, Pids, Plan, Stored};
 
 use crate::machine::{DiskTask, EpochTask, Sickness};
 use crate::promises::totals;
@@ -56,9 +56,9 @@ impl World {
             Some(Sickness::DiskHangs) => return,
             Some(Sickness::WorkersCrash) => Input::Failed(epoch, Failure::Crashed("no workers".into())),
             Some(Sickness::WorkersAreKilled) => Input::Failed(epoch, Failure::Killed("no memory".into())),
-            Some(Sickness::ShortOfProcesses) => {
-                let failed = Input::Failed(epoch, Failure::ShortOfProcesses("no room".into()));
-                return self.deliver_after(timeouts::PROCESS_SHORTAGE, host, failed);
+            Some(Sickness::WorkersCrashLate) => {
+                let failed = Input::Failed(epoch, Failure::Crashed("no room".into()));
+                return self.deliver_after(12 * crate::SECOND, host, failed);
             }
             _ if is_loaded || is_late => Input::Started(epoch, Pids { host: host.0, workers: vec![] }),
             _ => Input::Failed(epoch, unreachable.unwrap_or(Failure::Transient("a file is missing".into()))),

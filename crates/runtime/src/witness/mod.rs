@@ -25,7 +25,7 @@ use warpsim_model::Model;
 
 use self::pass::Passes;
 use self::search::Search;
-use crate::process_limit::start_threads;
+use crate::process_limit::explain_refusal;
 use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT};
 use crate::{Job, control, fork, undo};
 
@@ -56,18 +56,17 @@ impl WitnessProcess {
     /// Starts one, and waits until it has built the model.
     pub fn start(job: &Job, handler_limit: Duration) -> io::Result<Self> {
         let others = std::env::var(TUNABLES).map(|others| others + ":").unwrap_or_default();
-        let (child, socket) = start_threads(1, || {
-            fork::spawn_copy(WITNESS_COMMAND, Some((TUNABLES, others.clone() + undo::GLIBC_TUNABLE)))
-        })?;
+        let (child, socket) =
+            fork::spawn_copy(WITNESS_COMMAND, Some((TUNABLES, others + undo::GLIBC_TUNABLE)))?;
         let (pid, witness) = (Pid::from_child(&child), Self { child, socket });
         let ((built, news), was_blocked) = (mpsc::channel(), &AtomicBool::new(false));
-        let news = std::sync::Mutex::new(news);
-        let watch = || {
-            news.lock().map(|news| fork::kill_if_stuck(pid, &news, fork::LONGEST_WAIT, was_blocked)).is_ok()
-        };
+        let watch = move || fork::kill_if_stuck(pid, &news, fork::LONGEST_WAIT, was_blocked);
         let is_alone = thread::scope(|scope| {
             let _until_built = built;
-            start_threads(1, || thread::Builder::new().stack_size(256 << 10).spawn_scoped(scope, watch))?;
+            thread::Builder::new()
+                .stack_size(256 << 10)
+                .spawn_scoped(scope, watch)
+                .map_err(explain_refusal)?;
             control::write(
                 &witness.socket,
                 &Config { job: job.clone(), handler_limit, run_pid: std::process::id() },

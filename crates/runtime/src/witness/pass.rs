@@ -14,7 +14,6 @@ use rustix::process::{self, Resource, Rlimit, Signal, WaitOptions};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::current_event::CurrentEvent;
 
-use crate::process_limit::once_there_is_room;
 use crate::shared::shared_slice;
 use crate::undo::{Changes, UndoLog};
 use crate::{OUT_OF_MEMORY_STATUS, Watchdog, WatchdogLimits, control, fork, on_out_of_memory};
@@ -168,7 +167,7 @@ impl Passes {
         let ((ours, theirs), me) = (UnixStream::pair()?, std::process::id());
         self.agreed.store(0, Relaxed);
         self.current_event.0.iter().for_each(|word| word.store(0, Relaxed));
-        let Some(pid) = once_there_is_room(fork::fork)? else {
+        let Some(pid) = fork::fork()? else {
             let is_tied = fork::die_with(me).map(|()| work(&theirs)).is_ok();
             signal_hook::low_level::exit((!is_tied).into())
         };

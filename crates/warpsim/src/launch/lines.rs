@@ -6,13 +6,11 @@ use warpsim_catalog::CommitDelta;
 use warpsim_cluster::{Error, Source, Status, StatusEvent};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, HostId, timeouts};
-use warpsim_runtime::PROCESS_ADVICE;
 
 use super::Launcher;
 use super::backlog::Backlog;
 use super::failures::LeaderFailures;
 use super::recorder::Recorder;
-use super::restarts::note_shortage;
 use super::supervisor::Supervisor;
 
 /// For this long after the leader of a quorum was heard, the output of a minority is not shown.
@@ -21,12 +19,6 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 impl Launcher<'_> {
     pub(super) fn show_status(&mut self, host: HostId, StatusEvent { source, status }: StatusEvent) {
         self.waits.note_news();
-        if let Status::Announcement(Announcement::Notice(text)) = &status {
-            self.must_give_way |= self.fleet.is_local()
-                && text.starts_with("waiting")
-                && text.contains(PROCESS_ADVICE)
-                && note_shortage(1);
-        }
         if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());
         }

@@ -57,7 +57,7 @@ use warpsim_catalog::CommitDelta;
 use warpsim_cluster::{Error, Launch, LauncherId, Settings, Status, admit_start, note_first_launch};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
-use warpsim_runtime::{Simulation, Usage, give_way, refuse_endless_turns};
+use warpsim_runtime::{Simulation, Usage};
 use warpsim_transport::Secret;
 
 use crate::claim::Claim;
@@ -113,8 +113,6 @@ struct Launcher<'a> {
     has_more_events: bool,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
-    /// Whether the run has been short of processes for so long that it is to give up all that it has.
-    must_give_way: bool,
 }
 
 /// Launches the hosts, and returns when the run has ended and they have too.
@@ -244,7 +242,6 @@ impl<'a> Launcher<'a> {
             attaching: None,
             has_more_events: false,
             is_taken_over: false,
-            must_give_way: false,
         }
     }
 
@@ -287,11 +284,6 @@ impl<'a> Launcher<'a> {
             }
             if self.should_stop_for_signal() {
                 return Err(self.preemption.conclude(self.display));
-            }
-            if self.must_give_way {
-                refuse_endless_turns().while_("starting the hosts")?;
-                self.shut_down();
-                return Err(give_way()).while_("giving way to other runs");
             }
         }
     }

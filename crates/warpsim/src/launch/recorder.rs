@@ -71,7 +71,7 @@ impl Recorder {
         }
         let ((commits, to_record), (answer, answers)) = (mpsc::channel::<Commit>(), mpsc::channel());
         let (runtime, scrubber, scrubbed) = (records::runtime()?, records::runtime()?, store.clone());
-        start_thread(thread::Builder::new, move || scrubber.block_on(discard_damaged(&scrubbed)))
+        start_thread(thread::Builder::new(), move || scrubber.block_on(discard_damaged(&scrubbed)))
             .while_("starting")?;
         let out = out.to_owned();
         let record = move |commit: &Commit| {
@@ -99,7 +99,7 @@ impl Recorder {
                 };
             }
         };
-        start_thread(thread::Builder::new, serve).while_("starting")?;
+        start_thread(thread::Builder::new(), serve).while_("starting")?;
         Ok(Self {
             folder,
             next_look: Instant::now(),

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
-use warpsim_runtime::{PROCESS_ADVICE, check_process_limit, note_refusal};
+use warpsim_runtime::explain_refusal;
 
 use super::protocol::HostConfig;
-use super::supervisor::{COMMAND_PLACES, Supervisor};
+use super::supervisor::Supervisor;
 use super::{Launcher, POLL_INTERVAL};
 
 impl Launcher<'_> {
@@ -30,9 +30,6 @@ impl Launcher<'_> {
     /// Notes the hosts that have died, and starts those that are due.
     pub(super) fn restart_hosts(&mut self, config: &HostConfig) {
         let mut encoded = None;
-        // A shortage on another machine is none that the launcher could ease.
-        let is_local = self.fleet.is_local();
-        let of_host = COMMAND_PLACES + if is_local { crate::host::HOST_THREADS } else { 0 };
         for supervisor in &mut self.supervisors {
             supervisor.advance(POLL_INTERVAL);
             if let Some(warning) = (!self.fleet.is_local()).then(|| supervisor.kill_if_stuck()).flatten() {
@@ -40,7 +37,6 @@ impl Launcher<'_> {
             }
             if let Some(warning) = supervisor.reap() {
                 self.display.warn(&warning);
-                self.must_give_way |= is_local && supervisor.is_short_of_processes && note_shortage(of_host);
             }
             if self.preemption.wants_checkpoint() {
                 supervisor.hurry();
@@ -50,19 +46,10 @@ impl Launcher<'_> {
                 let command = self.fleet.command(supervisor.host, supervisor.has_shell);
                 let program = command.get_program().to_owned();
                 if let Err(error) = supervisor.start(command, config.clone()) {
-                    let is_shortage = error.kind() == std::io::ErrorKind::WouldBlock;
-                    let error = Error::of_path(format_args!("can't run {program:?}"), &error);
-                    if is_shortage {
-                        self.display.warn(&format!(
-                            "waiting to start {}: {error}. {PROCESS_ADVICE}",
-                            supervisor.host
-                        ));
-                        supervisor.wait_for_processes();
-                        self.must_give_way |= note_shortage(of_host);
-                    } else {
-                        self.display.warn(&format!("{}: {error}", supervisor.host));
-                        supervisor.fail_to_start(error);
-                    }
+                    let error =
+                        Error::of_path(format_args!("can't run {program:?}"), &explain_refusal(error));
+                    self.display.warn(&format!("{}: {error}", supervisor.host));
+                    supervisor.fail_to_start(error);
                 } else {
                     // A host that is attached to has not read the configuration.
                     self.hosts_file.iter().for_each(|file| supervisor.send(&file.line));
@@ -84,7 +71,7 @@ impl Launcher<'_> {
         if errors.len() * 2 > self.listed_hosts().count() {
             return Err(errors[0].clone());
         }
-        if self.hopeful_hosts().any(|host| host.is_stable() || host.is_short_of_processes) {
+        if self.hopeful_hosts().any(Supervisor::is_stable) {
             self.outage.reset();
         }
         let gave_up = self.supervisors.iter().find_map(|host| host.gave_up.as_deref());
@@ -100,10 +87,4 @@ impl Launcher<'_> {
     pub(super) fn hopeful_hosts(&self) -> impl Iterator<Item = &Supervisor> {
         self.supervisors.iter().filter(|host| host.gave_up.is_none())
     }
-}
-
-/// Takes note that the run needs at least this many more places, and returns whether it is time to give way.
-pub(super) fn note_shortage(wanted: usize) -> bool {
-    _ = check_process_limit(wanted);
-    note_refusal()
 }

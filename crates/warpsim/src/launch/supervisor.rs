@@ -8,10 +8,7 @@ use std::time::{Duration, Instant};
 use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
 use warpsim_recovery::timeouts::WAIT_NOTICE;
-use warpsim_runtime::{
-    LOW_LIMIT_STATUS, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, PROCESS_ADVICE,
-    check_process_limit,
-};
+use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, PROCESS_ADVICE};
 
 use super::failures::{Failures, WELL_AFTER};
 use super::link_lag::LinkLag;
@@ -34,8 +31,6 @@ const DELAY_WHILE_STOPPING: Duration = Duration::from_secs(1);
 const MAX_SILENCE: Duration = Duration::from_secs(40);
 /// Likewise before its first output. This doubles each time, since logging in may rightly take long.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
-/// What a command takes of the limit on processes, with the threads for its pipes.
-pub(super) const COMMAND_PLACES: usize = 4;
 /// The exit status of a Rust program that has panicked.
 const PANIC_STATUS: i32 = 101;
 
@@ -62,8 +57,6 @@ pub(super) struct Supervisor {
     failures: Option<Failures>,
     /// Why the host gave the run up, if it has since the last commit.
     pub gave_up: Option<String>,
-    /// Whether its last start failed because other programs use the places up. That is no failure of its own.
-    pub is_short_of_processes: bool,
     /// Whether its line has been removed from the hosts file. It is then not started again.
     pub is_removed: bool,
 }
@@ -100,7 +93,6 @@ impl Supervisor {
             last_heard: None,
             failures: None,
             gave_up: None,
-            is_short_of_processes: false,
             is_removed: false,
         }
     }
@@ -202,16 +194,13 @@ impl Supervisor {
     pub fn reap(&mut self) -> Option<String> {
         let status = self.process.as_mut().filter(|_| self.state.has_closed_output)?.exit_status()?;
         let (host, was_stable) = (self.host, self.process.take()?.started.elapsed() > STABLE_AFTER);
-        self.is_short_of_processes = status.code() == Some(OUT_OF_THREADS_STATUS.into());
-        self.has_shell ^= !self.has_ever_run && !self.is_short_of_processes;
+        self.has_shell ^= !self.has_ever_run;
         let mut warning = format!("{host} has ended ({status}), and will be started again");
         if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) {
             warning = format!("{host} ran out of memory");
             self.count_crash(format!("{warning}. {MEMORY_ADVICE}"));
-        } else if status.code() == Some(LOW_LIMIT_STATUS.into()) {
-            self.count_failure(Error::BadInput(format!("{host} can't start a thread. {PROCESS_ADVICE}")));
-        } else if self.is_short_of_processes {
-            warning = format!("waiting for {host} to be able to start threads");
+        } else if status.code() == Some(OUT_OF_THREADS_STATUS.into()) {
+            self.count_crash(format!("{host} can't start a thread. {PROCESS_ADVICE}"));
         } else if !self.has_ever_run || status.code() == Some(PANIC_STATUS) {
             // A machine that has run the host before may be rebooting, so only a panic is counted there.
             self.count_crash(format!("most hosts can't be started; {host}: {status}"));
@@ -235,15 +224,6 @@ impl Supervisor {
         self.plan_restart(false, Duration::ZERO);
     }
 
-    /// Likewise, for want of processes.
-    pub fn wait_for_processes(&mut self) {
-        if let Err(why) = check_process_limit(COMMAND_PLACES) {
-            return self.fail_to_start(Error::BadInput(why));
-        }
-        self.is_short_of_processes = true;
-        self.plan_restart(false, Duration::ZERO);
-    }
-
     /// Counts an error that the host has reported.
     pub fn count_failure(&mut self, error: Error) {
         self.state.has_failed = true;
@@ -261,7 +241,7 @@ impl Supervisor {
 
     /// Takes note that the run has made a commit, which shows that no failure so far was the end of it.
     pub fn note_commit(&mut self) {
-        (self.gave_up, self.is_short_of_processes) = (None, false);
+        self.gave_up = None;
         if self.is_stable() {
             self.failures = None;
         }

@@ -20,7 +20,7 @@ pub(super) struct Document {
 impl Document {
     pub fn read(source: &Source) -> Result<Self, Failure> {
         let name = source.scenario.display().to_string();
-        match warpsim_runtime::read_input("scenario", || super::read_text(&source.scenario)) {
+        match super::read_text(&source.scenario) {
             Ok(text) => Ok(Self { name, text, overrides: source.overrides.clone() }),
             Err(error) => {
                 let likely = source.scenario.with_extension("toml");

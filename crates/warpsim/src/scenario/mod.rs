@@ -187,7 +187,7 @@ impl Scenario {
         let mut ignored = kind.remove_other_models(&mut table, models);
         let scenario = table.to_string();
         let folder = source.scenario.parent().map(Path::to_owned);
-        let mut inputs = Files { folder, read: warpsim_runtime::files_read_before(), ..Files::default() };
+        let mut inputs = Files { folder, ..Files::default() };
         let schema = (kind.schema)();
         let Built { simulation, overview, model_warnings, memory } =
             table_check::refuse_lists_for_tables(&table, schema, "")

@@ -111,7 +111,7 @@ impl<'a> Beginnings<'a> {
                             progress.sharing(beginning.runs.len(), beginning.until());
                             let flags = [flags, &beginning.flags()].concat();
                             let run = ChildRun::start(beginning.trunk, point, folder, resources, &flags);
-                            running.extend(run.ok().flatten().map(|run| (run, claim)));
+                            running.extend(run.ok().map(|run| (run, claim)));
                         }
                     }
                 }

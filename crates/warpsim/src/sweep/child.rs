@@ -5,16 +5,15 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use warpsim_model::Time;
-use warpsim_runtime::{Job, PROCESS_ADVICE};
+use warpsim_runtime::{Job, explain_refusal};
 use warpsim_store::{held, own};
 
 use super::point::Point;
@@ -27,13 +26,6 @@ use crate::slurm::Allocation;
 
 /// How often a sweep looks for runs that have ended.
 pub(super) const TICK: Duration = Duration::from_millis(10);
-/// The fewest threads and processes that a run takes, with the thread that listens to it.
-pub(super) const RUN_THREADS: usize = crate::host::HOST_THREADS + 2;
-/// How often it looks whether a run that has yet to start waits for processes.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
-
-/// How many runs this process has going, less those that have given way.
-static UNDER_WAY: AtomicUsize = AtomicUsize::new(0);
 
 /// A run under way, on this machine or on a host.
 pub(super) trait Run {
@@ -50,17 +42,12 @@ pub(super) trait Run {
     /// The thread that started it is unparked once it has.
     fn has_ended(&mut self) -> bool;
 
-    /// Why it has ended without its verdict, unless that was asked for. `was_alone` says whether it had the processes of
-    /// this machine to itself.
-    fn setback(&mut self, was_alone: bool) -> Option<Setback>;
+    /// Why it has ended without its verdict, unless that was asked for.
+    fn setback(&mut self) -> Option<Setback>;
 }
 
 pub(super) enum Setback {
     Failed(String),
-    /// It lacked processes, which another try may find. It may have left so that other programs' runs can have room.
-    CrowdedOut {
-        for_others: bool,
-    },
     /// Its host was lost, or may be to blame, so it is to be dealt out again.
     HostFailed,
 }
@@ -71,8 +58,6 @@ pub(super) struct ChildRun {
     folder: PathBuf,
     child: Child,
     progress: Arc<Mutex<ChildProgress>>,
-    looked_at: Instant,
-    has_given_way: bool,
 }
 
 /// What a run's JSON lines have said.
@@ -90,14 +75,13 @@ pub(super) struct ChildProgress {
 }
 
 impl ChildRun {
-    /// Returns nothing if the limit on processes has no room for it.
     pub fn start(
         index: usize,
         point: &Point,
         folder: &Path,
         resources: Resources,
         flags: &[OsString],
-    ) -> Result<Option<Self>, Failure> {
+    ) -> Result<Self, Failure> {
         Self::start_job(index, (&point.job, Some(&point.source)), folder, resources, flags)
     }
 
@@ -108,7 +92,7 @@ impl ChildRun {
         folder: &Path,
         resources: Resources,
         flags: &[OsString],
-    ) -> Result<Option<Self>, Failure> {
+    ) -> Result<Self, Failure> {
         held::renew_if_removed(folder);
         // The run reads the scenario again, and is so refused if that has been edited meanwhile.
         Claim::new(folder, job)?;
@@ -141,44 +125,13 @@ impl ChildRun {
         let started = thread::Builder::new()
             .spawn(move || _ = lines.recv().map(follow))
             .and_then(|_| warpsim_cluster::die_with_parent(&mut command).spawn());
-        let mut child = match started {
-            Err(error) if warpsim_runtime::is_out_of_threads(&error) => return Ok(None),
-            started => started.while_("starting it")?,
-        };
+        let mut child = started.map_err(explain_refusal).while_("starting it")?;
         _ = give_lines.send((child.stdout.take().expect("it was just asked for"), Pid::from_child(&child)));
-        UNDER_WAY.fetch_add(1, Relaxed);
-        let (folder, looked_at) = (folder.into(), Instant::now());
-        Ok(Some(Self { index, resources, folder, child, progress, looked_at, has_given_way: false }))
-    }
-
-    /// Ends it if it waits for processes, and is not the only run. It would [give way](warpsim_runtime::give_way)
-    /// by itself, but only after seconds, and would keep two places where the sweep's queue needs none.
-    fn give_way_if_waiting(&mut self) {
-        if self.has_given_way || self.progress().has_started || self.looked_at.elapsed() < LOOK_EVERY {
-            return;
-        }
-        self.looked_at = Instant::now();
-        let leave = |count: usize| (count > 1).then(|| count - 1);
-        if self.has_lacked_processes() && UNDER_WAY.fetch_update(Relaxed, Relaxed, leave).is_ok() {
-            self.has_given_way = true;
-            _ = self.child.kill();
-        }
-    }
-
-    fn has_lacked_processes(&self) -> bool {
-        on_one_line(&self.log()).contains(PROCESS_ADVICE)
+        Ok(Self { index, resources, folder: folder.into(), child, progress })
     }
 
     pub fn log(&self) -> String {
         own::read_to_string(&self.folder.join(LOG)).unwrap_or_default()
-    }
-
-    /// Whether it has ended for want of processes, which another try may find. Only one that `was_alone` can tell
-    /// that the limit will never be enough.
-    fn was_crowded_out(&mut self, was_alone: bool) -> bool {
-        let status = self.child.wait().ok().and_then(|status| status.code());
-        self.has_given_way
-            || (status == Some(1) || status == Some(2) && !was_alone) && self.has_lacked_processes()
     }
 
     pub fn has_succeeded(&mut self) -> bool {
@@ -220,7 +173,6 @@ impl Run for ChildRun {
     }
 
     fn has_ended(&mut self) -> bool {
-        self.give_way_if_waiting();
         let has_ended = self.progress().has_exited;
         if has_ended {
             // It goes by the folder's name, so its files may be in one that it has made anew.
@@ -229,11 +181,7 @@ impl Run for ChildRun {
         has_ended
     }
 
-    fn setback(&mut self, was_alone: bool) -> Option<Setback> {
-        if self.was_crowded_out(was_alone) {
-            let for_others = on_one_line(&self.log()).contains(warpsim_runtime::TOO_MANY_WAITERS);
-            return Some(Setback::CrowdedOut { for_others });
-        }
+    fn setback(&mut self) -> Option<Setback> {
         self.failure().map(Setback::Failed)
     }
 }
@@ -242,7 +190,6 @@ impl Drop for ChildRun {
     fn drop(&mut self) {
         _ = self.child.kill();
         _ = self.child.wait();
-        UNDER_WAY.fetch_sub((!self.has_given_way).into(), Relaxed);
     }
 }
 

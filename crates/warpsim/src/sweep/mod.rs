@@ -40,7 +40,7 @@ use std::ffi::OsString;
 use std::thread;
 
 use beginnings::Beginnings;
-use child::{ChildRun, RUN_THREADS, Run, Setback, TICK};
+use child::{ChildRun, Run, Setback, TICK};
 pub(crate) use flags::Flags;
 use miette::miette;
 use plan::Plan;
@@ -50,11 +50,10 @@ use remote::{Dealer, Limits};
 use scheduler::{Resources, Scheduler};
 use status::Status;
 use table::Table;
-use warpsim_runtime::{PROCESS_ADVICE, TOO_MANY_WAITERS};
 use warpsim_store::{Lock, held};
 
 use crate::failure::{Failure, While};
-use crate::preemption::{StopSignals, await_threads};
+use crate::preemption::StopSignals;
 use crate::scenario::ModelKind;
 use crate::upgrade::MODELS_MAY_DIFFER;
 use crate::{display, slurm};
@@ -73,10 +72,6 @@ struct Sweep<'a> {
     taken: Vec<usize>,
     /// Each run under way, with the locked file that keeps other processes from starting it.
     running: Vec<(Box<dyn Run>, Lock)>,
-    /// How many may be under way at once. It falls when they are short of processes, and grows with each that ends.
-    most_running: usize,
-    /// Whether the last run to start has had the processes to itself from its beginning.
-    is_alone: bool,
     /// How many runs this process has given up, because of a signal.
     abandoned: usize,
     is_preempted: bool,
@@ -86,7 +81,6 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     let fleet = flags.hosts.fleet()?;
     let ((run_flags, may_share), plan) = (flags.run_flags()?, Plan::new(flags, models)?.claim()?);
     let signals = StopSignals::catch()?;
-    await_threads(RUN_THREADS)?;
     signals.catch_interrupt()?;
 
     let all = Resources {
@@ -117,8 +111,6 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
         waiting: waiting.into(),
         taken: Vec::new(),
         running: Vec::new(),
-        most_running: usize::MAX,
-        is_alone: false,
         abandoned: 0,
         is_preempted: false,
     };
@@ -145,13 +137,6 @@ impl Sweep<'_> {
             // The table then has the runs that have finished.
             return Table::publish(self.plan).and(Err(failure));
         }
-        if self.most_running == 0 {
-            match await_threads(RUN_THREADS) {
-                Err(_) if signals.strongest().is_some() => self.preempt(),
-                outcome => outcome?,
-            }
-            self.most_running = 1;
-        }
         self.fill();
         if self.running.is_empty() && self.waiting.is_empty() && self.abandoned == 0 && !self.is_preempted {
             // A process that has died or been stopped meanwhile has left its runs to whoever is last.
@@ -168,35 +153,18 @@ impl Sweep<'_> {
     fn reap(&mut self) {
         for (mut run, _claim) in Vec::from_iter(self.running.extract_if(.., |(run, _)| run.has_ended())) {
             let (index, plan) = (run.index(), self.plan);
-            match run.setback(self.is_alone) {
-                Some(Setback::Failed(why)) => self.make_room_and_close(&plan.points[index], Some(why)),
-                None => self.make_room_and_close(&plan.points[index], None),
+            match run.setback() {
+                Some(Setback::Failed(why)) => self.close(&plan.points[index], Some(why)),
+                None => self.close(&plan.points[index], None),
                 Some(_) if self.is_preempted => self.close(&plan.points[index], None),
                 Some(Setback::HostFailed) => self.waiting.push_front(index),
-                Some(Setback::CrowdedOut { for_others: true }) if self.running.is_empty() => {
-                    // The sweep's own places are among those that they wait for.
-                    display::warn(&format!("{TOO_MANY_WAITERS}. {PROCESS_ADVICE}"));
-                    self.abandoned += 1 + self.waiting.drain(..).count();
-                }
-                Some(Setback::CrowdedOut { .. }) => self.put_back(index),
             }
         }
     }
 
-    fn make_room_and_close(&mut self, point: &Point, failure: Option<String>) {
-        self.most_running = self.most_running.saturating_add(1);
-        self.close(point, failure);
-    }
-
-    /// Has a run that was short of processes wait until another has ended, or, if there is none, until there is room.
-    fn put_back(&mut self, index: usize) {
-        self.waiting.push_front(index);
-        self.most_running = self.running.len();
-    }
-
     /// Starts runs for as long as there is room.
     fn fill(&mut self) {
-        while let Some(&index) = self.waiting.front().filter(|_| self.running.len() < self.most_running) {
+        while let Some(&index) = self.waiting.front() {
             let (point, waiting) = (&self.plan.points[index], self.waiting.len());
             let booked = self.dealer.as_ref().and_then(|dealer| dealer.book(index, point, waiting));
             let resources = match self.dealer {
@@ -217,15 +185,14 @@ impl Sweep<'_> {
             let from =
                 self.beginnings.of_run(index).map(|parent| ["--from".into(), held::name_of(parent).into()]);
             let flags = Vec::from_iter(self.run_flags.iter().cloned().chain(from.into_iter().flatten()));
-            self.is_alone = self.most_running == 1;
             let started = match booked {
-                Some(run) => run.start(point, &folder, &flags).map(|()| Some(Box::new(run) as Box<dyn Run>)),
-                None => ChildRun::start(index, point, &folder, resources, &flags)
-                    .map(|run| Some(Box::new(run?) as _)),
+                Some(run) => run.start(point, &folder, &flags).map(|()| Box::new(run) as Box<dyn Run>),
+                None => {
+                    ChildRun::start(index, point, &folder, resources, &flags).map(|run| Box::new(run) as _)
+                }
             };
             match started {
-                Ok(Some(run)) => self.running.push((run, claim)),
-                Ok(None) => self.put_back(index),
+                Ok(run) => self.running.push((run, claim)),
                 Err(failure) => self.close(point, Some(failure.to_string())),
             }
         }

@@ -17,7 +17,6 @@ mod failing_calls;
 mod files;
 mod first_checkpoint;
 mod floors;
-mod giving_way;
 mod handing_on;
 mod hung_files;
 mod keepers;

@@ -1,12 +1,9 @@
-// While the file SHORTAGE is there, some threads or processes can't be started. It grows by a byte for each that is
+// While the file SHORTAGE is there, some threads can't be started. It grows by a byte for each that is
 // refused. SHORT_OF says which:
 //   after N: all but the first N threads of `warpsim run`.
 //   host:    all but a host's first two threads. It has time to greet its launcher before the next fails.
-//   late:    all but the first threads of a host that was started by hand, after which it may give way.
 //   pipes:   the threads with small stacks, which a launcher starts for the pipes of a host's command.
-//   real:    all threads but those with the smallest stacks, with which a run looks whether there is room.
 //   threads: all threads.
-//   workers: all that are forked.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -39,18 +36,9 @@ int pthread_create(pthread_t *thread, const pthread_attr_t *options, void *(*wor
     size_t stack = 0;
     if (options) pthread_attr_getstacksize(options, &stack);
     if (!strcmp(command, "host") && ++threads > 2 && refuses("host")) return usleep(300000), EAGAIN;
-    static int real_threads;
-    if (stack != 64 << 10 && ++real_threads > 5 && refuses("late")) return EAGAIN;
     if (!strcmp(command, "run") && stack == 256 << 10 && refuses("pipes")) return EAGAIN;
     const char *of = getenv("SHORT_OF");
     int spared;
     if (!strcmp(command, "run") && sscanf(of, "after %d", &spared) == 1 && ++threads > spared && refuses(of)) return EAGAIN;
-    if (stack != 64 << 10 && refuses("real")) return EAGAIN;
     return refuses("threads") ? EAGAIN : NEXT(pthread_create)(thread, options, work, argument);
-}
-
-pid_t fork(void) {
-    if (!refuses("workers")) return NEXT(fork)();
-    errno = EAGAIN;
-    return -1;
 }

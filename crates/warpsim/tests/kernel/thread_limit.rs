@@ -6,7 +6,6 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::program::{Program, Running};
@@ -63,7 +62,7 @@ fn end_shortage_and_finish(run: Running, folder: &TempDir) {
 fn a_passing_shortage_of_threads_does_not_end_a_launch() {
     let folder = TempDir::new().unwrap();
     let mut run = launch_with_shortage("host", &folder);
-    await_complaints(&mut run, "warpsim can't start a thread", 4);
+    await_complaints(&mut run, "warpsim can't start a thread", 1);
     end_shortage_and_finish(run, &folder);
 }
 
@@ -82,45 +81,13 @@ fn a_launcher_leaves_no_child_behind_for_which_it_could_start_no_threads() {
 }
 
 #[test]
-fn a_passing_shortage_of_processes_for_workers_does_not_end_a_run() {
-    // With more workers than cores, helpers fork them.
-    for flags in ["--workers 1", "--workers 70"] {
-        let folder = TempDir::new().unwrap();
-        begin_shortage(&folder);
-        let run = start(&scenario(), flags, "workers", &folder);
-        outlast_shortage(&folder);
-        assert_eq!(run.finish().result(), scenario().run("--sequential").result());
-    }
-}
-
-#[test]
-fn nor_does_one_for_the_processes_that_check_handlers() {
-    let folder = TempDir::new().unwrap();
-    begin_shortage(&folder);
-    let run = start(&scenario(), "--check-handlers", "workers", &folder);
-    outlast_shortage(&folder);
-    assert_eq!(run.finish().result(), scenario().run("--sequential").result());
-}
-
-#[test]
-fn nor_does_one_that_begins_just_after_a_lone_run_has_looked_for_room() {
-    let folder = TempDir::new().unwrap();
-    begin_shortage(&folder);
-    let run = start(&scenario(), "--workers 1", "real", &folder);
-    outlast_shortage(&folder);
-    let run = run.finish();
-    assert_eq!(run.status, Some(0), "it has ended: {}", run.stderr);
-}
-
-/// The look for room takes three threads in a sequential run, four with a witness, and ten in any other.
-#[test]
-fn nor_does_one_that_begins_at_any_of_a_runs_first_threads() {
+fn a_shortage_at_any_of_a_runs_first_threads_gives_advice_or_the_right_result() {
     let expected = &scenario().run("--sequential").result();
     let cases = [
-        ("--sequential", 3..7),
-        ("--check-handlers", 4..9),
-        ("--workers 1", 10..19),
-        ("--hosts 1 --workers 1", 10..15),
+        ("--sequential", 0..4),
+        ("--check-handlers", 0..5),
+        ("--workers 1", 0..9),
+        ("--hosts 1 --workers 1", 0..5),
     ];
     std::thread::scope(|scope| {
         for (flags, spared) in cases.into_iter().flat_map(|(flags, all)| all.map(move |it| (flags, it))) {
@@ -128,30 +95,18 @@ fn nor_does_one_that_begins_at_any_of_a_runs_first_threads() {
                 crate::deadline::arm();
                 let folder = TempDir::new().unwrap();
                 begin_shortage(&folder);
-                let run = start(&scenario(), flags, &format!("after {spared}"), &folder);
-                outlast_shortage(&folder);
-                let run = run.finish();
-                assert_eq!(run.status, Some(0), "{flags} after {spared}: {}", run.stderr);
-                assert_eq!(&run.result(), expected);
+                let run = start(&scenario(), flags, &format!("after {spared}"), &folder).finish();
+                match run.status {
+                    Some(0) => assert_eq!(&run.result(), expected),
+                    status => assert!(
+                        status == Some(1) && run.stderr.contains("ulimit"),
+                        "{flags} after {spared}: {}",
+                        run.stderr
+                    ),
+                }
             });
         }
     });
-}
-
-#[test]
-fn a_signal_ends_the_wait_for_a_runs_first_threads() {
-    // Ctrl-C is caught only once the twelfth thread is there to hear it.
-    let interrupts = (12..19).map(|spared| (spared, Signal::INT));
-    for (spared, signal) in (10..19).map(|spared| (spared, Signal::TERM)).chain(interrupts) {
-        let folder = TempDir::new().unwrap();
-        begin_shortage(&folder);
-        let mut run = start(&scenario(), "--workers 1", &format!("after {spared}"), &folder);
-        await_complaints(&mut run, "waiting to be able to start threads", 1);
-        kill_process(Pid::from_child(&run.child), signal).unwrap();
-        let run = run.finish();
-        assert_eq!(run.status, Some(1), "after {spared}: {}", run.stderr);
-        assert!(run.stderr.contains("stopped"), "after {spared}: {}", run.stderr);
-    }
 }
 
 #[test]

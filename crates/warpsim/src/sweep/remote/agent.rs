@@ -14,7 +14,7 @@ use std::{fs, thread};
 
 use serde_bytes::ByteBuf;
 use warpsim_cluster::{LOCK, Publication, build_hash, write_atomically};
-use warpsim_runtime::{Job, PROCESS_ADVICE, start_thread};
+use warpsim_runtime::{Job, start_thread};
 use warpsim_store::{entries_of, own};
 
 use super::protocol::{BEAT, Ending, Files, Order, Report};
@@ -83,7 +83,7 @@ pub(crate) fn serve() -> Result<(), Failure> {
 /// Each order unparks this thread.
 fn listen() -> io::Result<Receiver<Order>> {
     let ((sender, orders), agent) = (mpsc::channel(), thread::current());
-    start_thread(thread::Builder::new, move || {
+    start_thread(thread::Builder::new(), move || {
         let lines = BufReader::new(Heard(io::stdin())).lines().map_while(Result::ok);
         for order in lines.filter_map(|line| decode(&line)) {
             _ = sender.send(order);
@@ -91,7 +91,7 @@ fn listen() -> io::Result<Receiver<Order>> {
         }
     })?;
     // It counts and reads no clock, so a pause of this machine is not the study's silence.
-    start_thread(thread::Builder::new, || {
+    start_thread(thread::Builder::new(), || {
         while MISSED_BEATS.fetch_add(1, Relaxed) < MOST_MISSED_BEATS {
             thread::sleep(BEAT);
         }
@@ -153,7 +153,7 @@ impl Agent {
         flags: &[OsString],
     ) -> Result<ChildRun, String> {
         let run = ChildRun::start_job(0, (job, None), &self.folder.join(name), resources, flags);
-        run.map_err(|failure| failure.to_string())?.ok_or_else(|| PROCESS_ADVICE.to_owned())
+        run.map_err(|failure| failure.to_string())
     }
 
     fn report_end(&self, name: String, mut run: ChildRun) {

@@ -204,7 +204,7 @@ impl Dealer {
             while !run.has_ended() {
                 thread::park_timeout(BEAT);
             }
-            match run.setback(false) {
+            match run.setback() {
                 None => return Ok(None),
                 Some(Setback::Failed(why)) => return Ok(Some(why)),
                 Some(_) => {}
@@ -306,7 +306,7 @@ impl Run for RemoteRun {
         self.hosts.links[self.host].lock().runs[&self.name].ending.is_some()
     }
 
-    fn setback(&mut self, _: bool) -> Option<Setback> {
+    fn setback(&mut self) -> Option<Setback> {
         let dealt = self.hosts.links[self.host].lock().runs.remove(&self.name);
         match dealt?.ending? {
             Ending::Published => {
