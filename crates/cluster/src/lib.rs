@@ -19,7 +19,6 @@ mod folder_lock;
 mod hangs;
 mod host;
 pub mod job_file;
-mod job_hash;
 mod joining;
 mod keepers;
 mod log_file;

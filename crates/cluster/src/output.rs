@@ -14,7 +14,7 @@ use crate::manifest::{self, TABLES};
 use crate::publication::{write_and_place, write_atomically, write_once};
 use crate::receipts::{self, JOB};
 use crate::removal::note_removal;
-use crate::{FINAL_FILES, LOCK, job_file, job_hash};
+use crate::{FINAL_FILES, LOCK, job_file};
 
 /// Writes an output that appears whole or not at all, unless a user's file has its name.
 pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
@@ -95,7 +95,7 @@ impl Output<'_> {
             let found = own::open(&out.join(JOB))?;
             let is_claimed_anew = !is_lost && found.metadata()?.ino() != job.metadata()?.ino();
             if (is_claimed_anew && !receipts::is_written(out, self.name)?)
-                || job_hash::of_file(rewound(&found)?)? != job_hash::of_file(rewound(job)?)?
+                || receipts::hash_job(rewound(&found)?)? != receipts::hash_job(rewound(job)?)?
             {
                 // It has no receipt of that run's, so nobody announces it here.
                 self.require_in_place().and_then(|()| fs::remove_file(out.join(self.name)))?;

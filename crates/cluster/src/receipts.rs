@@ -4,13 +4,16 @@
 //! crash leaves has a receipt, and only a file that has one is ever replaced, removed or taken for the run's verdict. Receipts
 //! stay, since hosts that share the folder may be publishing at once.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
+use blake3::{Hash, Hasher};
+use serde_json::{Map, Value};
 use warpsim_store::{entries_of, own, unless_absent};
-
-use crate::job_hash;
 
 /// The folder that holds them. It is not hidden, so that `cp -r DIR/*` takes it along.
 pub const RECEIPTS: &str = "warpsim-receipts";
@@ -28,11 +31,46 @@ pub(crate) fn name_of(out: &Path, name: &Path, mut contents: impl Read + Seek) -
     let (mut hasher, length) = (blake3::Hasher::new(), contents.seek(SeekFrom::End(0))?);
     // Another job's receipts count for nothing, should they be copied here or left behind.
     if let Some(job) = unless_absent(own::open(&out.join(JOB)))? {
-        hasher.update(job_hash::of_file(job)?.as_bytes());
+        hasher.update(hash_job(job)?.as_bytes());
     }
     contents.seek(SeekFrom::Start(length.saturating_sub(MOST_HASHED)))?;
     hasher.update(&length.to_le_bytes()).update(name.as_os_str().as_encoded_bytes());
     Ok(hasher.update_reader(contents)?.finalize().to_hex()[..32].to_owned())
+}
+
+/// A hash of the values in a `job.json`, however it is laid out. It is part of stored receipts, so it must never change.
+pub(crate) fn hash_job(job: File) -> io::Result<Hash> {
+    /// By the file's device, inode, size and time of change, since it may hold a large trace.
+    static KNOWN: Mutex<BTreeMap<[u64; 5], Hash>> = Mutex::new(BTreeMap::new());
+    let known = || KNOWN.lock().unwrap_or_else(PoisonError::into_inner);
+    let version =
+        job.metadata().map(|it| [it.dev(), it.ino(), it.len(), it.ctime() as u64, it.ctime_nsec() as u64])?;
+    if let Some(&hash) = known().get(&version) {
+        return Ok(hash);
+    }
+    let mut members = match serde_json::from_reader(BufReader::new(job)) {
+        Err(error) if error.is_io() => return Err(error.into()),
+        object => hash_members(&object.unwrap_or_default(), 1),
+    };
+    members.sort_unstable();
+    Ok(*known().entry(version).or_insert(blake3::hash(members.as_flattened())))
+}
+
+fn hash_members(object: &Map<String, Value>, depth: u64) -> Vec<[u8; blake3::OUT_LEN]> {
+    /// No UTF-8 text has this byte.
+    const QUOTE: &[u8] = &[0xff];
+    let mut members = Vec::new();
+    for (key, value) in object {
+        let mut member = Hasher::new();
+        member.update(QUOTE).update(key.as_bytes()).update(QUOTE).update(b":");
+        match value {
+            Value::Object(inner) => members.extend(hash_members(inner, depth + 1)),
+            Value::String(text) => _ = member.update(QUOTE).update(text.as_bytes()).update(QUOTE),
+            other => _ = member.update(other.to_string().as_bytes()),
+        }
+        members.push(member.update(&depth.to_le_bytes()).finalize().into());
+    }
+    members
 }
 
 /// Whether warpsim wrote these contents under this name.
