@@ -59,7 +59,7 @@ pub(crate) enum WorkerMessage {
     Failed(String),
     /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, and it exits.
     HookPanicked(String),
-    /// It has left its [seat](crate::crew), and sleeps until it is given it again.
+    /// It has left its [seat](crate::seat), and sleeps until it is given it again.
     ShiftOver,
     /// Its last message.
     Done(WorkerResult),

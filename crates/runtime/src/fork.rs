@@ -3,7 +3,7 @@
 //! The host starts one copy of the program, the *template*. That builds the model and the shared heap, forks
 //! the workers, hands the host a socket to each, and exits. So all workers have the same addresses and share
 //! one copy of the model. The host adopts them, and they die with it. Where workers outnumber the seats, the template
-//! has a helper fork each seat's [crew](crate::crew), since 800 forks in a row take half a second.
+//! has a helper fork the workers of each [seat](crate::seat), since 800 forks in a row take half a second.
 #![allow(unsafe_code)]
 
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
@@ -29,7 +29,7 @@ use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
 use crate::{
     MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits,
 };
-use crate::{crew, procfs};
+use crate::{procfs, seat};
 
 const ROOM_FOR_ONE_SOCKET: usize = rustix::cmsg_space!(ScmRights(1));
 /// A template that is stopped for this long is killed, and the epoch starts again.
@@ -237,7 +237,7 @@ pub(crate) fn fork_workers(
             Ok(Some(_)) => helpers += 1,
             Ok(None) => {
                 die_with(template)?;
-                return match fork_each(&host, crew::members(seat, seats, workers))? {
+                return match fork_each(&host, seat::members(seat, seats, workers))? {
                     None => signal_hook::low_level::exit(0),
                     worker => Ok(worker),
                 };

@@ -7,7 +7,6 @@
 mod aggregator;
 mod compiled;
 mod control;
-mod crew;
 mod fork;
 mod gateway;
 mod job;
@@ -20,6 +19,7 @@ mod pool_event;
 mod process_failure;
 mod process_limit;
 mod procfs;
+mod seat;
 mod sequential_watchdog;
 mod shared;
 mod simulation;

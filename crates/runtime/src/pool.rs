@@ -14,10 +14,10 @@ use warpsim_model::Time;
 
 use crate::aggregator::Aggregator;
 use crate::control::WorkerConfig;
-use crate::crew::{self, Crew};
 use crate::fork::{self, WorkerProcess};
 use crate::gateway::Gateway;
 use crate::process_limit::explain_refusal;
+use crate::seat::{self, SeatWorkers};
 use crate::shared::Region;
 use crate::waiting::CorePolicy;
 use crate::{
@@ -63,7 +63,7 @@ struct Shared {
     region: Region,
     gateway: Gateway,
     grid: Grid,
-    /// The worker that has each [seat](crew).
+    /// The worker that has each [seat](seat).
     seated: Vec<AtomicUsize>,
 }
 
@@ -145,9 +145,13 @@ impl WorkerPool {
         let checkpoint = Arc::new(checkpoint);
         let mut sockets = Vec::from_iter(sockets.into_iter().map(Some));
         for (seat, lps) in config.plan.blocks.iter().enumerate() {
-            let members = crew::members(seat, seats, workers)
+            let members = seat::members(seat, seats, workers)
                 .filter_map(|worker| Some((worker, sockets[worker].take()?)));
-            pool.start_listener(Crew { seat, members: members.collect() }, lps.clone(), checkpoint.clone())?;
+            pool.start_listener(
+                SeatWorkers { seat, members: members.collect() },
+                lps.clone(),
+                checkpoint.clone(),
+            )?;
         }
         if config.plan.has_peers() {
             pool.start_starvation_monitor()?;
@@ -167,15 +171,16 @@ impl WorkerPool {
     /// Starts the thread that sends a seat its part of the checkpoint, and listens to its workers until they are done.
     fn start_listener(
         &self,
-        crew: Crew,
+        workers: SeatWorkers,
         lps: Vec<Range<u32>>,
         checkpoint: Arc<Option<Checkpoint>>,
     ) -> io::Result<()> {
         let (shared, aggregator) = (self.shared.clone(), self.aggregator.clone());
         let listen = move || {
-            let sent = crew.send_origin((*checkpoint).as_ref(), &lps);
+            let sent = workers.send_origin((*checkpoint).as_ref(), &lps);
             drop(checkpoint);
-            if let Err(worker) = sent.and_then(|()| crew.serve(&shared.seated[crew.seat], &aggregator)) {
+            if let Err(worker) = sent.and_then(|()| workers.serve(&shared.seated[workers.seat], &aggregator))
+            {
                 aggregator.emit(PoolEvent::Failed {
                     worker: Some(worker),
                     reason: format!("worker {worker} died"),

@@ -21,8 +21,8 @@ use crate::time_breakdown::{Stopwatch, TimeBreakdown};
 use crate::timeline::Timeline;
 use crate::waiting::Waiter;
 use crate::{
-    Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, crew, fork, load,
-    on_out_of_memory, threads,
+    Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, fork, load, on_out_of_memory,
+    seat, threads,
 };
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
@@ -99,7 +99,7 @@ impl Template {
         // To end the process in a handler has the run pass its event in new workers, without speculation.
         on_poisoned_lock(|| signal_hook::low_level::exit(1));
         let mut counted = Duration::ZERO;
-        while crew::wait_for_shift(&host) {
+        while seat::wait_for_shift(&host) {
             heap.enter(me);
             let mut place = seats_made[me].lock();
             let seat: &mut Box<Seat<M>> = place.get_or_insert_with(|| {
@@ -139,7 +139,7 @@ impl Template {
     }
 }
 
-/// The state of one [seat](crew). It is in the shared heap, and passes from one worker process to the next.
+/// The state of one [seat](seat). It is in the shared heap, and passes from one worker process to the next.
 struct Seat<'a, M: Model> {
     config: &'a WorkerConfig,
     region: &'a Region,
@@ -161,15 +161,15 @@ struct Seat<'a, M: Model> {
 }
 
 impl<M: Model> Seat<'_, M> {
-    fn crew_size(&self) -> usize {
-        crew::members(self.me, self.region.workers(), self.config.workers).len()
+    fn workers_in_seat(&self) -> usize {
+        seat::members(self.me, self.region.workers(), self.config.workers).len()
     }
 
     /// Works until the shift is over, or else the run. Then it has the ledger, if that ended well.
     fn work_a_shift(&mut self) -> io::Result<ControlFlow<FinalLedger<M>>> {
         self.waiter.begin_shift();
         self.time.idle += self.stopwatch.lap();
-        let shift_ends = (self.crew_size() > 1).then(|| self.stopwatch.last() + crew::SHIFT);
+        let shift_ends = (self.workers_in_seat() > 1).then(|| self.stopwatch.last() + seat::SHIFT);
         let (mut transport, mut may_steal) =
             (WorkerTransport { region: self.region, worker: self.me }, false);
         loop {
@@ -224,7 +224,7 @@ impl<M: Model> Seat<'_, M> {
             result.ledgers.push(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into());
         }
         self.memory.measure();
-        (result.stats, result.workers) = (self.stats(), self.crew_size());
+        (result.stats, result.workers) = (self.stats(), self.workers_in_seat());
         result.usage = Usage { cpu: self.cpu, ..Usage::own() };
         control::write(ToHost, &WorkerMessage::Done(result))
     }

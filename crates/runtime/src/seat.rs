@@ -1,7 +1,7 @@
 //! Workers that take turns, so that a host may have far more of them than it has cores.
 //!
 //! A host has one *seat* for each core that it uses. The engine sees only the seats: each has a queue of blocks, an
-//! arena and a ledger, all in the shared heap. The worker processes that share a seat are its *crew*. One of them has
+//! arena and a ledger, all in the shared heap. Several worker processes may share a seat. One of them has
 //! the seat for a *shift*, and the rest sleep on their sockets. So no worker loses its core in the middle of a block, and
 //! blocks are no smaller than the cores need.
 //!
@@ -32,13 +32,13 @@ pub(crate) fn members(
 }
 
 /// The host's end of the sockets to one seat's workers.
-pub(crate) struct Crew {
+pub(crate) struct SeatWorkers {
     pub seat: usize,
     /// Each worker's number and socket.
     pub members: Vec<(usize, UnixStream)>,
 }
 
-impl Crew {
+impl SeatWorkers {
     /// Sends the seat the shards of its `lps`. The error is a worker that has died.
     pub fn send_origin(&self, origin: Option<&Checkpoint>, lps: &[Range<u32>]) -> Result<(), usize> {
         let is_needed = |shard: &&Shard| lps.iter().any(|lps| shard.overlaps(lps));
