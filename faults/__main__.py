@@ -15,7 +15,7 @@ SHORT_WHAT_IF, SHORT_SWEEP = 517, 1
 
 # The commands that take only seeds. Each has a function that draws a plan from a seed, and its line of help.
 CAMPAIGNS = {
-    "commits": (plan.owing_commits, "runs that owe commits: on a leash, or with --until"),
+    "commits": (plan.owing_commits, "runs that owe commits: held back, or with --until"),
     "alone": (plan.alone, "lose one host of two before any checkpoint"),
     "rows": (plan.losing_rows, "damage or lose the stored rows of tables"),
     "racks": (plan.with_racks, "lose one rack of three, with its disks"),

@@ -59,7 +59,7 @@ class Cluster:
         self.takes_over = False
         self.seen_in = {}
         self.lasting_faults = []  # Tasks that keep machines away until the run is over.
-        self.leash = scratch / "leash"
+        self.pause_file = scratch / "pause_file"
         self.until_ps = plan.until and int(plan.until * moments.last_time_ps)
         self._prepare_folders()
         self.services = Services(self)
@@ -96,7 +96,7 @@ class Cluster:
         }[mode]
         start = [program or self.program, "host" if mode == "by-hand" else "run", *self.plan.arguments]
         store = ["--store", self.root / "store"] if self.plan.store else []
-        start += ["--leash", self.leash] if self.plan.leash else []
+        start += ["--pause-file", self.pause_file] if self.plan.pause_at else []
         start += [f"--until={self.until_ps}ps"] if self.until_ps else []
         start += ["--etcd", SITE_ETCD] if self.plan.site_etcd else []
         start += ["--take-over"] * self.takes_over
@@ -218,8 +218,8 @@ class Cluster:
                 self.machine_disk(machine).mkdir(parents=True)
         for folder in [*map(self.out, self.seats), self.root / "store"]:
             folder.mkdir(parents=True, exist_ok=True)
-        if self.plan.leash:
-            self.leash.write_text(f"{int(self.plan.leash * self.moments.last_time_ps)}ps")
+        if self.plan.pause_at:
+            self.pause_file.write_text(f"{int(self.plan.pause_at * self.moments.last_time_ps)}ps")
         if self.plan.fills_disks:
             for disk in map(self.disk, range(self.hosts)):
                 network.shell(f"mkdir -p {disk}; mount -t tmpfs -o size=400m none {disk}")

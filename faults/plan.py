@@ -79,7 +79,7 @@ class Plan:
     steps: tuple  # Pairs of a fault and a moment.
     store: bool = False
     checkpoint_every: str = "200ms"
-    leash: float | None = None  # The share of its virtual time at which the run is held, until it has shown commits.
+    pause_at: float | None = None  # The share of its virtual time at which the run is held, until it has shown commits.
     until: float | None = None  # The share at which `--until` stops it, before it is launched to its end.
     racks: tuple = ()  # Each host's rack, if the hosts file names any.
     machines: tuple = ()  # Each host's machine, if those have disks of their own and may run several hosts.
@@ -141,7 +141,7 @@ class Plan:
         options = " store" * self.store + f" every {self.checkpoint_every}" * (self.checkpoint_every != "200ms")
         options += f" racks {''.join(self.racks)}" * bool(self.racks)
         options += f" machines {''.join(map(str, self.machines))}" * bool(self.machines)
-        options += " site-etcd" * self.site_etcd + " leashed" * bool(self.leash) + " until" * bool(self.until)
+        options += " site-etcd" * self.site_etcd + " held" * bool(self.pause_at) + " until" * bool(self.until)
         options += " keeping" * self.keeps_checkpoints + f" robbed {list(self.robbed)}" * bool(self.robbed)
         text = f"{self.seed}: {self.mode} {self.hosts}x{self.workers}{options}, {self.load}; {faults}"
         return f"{text}; {' '.join(self.changes)} from [{self.parent}] {self.damage or 'intact'}" if self.parent else text
@@ -233,14 +233,14 @@ def losing_rows(seed):
 
 def owing_commits(seed):
     """A run that owes `commit` lines, however slow the machine. Some have no fault, and all faults pass."""
-    random, spent, leashed = Random(f"commits/{seed}"), set(), seed % 2
-    mode = random.choice(MODES if leashed else LAUNCHED)
+    random, spent, is_held = Random(f"commits/{seed}"), set(), seed % 2
+    mode = random.choice(MODES if is_held else LAUNCHED)
     hosts = 1 if mode == "single" else random.choice([2, 3, 4, 5, 6])
-    moments = ["at-work", "mid-checkpoint", "mid-recovery"] if leashed else ["mid-checkpoint"]
+    moments = ["at-work", "mid-checkpoint", "mid-recovery"] if is_held else ["mid-checkpoint"]
     steps = [(draw_fault(PASSING, mode, spent, random), random.choice(moments)) for _ in range(random.randint(0, 2))]
     store = mode != "single" and random.random() < 0.2
     # With rare checkpoints, the faults meet the one that `--until` takes.
-    demand = {"leash": 0.1} if leashed else {"until": random.uniform(0.1, 0.9), "checkpoint_every": "5s"}
+    demand = {"pause_at": 0.1} if is_held else {"until": random.uniform(0.1, 0.9), "checkpoint_every": "5s"}
     return Plan(seed, mode, hosts, hosts + 1, random.choice(DRAWN_LOADS), tuple(steps), store, **demand)
 
 
@@ -251,13 +251,13 @@ def with_racks(seed):
     before = [(random.choice(["kill-worker", "pause-worker"]), "at-work")] * random.randint(0, 1)
     loss = random.choice(["lose-rack", "lose-rack", "replace-rack"]), random.choice(["under-way", "mid-checkpoint"])
     steps = (*before, loss)
-    shape = {"store": random.random() < 0.1, "leash": 0.1, "racks": racks}
+    shape = {"store": random.random() < 0.1, "pause_at": 0.1, "racks": racks}
     return lasting(Plan(seed, random.choice(NETWORKED), len(racks), len(racks), random.choice(DRAWN_LOADS), steps, **shape))
 
 
 def lasting(plan):
     """A plan whose faults last. Hosts started by hand owe commits meanwhile only if they have all been there once."""
-    return replace(plan, once_founded=bool(plan.leash) and plan.mode == "by-hand" and not plan.site_etcd)
+    return replace(plan, once_founded=bool(plan.pause_at) and plan.mode == "by-hand" and not plan.site_etcd)
 
 
 def on_ai_fabrics(seed):
@@ -297,7 +297,7 @@ def churning(seed: int) -> Plan:
     changes = ["shrink-and-grow" if mode == "launch" else "join", "leave"]
     steps = [("take-over", "at-work")] * (seed % 3 == 0) + [(it, "mid-checkpoint") for it in random.sample(changes, 2)]
     steps += [(random.choice(["kill-worker", "pause-machine", "cut-off"]), "mid-recovery")] * random.randint(0, 1)
-    return Plan(seed, mode, hosts, hosts + 1, random.choice(DRAWN_LOADS), tuple(steps), leash=0.1, once_founded=True)
+    return Plan(seed, mode, hosts, hosts + 1, random.choice(DRAWN_LOADS), tuple(steps), pause_at=0.1, once_founded=True)
 
 
 def resizing(seed):
@@ -321,10 +321,10 @@ def with_a_sick_host(seed):
     site_etcd &= mode in NETWORKED
     # A run of four reads its own disks only if all are sound, as they are known to have been once it has committed.
     can_commit = hosts > 4 or (hosts == 4 and (site_etcd or moment == "under-way"))
-    leash = 0.1 if can_commit and moment not in ("last-stretch", "publishing") else None
+    pause_at = 0.1 if can_commit and moment not in ("last-stretch", "publishing") else None
     load = random.choice(DRAWN_LOADS + (AI_LOADS if seed >= FIRST_TRAINING_SEED else ETHERNET_LOADS))
     store = random.random() < 0.1
-    return lasting(Plan(seed, mode, hosts, hosts + 1, load, steps, store, leash=leash, site_etcd=site_etcd))
+    return lasting(Plan(seed, mode, hosts, hosts + 1, load, steps, store, pause_at=pause_at, site_etcd=site_etcd))
 
 
 def sick_among_many_pieces(seed):
@@ -343,7 +343,7 @@ def with_old_disks(seed):
     load = random.choice(DRAWN_LOADS + (AI_LOADS if seed >= FIRST_TRAINING_SEED else ETHERNET_LOADS))
     site_etcd = seed % 4 == 0
     steps = (("every-disk-old" if site_etcd else "old-disks-after-a-power-cut", "under-way"),)
-    shape = {"leash": 0.1, "site_etcd": site_etcd, "loses_most_disks": seed > 200}
+    shape = {"pause_at": 0.1, "site_etcd": site_etcd, "loses_most_disks": seed > 200}
     return Plan(seed, random.choice(NETWORKED), hosts, hosts, load, steps, **shape)
 
 
@@ -379,10 +379,10 @@ SHORT_SET = [
     fixed(11, "by-hand", 5, "phold-storm", "another-scenario start-up", "delay-packets under-way"),
     fixed(12, "by-hand", 3, "duplicate-ack", "empty-disk mid-checkpoint", "cut-off last-stretch"),
     fixed(13, "by-hand", 4, "traces", "starve-leader at-work", "kill-worker mid-move"),
-    replace(fixed(14, "local", 3, "uneven", "kill-supervisor under-way"), leash=0.1),
+    replace(fixed(14, "local", 3, "uneven", "kill-supervisor under-way"), pause_at=0.1),
     replace(fixed(15, "local", 4, "keep-alives"), until=0.5),
-    replace(fixed(16, "by-hand", 6, "uneven", "lose-rack under-way"), leash=0.1, racks=tuple("aabbcc")),
-    replace(fixed(17, "by-hand", 5, "uet", "reach-peers-but-not-etcd under-way"), leash=0.1, site_etcd=True),
+    replace(fixed(16, "by-hand", 6, "uneven", "lose-rack under-way"), pause_at=0.1, racks=tuple("aabbcc")),
+    replace(fixed(17, "by-hand", 5, "uet", "reach-peers-but-not-etcd under-way"), pause_at=0.1, site_etcd=True),
     fixed(18, "launch", 4, "training", "syncs-hang at-work"),
     fixed(19, "single", 1, "roce", "blackout mid-checkpoint", "kill-worker mid-recovery"),
     fixed(20, "launch", 3, "uneven", "preempt-every-process under-way"),

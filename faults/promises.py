@@ -68,7 +68,7 @@ def commits_never_go_back(record, _):
 
 @check
 def a_quorum_announces_commits(record, _):
-    """A run on a leash advances only as far as each commit needs, so on no machine is it too quick to have any.
+    """A run held back advances only as far as each commit needs, so on no machine is it too quick to have any.
 
     It may creep to its end, though, while a fault lasts. Then it must have announced some on the way.
     """
@@ -77,7 +77,7 @@ def a_quorum_announces_commits(record, _):
     if record.of("hang") and len(fresh := fresh_commits(record)) < FRESH_COMMITS:
         yield f"only {len(fresh)} commits were announced after the last fault was mended"
     elif len({commit["time_ps"] for commit in record.of("commit")}) < FRESH_COMMITS:
-        yield f"a run on a leash ended with fewer than {FRESH_COMMITS} commits"
+        yield f"a run held back ended with fewer than {FRESH_COMMITS} commits"
 
 
 def fresh_commits(record):

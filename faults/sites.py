@@ -1,6 +1,6 @@
 """Plans in which a run's surroundings change: its machines, their disks, and the other users of its store.
 
-Each run is on a leash, and must announce commits again once its faults are over. It is so long that it would count as
+Each run is held back, and must announce commits again once its faults are over. It is so long that it would count as
 hung before it had crept to its end.
 """
 
@@ -16,7 +16,7 @@ LAYOUTS = ["000111222", "001122", "012012", "0011223", "00112233", "0001234", "0
 
 def owing(seed, mode, hosts, *steps, **shape):
     steps = tuple(tuple(step.split()) for step in steps)
-    return Plan(seed, mode, hosts, hosts + 1, "long", steps, leash=0.1, once_founded=True, **shape)
+    return Plan(seed, mode, hosts, hosts + 1, "long", steps, pause_at=0.1, once_founded=True, **shape)
 
 
 def on_machines(seed, mode, layout, *steps, **shape):

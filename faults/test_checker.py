@@ -17,10 +17,10 @@ from .plan import fixed
 from .promises import breaches
 from .record import Record
 
-# The tests need commits to spoil, and on a busy machine only a run on a leash is sure to have any.
-CRASHED = dataclasses.replace(fixed(101, "local", 3, "keep-alives", "blackout under-way"), leash=0.1)
+# The tests need commits to spoil, and on a busy machine only a run held back is sure to have any.
+CRASHED = dataclasses.replace(fixed(101, "local", 3, "keep-alives", "blackout under-way"), pause_at=0.1)
 BUGGY = fixed(102, "single", 1, "duplicate-ack")
-SYNCS_NOTHING = dataclasses.replace(fixed(103, "single", 1, "keep-alives"), leash=0.1)
+SYNCS_NOTHING = dataclasses.replace(fixed(103, "single", 1, "keep-alives"), pause_at=0.1)
 SHARDS_UNSYNCED = "commits_are_synced_before_they_are_announced"
 RECORD_UNSYNCED = "a_commits_record_is_synced_before_it_is_announced"
 WRONG_PARTIAL = "a_partial_result_is_the_sequential_one_and_gives_way_to_the_verdict"

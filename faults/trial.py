@@ -76,16 +76,16 @@ class Trial:
             self.last_strike = time.monotonic()
             self.striking.append(asyncio.create_task(FAULTS[fault](strike)))
             await asyncio.sleep(0)
-        if self.plan.leash:
+        if self.plan.pause_at:
             await self._await_fresh_commits()
 
     async def _await_fresh_commits(self):
-        """Once all is mended, the run stays on its leash until it announces more. If it never does, it hangs."""
+        """Once all is mended, the run stays held back until it announces more. If it never does, it hangs."""
         await asyncio.gather(*self.striking)
         self.record.add("commits-owed")
         while len(fresh_commits(self.record)) < FRESH_COMMITS:
             await asyncio.sleep(TICK_S)
-        self.cluster.leash.unlink()
+        self.cluster.pause_file.unlink()
 
     async def _watch(self):
         cluster, relaunch_at = self.cluster, 0

@@ -55,7 +55,7 @@ def draw(seed):
     if seed < FIRST_OWING_SEED:
         what_if = draw_run([*LAUNCHED, "launch", "launch"], sorted(FAULTS) + MACHINE_FAULTS * 3, random.randint(1, 3))
     else:
-        demand = {"leash": 0.1} if seed % 2 else {"until": random.uniform(0.1, 0.9)}
+        demand = {"pause_at": 0.1} if seed % 2 else {"until": random.uniform(0.1, 0.9)}
         what_if = replace(draw_run(LAUNCHED, PASSING, random.randint(0, 1)), **demand)
     return replace(
         what_if,

@@ -17,7 +17,7 @@ async def second_run_on_the_store(strike):
     out, until_ps = cluster.scratch / "neighbour", int(strike.random.uniform(0.2, 0.3) * cluster.moments.last_time_ps)
     command = [cluster.program, "run", *cluster.plan.arguments, f"--until={until_ps}ps", "--workers=2"]
     command += ["--store", cluster.root / "store", "--out", out, "--json"]
-    cluster.spawn([*command, "--leash", cluster.leash], cluster.scratch / "logs/neighbour-1.jsonl")
+    cluster.spawn([*command, "--pause-file", cluster.pause_file], cluster.scratch / "logs/neighbour-1.jsonl")
     await more_commits(cluster, 2)
     with strike.keeping_down(list(cluster.seats)):
         await blackout(strike)

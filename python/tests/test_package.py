@@ -202,10 +202,10 @@ def interruptible():
 
 
 def test_an_interrupted_run_stops_and_the_same_call_finishes_it(design, interruptible, monkeypatch):
-    Path("leash").write_text("5us")
+    Path("pause_file").write_text("5us")
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
         patch.setattr("warpsim.program.json.loads", lambda _: signal.raise_signal(signal.SIGINT))
-        warpsim.run(design, out="out", workers=1, flags=["--leash=leash"])
+        warpsim.run(design, out="out", workers=1, flags=["--pause-file=pause_file"])
     assert not Path("out/result.json").exists()
     assert "digest" in warpsim.run(design, out="out", workers=1).result
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
-/// The file of `--leash`, which holds a virtual time. Past that time, and for as long as the file is there, the run
+/// The file of `--pause-file`, which holds a virtual time. Past that time, and for as long as the file is there, the run
 /// goes only as far as it must to cut each checkpoint that it is asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PausePoint(pub PathBuf);

@@ -235,8 +235,8 @@ pub(crate) struct CommonFlags {
     // It keeps a run from ending before a test has struck; that gain was not measured. It is off since it holds the
     // run back. Turn it on only in fault tests. See journal/fault-findings.md.
     /// For testing: while FILE holds a virtual time, go past that only as far as each checkpoint needs
-    #[arg(long, value_name = "FILE", hide = true)]
-    pub leash: Option<PathBuf>,
+    #[arg(long, value_name = "FILE", alias = "leash", hide = true)]
+    pub pause_file: Option<PathBuf>,
 
     // Off, since people read the default; turn it on for a script. No gain was measured, and it has no journal entry.
     /// Print progress as JSON lines, in place of the progress bar
@@ -303,11 +303,11 @@ impl CommonFlags {
             },
             delay: self.delay_messages,
             pause_point: self
-                .leash
+                .pause_file
                 .as_ref()
                 .map(path::absolute)
                 .transpose()
-                .while_("finding --leash")?
+                .while_("finding --pause-file")?
                 .map(PausePoint),
             checkpoint_every: self.checkpoint_every,
             keeps_checkpoints: self.keep_checkpoints,

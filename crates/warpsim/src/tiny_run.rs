@@ -32,12 +32,12 @@ const EVENTS_PER_LOOK: u64 = 256;
 
 /// Whether the run is forecast to be tiny, and no flag asks for workers or checkpoints.
 pub(crate) fn is_tiny(arguments: &arguments::Run, simulation: &dyn Simulation) -> bool {
-    let CommonFlags { workers, until, checkpoint_every, keep_checkpoints, leash, store, etcd, .. } =
+    let CommonFlags { workers, until, checkpoint_every, keep_checkpoints, pause_file, store, etcd, .. } =
         &arguments.common;
     let needs_workers = workers.is_some() && !arguments.or_fewer_workers
         || arguments.common.optimism != Optimism::Auto
         || !arguments.common.delay_messages.is_zero()
-        || leash.is_some();
+        || pause_file.is_some();
     let needs_checkpoints =
         until.is_some() || checkpoint_every.is_some() || *keep_checkpoints || arguments.from.is_some();
     !(arguments.is_sequential() || needs_workers || needs_checkpoints || store.is_some() || !etcd.is_empty())

@@ -7,7 +7,7 @@ use warpsim_recovery::HostId;
 use crate::SECOND;
 use crate::world::{STEP, Setup, Starter, World};
 
-/// About as long as the runs of those tests would take to end, if they had no leash.
+/// About as long as the runs of those tests would take to end, if they had no pause file.
 const PROMPT: Duration = Duration::from_secs(5);
 const SEEDS: u64 = 120;
 

@@ -183,7 +183,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
     // Hosts of a launch with other flags, or from a copy of the folder, get another secret, so the two never mix.
     let flags = postcard::to_io(&(&settings, &fleet.hosts, run), blake3::Hasher::new()).map_err(|_| {
         Failure::BadInput(miette::miette!(
-            "with --hosts, the full paths of --out and --leash must be valid UTF-8"
+            "with --hosts, the full paths of --out and --pause-file must be valid UTF-8"
         ))
     })?;
 

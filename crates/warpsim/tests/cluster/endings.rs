@@ -30,7 +30,7 @@ fn large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing() {
     let mut site = Site::new(Wiring::loopback(5));
     site.flags =
         r#"--set output.records=["events"] --set traffic.0.messages=800 --set traffic.0.load=0.5"#.into();
-    site.unleash();
+    site.remove_pause_file();
     (0..5).for_each(|host| site.start(host));
     (0..5).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
     // The leader does not count on a host that is relieved, so the fourth stands in for it. If that is host 0, it may

@@ -606,7 +606,7 @@ fn a_launcher_that_attaches_keeps_to_the_commit_of_a_plain_run_in_between() {
     (site.flags, site.is_paced) = ("--until 600us".into(), true);
     launch_on_own_disks(&mut site);
     site.await_line("started", |_| true);
-    site.unleash();
+    site.remove_pause_file();
     assert_eq!(site.await_exit(0), Some(0));
     let mut claims = site.lines().split_off(earlier);
     claims.retain(|(_, line)| line["type"] == "commit" || line["type"] == "resumed");

@@ -65,7 +65,7 @@ fn a_paused_host_that_wakes_in_a_finished_folder_is_done_though_a_file_was_edite
     (1..3).for_each(|host| std::os::unix::fs::symlink(site.disk(0), site.disk(host)).unwrap());
     site.start_all();
     signal(&site.pid(2), Signal::STOP);
-    site.unleash();
+    site.remove_pause_file();
     assert_eq!([site.await_exit(0), site.await_exit(1)], [Some(0); 2]);
     let (summary, metrics) = (site.disk(0).join("summary.txt"), site.disk(0).join("run.json"));
     fs::write(&summary, "a note").unwrap();

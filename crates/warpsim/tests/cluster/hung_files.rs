@@ -84,7 +84,7 @@ fn nor_are_the_rows_of_a_relieved_host_waited_for_once_its_disk_hangs() {
     // This time it lists its disk.
     site.survive(4, |site| site.kill_worker(0));
     hang(&site, ALWAYS);
-    site.unleash();
+    site.remove_pause_file();
     site.await_line("done", |_| true);
     site.kill(1);
     site.finish();
@@ -106,7 +106,7 @@ fn so_it_does_if_a_new_epoch_has_begun_meanwhile() {
     start(&mut site, &[0, 1, 2, 3], "sync", ".parquet");
     site.await_commit();
     hang(&site, ONCE);
-    site.unleash();
+    site.remove_pause_file();
     site.wait_until("the leader hangs", |site| (!site.path(ONCE).exists()).then_some(()));
     site.kill((site.leader() + 1) % 4);
     site.finish();
@@ -210,7 +210,7 @@ fn done_ahead_of_a_guest() -> Site {
     guest.env("HANGING_ENDS", "");
     site.survive(4, |site| site.spawn(guest, site.disk(3)));
     hang(&site, ALWAYS);
-    site.unleash();
+    site.remove_pause_file();
     site.await_line("done", |_| true);
     site
 }

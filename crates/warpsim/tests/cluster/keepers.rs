@@ -10,11 +10,11 @@ fn hosts_leave_only_once_three_machines_have_large_tables_and_name_none_that_lac
     let (mut site, broken, sound) = (Site::new(Wiring::loopback(6)), [1, 2], [0, 3, 4, 5]);
     site.flags =
         r#"--set output.records=["events"] --set traffic.0.messages=800 --set traffic.0.load=0.5"#.into();
-    fs::write(site.path("leash"), "20us").unwrap();
+    fs::write(site.path("pause_file"), "20us").unwrap();
     site.start_all();
     // These two are to have the files, and find a file in the place of the tables' folder.
     broken.iter().for_each(|&host| fs::write(site.disk(host).join("tables"), "").unwrap());
-    site.unleash();
+    site.remove_pause_file();
     sound.iter().for_each(|&host| assert_eq!(site.await_exit(host), Some(0)));
 
     let has_files = |host: &usize| {

@@ -196,7 +196,7 @@ fn overwriting_also_clears_the_disks_of_launched_hosts() {
     for flags in ["--set seed=77", "--overwrite"] {
         site.flags = flags.into();
         launch_on_own_disks(&mut site);
-        site.unleash();
+        site.remove_pause_file();
         assert_eq!(site.await_exit(0), Some(0), "{}", site.stderr());
     }
     let job = |folder: std::path::PathBuf| fs::read(folder.join("job.json")).unwrap();

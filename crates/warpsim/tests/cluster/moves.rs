@@ -33,7 +33,7 @@ fn a_relieved_leader_leaves_the_account_of_until_to_its_heir() {
     site.flags = "--until 700us".into();
     site.start_all_on_own_cores();
     relieve_the_leader(&mut site);
-    site.unleash();
+    site.remove_pause_file();
     (0..4).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
     let accounts = Vec::from_iter((0..4).filter_map(|host| json_in(&site.disk(host).join("run.json"))));
     assert!(accounts.len() == 1 && accounts[0]["moves"] != 0, "{accounts:?}");

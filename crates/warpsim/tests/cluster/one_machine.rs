@@ -51,13 +51,13 @@ fn one_machine_replaces_a_dead_worker_and_a_finished_run_is_not_run_again() {
     assert_eq!(Vec::from_iter(site.lines()[before..].iter().map(|(_, line)| &line["type"])), ["done"]);
 }
 
-/// On the leash, a run would wait for a checkpoint however late it came.
+/// On the pause file, a run would wait for a checkpoint however late it came.
 #[test]
 fn checkpoints_keep_up_with_the_work_after_a_recovery() {
     let mut site = under_way(&["--workers", "3"]);
     site.survive(1, |site| {
         site.kill_worker(1);
-        site.unleash();
+        site.remove_pause_file();
     });
     site.finish();
 }
@@ -108,12 +108,12 @@ fn reruns_at_one_until_keep_two_checkpoints_and_no_more() {
 fn commits_do_not_go_back_when_every_record_of_them_is_damaged() {
     let mut site = Site::new(Wiring::loopback(1));
     site.run(&["--workers", "3", "--until", "600us"]);
-    site.unleash();
+    site.remove_pause_file();
     assert_eq!(site.await_exit(0), Some(0));
     let damaged = records_in(&site.disk(0));
     damaged.iter().for_each(flip_a_bit);
     // Or it would be past them before it had a checkpoint to keep quiet about.
-    site.leash();
+    site.write_pause_file();
     site.run(&["--workers", "1"]);
     site.wait_until("an earlier checkpoint is recorded", |site| {
         (records_in(&site.disk(0)).len() > damaged.len()).then_some(())

@@ -56,8 +56,8 @@ fn a_run_that_is_stopped_just_after_it_has_resumed_from_a_store_records_nothing_
 fn leashed_run(site: &Site, flags: &[&str], checkpoint_every: &str) -> Command {
     let mut command = Command::new(WARPSIM);
     command
-        .args(["run", SCENARIO, "--checkpoint-every", checkpoint_every, "--leash"])
-        .arg(site.path("leash"));
+        .args(["run", SCENARIO, "--checkpoint-every", checkpoint_every, "--pause-file"])
+        .arg(site.path("pause_file"));
     command.args(flags).arg("--out").arg(site.disk(0)).env("HOME", site.path("").components().as_path());
     command
 }

@@ -58,7 +58,7 @@ fn a_log_does_not_list_all_the_rows_at_each_commit() {
 #[test]
 fn checkpoints_do_not_hold_rows() {
     let largest_file = |mut site: Site| {
-        site.unleash();
+        site.remove_pause_file();
         site.checkpoint_every = "1h";
         site.run(&["--workers", "2", "--until", "300us"]);
         site.await_exit(0);

@@ -24,7 +24,7 @@ pub fn start_with_failing_disk(site: &mut Site) {
 }
 
 fn finish_without_host_0(site: &mut Site) {
-    site.unleash();
+    site.remove_pause_file();
     site.await_line("done", |_| true);
     site.kill(0);
     site.finish();
@@ -64,7 +64,7 @@ fn a_leader_whose_firewall_drops_incoming_connections_is_replaced() {
     // With no copies to be late, nothing is amiss until the others send the leader their results.
     site.checkpoint_every = "1h";
     (0..5).for_each(|host| site.start(host));
-    site.unleash();
+    site.remove_pause_file();
     site.await_line("started", |line| line["leader"] != 0);
     let is_for_late_copies = |line: &Value| line["why"].as_str().is_some_and(|why| why.contains("network"));
     // But a host that a busy machine has kept out of an epoch is admitted at a checkpoint, whose copies are late.

@@ -41,7 +41,7 @@ pub struct Site {
     /// Changes to the scenario that leave its events alone, each as `KEY=VALUE`.
     pub overrides: Vec<&'static str>,
     pub checkpoint_every: &'static str,
-    /// Whether runs have the [`PACE`] and the leash, which keep them from changing their number of hosts.
+    /// Whether runs have the [`PACE`] and the pause file, which keep them from changing their number of hosts.
     pub is_paced: bool,
     /// The `--workers` of hosts that are started by hand. With none, each may use one core.
     pub workers: Option<&'static str>,
@@ -80,7 +80,7 @@ impl Site {
             root,
         };
         site.list_hosts(site.wiring.hosts());
-        site.leash();
+        site.write_pause_file();
         site
     }
 
@@ -160,7 +160,7 @@ impl Site {
     pub fn spawn(&mut self, mut command: Command, out: PathBuf) {
         let errors = File::options().create(true).append(true).open(self.path("stderr")).unwrap();
         match self.is_paced {
-            true => command.args(PACE.split(' ')).arg("--leash").arg(self.path("leash")),
+            true => command.args(PACE.split(' ')).arg("--pause-file").arg(self.path("pause_file")),
             false => command.arg("--json"),
         };
         command.args(self.flags.split_whitespace()).arg("--out").arg(&out);
@@ -381,19 +381,19 @@ impl Site {
     }
 
     /// Holds runs back at [`LEASH`], as it does to begin with.
-    pub fn leash(&self) {
-        fs::write(self.path("leash"), LEASH).unwrap();
+    pub fn write_pause_file(&self) {
+        fs::write(self.path("pause_file"), LEASH).unwrap();
     }
 
     /// Lets the run go on to its end.
-    pub fn unleash(&self) {
-        _ = fs::remove_file(self.path("leash"));
+    pub fn remove_pause_file(&self) {
+        _ = fs::remove_file(self.path("pause_file"));
     }
 
     /// Waits for the run's end, and checks every promise.
     pub fn finish(&mut self) {
         assert!(!self.processes.is_empty());
-        self.unleash();
+        self.remove_pause_file();
         let outs: Vec<_> = self.processes.iter().map(|process| process.out.clone()).collect();
         while !self.processes.is_empty() {
             assert_eq!(self.reap(0), Some(0));

@@ -190,7 +190,7 @@ fn nor_its_last_if_the_run_has_since_been_taken_past_its_until() {
         let mut site = with_store(1);
         start_and_pause(&mut site, "run --workers 1 --hosts 1 --run-name one --until 400us");
         let host = format!("/proc/{}/stat", site.roster()["hosts"][0]["pid"]);
-        site.unleash();
+        site.remove_pause_file();
         site.wait_until("its host has ended", |_| {
             fs::read_to_string(&host).ok()?.contains(") Z ").then_some(())
         });
@@ -441,7 +441,7 @@ fn hosts_that_were_started_by_hand_write_the_partial_result_though_the_first_is_
     site.flags += " --until 600us";
     site.start_all();
     site.kill(0);
-    site.unleash();
+    site.remove_pause_file();
     (1..3).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
     assert!((0..3).any(|host| site.disk(host).join("partial.json").exists()));
 }
@@ -456,7 +456,7 @@ fn a_host_that_writes_no_partial_result_does_not_keep_an_earlier_one() {
     site.flags = format!("--store {} --until 600us", site.path("store").display());
     site.skip_lines();
     site.start_all();
-    site.unleash();
+    site.remove_pause_file();
     (0..3).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
     for host in (0..3).filter(|&host| site.disk(host).join("partial.json").exists()) {
         assert_eq!(partial_time(&site, host), 600);
@@ -475,7 +475,7 @@ fn nor_do_hosts_that_share_a_folder() {
     site.skip_lines();
     (0..6).for_each(|host| site.spawn(site.host_command(host), site.disk(host / 2)));
     site.await_commit();
-    site.unleash();
+    site.remove_pause_file();
     (0..6).for_each(|host| assert_eq!(site.await_exit(host / 2), Some(0)));
     assert_eq!(partial_time(&site, 0), 400);
     for machine in (1..3).filter(|&machine| site.disk(machine).join("partial.json").exists()) {

@@ -297,13 +297,13 @@ fn a_fresh_run_gets_no_old_file_though_the_removal_has_spared_the_job_and_the_ho
 #[test]
 fn a_second_run_is_refused_though_the_folders_lock_has_been_removed() {
     let desk = Desk::new();
-    desk.write("leash", "10us");
-    let first = desk.start("run design.toml --json --workers 1 --out out --leash leash");
+    desk.write("pause_file", "10us");
+    let first = desk.start("run design.toml --json --workers 1 --out out --pause-file pause_file");
     first.await_line("started");
     desk.shell("rm out/.lock");
     desk.call("run design.toml --sequential --until 5us --out out")
         .ends_with(2, "another warpsim is running");
-    desk.shell("rm leash");
+    desk.shell("rm pause_file");
     first.finish().ends_with(0, "");
 }
 

@@ -33,8 +33,8 @@ fn a_run_whose_job_is_lost_or_damaged_goes_on_from_its_checkpoints() {
 fn a_host_whose_folder_has_become_another_runs_publishes_nothing_in_it() {
     let desk = Desk::new();
     desk.write("hosts.txt", "127.0.0.1\n");
-    desk.write("leash", "10us");
-    let flags = "--hosts hosts.txt --launch env --workers 1 --leash leash --checkpoint-every 1h";
+    desk.write("pause_file", "10us");
+    let flags = "--hosts hosts.txt --launch env --workers 1 --pause-file pause_file --checkpoint-every 1h";
     let launcher = desk.start(&format!("run design.toml --json --out out {flags}"));
     let host = launcher.await_line("started")["hosts"][0]["pid"].as_i64().unwrap() as i32;
     drop(launcher);
@@ -42,7 +42,7 @@ fn a_host_whose_folder_has_become_another_runs_publishes_nothing_in_it() {
     let signal = |signal| kill_process(Pid::from_raw(host).unwrap(), signal).unwrap();
     desk.run("--workers 1 --out other --set seed=2 --until 10us");
     signal(Signal::STOP);
-    desk.shell("mv out removed; mv other out; rm leash");
+    desk.shell("mv out removed; mv other out; rm pause_file");
     signal(Signal::CONT);
     wait_until("the host has ended", || fs::read_link(format!("/proc/{host}/exe")).err());
 
@@ -145,8 +145,8 @@ fn a_launcher_refuses_hosts_of_another_build() {
 fn a_host_that_outlived_its_launcher_stops_when_its_folder_is_removed() {
     let desk = Desk::new();
     desk.write("hosts.txt", "127.0.0.1\n");
-    desk.write("leash", "10us");
-    let flags = "--hosts hosts.txt --launch env --workers 1 --leash leash --checkpoint-every 1h";
+    desk.write("pause_file", "10us");
+    let flags = "--hosts hosts.txt --launch env --workers 1 --pause-file pause_file --checkpoint-every 1h";
     let launcher = desk.start(&format!("run design.toml --json --out out --until 30us {flags}"));
     let host = launcher.await_line("started")["hosts"][0]["pid"].as_i64().unwrap();
     drop(launcher);
@@ -159,15 +159,15 @@ fn a_host_that_outlived_its_launcher_stops_when_its_folder_is_removed() {
 #[test]
 fn a_run_stops_if_its_folder_is_removed_and_its_scenario_is_begun_afresh_there() {
     let desk = Desk::new();
-    desk.write("leash", "10us");
-    let flags = "--workers 1 --leash leash --checkpoint-every 1h --until 30us";
+    desk.write("pause_file", "10us");
+    let flags = "--workers 1 --pause-file pause_file --checkpoint-every 1h --until 30us";
     let old = desk.start(&format!("run design.toml --json --out out {flags}"));
     old.await_line("started");
     desk.run("--workers 1 --out other --until 5us");
 
     let signal = |signal| kill_process(Pid::from_child(&old.child), signal).unwrap();
     signal(Signal::STOP);
-    desk.shell("mv out removed; mv other out; rm leash");
+    desk.shell("mv out removed; mv other out; rm pause_file");
     signal(Signal::CONT);
     old.finish().ends_with(1, "another run");
     assert_eq!(desk.run("--workers 1 --out out --until 6us").times("commit").last(), Some(&6));
@@ -178,10 +178,10 @@ fn a_run_that_commits_again_in_a_folder_that_was_removed_keeps_other_runs_out() 
     for hosts in ["", "--hosts hosts.txt --launch env"] {
         let desk = Desk::new();
         desk.write("hosts.txt", "127.0.0.1\n");
-        desk.write("leash", "10us");
-        // The leash gives a little at each checkpoint, so the run must be long.
+        desk.write("pause_file", "10us");
+        // The pause file gives a little at each checkpoint, so the run must be long.
         let run = "run design.toml --set traffic.0.messages=3000 --json --workers 1 --out out";
-        let old = desk.start(&format!("{run} --leash leash --checkpoint-every 100ms {hosts}"));
+        let old = desk.start(&format!("{run} --pause-file pause_file --checkpoint-every 100ms {hosts}"));
         old.await_line("commit");
         desk.shell("mv out removed");
         // The first of them may have been begun before the removal.
@@ -189,7 +189,7 @@ fn a_run_that_commits_again_in_a_folder_that_was_removed_keeps_other_runs_out() 
         desk.shell(&format!("timeout 240 sh -c 'until {two_records}; do sleep 0.1; done'"));
 
         let new = desk.call(&format!("{run} --until 5us"));
-        desk.shell("rm leash");
+        desk.shell("rm pause_file");
         let old = old.finish();
         new.ends_with(2, "another warpsim is running");
         old.ends_with(0, "");

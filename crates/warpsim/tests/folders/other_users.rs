@@ -117,15 +117,16 @@ fn tables_that_another_user_plants_during_a_run_are_not_published() {
         return;
     }
     let desk = shared_desk();
-    desk.shell("mkdir -m 777 open; echo 10us > leash");
-    let run = desk.start("run design.toml --json --workers 1 --out open --leash leash --checkpoint-every 1h");
+    desk.shell("mkdir -m 777 open; echo 10us > pause_file");
+    let run = desk
+        .start("run design.toml --json --workers 1 --out open --pause-file pause_file --checkpoint-every 1h");
     run.await_line("started");
     as_stranger(|| {
         assert!(fs::rename(desk.path("open/hosts"), desk.path("open/moved")).is_err());
         fs::create_dir(desk.path("open/tables")).unwrap();
         fs::write(desk.path("open/tables/links.parquet"), "forged").unwrap();
     });
-    desk.shell("rm leash");
+    desk.shell("rm pause_file");
     let run = run.finish();
     assert!(run.status != Some(0) && run.stderr.contains("belongs to another user"), "{}", run.stderr);
     assert!(!desk.path("open/result.json").exists());
@@ -307,9 +308,9 @@ fn a_run_stores_nothing_in_a_folder_that_another_user_puts_in_the_place_of_its_o
         return;
     }
     let desk = shared_desk();
-    desk.write("leash", "10us");
+    desk.write("pause_file", "10us");
     as_stranger(|| fs::create_dir(desk.path("scratch/theirs")).unwrap());
-    let flags = "--workers 1 --leash leash --checkpoint-every 1h --until 30us";
+    let flags = "--workers 1 --pause-file pause_file --checkpoint-every 1h --until 30us";
     let run = desk.start(&format!("run design.toml --json --out scratch/theirs/out {flags}"));
     run.await_line("started");
     let out = desk.path("scratch/theirs/out");
@@ -345,8 +346,9 @@ fn another_user_who_may_read_everything_blocks_no_lock_and_rivals_are_still_kept
         assert!(desk.read("sweep/results.csv").contains(",done,"));
     }
 
-    desk.write("leash", "10us");
-    let run = desk.start("run design.toml --json --workers 1 --out run --leash leash --checkpoint-every 1h");
+    desk.write("pause_file", "10us");
+    let run = desk
+        .start("run design.toml --json --workers 1 --out run --pause-file pause_file --checkpoint-every 1h");
     run.await_line("started");
     drop(locks);
     desk.call("run design.toml --workers 1 --out run").ends_with(2, "another warpsim is running");
@@ -360,9 +362,9 @@ fn nor_anywhere_else_if_that_happens_just_after_it_has_looked() {
     for way in ["", "--hosts 1", "--hosts hosts.txt --launch env"] {
         let desk = shared_desk();
         desk.write("hosts.txt", "127.0.0.1\n");
-        desk.write("leash", "10us");
+        desk.write("pause_file", "10us");
         as_stranger(|| fs::create_dir(desk.path("scratch/theirs")).unwrap());
-        let flags = format!("--workers 1 --leash leash --checkpoint-every 1h --until 11us {way}");
+        let flags = format!("--workers 1 --pause-file pause_file --checkpoint-every 1h --until 11us {way}");
         let run = desk.start(&format!("run design.toml --json --out scratch/theirs/out {flags}"));
         run.await_line("started");
         // The run reaches its checkpoint well within the second that it leaves between two looks.
@@ -372,7 +374,7 @@ fn nor_anywhere_else_if_that_happens_just_after_it_has_looked() {
                 .and_then(|()| symlink(desk.path("home"), &out))
                 .unwrap()
         });
-        fs::remove_file(desk.path("leash")).unwrap();
+        fs::remove_file(desk.path("pause_file")).unwrap();
         let run = run.finish();
         assert_eq!(desk.files("home").len(), 1, "{way}");
         assert!(run.status != Some(0) && run.stderr.contains("scratch/theirs/out"), "{}", run.stderr);
@@ -386,11 +388,11 @@ fn a_run_in_a_colleagues_project_folder_is_like_any_other() {
     }
     let desk = shared_desk();
     desk.shell(&format!(
-        "mkdir project; chown {STRANGER}:{STRANGER} project; chmod 2775 project; echo 10us > leash"
+        "mkdir project; chown {STRANGER}:{STRANGER} project; chmod 2775 project; echo 10us > pause_file"
     ));
     desk.run("--sequential --out right");
     desk.run("--workers 3 --hosts 3 --out project/out --until 5us");
-    let held = "--workers 1 --leash leash --checkpoint-every 1h --until 20us";
+    let held = "--workers 1 --pause-file pause_file --checkpoint-every 1h --until 20us";
     let run = desk.start(&format!("run design.toml --json --out project/out {held}"));
     assert_eq!(run.await_line("resumed")["time_ps"], 5_000_000);
     desk.call("run design.toml --out project/out").ends_with(2, "another warpsim is running in project/out");
@@ -401,7 +403,7 @@ fn a_run_in_a_colleagues_project_folder_is_like_any_other() {
     desk.shell("until rm -rf project/out; do :; done");
     signal(Signal::CONT);
     wait_until("it has a folder again", || desk.path("project/out").exists().then_some(()));
-    desk.shell("rm leash");
+    desk.shell("rm pause_file");
     assert_eq!(run.finish().ends_with(0, "").times("commit").last(), Some(&20));
 
     assert!(desk.run("--workers 1 --out project/out").stdout.contains(r#""project/out/result.json""#));

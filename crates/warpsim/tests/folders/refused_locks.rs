@@ -28,8 +28,8 @@ fn a_second_run_is_refused_though_the_system_refuses_or_lacks_locks() {
             command.env("LD_PRELOAD", desk.path("refused-locks.so"));
             desk.spawn(command, &format!("run design.toml --json --out out {flags}"))
         };
-        desk.write("leash", "10us");
-        let first = start("--workers 2 --hosts 2 --leash leash");
+        desk.write("pause_file", "10us");
+        let first = start("--workers 2 --hosts 2 --pause-file pause_file");
         first.await_line("started");
         start("--sequential").finish().ends_with(2, "another warpsim is running");
         drop(first);
@@ -65,11 +65,11 @@ fn assert_readers_let_no_second_run_in(desk: Desk, warpsim: impl Fn() -> Command
     let ends = || (0..20).map(|number| if number == 0 { String::new() } else { format!(".{number}") });
     let paths = ["out", "out/hosts/0"].map(|folder| ends().map(move |end| format!("{folder}/.lock{end}")));
     let _read = Vec::from_iter(paths.into_iter().flatten().map(read_lock));
-    desk.write("leash", "10us");
-    let first = desk.spawn(warpsim(), &format!("{run} --leash leash"));
+    desk.write("pause_file", "10us");
+    let first = desk.spawn(warpsim(), &format!("{run} --pause-file pause_file"));
     first.await_line("started");
     let second = desk.spawn(warpsim(), &format!("{run} --until 6us")).finish();
     assert!(second.stderr.contains("another warpsim is running"), "{}", second.stderr);
-    desk.shell("rm leash");
+    desk.shell("rm pause_file");
     first.finish().ends_with(0, "");
 }

@@ -5,12 +5,12 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::desk::{Desk, Running};
 
 const RUN: &str = "run design.toml --json --out out";
-const HELD: &str = "--leash leash --checkpoint-every 1h";
+const HELD: &str = "--pause-file pause_file --checkpoint-every 1h";
 
 fn held_run(flags: &str) -> (Desk, Running) {
     let desk = Desk::new();
     desk.write("hosts.txt", "127.0.0.1\n");
-    desk.write("leash", "10us");
+    desk.write("pause_file", "10us");
     let run = desk.start(&format!("{RUN} {HELD} {flags}"));
     run.await_line("started");
     (desk, run)
@@ -21,7 +21,7 @@ fn the_commits_of_a_run_whose_folder_was_removed_answer_no_earlier_until() {
     let ways = ["--workers 1", "--workers 1 --hosts 1", "--workers 1 --hosts hosts.txt --launch env"];
     for (way, removal) in ways.into_iter().zip(["mv out removed", "mv out/hosts removed", "mv out removed"]) {
         let (desk, old) = held_run(&format!("{way} --until 30us"));
-        desk.shell(&format!("{removal}; rm leash"));
+        desk.shell(&format!("{removal}; rm pause_file"));
         assert_eq!(old.finish().ends_with(0, "").times("commit").last(), Some(&30));
         for way in ways.into_iter().chain(["--sequential"]) {
             let new = desk.call(&format!("{RUN} {way} --until 5us")).ends_with(2, "was removed");
@@ -37,7 +37,7 @@ fn the_commits_of_a_run_whose_folder_was_removed_answer_no_earlier_until() {
 #[test]
 fn nor_does_its_result() {
     let (desk, old) = held_run("--workers 1 --until 1s");
-    desk.shell("mv out removed; rm leash");
+    desk.shell("mv out removed; rm pause_file");
     old.finish().ends_with(0, "");
     desk.call(&format!("{RUN} --until 5us")).ends_with(2, "was removed");
     desk.call("host design.toml --hosts hosts.txt --index 0 --out out --until 5us")
@@ -52,7 +52,7 @@ fn nor_do_those_of_a_host_that_its_launcher_started_again_in_the_removed_folder(
         let host =
             Pid::from_raw(old.await_line("started")["hosts"][0]["pid"].as_i64().unwrap() as i32).unwrap();
         kill_process(host, Signal::STOP).unwrap();
-        desk.shell("mv out removed; rm leash");
+        desk.shell("mv out removed; rm pause_file");
         kill_process(host, Signal::KILL).unwrap();
         old.finish().ends_with(0, "");
         desk.call(&format!("{RUN} --workers 1 --until 5us")).ends_with(2, "was removed");

@@ -13,11 +13,11 @@ fn start_in(desk: &Desk, folder: &str, flags: &str) -> Running {
 /// Starts a run in `top/study`, and lets it get past 10 µs only once the script has run.
 fn run_across(desk: &Desk, flags: &str, script: &str) -> Running {
     desk.shell("mkdir -p top/study");
-    desk.write("leash", "10us");
-    let held = format!("--leash {} --checkpoint-every 1h", desk.path("leash").display());
+    desk.write("pause_file", "10us");
+    let held = format!("--pause-file {} --checkpoint-every 1h", desk.path("pause_file").display());
     let run = start_in(desk, "top/study", &format!("{flags} {held}"));
     run.await_line("started");
-    desk.shell(&format!("{script}; rm leash"));
+    desk.shell(&format!("{script}; rm pause_file"));
     run
 }
 
@@ -77,16 +77,16 @@ fn a_launcher_finds_the_result_though_the_folder_that_it_held_was_removed() {
 fn a_sweep_goes_on_though_the_folder_that_it_held_was_removed() {
     let desk = Desk::new();
     desk.shell("mkdir study");
-    desk.write("leash", "10us");
+    desk.write("pause_file", "10us");
     let mut command = Command::new("env");
     command.args(["-C", "study", WARPSIM, "sweep"]).arg(desk.path("design.toml"));
-    let held = format!("--checkpoint-every 1h -- --leash {}", desk.path("leash").display());
+    let held = format!("--checkpoint-every 1h -- --pause-file {}", desk.path("pause_file").display());
     let sweep = desk.spawn(command, &format!("--out ../out --vary seed=1,2 --workers 1 --no-sharing {held}"));
     let has_begun = |run: std::fs::DirEntry| run.path().join("hosts/0/probe").exists();
     wait_until("a run has begun", || {
         std::fs::read_dir(desk.path("out/runs")).ok()?.flatten().any(has_begun).then_some(())
     });
-    desk.shell("for try in 1 2 3 4 5; do rm -rf out && break; done; rm leash");
+    desk.shell("for try in 1 2 3 4 5; do rm -rf out && break; done; rm pause_file");
     sweep.finish().ends_with(0, "");
 }
 

@@ -20,10 +20,10 @@ fn a_store_that_is_swapped_for_a_link_gets_nothing_and_is_used_again_once_it_is_
         return;
     }
     let desk = desk_with_their_folder();
-    desk.write("leash", "10us");
+    desk.write("pause_file", "10us");
     let flags = "--json --workers 1 --store scratch/theirs/store";
     let mut run = desk.start(&format!(
-        "run design.toml {flags} --out out --until 30us --leash leash --checkpoint-every 1h"
+        "run design.toml {flags} --out out --until 30us --pause-file pause_file --checkpoint-every 1h"
     ));
     run.await_line("started");
     let store = desk.path("scratch/theirs/store");
@@ -32,7 +32,7 @@ fn a_store_that_is_swapped_for_a_link_gets_nothing_and_is_used_again_once_it_is_
         symlink(desk.path("home"), &link).unwrap();
         renameat_with(CWD, &link, CWD, &store, RenameFlags::EXCHANGE).unwrap();
     });
-    fs::remove_file(desk.path("leash")).unwrap();
+    fs::remove_file(desk.path("pause_file")).unwrap();
     wait_until("it has tried to store a checkpoint", || {
         (run.child.try_wait().unwrap().is_some() || desk.read("0.stderr").contains("link")).then_some(())
     });

@@ -93,11 +93,12 @@ fn a_file_that_is_later_put_under_an_outputs_name_is_kept_and_the_run_goes_on_on
 #[test]
 fn so_is_one_that_is_put_there_while_the_run_goes_on() {
     let desk = Desk::new();
-    desk.write("leash", "10us");
-    let run = desk.start("run design.toml --json --workers 1 --out out --leash leash --checkpoint-every 1h");
+    desk.write("pause_file", "10us");
+    let run = desk
+        .start("run design.toml --json --workers 1 --out out --pause-file pause_file --checkpoint-every 1h");
     run.await_line("started");
     desk.write("out/summary.txt", WORK);
-    desk.shell("rm leash");
+    desk.shell("rm pause_file");
     let run = run.finish();
     assert!(run.status != Some(0) && run.stderr.contains("summary.txt"), "{}", run.stderr);
     assert_eq!(desk.read("out/summary.txt"), WORK);
@@ -167,13 +168,14 @@ fn nor_for_that_of_one_which_goes_on() {
     for (way, restarts) in [("", false), (local, false), (remote, false), (local, true), (remote, true)] {
         let desk = Desk::new();
         desk.write("hosts.txt", "127.0.0.1\n");
-        desk.write("leash", "10us");
-        let run = desk.start(&format!("run design.toml --json --workers 1 --out out --leash leash {way}"));
+        desk.write("pause_file", "10us");
+        let run = desk
+            .start(&format!("run design.toml --json --workers 1 --out out --pause-file pause_file {way}"));
         let host = run.await_line("started")["hosts"][0]["pid"].clone();
         desk.run("--workers 1 --out other --set seed=7");
         // A host that starts again looks whether the run is over.
         let kill = if restarts { format!("kill -9 {host};") } else { String::new() };
-        desk.shell(&format!("cp other/result.json out; {kill} rm leash"));
+        desk.shell(&format!("cp other/result.json out; {kill} rm pause_file"));
         wait_until("it names the file", || desk.read("0.stderr").contains("result.json").then_some(()));
         assert_eq!(desk.read("out/result.json"), desk.read("other/result.json"));
         // A launcher starts its hosts again until the file has been moved.

@@ -64,13 +64,13 @@ fn peak_of(run: &Finished) -> u64 {
 #[test]
 fn the_others_keep_to_their_memory_while_one_worker_is_paused() {
     // The run is so short that on a busy machine it could be over before the pause.
-    let leash = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&leash, "10us").unwrap();
-    let flags = format!("{FAR_AHEAD} --leash {}", leash.path().display());
+    let pause_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&pause_file, "10us").unwrap();
+    let flags = format!("{FAR_AHEAD} --pause-file {}", pause_file.path().display());
     let mut run = Program::phold(LOOSELY_COUPLED).start(&flags);
     let paused = workers(&mut run)[2];
     kill_process(paused, Signal::STOP).unwrap();
-    drop(leash);
+    drop(pause_file);
     sleep(Duration::from_secs(10));
     kill_process(paused, Signal::CONT).unwrap();
     let run = run.finish();
@@ -102,14 +102,15 @@ fn the_peak_of_memory_covers_the_epochs_before_the_last() {
 
 /// Returns whether the run was [undisturbed].
 fn hold_first_host_back(meanwhile: impl FnOnce(Pid)) -> bool {
-    let leash = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&leash, "10us").unwrap();
-    let flags = format!("{FAR_AHEAD} --hosts 2 --checkpoint-every 1h --leash {}", leash.path().display());
+    let pause_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&pause_file, "10us").unwrap();
+    let flags =
+        format!("{FAR_AHEAD} --hosts 2 --checkpoint-every 1h --pause-file {}", pause_file.path().display());
     let mut run = Program::phold(LOOSELY_COUPLED).start(&flags);
     // It may be held back before it has printed any progress.
     let first_host = run.wait_for("started")["hosts"][0]["pid"].as_i64().unwrap();
     meanwhile(Pid::from_raw(first_host as i32).unwrap());
-    drop(leash);
+    drop(pause_file);
     let run = run.finish();
     let peak = peak_of(&run);
     assert!(run.count("memory_stalls") > 0);

@@ -56,9 +56,9 @@ fn start(workdir: &Workdir, verb: &str, flags: &str) -> Session {
     Session::start(on_hosts(workdir, verb, flags))
 }
 
-fn leash(workdir: &Workdir) -> String {
+fn pause_file(workdir: &Workdir) -> String {
     workdir.hold_back();
-    format!("-- --leash {}", workdir.path("leash").display())
+    format!("-- --pause-file {}", workdir.path("pause_file").display())
 }
 
 fn signal_host(workdir: &Workdir, host: usize, signal: Signal) {
@@ -120,7 +120,7 @@ fn hosts_give_one_machines_sweep_and_keep_nothing_of_it() {
 #[test]
 fn the_runs_of_a_killed_host_and_a_frozen_one_go_to_the_host_that_is_left() {
     let workdir = workdir(3);
-    let mut sweep = start(&workdir, "sweep", &format!("--seeds 6 {}", leash(&workdir)));
+    let mut sweep = start(&workdir, "sweep", &format!("--seeds 6 {}", pause_file(&workdir)));
     await_running(&mut sweep, 3);
     for (host, signal) in [(0, Signal::KILL), (1, Signal::STOP)] {
         fs::write(workdir.path(&format!("before-{host}")), "exit 255").unwrap();
@@ -135,7 +135,7 @@ fn the_runs_of_a_killed_host_and_a_frozen_one_go_to_the_host_that_is_left() {
 #[test]
 fn a_sweeps_only_host_is_started_again_when_it_is_killed() {
     let workdir = workdir(1);
-    let mut sweep = start(&workdir, "sweep", &format!("--seeds 2 {}", leash(&workdir)));
+    let mut sweep = start(&workdir, "sweep", &format!("--seeds 2 {}", pause_file(&workdir)));
     await_running(&mut sweep, 1);
     signal_host(&workdir, 0, Signal::KILL);
     sweep.wait_for(|line| line["type"] == "run_started");
@@ -147,7 +147,7 @@ fn a_sweeps_only_host_is_started_again_when_it_is_killed() {
 #[test]
 fn a_stopped_sweep_resumes_each_run_from_the_checkpoint_on_its_host() {
     let workdir = workdir(2);
-    let flags = format!("--seeds 3 {}", leash(&workdir));
+    let flags = format!("--seeds 3 {}", pause_file(&workdir));
     let mut sweep = start(&workdir, "sweep", &flags);
     await_running(&mut sweep, 2);
     kill_process(Pid::from_child(&sweep.child), Signal::TERM).unwrap();

@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::session::{Workdir, eventually, of_type};
 use crate::slurm::Slurm;
 
-const HELD_BACK: &str = "--checkpoint-every 1h --leash leash";
+const HELD_BACK: &str = "--checkpoint-every 1h --pause-file pause_file";
 
 /// Waits for a line after the first `seen`, and returns it.
 fn wait_for(slurm: &Slurm, seen: usize, test: impl Fn(&Value) -> bool) -> Value {
@@ -58,7 +58,7 @@ fn a_run_uses_the_cores_of_its_nodes_and_outlives_hosts_and_a_node() {
     let job = slurm.submit(
         "--nodes=4 --nodelist=n[1-4] --no-kill",
         "run",
-        "--checkpoint-every 500ms --leash leash",
+        "--checkpoint-every 500ms --pause-file pause_file",
     );
     let started = wait_for_hosts(&slurm, 0, 4);
     let workers =
@@ -91,7 +91,7 @@ fn a_run_uses_the_cores_of_its_nodes_and_outlives_hosts_and_a_node() {
 fn without_no_kill_a_job_that_loses_a_node_is_requeued_and_resumes() {
     let slurm = Slurm::start();
     slurm.workdir.hold_back();
-    let job = slurm.submit("--nodes=3", "run", "--checkpoint-every 500ms --leash leash");
+    let job = slurm.submit("--nodes=3", "run", "--checkpoint-every 500ms --pause-file pause_file");
     let committed = wait_for(&slurm, 0, |line| line["type"] == "commit")["time_ps"].as_u64();
     let nodes = slurm.output_of(&format!("squeue -h -j {job} -o %N"));
     let nodes = slurm.output_of(&format!("scontrol show hostnames {nodes}"));

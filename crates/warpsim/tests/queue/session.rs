@@ -50,13 +50,13 @@ impl Workdir {
         Session::start(self.command(verb, &format!("--json --out out {flags}")))
     }
 
-    /// Keeps runs with `--leash leash` from ending, until the file is removed.
+    /// Keeps runs with `--pause-file pause_file` from ending, until the file is removed.
     pub fn hold_back(&self) {
-        fs::write(self.path("leash"), "5us").unwrap();
+        fs::write(self.path("pause_file"), "5us").unwrap();
     }
 
     pub fn release(&self) {
-        fs::remove_file(self.path("leash")).unwrap();
+        fs::remove_file(self.path("pause_file")).unwrap();
     }
 
     /// The text of the sequential run's `result.json`.

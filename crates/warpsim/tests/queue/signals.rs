@@ -6,7 +6,7 @@ use serde_json::Value;
 use crate::session::{Workdir, eventually, of_type};
 
 /// No checkpoint is due, so any commit is the signal's doing.
-const HELD_BACK: &str = "--checkpoint-every 1h --leash leash";
+const HELD_BACK: &str = "--checkpoint-every 1h --pause-file pause_file";
 
 #[test]
 fn a_signal_brings_a_commit_which_the_next_run_goes_on_from() {

@@ -187,7 +187,7 @@ fn a_design_bug_is_a_row() {
 fn a_failed_run_is_a_row_and_is_tried_again_next_time() {
     let workdir = Workdir::new();
     workdir.hold_back();
-    let mut sweep = workdir.start("sweep", "--vary seed=1,2 --workers 1 -- --leash leash");
+    let mut sweep = workdir.start("sweep", "--vary seed=1,2 --workers 1 -- --pause-file pause_file");
     sweep.wait_for(|line| line["type"] == "progress");
     let is_run = |process: &&std::path::PathBuf| {
         fs::read(process.join("cmdline"))
@@ -214,7 +214,7 @@ fn the_last_process_of_a_sweep_does_the_run_of_one_that_has_died() {
     let workdir = Workdir::new();
     workdir.hold_back();
     let [first, last] = [(); 2].map(|()| {
-        let mut sweep = workdir.start("sweep", "--vary seed=1,2 --workers 1 -- --leash leash");
+        let mut sweep = workdir.start("sweep", "--vary seed=1,2 --workers 1 -- --pause-file pause_file");
         sweep.wait_for(|line| line["running"][0]["started"] == true);
         sweep
     });
@@ -238,8 +238,9 @@ fn a_sweep_that_is_interrupted_or_killed_leaves_no_process_and_resumes_from_chec
         let workdir = Workdir::new();
         workdir.hold_back();
         let has_committed = |line: &Value| line["running"][1]["committed_ps"].as_u64() > Some(0);
-        let flags =
-            |pace| format!("--vary seed=1,2,3 --workers 2 --checkpoint-every {pace} -- --leash leash");
+        let flags = |pace| {
+            format!("--vary seed=1,2,3 --workers 2 --checkpoint-every {pace} -- --pause-file pause_file")
+        };
         let mut sweep = workdir.start("sweep", &flags("200ms"));
         sweep.wait_for(has_committed);
         command(Pid::from_child(&sweep.child)).unwrap();
