@@ -13,7 +13,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection};
 use warpsim_fuzz::sow;
 use warpsim_recovery::{HostId, Message};
-use warpsim_transport::{Channel, Credentials, Hosts, Link, Network, PassKey, Secret};
+use warpsim_transport::{Channel, Credentials, Hosts, PeerConnection, Network, PassKey, Secret};
 
 /// A loopback address of its own, so that it takes no ports from anything else.
 const ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 70, 70, 70);
@@ -44,7 +44,7 @@ static DOOR: LazyLock<Door> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| drop(DOOR.runtime.block_on(run(input))));
 
-async fn listen(mut link: Link) {
+async fn listen(mut link: PeerConnection) {
     while link.receive_value::<Message>().await.is_ok() {}
 }
 

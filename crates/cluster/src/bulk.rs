@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_catalog::{CheckpointId, EpochId};
 use warpsim_recovery::{Failure, HostId, timeouts};
 use warpsim_store::FileId;
-use warpsim_transport::{Channel, Link};
+use warpsim_transport::{Channel, PeerConnection};
 
 use crate::context::Context;
 
@@ -34,7 +34,11 @@ pub(crate) enum Request {
 }
 
 /// Opens a link, and sends the request alone.
-pub(crate) async fn open(context: &Context, peer: HostId, request: Request) -> Result<Link, Failure> {
+pub(crate) async fn open(
+    context: &Context,
+    peer: HostId,
+    request: Request,
+) -> Result<PeerConnection, Failure> {
     let link = context.network().dial(peer, Channel::Bulk, timeouts::TRANSFER).await;
     let mut link = link.map_err(|_| Failure::Unreachable(peer))?;
     link.send_value(&request).await.map(|()| link).map_err(|_| Failure::Unreachable(peer))

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use tokio::time::sleep;
 use warpsim_recovery::{Failure, HostId, timeouts};
 use warpsim_store::DataFile;
-use warpsim_transport::Link;
+use warpsim_transport::PeerConnection;
 
 use crate::bulk::Request;
 use crate::context::{Context, Event, named, offload};
 use crate::{hangs, record_transfer, replication, transfer};
 
-pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -> io::Result<()> {
+pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: PeerConnection) -> io::Result<()> {
     let garbled = |error: &dyn ToString| {
         Failure::Transient(format!("what it was sent is garbled: {}", error.to_string()))
     };
@@ -69,7 +69,7 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
 }
 
 /// Answers [`Request::Verdict`]. Until there is one it says so, again and again, to show that this host is still there.
-async fn give_verdict(context: &Context, host: HostId, mut link: Link) -> io::Result<()> {
+async fn give_verdict(context: &Context, host: HostId, mut link: PeerConnection) -> io::Result<()> {
     loop {
         let verdict = context.keepers.verdict(host, &context.current_config())?;
         link.send_value(&verdict).await?;

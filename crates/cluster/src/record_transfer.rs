@@ -4,13 +4,13 @@ use std::io;
 
 use warpsim_catalog::{Commit, PieceRange};
 use warpsim_recovery::Failure;
-use warpsim_transport::Link;
+use warpsim_transport::PeerConnection;
 
 /// These take less than 8 KiB.
 const RANGES_IN_A_PART: usize = 256;
 
 /// Sends the record without its rows, or why there is none. The rows follow, and an empty part ends them.
-pub(crate) async fn send(link: &mut Link, mut record: Result<Commit, Failure>) -> io::Result<()> {
+pub(crate) async fn send(link: &mut PeerConnection, mut record: Result<Commit, Failure>) -> io::Result<()> {
     let rows = record.as_mut().map(|commit| std::mem::take(&mut commit.rows)).unwrap_or_default();
     link.send_value(&record).await?;
     for part in rows.chunks(RANGES_IN_A_PART).chain([&[][..]]) {
@@ -19,7 +19,7 @@ pub(crate) async fn send(link: &mut Link, mut record: Result<Commit, Failure>) -
     Ok(())
 }
 
-pub(crate) async fn receive(link: &mut Link) -> io::Result<Result<Commit, Failure>> {
+pub(crate) async fn receive(link: &mut PeerConnection) -> io::Result<Result<Commit, Failure>> {
     let mut record: Result<Commit, Failure> = link.receive_value().await?;
     while let Ok(commit) = &mut record
         && let part = link.receive_value::<Vec<PieceRange>>().await?
@@ -42,7 +42,7 @@ mod tests {
     use super::*;
 
     /// Both ends of a link.
-    async fn link() -> (Link, Link) {
+    async fn link() -> (PeerConnection, PeerConnection) {
         // An address of its own keeps tests that run at once apart.
         let [a, b, c, ..] = warpsim_transport::random().to_le_bytes();
         let hosts = format!("127.0.0.1:1\n127.{}.{b}.{}", a | 1, c % 200 + 50);

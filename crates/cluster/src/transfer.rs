@@ -7,7 +7,7 @@ use std::path::Path;
 
 use tokio::time::timeout;
 use warpsim_recovery::timeouts;
-use warpsim_transport::Link;
+use warpsim_transport::PeerConnection;
 
 use crate::context::{Context, offload};
 use crate::{Publication, PublicationWriter, hangs};
@@ -26,7 +26,11 @@ pub fn cannot_hand_on(out: &Path, why: &io::Error) -> String {
 }
 
 /// Sends the files that are published in this host's folder, and calls `on_progress` for each chunk.
-pub(crate) async fn send(mut link: Link, context: &Context, on_progress: impl Fn()) -> io::Result<()> {
+pub(crate) async fn send(
+    mut link: PeerConnection,
+    context: &Context,
+    on_progress: impl Fn(),
+) -> io::Result<()> {
     let out = &context.settings.out;
     let folder = out.clone();
     let warn = |error: &io::Error| context.notice(format!("{}: {}", context.me, cannot_hand_on(out, error)));
@@ -47,7 +51,7 @@ pub(crate) async fn send(mut link: Link, context: &Context, on_progress: impl Fn
 }
 
 /// Publishes in this host's folder what the other host sends.
-pub(crate) async fn receive(mut link: Link, context: &Context) -> Result<(), Failure> {
+pub(crate) async fn receive(mut link: PeerConnection, context: &Context) -> Result<(), Failure> {
     let publication: Publication = on_link(link.receive_value()).await?;
     let (bytes, out) = (publication.table_bytes(), context.settings.out.clone());
     let mut writer = on_disk(context, bytes, move || PublicationWriter::begin(publication, &out)).await?;

@@ -15,7 +15,7 @@ use warpsim_engine::HostId;
 use crate::credentials::CERTIFICATE_NAME;
 use crate::handshake::Hello;
 use crate::link::buffered;
-use crate::{Channel, Link, Mismatch, Network, round_trip};
+use crate::{Channel, Mismatch, Network, PeerConnection, round_trip};
 
 /// How long a bulk link waits for a sign of life from the peer's kernel.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,7 +62,7 @@ impl Network {
         peer: HostId,
         channel: Channel,
         limit: Duration,
-    ) -> Result<Link, DialError> {
+    ) -> Result<PeerConnection, DialError> {
         let link = self.find(peer, channel, limit).await?;
         self.require_call_back(peer, limit).await.map(|()| link)
     }
@@ -72,7 +72,7 @@ impl Network {
         peer: HostId,
         channel: Channel,
         limit: Duration,
-    ) -> Result<Link, DialError> {
+    ) -> Result<PeerConnection, DialError> {
         let location = self
             .known_peer(peer)
             .ok_or_else(|| DialError::Unreachable(io::Error::other("its address is unknown")))?;
@@ -140,7 +140,7 @@ impl Network {
         port: u16,
         channel: Channel,
         limit: Duration,
-    ) -> Result<Link, DialError> {
+    ) -> Result<PeerConnection, DialError> {
         for pause in REDIAL_PAUSES {
             match self.dial_once(peer, port, channel, limit).await {
                 Err(DialError::Other(error)) if is_hang_up(&error) => tokio::time::sleep(pause).await,
@@ -156,7 +156,7 @@ impl Network {
         port: u16,
         channel: Channel,
         limit: Duration,
-    ) -> Result<Link, DialError> {
+    ) -> Result<PeerConnection, DialError> {
         let is_expected = port == self.peer(peer).port.load(Relaxed);
         let stream =
             self.connect(peer, port, limit, is_expected).await.map_err(|error| match error.kind() {
@@ -227,7 +227,11 @@ impl Network {
         }
     }
 
-    async fn handshake(&self, stream: TcpStream, ours: Hello) -> io::Result<Result<Link, Mismatch>> {
+    async fn handshake(
+        &self,
+        stream: TcpStream,
+        ours: Hello,
+    ) -> io::Result<Result<PeerConnection, Mismatch>> {
         let name = CERTIFICATE_NAME.try_into().expect("it is a valid name");
         let stream =
             match self.connector.with_alpn(vec![self.passes.issue()]).connect(name, buffered(stream)).await {
@@ -246,7 +250,7 @@ impl Network {
         if ours.channel == Channel::Bulk && round_trip.is_some_and(|round_trip| round_trip < NEARBY) {
             _ = sockopt::set_socket_send_buffer_size(socket, BULK_IN_FLIGHT);
         }
-        let mut link = Link::new(stream.into(), self.counters.clone());
+        let mut link = PeerConnection::new(stream.into(), self.counters.clone());
         link.send_value(&ours).await?;
         let theirs = postcard::from_bytes(&link.receive().await?).map_err(|_| Mismatch::Protocol);
         Ok(theirs.and_then(|theirs| ours.check(&theirs)).map(|()| link))

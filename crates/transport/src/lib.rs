@@ -5,7 +5,7 @@
 //!
 //! - the [`Messenger`] carries small control messages, and may lose them;
 //! - a [`Mesh`] carries one epoch's events in order, and reports any loss as a failure;
-//! - a bulk [`Link`] carries one request and its response.
+//! - a bulk [`PeerConnection`] carries one request and its response.
 //!
 //! This crate does not know what the messages mean.
 
@@ -37,7 +37,7 @@ pub use guest::Guest;
 pub use handshake::{Channel, Identity, Mismatch};
 pub use hosts::{ALIAS_ADVICE, Host, HostName, Hosts};
 pub use interface::{Interface, may_pass};
-pub use link::Link;
+pub use link::PeerConnection;
 pub use listen::{BindError, Port};
 pub use mesh::{FrameSender, LinkFailure, Mesh, PendingLinks};
 pub use messenger::{Delivery, Messenger};

@@ -19,7 +19,7 @@ pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 const RESERVE_LIMIT: u64 = 1 << 24;
 
 /// A connection to a host that has proved that it belongs to the run.
-pub struct Link {
+pub struct PeerConnection {
     pub(crate) reader: Reader,
     pub(crate) writer: Writer,
 }
@@ -38,7 +38,7 @@ pub(crate) struct Counters {
     pub frames: AtomicU64,
 }
 
-impl Link {
+impl PeerConnection {
     pub(crate) fn new(stream: Stream, counters: Arc<Counters>) -> Self {
         let (reader, stream) = tokio::io::split(stream);
         Self { reader: Reader(reader), writer: Writer { stream, counters } }

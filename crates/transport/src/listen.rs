@@ -15,7 +15,7 @@ use warpsim_engine::HostId;
 
 use crate::gate::{Admitted, HANDSHAKE_TIMEOUT, QUEUE_LENGTH};
 use crate::handshake::Hello;
-use crate::{Channel, Guest, Link, Network, Secret, round_trip};
+use crate::{Channel, Guest, Network, PeerConnection, Secret, round_trip};
 
 /// How long the holder of a port gets to say who it is.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -106,7 +106,7 @@ impl Network {
     pub async fn serve(
         self: Arc<Self>,
         Port { listener, mark: _mark, address_mark: _address_mark }: Port,
-        on_link: impl Fn(HostId, Channel, Link) + Send + Sync + 'static,
+        on_link: impl Fn(HostId, Channel, PeerConnection) + Send + Sync + 'static,
     ) {
         let (network, on_link) = (self.clone(), Arc::new(on_link));
         let on_admitted = move |stream| async move {
@@ -129,9 +129,9 @@ impl Network {
 
     /// Returns the link, unless the caller is a stranger. Even then it gets a hello, so that it can tell
     /// its user what differs.
-    async fn accept(&self, stream: Admitted) -> io::Result<Option<(Hello, Link)>> {
+    async fn accept(&self, stream: Admitted) -> io::Result<Option<(Hello, PeerConnection)>> {
         let round_trip = round_trip::of(stream.get_ref().0.get_ref());
-        let mut link = Link::new(stream.into(), self.counters.clone());
+        let mut link = PeerConnection::new(stream.into(), self.counters.clone());
         let theirs: Hello = link.receive_value().await?;
         self.note_round_trip(theirs.from, round_trip);
         let ours = self.hello(theirs.from, theirs.port, theirs.channel);

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use warpsim_engine::HostId;
 
 use crate::link::Writer;
-use crate::{Channel, DialError, Link, Network};
+use crate::{Channel, DialError, Network, PeerConnection};
 
 /// How many heartbeats an idle link sends within one timeout.
 const HEARTBEATS_PER_TIMEOUT: u32 = 5;
@@ -22,13 +22,13 @@ const PENDING_TIMEOUT: Duration = Duration::from_secs(120);
 /// Holds the links that peers have opened, until this host begins their epoch too.
 #[derive(Default)]
 pub struct PendingLinks {
-    links: Mutex<HashMap<(u64, HostId), Link>>,
+    links: Mutex<HashMap<(u64, HostId), PeerConnection>>,
     arrival: Notify,
 }
 
 impl PendingLinks {
     /// Takes over a link that a peer has opened for an epoch.
-    pub fn accept(self: &Arc<Self>, epoch: u64, from: HostId, link: Link) {
+    pub fn accept(self: &Arc<Self>, epoch: u64, from: HostId, link: PeerConnection) {
         self.links().insert((epoch, from), link);
         self.arrival.notify_waiters();
         let this = self.clone();
@@ -38,15 +38,15 @@ impl PendingLinks {
         });
     }
 
-    fn links(&self) -> MutexGuard<'_, HashMap<(u64, HostId), Link>> {
+    fn links(&self) -> MutexGuard<'_, HashMap<(u64, HostId), PeerConnection>> {
         self.links.lock().expect("nothing panics with the lock")
     }
 
-    fn take(&self, epoch: u64, from: HostId) -> Option<Link> {
+    fn take(&self, epoch: u64, from: HostId) -> Option<PeerConnection> {
         self.links().remove(&(epoch, from))
     }
 
-    async fn wait_for(&self, epoch: u64, from: HostId) -> Link {
+    async fn wait_for(&self, epoch: u64, from: HostId) -> PeerConnection {
         loop {
             let arrival = self.arrival.notified();
             match self.take(epoch, from) {
@@ -149,7 +149,7 @@ impl Mesh {
         mut unopened: OwnedMutexGuard<Outgoing>,
         receiver: impl Future<Output = R>,
     ) -> Result<(), DialError> {
-        let Link { mut reader, writer } = if self.network.me() < peer {
+        let PeerConnection { mut reader, writer } = if self.network.me() < peer {
             self.network.dial(peer, Channel::Events(self.epoch), self.timeout).await?
         } else {
             timeout(self.timeout * 2, self.pending.wait_for(self.epoch, peer))

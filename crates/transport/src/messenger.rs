@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use warpsim_engine::HostId;
 
-use crate::{Channel, DialError, Link, Network};
+use crate::{Channel, DialError, Network, PeerConnection};
 
 /// How many messages may wait for one link.
 const QUEUE_LENGTH: usize = 32;
@@ -68,7 +68,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Messenger<M> {
     }
 
     /// Takes over a link that a peer has opened.
-    pub fn accept(self: &Arc<Self>, from: HostId, link: Link) {
+    pub fn accept(self: &Arc<Self>, from: HostId, link: PeerConnection) {
         let (this, (route, queue)) = (self.clone(), mpsc::channel(QUEUE_LENGTH));
         self.runtime.spawn(async move { this.run_link(from, link, route, queue).await });
     }
@@ -87,8 +87,14 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Messenger<M> {
         }
     }
 
-    async fn run_link(&self, peer: HostId, link: Link, route: mpsc::Sender<M>, mut queue: mpsc::Receiver<M>) {
-        let Link { mut reader, mut writer } = link;
+    async fn run_link(
+        &self,
+        peer: HostId,
+        link: PeerConnection,
+        route: mpsc::Sender<M>,
+        mut queue: mpsc::Receiver<M>,
+    ) {
+        let PeerConnection { mut reader, mut writer } = link;
         let receiving = async {
             while let Ok(frame) = reader.receive(self.idle_timeout).await
                 && let Ok(message) = postcard::from_bytes(&frame)

@@ -12,7 +12,7 @@ use miette::miette;
 use warpsim_runtime::Job;
 use warpsim_store::held;
 
-use super::link::{Dealt, Limits, Link, SharedLink, Study, WAIT_NOTICE};
+use super::link::{AgentLink, Dealt, Limits, SharedLink, Study, WAIT_NOTICE};
 use super::protocol::{BEAT, Ending, Order};
 use crate::claim::Claim;
 use crate::failure::{Failure, While};
@@ -72,7 +72,7 @@ fn lock<T>(shared: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
 }
 
 impl Hosts {
-    fn count(&self, test: impl Fn(&Link) -> bool) -> usize {
+    fn count(&self, test: impl Fn(&AgentLink) -> bool) -> usize {
         self.links.iter().filter(|link| test(&link.lock())).count()
     }
 
@@ -123,7 +123,7 @@ impl Dealer {
         };
         let tending = Some((guard, thread::Builder::new().spawn(tend).while_("starting the hosts")?));
         let began = Instant::now();
-        while hosts.count(Link::is_logging_in) > 0
+        while hosts.count(AgentLink::is_logging_in) > 0
             && began.elapsed() < WAIT_NOTICE
             && signals.strongest().is_none()
         {
@@ -150,8 +150,9 @@ impl Dealer {
     /// Fails if there is no hope of a host.
     pub fn require_hosts(&self) -> Result<(), Failure> {
         let (hosts, outage) = (&self.hosts, *lock(&self.hosts.outage));
-        let is_worth_a_try =
-            |link: &Link| !link.has_another_build && (link.has_ever_answered || link.attempts <= FIRST_TRIES);
+        let is_worth_a_try = |link: &AgentLink| {
+            !link.has_another_build && (link.has_ever_answered || link.attempts <= FIRST_TRIES)
+        };
         if outage.is_zero() || outage < LONGEST_OUTAGE && hosts.count(is_worth_a_try) > 0 {
             return Ok(());
         }

@@ -63,7 +63,7 @@ pub(super) struct Dealt {
 }
 
 #[derive(Default)]
-pub(super) struct Link {
+pub(super) struct AgentLink {
     host: u32,
     pub name: String,
     process: Option<Process>,
@@ -94,18 +94,18 @@ pub(super) struct Link {
 
 /// A link, which the threads that read its lines share.
 #[derive(Clone)]
-pub(super) struct SharedLink(Arc<Mutex<Link>>);
+pub(super) struct SharedLink(Arc<Mutex<AgentLink>>);
 
 impl SharedLink {
     pub fn new(host: u32, name: &str) -> Self {
-        Self(Arc::new(Mutex::new(Link {
+        Self(Arc::new(Mutex::new(AgentLink {
             host,
             name: format!("{} ({name})", HostId(host)),
-            ..Link::default()
+            ..AgentLink::default()
         })))
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, Link> {
+    pub fn lock(&self) -> MutexGuard<'_, AgentLink> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -120,7 +120,7 @@ impl SharedLink {
         }
     }
 
-    fn start(&self, link: &mut Link, study: &Arc<Study>) {
+    fn start(&self, link: &mut AgentLink, study: &Arc<Study>) {
         let mut command = study.fleet.program_on(HostId(link.host), !link.lacks_shell);
         command.arg(AGENT_COMMAND);
         (link.attempts, link.has_closed_output) = (link.attempts + 1, false);
@@ -148,7 +148,7 @@ impl SharedLink {
     }
 }
 
-impl Link {
+impl AgentLink {
     pub fn send(&self, order: &Order) {
         self.process.iter().for_each(|process| process.send(encode(order)));
     }
@@ -253,7 +253,7 @@ struct Reader {
 
 impl Reader {
     /// Unless the command has been given up.
-    fn link(&self) -> Option<MutexGuard<'_, Link>> {
+    fn link(&self) -> Option<MutexGuard<'_, AgentLink>> {
         Some(self.link.lock()).filter(|link| link.attempts == self.attempt && link.process.is_some())
     }
 
