@@ -8,7 +8,7 @@ A sweep made a row of it, and a search believed a copied `probe.json`.
 **Fix.** It is over only if that file has a receipt (`Publication::is_in`). Any other is in the way, and is refused with status 2. A receipt now covers `job.json` too,
 so another run's count for nothing if they are copied along.
 
-**Test.** `folders/users_files.rs`: `another_runs_verdict_is_never_taken_for_a_stopped_runs` and `nor_for_a_row_of_a_sweep`.
+**Test.** `folders/users_files.rs`: `another_runs_verdict_is_never_taken_for_a_stopped_runs` and `another_runs_verdict_is_never_taken_for_a_row_of_a_sweep`.
 
 **Cost.** `run` refuses a finished folder whose verdict or whose job's values have been edited, or that was copied without `warpsim-receipts`, since nothing else ties a result to its job.
 `report`, `explain` and `verify` read it as before, and the first two believe it.
@@ -21,7 +21,7 @@ That was checked in its turn. Compact, tabbed and padded jobs, and a sweep's wit
 **Sorting its keys**, or escaping its strings otherwise, still voided them, though the folder's claim accepted the file. And every look at a receipt hashed all of it. Receipts now go by a hash of its
 values (`cluster/src/job_hash.rs`), and a process reads the file again only if its inode, size or time of change differs. Parsing it was tried first, and took a run with a trace of 100 MB from 116 MB to 312.
 A key that is added still voids them.
-Tests: `or_rewritten_with_the_same_values_but_not_with_others`, `a_job_is_read_once_for_all_its_receipts_and_again_if_it_changes`.
+Tests: `a_job_that_is_rewritten_is_the_same_only_if_its_values_are`, `a_job_is_read_once_for_all_its_receipts_and_again_if_it_changes`.
 
 **Checked independently,** by reading. No two jobs were found that hash alike. A process would keep a stale hash only if a removed job's inode went to another job of the same size within one tick of
 the file system's clock. The folder's claim does not use that hash.

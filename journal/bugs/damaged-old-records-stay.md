@@ -8,7 +8,7 @@ of six an old record stayed damaged, though other machines had sound copies, and
 **Fix.** The [pass over a host's files](damaged-pieces-are-found-late.md) reads records too, and asks the other members for a damaged one. If none has it, it is removed, but only once
 this process has synced another that is as late. A launcher removes its own by the same rule.
 
-**Test.** `rows::a_damaged_record_of_an_earlier_commit_is_replaced`, `rot::later_records_take_the_place_of_those_with_no_sound_copy` and `rot::so_they_do_at_a_launcher`, in the cluster suite.
+**Test.** `rows::a_damaged_record_of_an_earlier_commit_is_replaced`, `rot::later_records_take_the_place_of_those_with_no_sound_copy` and `rot::later_records_take_the_place_of_a_launchers_damaged_ones`, in the cluster suite.
 
 **Cost.** A new request between hosts. `verify` has one commit fewer to compare for each record that is removed, and still objects to damage that came too late for the last pass.
 

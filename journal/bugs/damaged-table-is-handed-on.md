@@ -13,7 +13,7 @@ The fix caused a bug, which an independent tester found. A host that woke in a s
 So did the others if the user moved a table just as the leader published. Now a host that was started by hand says so and is done whenever it sees that: while it is idle, and before and after it publishes (`leave_if_over`).
 And a follower that has the files already counts as a keeper only once all their bytes are checked.
 
-**Test.** `cluster/handing_on.rs`, `damage_that_no_receipt_shows_is_neither_sent_nor_taken_nor_kept`, and `nor_is_one_that_has_gone_and_none_that_has_changed_is_handed_on`.
+**Test.** `cluster/handing_on.rs`, `damage_that_no_receipt_shows_is_neither_sent_nor_taken_nor_kept`, and `a_publication_with_a_missing_or_changed_file_is_not_handed_on`.
 `a_user_may_edit_a_file_the_moment_that_the_result_is_there` guards what was legal before.
 
 **Cost.** Each folder's tables are read once more as its verdict is written, and again when a host of several machines starts in a finished folder (twice, if by hand). A keeper that has them already reads them once more. A publication on the wire has a hash for each table.

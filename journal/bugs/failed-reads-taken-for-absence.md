@@ -18,4 +18,4 @@ A probe uses the result that it has. A folder is marked only if a file is seen t
 **Cost.** Exit status 1, or 2 for `report`, where it was 0.
 
 **Checked independently.** Two processes shared a sweep, and a colleague drew reports of folders with parts closed to them. Closed checkpoints or receipts do no harm, and a closed run fails its sweep's report.
-One failed `stat` of a folder that was being made still gave status 2 and "File exists". It now gives 1 and the real error: `nor_is_a_folder_that_is_there_already_said_to_be_no_folder`.
+One failed `stat` of a folder that was being made still gave status 2 and "File exists". It now gives 1 and the real error: `a_failed_look_does_not_make_a_folder_count_as_no_folder`.

@@ -13,4 +13,4 @@
 **Checked independently.** If the launcher's machine was one of the hosts, that host recorded the others' commit in DIR, and a second try answered with it.
 So a launch that begins with no commit now notes its `--until` in `DIR/launcher`, before any host starts. If the next start finds a later commit there, it marks the folder as one that was removed under a run.
 Every `--until` before the folder's last commit is then refused, until the folder is removed again. A first mend had the launcher mark it on hearing of that commit, which one that was killed never did.
-Tests: `floors::nor_at_a_second_try_if_the_launchers_machine_is_one_of_the_hosts` and `nor_after_a_launch_that_was_killed_before_it_heard_of_that_commit`.
+Tests: `floors::a_sequential_run_announces_nothing_at_a_second_try_on_a_launchers_machine_that_is_a_host` and `a_sequential_run_announces_nothing_after_a_launch_that_was_killed_before_it_heard_of_a_commit`.

@@ -11,4 +11,4 @@
 **Cost.** If the failure lasts, the run ends 60 s after the signal, and no longer at once. A second Ctrl-C ends the wait. The later tries are told on standard error, but not in the host's log, and each leaves about three idle threads until the process ends.
 
 **Checked independently.** If the host's records were lost in the pause, its next try printed an earlier commit. A process now prints no line below one that it has printed:
-`disks::and_prints_no_earlier_commit_if_its_records_are_lost_meanwhile`. If its whole folder is removed in the pause, every try fails, and it exits after 60 s with nothing saved.
+`disks::a_stopping_run_prints_no_earlier_commit_if_its_records_are_lost_meanwhile`. If its whole folder is removed in the pause, every try fails, and it exits after 60 s with nothing saved.

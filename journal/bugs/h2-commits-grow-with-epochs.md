@@ -11,7 +11,7 @@ The notice that ends a run at `--until`, and each commit on its way to a launche
 A record that is sent to mend another goes in parts as well (`record_transfer.rs`).
 
 **Test.** `neither_messages_nor_the_value_in_etcd_grow_with_the_number_of_epochs`, with 300 epochs. The largest message was 261 kB, and is under 10 kB.
-`nor_does_the_notice_that_ends_a_run_at_until`, `no_message_that_mends_a_record_grows_with_the_number_of_epochs`, and `what_a_launcher_records_lists_no_rows_and_no_what_if_starts_from_it`.
+`the_notice_that_ends_a_run_at_until_does_not_grow_with_the_epochs`, `no_message_that_mends_a_record_grows_with_the_number_of_epochs`, and `what_a_launcher_records_lists_no_rows_and_no_what_if_starts_from_it`.
 
 **Cost.** The messages and etcd's value have changed. A view change takes a round trip for each part, and in all still moves, once, some bytes
 for each range and host. A host's record on disk must name its rows, so it lists every range, in about 13 bytes each. Each range stands for a file of rows or more.

@@ -6,7 +6,7 @@
 
 **Fix.** Members are asked first. A host that sits out counts as unreachable after 30 s without a byte, and that doubles each time.
 
-**Test.** `hung_files::nor_are_the_rows_of_a_relieved_host_waited_for_once_its_disk_hangs`. The deadline itself, which matters only if no member has a sound copy, has no test.
+**Test.** `hung_files::the_rows_of_a_relieved_host_are_not_waited_for_once_its_disk_hangs`. The deadline itself, which matters only if no member has a sound copy, has no test.
 
 **Cost.** None.
 

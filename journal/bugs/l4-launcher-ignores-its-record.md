@@ -26,6 +26,6 @@ listing and the write is left, and if the listing fails or takes 5 s, the launch
 of its time (`a_long_record_is_not_listed_for_every_line`), so it can miss what another launcher has recorded within nine listings' time of its last look.
 
 **A launcher that was behind** dropped its line at `--until`, but still wrote its `partial.json` over the other's later one, and exited with 0. It now lists the record once more
-before it makes that file, and exits with status 1 if a later commit is there (`floors::nor_does_it_write_its_partial_result_over_the_later_one`). The time between that listing and the write is left, since those are two steps in any program. The earlier figures are still the sequential run's, and no record is lost.
+before it makes that file, and exits with status 1 if a later commit is there (`floors::an_overtaken_launcher_does_not_write_its_partial_result_over_a_later_one`). The time between that listing and the write is left, since those are two steps in any program. The earlier figures are still the sequential run's, and no record is lost.
 
 **Checked independently**, by reading, and in random histories that empty any disks under a launcher. A host that had read the record and then hung broke it, which is [mended](l3-new-hosts-forget-commits.md).

@@ -14,4 +14,4 @@ come before in that view change.
 **Cost.** A plan of more than 8 KiB may take a heartbeat longer. No message has changed. At that size a view change still moves about 8 MB for each host through the leader.
 
 **Checked independently.** It held when a host was killed, restarted, frozen, cut off or mute, or a follower deaf, at 20 instants of such a recovery
-(`so_it_does_whatever_strikes_a_host_while_reports_and_plans_are_on_their_way`). A report can't trickle for ever, since only new bytes gain time. But all wait for the slowest link.
+(`a_recovery_with_long_reports_gets_through_whatever_strikes_a_host_meanwhile`). A report can't trickle for ever, since only new bytes gain time. But all wait for the slowest link.

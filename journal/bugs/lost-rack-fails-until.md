@@ -6,7 +6,7 @@
 
 **Fix.** They are chosen among the members of the last epoch.
 
-**Test.** `stores::so_it_does_if_every_third_host_is_down`.
+**Test.** `stores::a_launcher_without_the_store_writes_the_partial_result_though_every_third_host_is_down`.
 
 **Cost.** None. If all three die between the commit and the sending, the command still fails, and works when it is given again.
 

@@ -13,4 +13,4 @@ A new run is still refused at once, since a misspelt name gives the same error o
 
 **What that missed.** Found by an independent tester. Where a machine's own name is a loopback address, as on Debian, a host that could look no peer up listened on that address for good. That now counts as a failure
 to look up its own name: `such_a_name_is_not_settled_while_no_peer_can_be_looked_up`.
-Another tester found that this also refused a lone survivor whose peers' names were gone. It now holds only while the name server does not answer: `but_it_is_if_their_names_are_gone`.
+Another tester found that this also refused a lone survivor whose peers' names were gone. It now holds only while the name server does not answer: `a_hosts_own_name_is_settled_if_its_peers_names_are_gone`.

@@ -6,6 +6,6 @@
 
 **Fix.** Every notice gets its names where the host shows it, and every failure where it is told to the protocol or sent to another host.
 
-**Test.** `other_users::and_the_notices_of_its_launched_hosts_name_it`, in the folders suite. It covers notices, and not failures.
+**Test.** `other_users::the_notices_of_launched_hosts_name_a_colleagues_project_folder`, in the folders suite. It covers notices, and not failures.
 
 **Cost.** None.

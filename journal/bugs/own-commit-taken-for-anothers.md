@@ -11,6 +11,6 @@ The run then stops at that commit, like any that is past `--until`.
 
 **Cost.** With `--until` and `--store`, each host lists the store's records once. The note of an epoch from which a checkpoint was only copied now says so.
 
-**Checked independently.** Two things broke, and are fixed. Only the leader looked, so the command was still refused if it had had no part in that epoch: `so_it_is_under_a_leader_that_had_no_part_in_its_epoch`.
-And a folder that had copied another run's checkpoint, and was then given that run's name, took its later commit for its own: `stores::so_is_one_that_has_only_copied_an_earlier_checkpoint_of_that_run`.
+**Checked independently.** Two things broke, and are fixed. Only the leader looked, so the command was still refused if it had had no part in that epoch: `a_commit_that_only_the_store_recorded_is_the_runs_own_under_a_leader_from_outside_its_epoch`.
+And a folder that had copied another run's checkpoint, and was then given that run's name, took its later commit for its own: `stores::a_folder_that_only_copied_a_checkpoint_is_refused_if_its_name_in_the_store_is_past_its_until`.
 A second check, of stores that were wiped or hung and of folders made anew under the same name, found nothing.

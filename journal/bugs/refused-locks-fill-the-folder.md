@@ -15,7 +15,7 @@ Before [locks became write locks](s5-stranger-locks-the-folder.md), it ran witho
 a real lock's, and now has no limit: `a_reader_who_is_in_the_way_of_many_locks_lets_no_second_run_in`.
 
 **Second fix.** The same reader let a second run in on a file system that says `EACCES` for a lock that is in the way, as SMB may. Now a refusal counts towards the limit only if no lock is seen there.
-Test: `nor_on_a_file_system_that_says_eacces_for_a_lock_that_is_in_the_way`, in which a preloaded library stands in for it. Where every lock is refused, nothing can tell a live run from one that has crashed,
+Test: `no_second_run_gets_in_where_a_lock_that_is_in_the_way_gives_eacces`, in which a preloaded library stands in for it. Where every lock is refused, nothing can tell a live run from one that has crashed,
 so a second run is let in there.
 
 **Third fix.** On one machine something can tell: a live run has the file open. Its position in the file now says whether it holds it alone or shares it, and a rival looks for that in `/proc`

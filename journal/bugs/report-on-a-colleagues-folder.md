@@ -8,6 +8,6 @@
 
 **Test.** `the_report_on_a_colleagues_folder_is_written_elsewhere`, in `crates/warpsim/tests/folders/other_users.rs`.
 
-**Checked independently.** In a sticky folder that all may write in, the owner's page could not be replaced: "Operation not permitted". The page now goes elsewhere then too: `so_is_one_on_a_sticky_folder_that_holds_a_colleagues_page`.
+**Checked independently.** In a sticky folder that all may write in, the owner's page could not be replaced: "Operation not permitted". The page now goes elsewhere then too: `the_report_on_a_sticky_folder_that_holds_a_colleagues_page_is_written_elsewhere`.
 
 **Cost.** Each such report leaves one more file, since none is replaced.

@@ -12,4 +12,4 @@ but went on so after the mend, and announced nothing until they had computed the
 **Cost.** One more epoch for each host that returns in that time.
 
 **What that missed.** Found by an independent tester. A holder that was slow to list its disk as it returned was evicted, and not asked again for 30 s. No host is now evicted for a slow listing while a commit is lost:
-`so_it_does_if_the_one_that_returns_lists_its_disk_slowly`.
+`a_run_goes_back_to_its_lost_checkpoint_though_the_holder_lists_its_disk_slowly`.

@@ -21,7 +21,7 @@ A host now looks each second and before each commit, and stops with status 2:
 `a_run_stores_nothing_in_a_folder_that_another_user_puts_in_the_place_of_its_own`.
 
 **A swap just after a look** still got the next write: a link took a checkpoint into the user's home. Where another user can change a folder above, a run now holds its own open and uses it
-through `/proc` (`store/src/held.rs`). Refusing such folders would have shut out project folders. Tests: `nor_anywhere_else_if_that_happens_just_after_it_has_looked`,
+through `/proc` (`store/src/held.rs`). Refusing such folders would have shut out project folders. Tests: `a_run_writes_nowhere_else_if_a_stranger_swaps_its_folder_just_after_it_has_looked`,
 `a_run_in_a_colleagues_project_folder_is_like_any_other`. Such a run stops if its folder is moved, and a host's log has the path through `/proc`.
 
 **Checked independently.** A swapped `--store` took checkpoints into the user's home, and a swapped sweep a `failure.txt`. Both are now held too: `folders/swapped_folders.rs`.

@@ -21,14 +21,14 @@ A peer that is down costs twice the dials. Nothing can listen on a machine all o
 are silent: `hosts_find_each_other_though_hundreds_of_their_spare_ports_were_held`.
 
 **A port that the hosts file names** was still waited for, so its holder kept the host out, and a small run from committing. That host now takes a spare port too, says so, and moves back once its own is free.
-Tests: `so_does_one_whose_line_names_the_port_that_is_held` and the one after it, and `a_host_listens_though_the_port_on_its_line_is_held`.
+Tests: `a_host_takes_part_though_its_line_names_a_port_that_is_held` and the one after it, and `a_host_listens_though_the_port_on_its_line_is_held`.
 
 - That alone made things worse behind a firewall that opens only the named port. The host was heard and given work but could not be called, so the run stood for 20 s and then left it out for minutes.
   A host on a spare port now uses no link to a peer until that peer has called it back (`Channel::CallBack`, which is new in the protocol). Test: `a_host_behind_a_firewall_holds_nobody_up_…`.
   There it counts as dead while its port is held, as before, and gives up after two minutes: the firewall leaves it no other place to listen.
 - The named port also kept out a second copy of the host, even if the first was paused. A socket that marks the host as running does that now, and counts only if its holder is the same user:
-  `a_second_copy_of_it_does_not_whichever_port_the_first_has`. Where no port is named, a copy is found only by dialling.
-  That missed a copy on a later port than the first free one, and now tries all 16: `nor_does_a_copy_take_a_port_that_was_held_when_the_first_started`.
+  `a_second_copy_of_a_host_takes_no_port_whichever_the_first_has`. Where no port is named, a copy is found only by dialling.
+  That missed a copy on a later port than the first free one, and now tries all 16: `a_second_copy_of_a_host_takes_no_port_that_was_held_when_the_first_started`.
 - A peer that is down is now looked for on 16 spare ports a second even if its line names a port.
 
 **Checked independently.** Two things broke, and are mended.
@@ -37,7 +37,7 @@ Tests: `so_does_one_whose_line_names_the_port_that_is_held` and the one after it
   A hello now says which port was dialled too (a change of protocol), both ends refuse a link that came by another, and the caller goes to the real one. So a port can't be forwarded to another number.
   Test: `no_link_goes_through_a_stranger_that_passes_connections_on_to_the_host`.
 - The mark was an abstract socket. Anyone could fill its queue or take its name, and a second copy then ran beside a paused first, with the right result. It is now a UDP socket on loopback
-  that has neither, and is looked for in `/proc/net/udp`. Test: `nor_after_thousands_of_tries`.
+  that has neither, and is looked for in `/proc/net/udp`. Test: `a_second_copy_of_a_host_takes_no_port_after_thousands_of_tries`.
 
 Restarts at once, and a stranger who took all of a killed host's ports, held. With two hosts on a firewalled machine, one on a spare port was given work by its neighbour, and was left out within 10 s.
 A run's first start needs every host, so there a held port behind a firewall that leaves no spare one open keeps commits back until it is free, as a dead host does.
@@ -53,7 +53,7 @@ The whole probe now has one limit, of 2 s (`a_stranger_that_hangs_up_slowly_on_a
 **Checked independently.** On real processes a second copy was kept out by a first that was paused for 1 or 1.7 s, flooded, both, on a later port, or behind a stranger that hangs up slowly.
 Where no port is named, one that is paused for 2.6 s let it in, as it did before. By the code, the limit also misses a first copy that hangs up on the probe and answers the next try over 2 s after the first began. No trial did that.
 
-**Every host now holds the mark**, for as long as it listens, so a paused copy keeps a second out whatever its line says: `nor_beside_a_copy_that_is_paused`. A stranger's mark still counts for nothing.
+**Every host now holds the mark**, for as long as it listens, so a paused copy keeps a second out whatever its line says: `a_host_does_not_listen_beside_a_paused_copy_of_itself`. A stranger's mark still counts for nothing.
 But the kernel lists 4,000 UDP sockets in 0.03 s and 16,000 in 0.26 s, so a stranger with very many could have held up any host's start. Only the first 16,384 are read:
 `a_stranger_with_many_sockets_does_not_make_a_host_read_them_all`. Among more than that a mark could be missed.
 

@@ -6,7 +6,7 @@
 
 **Fix.** One that would print `commit` lines refuses them, with status 2.
 
-**Test.** `stores::and_announces_none_that_a_store_or_an_etcd_was_to_keep`.
+**Test.** `stores::a_sequential_run_announces_no_commit_that_a_store_or_an_etcd_was_to_keep`.
 
 **Cost.** Such commands used to be accepted.
 

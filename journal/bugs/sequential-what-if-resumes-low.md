@@ -6,6 +6,6 @@
 
 **Fix.** That line is left out if it is below the floor.
 
-**Test.** `stores::nor_does_it_say_that_a_what_if_resumes_from_there`.
+**Test.** `stores::a_sequential_what_if_prints_no_resumed_line_below_its_folders_last_commit`.
 
 **Cost.** None.

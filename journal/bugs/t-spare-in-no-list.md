@@ -13,6 +13,6 @@ checks that there are never more. It demands the exact lists unless a host has d
 **Cost.** None.
 
 **Checked independently.** It broke at `--until`, where the leader has finished, and has no followers, before `run.json` is written. It now remembers
-those that it had. Test: `so_it_is_when_the_run_stops_at_until`.
+those that it had. Test: `processor_time_is_counted_once_when_the_run_stops_at_until`.
 
 **Checked independently.** That held with ten launched hosts, of whose two spares one was stopped for 2 s.

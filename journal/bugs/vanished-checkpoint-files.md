@@ -6,6 +6,6 @@
 
 **Fix.** Every host looks every 10 s for its pieces, and for its files of the last recorded checkpoint. If one is gone, the next epoch copies it again.
 
-**Tests.** `disks::copies_that_vanish_under_a_running_host_are_made_again_before_the_next_checkpoint`, and `so_is_a_file_of_the_last_checkpoint_but_not_one_that_is_older_or_removed_on_purpose` in the store's suite.
+**Tests.** `disks::copies_that_vanish_under_a_running_host_are_made_again_before_the_next_checkpoint`, and `a_vanished_checkpoint_file_is_missed_unless_it_is_old_or_removed_on_purpose` in the store's suite.
 
 **Cost.** Two listings every 10 s on each host. A loss can go unseen for that long, and then costs a recovery.

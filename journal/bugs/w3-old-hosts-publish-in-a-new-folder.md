@@ -33,12 +33,12 @@ status 2: `folders/removal.rs`. That costs a run whose disk really was wiped und
 **Checked independently.** Moving the folder, a host's or the launcher's under seven runs let no second run in.
 
 **Checked independently.** A run left no mark if the removal fell between its look and a record, and it was then killed. The next command now knows such a record by the
-half-made store around it, and marks the folder: `nor_does_a_record_that_came_just_after_the_removal_and_was_the_runs_last`.
+half-made store around it, and marks the folder: `a_last_record_that_came_just_after_a_removal_answers_no_earlier_until`.
 A copy that had lost its empty folders and its hosts' locks looked the same, and was refused too. Now every host's folder is made with its note `inode`, which such a record lacks:
 `a_copy_that_has_lost_its_empty_folders_and_its_locks_is_not_taken_for_one_that_was_removed`. A launcher's folder was told only by its `secret`, so a copy that lacked that too was still refused an earlier `--until`.
 
 **Checked independently.** Folders, their contents or their `hosts` were removed under plain and launched runs, and each was marked. A removal takes `inode` with the lock.
 The refusal of that copy was wrong, since a run that is past its `--until` should print its last commit, and a colleague can't copy the secret.
-Now the launcher's folder is made with an `inode` note too: `nor_is_a_copy_of_a_launched_run_that_has_lost_its_secret_too`.
+Now the launcher's folder is made with an `inode` note too: `a_copy_of_a_launched_run_without_its_secret_is_not_taken_for_one_that_was_removed`.
 
 **Checked independently.** Another user copied a launched run from a group's folder, without its secret and its empty folders. The copy answered an earlier `--until`, and ran to its end. The launcher's note held.

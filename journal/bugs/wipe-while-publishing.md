@@ -19,12 +19,12 @@ and again after the rename, which was then undone if any file had gone: `a_folde
 
 **Checked independently.** Five hosts shared a folder, and the one that published was paused at its tables, its summary or its result until the others were done. That held, since no file is ever absent as it is replaced.
 But if the user had removed a table meanwhile, the late host took back the result that the others had announced. It was made to take back only a file whose name was free just before its rename:
-`a_late_host_takes_back_no_result_that_another_has_published`. A host that is held up at the rename itself, or just after it, still did, and exited with 1: `nor_does_one_that_is_held_up_just_as_it_renames_its_own`.
+`a_late_host_takes_back_no_result_that_another_has_published`. A host that is held up at the rename itself, or just after it, still did, and exited with 1: `a_host_that_is_held_up_as_it_renames_its_result_takes_back_no_others`.
 A rename that replaces nothing would not close it, since others announce a result as soon as they see it, and the second look can't tell who removed the table, or when.
 
 **The last fix.** So the rename is no longer undone (`cluster/src/output.rs`). The first look opens the earlier files, and any that has gone after the rename is copied back from there, with its receipt.
 A folder that had lost `job.json` is marked as removed. Nothing is put back once the output itself has gone or been replaced, and the run exits with 1. An output is taken back only if `job.json` has become another's.
-Tests: that one, `files_that_are_removed_just_as_the_result_gets_its_name_are_put_back` and `but_not_in_a_folder_that_has_been_emptied_since_or_is_another_jobs`.
+Tests: that one, `files_that_are_removed_just_as_the_result_gets_its_name_are_put_back` and `removed_files_are_not_put_back_in_a_folder_that_was_emptied_or_is_another_jobs`.
 It costs an open file for each table. If the copy fails too (a crash, a full disk, or NFS, where a file that another machine removed can't be read), the run fails, and the folder is as if the table had been removed just after the run.
 That is no bug: the result is right, the table went by the user's own hand, and no program can stop a removal that comes an instant later. `verify` names the missing table, and `--sequential` makes it again.
 
@@ -48,12 +48,12 @@ or was a sequential run that was still computing. Now a claim is known by the ve
 An output is named only if that file is in place once the output has its draft, and whoever claims a folder afresh (it has no `job.json`, or neither `hosts` nor `launcher`) first removes the drafts in it. So either the look or the rename fails, and nothing has to be taken back.
 Between outputs, a run stops if its lock has become another run's, which now holds for a sequential run too. If its lock has only gone and `job.json` is new, that may be the work of one of its own hosts, so it marks the folder and goes on.
 
-Tests: `a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result`, `nor_any_other_file_wherever_the_old_run_was_paused` and `nor_if_the_removal_has_spared_the_job`. Their hook used to abort if the rename failed, and now passes the error on.
+Tests: `a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result`, `a_run_that_was_started_afresh_gets_no_old_file_wherever_the_old_run_was_paused` and `a_run_that_was_started_afresh_gets_no_old_file_though_the_removal_spared_the_job`. Their hook used to abort if the rename failed, and now passes the error on.
 It costs an open file, and two in a sequential run. A launcher whose `job.json` is replaced by a copy marks its folder as removed. A removal that spares both `job.json` and one of those folders starts nothing afresh: the folder is still the old run's, and may get its result.
 
 **Checked independently.** In 28 restarts while publishing in a shared folder, with removals and copies, no result lacked its files. But a sequential run whose folder was moved to another disk now took the copied lock for another run's,
-and threw its result away. It now signs its lock's file, and locks a copy that has the signature: `but_a_sequential_run_follows_a_folder_that_is_replaced_by_its_copy`.
-A second test found that it also followed a copy which another run had taken further, and printed a lower commit there. Whoever takes the lock now wipes the signature: `unless_another_run_has_used_the_copy`.
+and threw its result away. It now signs its lock's file, and locks a copy that has the signature: `a_sequential_run_follows_a_folder_that_is_replaced_by_its_copy`.
+A second test found that it also followed a copy which another run had taken further, and printed a lower commit there. Whoever takes the lock now wipes the signature: `a_sequential_run_does_not_follow_a_copy_of_its_folder_that_another_run_has_used`.
 
 **A removal that spares `job.json` and `hosts`.** A second run can begin there only if the lock's file has gone, so that file is now part of the deed: whoever makes it anew removes the drafts, and an output is named only if the lock is the one that its writer last saw.
 A run that wants the folder to itself, and finds no lock, also tries each host's. Tests: `a_fresh_run_gets_no_old_file_though_the_removal_has_spared_the_job_and_the_hosts` and `a_second_run_is_refused_though_the_folders_lock_has_been_removed`.

@@ -216,7 +216,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_is_one_that_has_gone_and_none_that_has_changed_is_handed_on() {
+    fn a_publication_with_a_missing_or_changed_file_is_not_handed_on() {
         let spoilers: [fn(PathBuf) -> io::Result<()>; 2] = [fs::remove_file, |file| fs::write(file, "mine")];
         for name in ["tables/c.parquet", "summary.txt", "run.json", "result.json"] {
             for spoil in spoilers {

@@ -123,7 +123,7 @@ async fn a_piece_that_vanishes_is_missed_until_the_next_inventory() {
 }
 
 #[tokio::test]
-async fn so_is_a_file_of_the_last_checkpoint_but_not_one_that_is_older_or_removed_on_purpose() {
+async fn a_vanished_checkpoint_file_is_missed_unless_it_is_old_or_removed_on_purpose() {
     let (folder, store) = new_store();
     let vanish = || {
         let files = fs::read_dir(folder.path().join("checkpoints")).unwrap();

@@ -115,7 +115,7 @@ mod tests {
     }
 
     #[test]
-    fn but_it_is_if_their_names_are_gone() {
+    fn a_hosts_own_name_is_settled_if_its_peers_names_are_gone() {
         assert_eq!(interface("debian\ngone").unwrap(), ("127.0.1.1".into(), false));
     }
 

@@ -228,7 +228,7 @@ mod tests {
 
     /// The first copy does not answer, as if it were paused.
     #[tokio::test]
-    async fn a_second_copy_of_it_does_not_whichever_port_the_first_has() {
+    async fn a_second_copy_of_a_host_takes_no_port_whichever_the_first_has() {
         for held in [0, 1] {
             let copy = maker(":7411");
             let first = copy(0);
@@ -241,7 +241,7 @@ mod tests {
 
     /// Anyone could do what the copy does here, and so fill the queue of a socket that listens.
     #[tokio::test]
-    async fn nor_after_thousands_of_tries() {
+    async fn a_second_copy_of_a_host_takes_no_port_after_thousands_of_tries() {
         let copy = maker(":7411");
         let (first, second) = (copy(0), copy(0));
         let _listener = first.bind().await.unwrap();
@@ -251,7 +251,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn nor_does_a_copy_take_a_port_that_was_held_when_the_first_started() {
+    async fn a_second_copy_of_a_host_takes_no_port_that_was_held_when_the_first_started() {
         let copy = maker("");
         let first = copy(0);
         let held = hold(&first, 1);

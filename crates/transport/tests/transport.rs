@@ -114,7 +114,7 @@ async fn a_host_does_not_listen_beside_a_copy_of_itself() {
 
 /// The first copy does not answer, as if it were paused.
 #[tokio::test]
-async fn nor_beside_a_copy_that_is_paused() {
+async fn a_host_does_not_listen_beside_a_paused_copy_of_itself() {
     let pair = Pair::new();
     let _paused = pair.mesh(1, "a").network.bind().await.unwrap();
     assert!(pair.mesh(1, "a").network.bind().await.is_err(), "both copies listen");

@@ -43,7 +43,7 @@ fn neither_messages_nor_the_value_in_etcd_grow_with_the_number_of_epochs() {
 }
 
 #[test]
-fn nor_does_the_notice_that_ends_a_run_at_until() {
+fn the_notice_that_ends_a_run_at_until_does_not_grow_with_the_epochs() {
     let setup =
         Setup { has_site_etcd: true, checkpoint_every: Some(SECOND / 5), end: Time::MAX, ..Setup::of(7) };
     let mut world = World::new(1, setup);
@@ -108,7 +108,7 @@ fn a_recovery_gets_through_with_as_many_rows_as_a_thousand_epochs_of_a_hundred_h
 
 /// Nobody may begin until every member has nearly all of the plan, so none must be waited for that never will.
 #[test]
-fn so_it_does_whatever_strikes_a_host_while_reports_and_plans_are_on_their_way() {
+fn a_recovery_with_long_reports_gets_through_whatever_strikes_a_host_meanwhile() {
     let log = |rank| PieceRange { epoch: EpochId(u64::MAX), rank, first: 0, end: 1 };
     let rows = Vec::from_iter((0..3_000).map(log));
     let faults: [fn(&mut World, HostId); 6] = [

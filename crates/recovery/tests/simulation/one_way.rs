@@ -31,7 +31,7 @@ fn a_leader_that_is_heard_but_hears_nobody_is_replaced() {
 }
 
 #[test]
-fn so_is_one_that_is_deaf_from_the_start() {
+fn a_leader_that_is_deaf_from_the_start_is_replaced() {
     let mut world = World::new(1, Setup { has_site_etcd: true, end: Time::MAX, ..Setup::of(5) });
     world.deafen(HostId(0));
     world.boot_all();
@@ -40,7 +40,7 @@ fn so_is_one_that_is_deaf_from_the_start() {
 
 /// Hosts 1 and 2 hear two leaders, and neither has most of the hosts without them.
 #[test]
-fn so_is_one_that_is_cut_off_from_half_of_the_hosts() {
+fn a_leader_that_is_cut_off_from_half_of_the_hosts_is_replaced() {
     let mut world = under_way(Setup { end: Time::MAX, ..Setup::of(6) });
     world.cuts.extend(hosts([3, 4, 5]).map(|host| (HostId(0), host)));
     assert!(world.commits_go_on());

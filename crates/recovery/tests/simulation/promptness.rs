@@ -53,7 +53,7 @@ fn a_commit_comes_within_seconds_of_a_hosts_return() {
 }
 
 #[test]
-fn even_with_an_empty_disk() {
+fn a_commit_comes_within_seconds_of_a_hosts_return_with_an_empty_disk() {
     assert_commits_come_promptly_after(0, |world, host| {
         world.destroy(host);
         world.boot(host);
@@ -61,7 +61,7 @@ fn even_with_an_empty_disk() {
 }
 
 #[test]
-fn and_of_a_power_cut() {
+fn a_commit_comes_within_seconds_of_a_power_cut() {
     assert_commits_come_promptly_after(0, |world, _| {
         world.cut_power();
         world.boot_all();
@@ -69,12 +69,12 @@ fn and_of_a_power_cut() {
 }
 
 #[test]
-fn and_of_a_workers_death() {
+fn a_commit_comes_within_seconds_of_a_workers_death() {
     assert_commits_come_promptly_after(0, World::kill_worker);
 }
 
 #[test]
-fn and_of_the_end_of_a_partition() {
+fn a_commit_comes_within_seconds_of_the_end_of_a_partition() {
     assert_commits_come_promptly_after(0, |world, host| {
         world.cut_off(&[host]);
         world.run_for(2 * SECOND);
@@ -83,16 +83,16 @@ fn and_of_the_end_of_a_partition() {
 }
 
 #[test]
-fn and_of_the_loss_of_a_host_for_good() {
+fn a_commit_comes_within_seconds_of_the_loss_of_a_host_for_good() {
     assert_commits_come_promptly_after(1, World::destroy);
 }
 
 #[test]
-fn and_of_a_partition_that_lasts() {
+fn a_commit_comes_within_seconds_of_a_partition_that_lasts() {
     assert_commits_come_promptly_after(1, |world, host| world.cut_off(&[host]));
 }
 
 #[test]
-fn and_of_a_hosts_freezing() {
+fn a_commit_comes_within_seconds_of_a_hosts_freezing() {
     assert_commits_come_promptly_after(1, |world, host| world.pause(host, 100 * SECOND));
 }

@@ -66,7 +66,7 @@ fn the_leader_counts_the_processor_time_of_spares_and_of_lost_hosts_once() {
 
 /// A run that stops at `--until` writes `run.json` when its leader has finished already.
 #[test]
-fn so_it_is_when_the_run_stops_at_until() {
+fn processor_time_is_counted_once_when_the_run_stops_at_until() {
     let mut world = under_way(Setup { most_working: 4, until: Some(Time(2000)), ..Setup::of(7) });
     world.pause(HostId(6), SECOND);
     assert!(world.run_until(120 * SECOND, |world| world.promises.has_stopped));
@@ -356,7 +356,7 @@ fn a_run_with_enough_workers_goes_back_to_its_lost_checkpoint_when_the_holders_r
 }
 
 #[test]
-fn so_it_does_if_the_one_that_returns_lists_its_disk_slowly() {
+fn a_run_goes_back_to_its_lost_checkpoint_though_the_holder_lists_its_disk_slowly() {
     for most_working in [1, 2] {
         let mut world = under_way(Setup { most_working, end: Time(1 << 40), ..Setup::of(7) });
         world.run_for(300 * SECOND);

@@ -65,7 +65,7 @@ mod tests {
     }
 
     #[test]
-    fn but_not_for_good_on_a_link_whose_lag_keeps_changing() {
+    fn messages_are_not_old_for_good_on_a_link_whose_lag_keeps_changing() {
         for least in [1, 3] {
             let busy = (2..40).step_by(2).map(|sent| (sent, sent + least + sent / 2 % 2));
             let messages = Vec::from_iter([(0, 3)].into_iter().chain(busy));
@@ -74,7 +74,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_on_one_that_stalls_again_and_again() {
+    fn messages_are_not_old_for_good_on_a_link_that_keeps_stalling() {
         let messages =
             Vec::from_iter([(0, 0)].into_iter().chain((1..60).map(|sent| (sent, (sent / 4 + 1) * 4))));
         let old = old(&messages);
@@ -82,7 +82,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_after_a_pause_of_the_host_nor_for_good_if_its_clock_has_stood() {
+    fn messages_do_not_stay_old_after_a_host_has_paused_or_its_clock_has_stood() {
         assert_eq!(old(&[(1, 1), (60, 60)]), [0; 0]);
         assert_eq!(old(&[(1, 1), (2, 62), (5, 65), (8, 68), (9, 69)]), [2, 5]);
     }

@@ -190,7 +190,7 @@ mod tests {
     }
 
     #[test]
-    fn and_of_no_commit_that_another_start_may_have_passed() {
+    fn a_new_launcher_hears_of_no_commit_that_another_start_may_have_passed() {
         let subscribers = Subscribers::default();
         subscribers.allow_for_overtaking();
         for status in [started(100), resumed(100), commit(200)] {

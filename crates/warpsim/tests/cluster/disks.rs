@@ -290,7 +290,7 @@ fn a_run_that_is_stopping_for_a_signal_waits_for_room_for_its_last_checkpoint() 
 }
 
 #[test]
-fn and_prints_no_earlier_commit_if_its_records_are_lost_meanwhile() {
+fn a_stopping_run_prints_no_earlier_commit_if_its_records_are_lost_meanwhile() {
     if !has_root() {
         return;
     }

@@ -574,7 +574,7 @@ fn a_launcher_prints_no_line_below_those_of_another_that_came_after_it() {
 }
 
 #[test]
-fn nor_does_it_write_its_partial_result_over_the_later_one() {
+fn an_overtaken_launcher_does_not_write_its_partial_result_over_a_later_one() {
     if !has_root() {
         return;
     }
@@ -686,7 +686,7 @@ fn removed_on_first_host() -> Site {
 }
 
 #[test]
-fn nor_at_a_second_try_if_the_launchers_machine_is_one_of_the_hosts() {
+fn a_sequential_run_announces_nothing_at_a_second_try_on_a_launchers_machine_that_is_a_host() {
     if !has_root() {
         return;
     }
@@ -699,7 +699,7 @@ fn nor_at_a_second_try_if_the_launchers_machine_is_one_of_the_hosts() {
 }
 
 #[test]
-fn nor_after_a_launch_that_was_killed_before_it_heard_of_that_commit() {
+fn a_sequential_run_announces_nothing_after_a_launch_that_was_killed_before_it_heard_of_a_commit() {
     if !has_root() {
         return;
     }

@@ -70,7 +70,7 @@ fn another_copy_is_used_if_the_read_of_a_checkpoint_hangs() {
 
 /// Its whole disk hangs here. It sits out, so that ends no epoch.
 #[test]
-fn nor_are_the_rows_of_a_relieved_host_waited_for_once_its_disk_hangs() {
+fn the_rows_of_a_relieved_host_are_not_waited_for_once_its_disk_hangs() {
     let mut site = recording_site(5);
     let libraries = [site.own_cores(), site.path("hung-files.so")].map(|path| path.display().to_string());
     for host in 0..5 {
@@ -101,7 +101,7 @@ fn another_host_publishes_if_the_leaders_tables_hang() {
 }
 
 #[test]
-fn so_it_does_if_a_new_epoch_has_begun_meanwhile() {
+fn another_host_publishes_if_the_leaders_tables_hang_and_a_new_epoch_has_begun() {
     let mut site = recording_site(4);
     start(&mut site, &[0, 1, 2, 3], "sync", ".parquet");
     site.await_commit();
@@ -130,7 +130,7 @@ fn a_sequential_run_says_which_file_it_waits_for() {
 
 /// Nobody could take over from it, and to give up would only lose its work.
 #[test]
-fn and_goes_on_once_the_file_answers_unless_it_is_interrupted() {
+fn a_run_goes_on_once_a_hung_file_answers_unless_it_is_interrupted() {
     for (call, is_interrupted) in [("write", false), ("sync", false), ("sync", true)] {
         let (mut site, mut command) = (recording_site(1), Command::new(WARPSIM));
         command.args(["run", SCENARIO, "--sequential", "--until", "20us", "--out"]).arg(site.disk(0));
@@ -174,7 +174,7 @@ fn a_commit_that_only_the_store_had_recorded_at_a_crash_is_still_the_runs_own() 
 }
 
 #[test]
-fn so_it_is_under_a_leader_that_had_no_part_in_its_epoch() {
+fn a_commit_that_only_the_store_recorded_is_the_runs_own_under_a_leader_from_outside_its_epoch() {
     let (mut site, mut command) = (recording_site(2), Command::new(WARPSIM));
     let flags = format!("--run-name ours --store {}", site.path("store").display());
     site.checkpoint_every = "1h";

@@ -89,7 +89,7 @@ fn later_records_take_the_place_of_those_with_no_sound_copy() {
 }
 
 #[test]
-fn so_they_do_at_a_launcher() {
+fn later_records_take_the_place_of_a_launchers_damaged_ones() {
     let mut site = launched(2);
     let record = records_in(&site.disk(0).join("launcher")).into_iter().min().unwrap();
     flip_a_bit(&record);

@@ -108,7 +108,7 @@ fn a_new_folder_is_refused_if_its_name_in_the_store_is_past_its_until() {
 }
 
 #[test]
-fn so_is_one_that_has_only_copied_an_earlier_checkpoint_of_that_run() {
+fn a_folder_that_only_copied_a_checkpoint_is_refused_if_its_name_in_the_store_is_past_its_until() {
     let mut site = with_store(1);
     site.run(&["--workers", "1", "--run-name", "first", "--keep-checkpoints"]);
     site.await_commit();
@@ -136,7 +136,7 @@ fn a_copy_of_a_folder_prunes_none_of_the_originals_checkpoints() {
 }
 
 #[test]
-fn nor_does_it_answer_with_a_commit_that_the_original_has_made_since() {
+fn a_copy_of_a_folder_does_not_answer_with_a_later_commit_of_the_original() {
     let mut site = with_store(1);
     site.run(&["--workers", "1", "--run-name", "first"]);
     site.await_commit();
@@ -180,12 +180,12 @@ fn a_launcher_that_was_stopped_prints_no_old_lines() {
 
 /// That is what a shell's `kill` sends to a stopped job.
 #[test]
-fn nor_if_it_is_told_to_end() {
+fn a_launcher_that_was_stopped_prints_no_old_lines_when_it_is_told_to_end() {
     wake_a_launcher(&[Signal::TERM, Signal::CONT]);
 }
 
 #[test]
-fn nor_its_last_if_the_run_has_since_been_taken_past_its_until() {
+fn a_launcher_that_was_stopped_prints_no_last_commit_once_the_run_is_past_its_until() {
     for is_passed in [true, false] {
         let mut site = with_store(1);
         start_and_pause(&mut site, "run --workers 1 --hosts 1 --run-name one --until 400us");
@@ -251,7 +251,7 @@ fn commits_after_a_stall(has_worked: bool) -> Vec<u64> {
 }
 
 #[test]
-fn nor_does_one_whose_link_has_stalled() {
+fn a_launcher_whose_link_has_stalled_prints_no_old_lines() {
     assert_eq!(commits_after_a_stall(true), [0; 0]);
 }
 
@@ -276,7 +276,7 @@ fn wake_a_launcher(signals: &[Signal]) {
 }
 
 #[test]
-fn but_one_with_no_name_stops_at_its_own_until_though_another_has_gone_past_that() {
+fn a_run_with_no_name_stops_at_its_own_until_though_another_has_gone_past_that() {
     let mut site = with_store(1);
     start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 200us"));
     run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 250us"));
@@ -286,7 +286,7 @@ fn but_one_with_no_name_stops_at_its_own_until_though_another_has_gone_past_that
 
 /// A mark follows its record, and may be far behind it.
 #[test]
-fn also_if_only_the_others_record_has_gone_past_that() {
+fn a_run_with_no_name_stops_at_its_own_until_though_anothers_record_is_past_that() {
     let mut site = with_store(1);
     start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 200us"));
     run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 250us"));
@@ -306,7 +306,7 @@ fn a_sequential_run_goes_no_lower_than_its_folders_last_commit() {
 }
 
 #[test]
-fn nor_does_it_say_that_a_what_if_resumes_from_there() {
+fn a_sequential_what_if_prints_no_resumed_line_below_its_folders_last_commit() {
     let mut site = Site::new(Wiring::loopback(1));
     run(&mut site, 1, "run --sequential --until 10us");
     for until in [20, 30] {
@@ -316,7 +316,7 @@ fn nor_does_it_say_that_a_what_if_resumes_from_there() {
 }
 
 #[test]
-fn and_announces_none_that_a_store_or_an_etcd_was_to_keep() {
+fn a_sequential_run_announces_no_commit_that_a_store_or_an_etcd_was_to_keep() {
     let mut site = Site::new(Wiring::loopback(1));
     for flag in ["--store store", "--etcd http://127.0.0.1:1", "--store store --from earlier"] {
         let words = format!("run --sequential --until 10us {flag}");
@@ -422,7 +422,7 @@ fn a_launcher_that_has_not_mounted_the_store_writes_the_partial_result() {
 
 /// Those are the three that would send one of the files if all were up.
 #[test]
-fn so_it_does_if_every_third_host_is_down() {
+fn a_launcher_without_the_store_writes_the_partial_result_though_every_third_host_is_down() {
     let mut site = Site::new(Wiring::loopback(9));
     site.flags = "--store /proc/self/cwd/store --until 20us".into();
     fs::create_dir(site.path("mounted")).unwrap();
@@ -465,7 +465,7 @@ fn a_host_that_writes_no_partial_result_does_not_keep_an_earlier_one() {
 
 /// With a store, at most two hosts write it, so one of the three folders gets none.
 #[test]
-fn nor_do_hosts_that_share_a_folder() {
+fn hosts_that_share_a_folder_keep_no_earlier_partial_result() {
     let mut site = Site::new(Wiring::loopback(6));
     for machine in 0..3 {
         run(&mut site, machine, "run --sequential --until 10us");

@@ -75,7 +75,7 @@ fn a_folder_is_not_marked_as_removed_for_a_look_that_fails() {
 }
 
 #[test]
-fn nor_is_a_file_of_the_runs_own_said_to_be_in_the_way() {
+fn a_failed_read_does_not_put_the_runs_own_file_in_the_way() {
     let (desk, run) = (desk(), "run design.toml --sequential --out out");
     for name in ["out/tables", "out/warpsim-receipts"] {
         with_each_fault(&desk, ("", run), ("stat", name), |finished| {
@@ -85,7 +85,7 @@ fn nor_is_a_file_of_the_runs_own_said_to_be_in_the_way() {
 }
 
 #[test]
-fn nor_is_a_folder_that_is_there_already_said_to_be_no_folder() {
+fn a_failed_look_does_not_make_a_folder_count_as_no_folder() {
     let (desk, run) = (desk(), "run design.toml --sequential --keep-checkpoints --until 1us --out out");
     desk.call(run).ends_with(0, "");
     with_each_fault(&desk, ("", run), ("stat", "out"), |finished| {

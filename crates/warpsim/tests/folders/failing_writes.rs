@@ -72,20 +72,20 @@ fn no_failed_write_spoils_a_result_or_its_tables() {
 }
 
 #[test]
-fn nor_a_commit() {
+fn no_failed_write_spoils_a_commit() {
     let (desk, run) = (desk(), format!("run design.toml --workers 1 --out out --until 20us {RECORDS}"));
     assert_no_failure_is_hidden(&desk, &run, || drop(desk.call("verify out").ends_with(0, "")));
 }
 
 #[test]
-fn nor_an_explanation() {
+fn no_failed_write_spoils_an_explanation() {
     let desk = desk();
     desk.run("--sequential --out before");
     assert_no_failure_is_hidden(&desk, "explain out", || {});
 }
 
 #[test]
-fn nor_the_examples() {
+fn no_failed_write_spoils_the_examples() {
     assert_no_failure_is_hidden(&desk(), "examples --out out", || {});
 }
 
@@ -173,7 +173,7 @@ fn a_late_host_takes_back_no_result_that_another_has_published() {
 }
 
 #[test]
-fn nor_does_one_that_is_held_up_just_as_it_renames_its_own() {
+fn a_host_that_is_held_up_as_it_renames_its_result_takes_back_no_others() {
     assert_anothers_result_stays("late-rename");
 }
 
@@ -196,7 +196,7 @@ fn files_that_are_removed_just_as_the_result_gets_its_name_are_put_back() {
 }
 
 #[test]
-fn but_not_in_a_folder_that_has_been_emptied_since_or_is_another_jobs() {
+fn removed_files_are_not_put_back_in_a_folder_that_was_emptied_or_is_another_jobs() {
     let (desk, run) = (desk(), "run design.toml --sequential --out out");
     desk.write("after-result", "rm -r out/*");
     call_with_fault(&desk, run, ("result", ""), 1).expect("it has a result").ends_with(1, "has been removed");
@@ -260,12 +260,12 @@ fn a_run_that_was_started_afresh_beside_old_receipts_gets_no_old_result() {
 }
 
 #[test]
-fn nor_any_other_file_wherever_the_old_run_was_paused() {
+fn a_run_that_was_started_afresh_gets_no_old_file_wherever_the_old_run_was_paused() {
     assert_a_fresh_run_gets_no_old_file("out/hosts out/*.json");
 }
 
 #[test]
-fn but_a_sequential_run_follows_a_folder_that_is_replaced_by_its_copy() {
+fn a_sequential_run_follows_a_folder_that_is_replaced_by_its_copy() {
     let (desk, run) = (desk(), "run design.toml --sequential --keep-checkpoints --out out");
     desk.write("meanwhile", "mv out old; cp -a old out");
     call_with_fault(&desk, run, ("pause", "/checkpoints/"), 1).unwrap().ends_with(0, "");
@@ -273,7 +273,7 @@ fn but_a_sequential_run_follows_a_folder_that_is_replaced_by_its_copy() {
 }
 
 #[test]
-fn unless_another_run_has_used_the_copy() {
+fn a_sequential_run_does_not_follow_a_copy_of_its_folder_that_another_run_has_used() {
     let (desk, run) = (desk(), "run design.toml --sequential --keep-checkpoints --out out");
     desk.write(
         "meanwhile",
@@ -285,7 +285,7 @@ fn unless_another_run_has_used_the_copy() {
 }
 
 #[test]
-fn nor_if_the_removal_has_spared_the_job() {
+fn a_run_that_was_started_afresh_gets_no_old_file_though_the_removal_spared_the_job() {
     assert_a_fresh_run_gets_no_old_file("out/hosts out/r*.json");
 }
 

@@ -38,7 +38,7 @@ fn a_host_takes_part_though_all_its_ports_are_held() {
 }
 
 #[test]
-fn so_do_all_hosts_though_none_can_be_called_on_its_own_ports() {
+fn all_hosts_take_part_though_none_can_be_called_on_its_own_ports() {
     commits_though_a_stranger_holds("", 7411..7427, &[0, 1, 2]);
 }
 
@@ -48,11 +48,11 @@ fn a_host_takes_part_though_its_nearest_spare_ports_are_held_too() {
 }
 
 #[test]
-fn so_does_one_whose_line_names_the_port_that_is_held() {
+fn a_host_takes_part_though_its_line_names_a_port_that_is_held() {
     commits_though_a_stranger_holds(":7411", 7411..7412, &[1]);
 }
 
 #[test]
-fn so_do_all_hosts_whose_lines_name_ports_that_are_held() {
+fn all_hosts_take_part_though_their_lines_name_ports_that_are_held() {
     commits_though_a_stranger_holds(":7411", 7411..7412, &[0, 1, 2]);
 }

@@ -256,7 +256,7 @@ fn the_report_on_a_colleagues_folder_is_written_elsewhere() {
 }
 
 #[test]
-fn so_is_one_on_a_sticky_folder_that_holds_a_colleagues_page() {
+fn the_report_on_a_sticky_folder_that_holds_a_colleagues_page_is_written_elsewhere() {
     if !has_root() {
         return;
     }
@@ -355,7 +355,7 @@ fn another_user_who_may_read_everything_blocks_no_lock_and_rivals_are_still_kept
 }
 
 #[test]
-fn nor_anywhere_else_if_that_happens_just_after_it_has_looked() {
+fn a_run_writes_nowhere_else_if_a_stranger_swaps_its_folder_just_after_it_has_looked() {
     if !has_root() {
         return;
     }
@@ -412,7 +412,7 @@ fn a_run_in_a_colleagues_project_folder_is_like_any_other() {
 }
 
 #[test]
-fn and_the_notices_of_its_launched_hosts_name_it() {
+fn the_notices_of_launched_hosts_name_a_colleagues_project_folder() {
     let desk = Desk::new();
     desk.shell("mkdir -m 777 project");
     desk.run("--workers 1 --hosts 1 --out project/out --until 5us");
@@ -443,7 +443,7 @@ fn a_user_who_has_another_number_in_a_container_resumes_from_their_own_part_of_a
 }
 
 #[test]
-fn so_does_one_who_keeps_their_number_there_though_the_store_cannot_be_listed() {
+fn a_user_who_keeps_their_number_in_a_container_resumes_though_the_store_cannot_be_listed() {
     if !has_root() {
         return;
     }

@@ -43,7 +43,7 @@ fn a_reader_who_is_in_the_way_of_many_locks_lets_no_second_run_in() {
 }
 
 #[test]
-fn nor_on_a_file_system_that_says_eacces_for_a_lock_that_is_in_the_way() {
+fn no_second_run_gets_in_where_a_lock_that_is_in_the_way_gives_eacces() {
     let desk = Desk::new();
     desk.shell(&format!("cc -shared -fPIC -DONLY_CONFLICTS '{SOURCE}' -o refused-locks.so"));
     let library = desk.path("refused-locks.so");

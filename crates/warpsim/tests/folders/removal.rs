@@ -35,7 +35,7 @@ fn the_commits_of_a_run_whose_folder_was_removed_answer_no_earlier_until() {
 }
 
 #[test]
-fn nor_does_its_result() {
+fn the_result_of_a_run_whose_folder_was_removed_answers_no_earlier_until() {
     let (desk, old) = held_run("--workers 1 --until 1s");
     desk.shell("mv out removed; rm pause_file");
     old.finish().ends_with(0, "");
@@ -46,7 +46,7 @@ fn nor_does_its_result() {
 }
 
 #[test]
-fn nor_do_those_of_a_host_that_its_launcher_started_again_in_the_removed_folder() {
+fn the_commits_of_a_host_that_restarted_in_a_removed_folder_answer_no_earlier_until() {
     for hosts in ["1", "hosts.txt --launch env"] {
         let (desk, old) = held_run(&format!("--workers 1 --until 30us --hosts {hosts}"));
         let host =
@@ -60,7 +60,7 @@ fn nor_do_those_of_a_host_that_its_launcher_started_again_in_the_removed_folder(
 }
 
 #[test]
-fn nor_does_a_record_that_came_just_after_the_removal_and_was_the_runs_last() {
+fn a_last_record_that_came_just_after_a_removal_answers_no_earlier_until() {
     for (way, folder) in
         [("--workers 1", "hosts"), ("--hosts hosts.txt --launch env --workers 1", "launcher")]
     {
@@ -90,7 +90,7 @@ fn a_copy_that_has_lost_its_empty_folders_and_its_locks_is_not_taken_for_one_tha
 
 /// Others can't copy the secret.
 #[test]
-fn nor_is_a_copy_of_a_launched_run_that_has_lost_its_secret_too() {
+fn a_copy_of_a_launched_run_without_its_secret_is_not_taken_for_one_that_was_removed() {
     let (desk, way) = (Desk::new(), "--hosts hosts.txt --launch env --workers 1");
     desk.write("hosts.txt", "127.0.0.1\n");
     desk.run(&format!("{way} --out first --until 30us"));

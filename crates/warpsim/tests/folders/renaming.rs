@@ -34,7 +34,7 @@ fn commits_follow_a_working_folder_that_is_renamed() {
 }
 
 #[test]
-fn so_does_the_result_though_another_study_has_taken_the_name() {
+fn the_result_follows_a_renamed_folder_though_another_study_has_taken_the_name() {
     for flags in ["--out out", "--out out --hosts 1"] {
         let desk = Desk::new();
         desk.run("--sequential --out reference");

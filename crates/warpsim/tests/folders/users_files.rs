@@ -91,7 +91,7 @@ fn a_file_that_is_later_put_under_an_outputs_name_is_kept_and_the_run_goes_on_on
 }
 
 #[test]
-fn so_is_one_that_is_put_there_while_the_run_goes_on() {
+fn a_file_that_is_put_under_an_outputs_name_during_the_run_is_kept() {
     let desk = Desk::new();
     desk.write("pause_file", "10us");
     let run = desk
@@ -105,7 +105,7 @@ fn so_is_one_that_is_put_there_while_the_run_goes_on() {
 }
 
 #[test]
-fn so_is_one_under_a_name_that_another_command_writes() {
+fn a_users_file_under_a_name_that_another_command_writes_is_kept() {
     let desk = Desk::new();
     desk.run("--workers 1 --out run");
     let sweep = format!("{SWEEP} --out sweep");
@@ -163,7 +163,7 @@ fn another_runs_verdict_is_never_taken_for_a_stopped_runs() {
 }
 
 #[test]
-fn nor_for_that_of_one_which_goes_on() {
+fn another_runs_verdict_is_never_taken_for_a_running_runs() {
     let [local, remote] = ["--hosts 1", "--hosts hosts.txt --launch env"];
     for (way, restarts) in [("", false), (local, false), (remote, false), (local, true), (remote, true)] {
         let desk = Desk::new();
@@ -190,7 +190,7 @@ fn first_run(desk: &Desk, out: &str) -> String {
 }
 
 #[test]
-fn nor_for_a_row_of_a_sweep() {
+fn another_runs_verdict_is_never_taken_for_a_row_of_a_sweep() {
     let (desk, sweep) = (Desk::new(), format!("{SWEEP} --out out"));
     desk.run("--workers 1 --out other --set seed=7");
     desk.call(&sweep).ends_with(0, "");
@@ -252,7 +252,7 @@ fn a_run_is_still_over_once_its_job_has_been_laid_out_afresh() {
 }
 
 #[test]
-fn or_rewritten_with_the_same_values_but_not_with_others() {
+fn a_job_that_is_rewritten_is_the_same_only_if_its_values_are() {
     let desk = Desk::new();
     let rewrite = |out: &str| {
         let job: BTreeMap<String, Value> =
