@@ -74,7 +74,7 @@ impl Session {
 
     fn commit(&mut self, epoch: &mut Epoch, followers: &Followers, cx: &mut Context) -> Result<Step, Holdup> {
         // A minority that can't commit anyway must not shut out the hosts that can.
-        if !epoch.may_print {
+        if !epoch.may_print() {
             return Err(Holdup::Pending);
         }
         let latest = match epoch.standing {
@@ -122,7 +122,7 @@ impl Session {
         let heard = witnesses.heard(&epoch.attendance, outsiders, followers, cx);
         let latest = authority.latest(epoch, &heard, cx)?;
         // Once all members have begun, none of them can have worked elsewhere since it listed its disk.
-        epoch.roster.as_ref().ok_or(Holdup::Pending)?;
+        epoch.roster().as_ref().ok_or(Holdup::Pending)?;
         found.insert(latest.run);
         heard.unless_taken_over(take_over::check(&heard.memory, &heard, &found, cx.config), cx)?;
         Ok(Latest { time: latest.time.max(heard.floor), ..latest })

@@ -36,7 +36,7 @@ impl Leader {
         }
         // Listed hosts that are still to come may make up the copies.
         let has_all_copies = || {
-            epoch.is_durable
+            epoch.is_durable()
                 || cx
                     .config
                     .hosts()
@@ -49,7 +49,7 @@ impl Leader {
 
     /// Ends an epoch that could not commit, if its hosts are enough for the hosts file as it is now.
     pub fn note_hosts_changed(&mut self, cx: &mut Context) {
-        if matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable && cx.config.can_commit(epoch.attendance.hosts()))
+        if matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable() && cx.config.can_commit(epoch.attendance.hosts()))
         {
             self.change_view(true, cx);
         }

@@ -27,19 +27,14 @@ pub(crate) struct Epoch {
     pub plan: Arc<Plan>,
     /// The plan, as it is sent to the members.
     encoded_plan: Encoded,
-    /// Whether all have nearly all of it. A member that began while others had long to wait for theirs would take them for lost.
-    pub may_begin: bool,
+    pub startup: Startup,
     /// Until when the plan, or later the roster, is left to relays.
     relayed_until: Option<Duration>,
     pub began: Duration,
     /// How long its members took to begin.
     pub start_time: Duration,
     pub attendance: Attendance,
-    pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
-    /// Whether its checkpoints get all their copies, and their records reach enough hosts.
-    pub is_durable: bool,
-    /// Whether it is, or has most of the hosts. No other epoch asks the authority, or prints a line with a time.
-    pub may_print: bool,
+    pub quorum: Quorum,
     pub standing: Standing,
     printed: Printed,
     /// Whether a host outside it may still print an earlier line than the next commit's.
@@ -83,6 +78,39 @@ pub(crate) struct Epoch {
     pub has_advised: bool,
 }
 
+/// How far an epoch's members have come with beginning it.
+#[derive(PartialEq)]
+pub(crate) enum Startup {
+    /// Some lack much of the plan. A member that began while others had long to wait for theirs would take them for lost.
+    SendingPlan,
+    Loading,
+    /// All have begun, with this roster.
+    Running(Arc<Vec<(HostId, Pids)>>),
+}
+
+/// What an epoch's hosts are enough for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Quorum {
+    /// Only to work.
+    Minority,
+    /// Also to ask the authority, and to print lines with a time.
+    Majority,
+    /// Also to commit: its checkpoints get all their copies, and their records reach enough hosts.
+    Durable,
+}
+
+impl Quorum {
+    pub fn of(hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> Self {
+        if config.can_commit(hosts.clone()) {
+            Self::Durable
+        } else if config.is_majority(config.votes(hosts)) {
+            Self::Majority
+        } else {
+            Self::Minority
+        }
+    }
+}
+
 /// How far an epoch has come with the run's authority.
 #[derive(Clone, Copy)]
 pub(crate) enum Standing {
@@ -123,9 +151,8 @@ pub(crate) struct Migration {
 impl Epoch {
     pub fn new(now: Duration, plan: Plan, config: &Config) -> Self {
         let attendance = Attendance::of(&plan);
-        let (is_durable, may_print) = Self::powers(attendance.hosts(), config);
-        let (roster, requested, recording, recorded, retention, committed, cost, migration) =
-            Default::default();
+        let quorum = Quorum::of(attendance.hosts(), config);
+        let (requested, recording, recorded, retention, committed, cost, migration) = Default::default();
         let placement = Placement {
             layout: config.layout.clone(),
             working: plan.workers(),
@@ -137,8 +164,7 @@ impl Epoch {
             recorded_at: now,
             lacked_line: now,
             floor: plan.floor,
-            is_durable,
-            may_print,
+            quorum,
             attendance,
             standing: Standing::Unconfirmed,
             printed: Printed::Nothing,
@@ -157,9 +183,8 @@ impl Epoch {
             failure: None,
             encoded_plan: plan.encoded(),
             relayed_until: timeouts::are_many(plan.members.len()).then_some(now + timeouts::RELAY),
-            may_begin: false,
+            startup: Startup::SendingPlan,
             plan: Arc::new(plan),
-            roster,
             requested,
             recording,
             recorded,
@@ -170,10 +195,16 @@ impl Epoch {
         }
     }
 
-    /// What `is_durable` and `may_print` are, with these hosts.
-    pub fn powers(hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> (bool, bool) {
-        let is_durable = config.can_commit(hosts.clone());
-        (is_durable, is_durable || config.is_majority(config.votes(hosts)))
+    pub fn is_durable(&self) -> bool {
+        self.quorum == Quorum::Durable
+    }
+
+    pub fn may_print(&self) -> bool {
+        self.quorum != Quorum::Minority
+    }
+
+    pub fn roster(&self) -> Option<&Arc<Vec<(HostId, Pids)>>> {
+        if let Startup::Running(roster) = &self.startup { Some(roster) } else { None }
     }
 
     pub fn has_enough_workers(&self) -> bool {
@@ -190,7 +221,9 @@ impl Epoch {
             matches!(followers.get(&host).map(|follower| &follower.status.activity),
                 Some(Activity::Listed(.., receipt)) if self.encoded_plan.is_nearly_received(*receipt))
         };
-        self.may_begin = self.may_begin || self.attendance.hosts().all(is_ready);
+        if self.startup == Startup::SendingPlan && self.attendance.hosts().all(is_ready) {
+            self.startup = Startup::Loading;
+        }
     }
 
     pub fn is_relayed(&self, now: Duration) -> bool {
@@ -239,14 +272,13 @@ impl Epoch {
         let is_sole_leader =
             free.clone().count() == works.len() || config.votes(free) * 2 >= config.host_count();
         self.awaits_leases = now < self.leases_end || !is_sole_leader;
-        if self.roster.is_none() {
+        if self.roster().is_none() {
             let pids = works.iter().map(|(host, work)| Some((*host, work.pids.clone()?)));
-            self.roster = pids.collect::<Option<_>>().map(Arc::new);
+            if let Some(roster) = pids.collect() {
+                self.startup = Startup::Running(Arc::new(roster));
+                self.relayed_until = self.relayed_until.and(Some(now + timeouts::RELAY));
+            }
             self.start_time = now - self.began;
-            self.relayed_until
-                .iter_mut()
-                .filter(|_| self.roster.is_some())
-                .for_each(|end| *end = now + timeouts::RELAY);
             return Ok(false);
         }
         self.relayed_until.take_if(|_| works.iter().all(|(_, work)| work.has_roster));
@@ -302,7 +334,7 @@ impl Epoch {
 
     /// The recorded commit that the authority has yet to take, unless it is no later than the floor, or lacks copies.
     pub fn uncommitted(&self, config: &Config) -> Option<&CommitDelta> {
-        let commit = self.recorded.as_ref().filter(|_| self.is_durable)?;
+        let commit = self.recorded.as_ref().filter(|_| self.is_durable())?;
         let is_news = commit.time() > self.floor || Some(commit.time()) == self.plan.stop(config.until);
         (is_news && self.committed.as_ref() != Some(commit)).then_some(commit)
     }

@@ -79,16 +79,16 @@ impl Epoch {
         let ready = followers.iter().filter(|(_, follower)| !follower.status.is_listing);
         let mut waiting =
             ready.filter(|&(&host, it)| match (evictions.penalty(host), self.attendance.counts(host)) {
-                (None, counts) if has_enough => !counts && (!self.is_durable || is_recomputing),
+                (None, counts) if has_enough => !counts && (!self.is_durable() || is_recomputing),
                 (None, _) => self.plan.member(host).is_none_or(|member| member.workers == 0),
                 (Some(penalty), counts) => {
-                    let is_wanted = !self.is_durable || is_recomputing && it.arrived > self.began;
+                    let is_wanted = !self.is_durable() || is_recomputing && it.arrived > self.began;
                     penalty == Penalty::Evicted && !counts && is_wanted
                 }
             });
         let waits = waiting.clone().map(|(_, host)| cx.now - host.arrived.max(self.began));
         let price =
-            timeouts::ADMISSION * if self.is_durable { self.plan.working().count() as u32 } else { 1 };
+            timeouts::ADMISSION * if self.is_durable() { self.plan.working().count() as u32 } else { 1 };
         let (longest, starts) = timeouts::LONGEST_ADMISSION;
         let is_due = waits.clone().sum::<Duration>() >= price
             || waits.max() >= Some(longest.max(self.start_time * starts));

@@ -21,7 +21,7 @@ use warpsim_engine::Scaling;
 
 use crate::authority::{HoldupNotice, Session, Step};
 use crate::context::Context;
-use crate::leader::epoch::{Epoch, Migration};
+use crate::leader::epoch::{Epoch, Migration, Startup};
 use crate::leader::followers::{Follower, Followers};
 use crate::leader::view_change::ViewChange;
 use crate::leader::waiting::WaitNotice;
@@ -144,8 +144,8 @@ impl Leader {
             Phase::ViewChange(view) => Orders { epoch: view.epoch, ..common },
             Phase::Epoch(epoch) => Orders {
                 epoch: epoch.plan.epoch,
-                stage: if epoch.roster.is_some() { Stage::Running } else { Stage::Starting },
-                may_begin: epoch.may_begin,
+                stage: if epoch.roster().is_some() { Stage::Running } else { Stage::Starting },
+                may_begin: epoch.startup != Startup::SendingPlan,
                 is_relayed: epoch.is_relayed(now),
                 latest: epoch.standing.latest(),
                 may_print: epoch.standing.latest().is_some()
@@ -189,7 +189,7 @@ impl Leader {
                     heartbeat.plan = (!is_relayed).then(|| epoch.part_after(*receipt))
                 }
                 Activity::Working(_, work) => {
-                    heartbeat.roster = epoch.roster.clone().filter(|_| !work.has_roster && !is_relayed);
+                    heartbeat.roster = epoch.roster().cloned().filter(|_| !work.has_roster && !is_relayed);
                     heartbeat.to_record =
                         epoch.recording.as_ref().filter(|it| work.recorded != Some(it.checkpoint)).cloned();
                 }
@@ -319,8 +319,8 @@ impl Leader {
                 || epoch.awaits_leases.then(|| "the leases of the hosts that are absent have run out".into());
             let until = self.authority.holdup();
             // An epoch that is still starting can't tell whether the wait is over.
-            if until.is_some() || epoch.roster.is_some() {
-                self.holdup_notice.update(until.or_else(leases).filter(|_| epoch.may_print), cx);
+            if until.is_some() || epoch.roster().is_some() {
+                self.holdup_notice.update(until.or_else(leases).filter(|_| epoch.may_print()), cx);
             }
         }
         self.answers.review(cx);
@@ -347,7 +347,7 @@ impl Leader {
     /// Ends the long quarantines if commits have come to need those hosts. A new leader first lets the others find it.
     fn release_needed_hosts(&mut self, cx: &Context) {
         let has_led_for = self.followers.get(&cx.config.me).map(|me| cx.now - me.arrived);
-        if !matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable)
+        if !matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable())
             || has_led_for < Some(timeouts::suspicion(cx.config.size) * 2)
         {
             return;
@@ -431,13 +431,13 @@ impl Leader {
         if cx.config.needs_leases() {
             epoch.await_leases(cx.now + outsiders);
         }
-        if epoch.may_print {
+        if epoch.may_print() {
             let heard = self.followers.values().map(|follower| follower.status.term);
             let last = heard.chain(self.term.map(|term| term.number)).max().unwrap_or(0);
             self.term =
                 Some(Term { has_majority: cx.config.is_majority(members), number: last.saturating_add(1) });
         }
-        if !epoch.is_durable {
+        if !epoch.is_durable() {
             let need = match cx.config.needs_majority() && !cx.config.is_majority(members) {
                 true => "most of the hosts",
                 false => "copies on three machines, and in two racks if there are several",
@@ -474,7 +474,7 @@ impl Leader {
             Ok(Some(works)) if epoch.advance(&works, &self.followers, cx).map_err(Ending::Failed)? => {
                 self.policy.failure_counts = FailureCounts::default();
                 self.evictions.note_checkpoint();
-                if epoch.is_durable {
+                if epoch.is_durable() {
                     self.suspects = Suspects::default();
                 }
             }
@@ -498,7 +498,7 @@ impl Leader {
                 return Ok(());
             }
         }
-        if epoch.roster.is_some() {
+        if epoch.roster().is_some() {
             if is_review {
                 epoch.consider_migration(&self.followers, &mut self.evictions, cx);
             }

@@ -9,7 +9,7 @@ use warpsim_model::Time;
 
 use crate::context::Context;
 use crate::leader::attendance::Invitation;
-use crate::leader::epoch::{Epoch, Standing};
+use crate::leader::epoch::{Epoch, Quorum, Standing};
 use crate::leader::followers::{Follower, Followers};
 use crate::message::{Activity, Work};
 use crate::sickness::eviction::Evictions;
@@ -28,7 +28,9 @@ impl Epoch {
                 .get(&host)
                 .map(|it| (it.incarnation == incarnation, &it.status.activity))
             {
-                Some((true, Activity::Listed(id, ..))) if *id == self.plan.epoch && self.roster.is_none() => {
+                Some((true, Activity::Listed(id, ..)))
+                    if *id == self.plan.epoch && self.roster().is_none() =>
+                {
                     continue;
                 }
                 Some((true, Activity::Working(id, work))) if *id == self.plan.epoch => match &work.failure {
@@ -55,9 +57,7 @@ impl Epoch {
     /// Goes on without these hosts, which are in order, if the epoch can do all that it could with them. Returns whether it can.
     pub fn drop_spares(&mut self, lost: &[HostId], cx: &mut Context) -> bool {
         let rest = self.attendance.hosts().filter(|host| lost.binary_search(host).is_err());
-        if lost.iter().any(|&host| self.plan.needs(host))
-            || Self::powers(rest, cx.config) != (self.is_durable, self.may_print)
-        {
+        if lost.iter().any(|&host| self.plan.needs(host)) || Quorum::of(rest, cx.config) != self.quorum {
             return false;
         }
         for &host in lost {
@@ -75,7 +75,9 @@ impl Epoch {
     pub fn invite_spares(&mut self, followers: &Followers, evictions: &Evictions, cx: &mut Context) {
         let earlier = std::mem::take(&mut self.attendance.invited);
         // In any other case, a newcomer is worth a new epoch.
-        if !(self.has_enough_workers() && self.is_durable && matches!(self.standing, Standing::MayCommit(_)))
+        if !(self.has_enough_workers()
+            && self.is_durable()
+            && matches!(self.standing, Standing::MayCommit(_)))
             || self.is_recomputing()
         {
             return;
