@@ -5,7 +5,7 @@ end, and the run computed its rows again from zero. No commit was taken back, an
 
 **Cause.** A piece was not read again until the tables were merged, so a damaged copy counted as a copy. So did that of a checkpoint file, until it was loaded.
 
-**Fix.** Each host reads all its files again and again (`cluster/src/scrub.rs`), past the kernel's cache, and replaces a bad one with another member's copy. That needs no new epoch.
+**Fix.** Each host reads all its files again and again (`cluster/src/storage/scrub.rs`), past the kernel's cache, and replaces a bad one with another member's copy. That needs no new epoch.
 
 **Test.** `rows::a_damaged_piece_is_copied_again` and `rot::files_that_rot_under_a_running_host_are_replaced`, in the cluster suite.
 

@@ -5,7 +5,7 @@ The launcher took that host's files, though two others had sound ones, and exite
 
 **Cause.** Only the verdict was checked. Whatever was in `tables/` was sent beside it, with no checksum.
 
-**Fix.** A verdict gets a manifest among the receipts (`cluster/src/manifest.rs`): each table's name, size and whole hash. Only the tables that it lists are sent, and sender and receiver both check their bytes. The other files must match their receipts.
+**Fix.** A verdict gets a manifest among the receipts (`cluster/src/publishing/manifest.rs`): each table's name, size and whole hash. Only the tables that it lists are sent, and sender and receiver both check their bytes. The other files must match their receipts.
 A launched host whose copy fails says so and goes on as if it had none, so another's is used, or the files are computed again. One that was started by hand says so, and is done: the change may be its user's.
 A table that was left by a crash is replaced, since its receipt covers only its end.
 

@@ -6,7 +6,7 @@
 **Cause.** The leader's notice named the hosts that were *to* fetch the files, and every other host left on hearing it. Those were the first three
 hosts, too, even if they were on one machine.
 
-**Fix.** A host that is not given the files asks the leader whether it may leave (`cluster/src/keepers.rs`). It may once hosts on three machines in
+**Fix.** A host that is not given the files asks the leader whether it may leave (`cluster/src/publishing/keepers.rs`). It may once hosts on three machines in
 two racks have said that their copies are synced, and it names only those. If a copy fails, or gets no further for 20 s, a waiting host makes
 one in its place. If the leader is lost and nobody has the files, all go on from the last checkpoint.
 

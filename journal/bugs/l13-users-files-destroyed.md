@@ -17,7 +17,7 @@ names, and removing a folder is advised only if a readable `job.json` or `sweep.
 status 1. It is now refused untouched: `a_users_file_in_the_place_of_one_of_a_runs_folders_is_refused_untouched`.
 
 **Files that come later** were still written over, since a claimed folder's outputs were known by name alone. Now each output has a receipt for its contents, synced
-before it gets its name (`cluster/src/receipts.rs`), and only a file with one is replaced, removed or kept as a table. Test: `a_file_that_is_later_put_under_an_outputs_name_…` and
+before it gets its name (`cluster/src/publishing/receipts.rs`), and only a file with one is replaced, removed or kept as a table. Test: `a_file_that_is_later_put_under_an_outputs_name_…` and
 the three after it. Folders gain `warpsim-receipts`, at three syncs an output. An unfinished run that is copied without it, or whose `partial.json` is damaged, is refused until those
 files are moved.
 

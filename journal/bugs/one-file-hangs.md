@@ -4,7 +4,7 @@
 
 **Cause.** Only the disk's probe, listings and records had deadlines.
 
-**Fix.** A host's reads and writes of pieces, checkpoint files and tables have one too (`cluster/src/hangs.rs`), and are named after 5 s. It is counted in answers to the probe, so that a
+**Fix.** A host's reads and writes of pieces, checkpoint files and tables have one too (`cluster/src/storage/hangs.rs`), and are named after 5 s. It is counted in answers to the probe, so that a
 pause or a disk that is silent as a whole condemns no file. A read that is overdue is passed over like one that fails. A write ends the epoch, and its host is quarantined for as long as it has hung.
 The leader's try at publishing goes on beside the next epoch, since it may only be slow. A process that works alone, such as a sequential run, has no probe, and says what it waits for.
 That wait has no deadline, on purpose: nobody could take over, and a sequential run that gave up would lose all its work. It goes on once the file answers, and Ctrl-C ends it

@@ -27,7 +27,7 @@ A second check found that a run which is still attended went on committing with 
 It now locks the folder again before such a commit: `a_run_that_commits_again_in_a_folder_that_was_removed_keeps_other_runs_out`.
 
 Once it had ended, those commits still answered an earlier `--until`. A host can't tell removal from a lost disk, after which it must go on, and its commits must stay.
-So whoever makes the folder anew marks it first (`hosts/remade`, in `cluster/src/removal.rs`), and an `--until` before a marked folder's commit or verdict is refused with
+So whoever makes the folder anew marks it first (`hosts/remade`, in `cluster/src/run_folder/removal.rs`), and an `--until` before a marked folder's commit or verdict is refused with
 status 2: `folders/removal.rs`. That costs a run whose disk really was wiped under it the same refusal, in place of its last commit.
 
 **Checked independently.** Moving the folder, a host's or the launcher's under seven runs let no second run in.

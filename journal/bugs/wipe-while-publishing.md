@@ -22,7 +22,7 @@ But if the user had removed a table meanwhile, the late host took back the resul
 `a_late_host_takes_back_no_result_that_another_has_published`. A host that is held up at the rename itself, or just after it, still did, and exited with 1: `a_host_that_is_held_up_as_it_renames_its_result_takes_back_no_others`.
 A rename that replaces nothing would not close it, since others announce a result as soon as they see it, and the second look can't tell who removed the table, or when.
 
-**The last fix.** So the rename is no longer undone (`cluster/src/output.rs`). The first look opens the earlier files, and any that has gone after the rename is copied back from there, with its receipt.
+**The last fix.** So the rename is no longer undone (`cluster/src/publishing/output.rs`). The first look opens the earlier files, and any that has gone after the rename is copied back from there, with its receipt.
 A folder that had lost `job.json` is marked as removed. Nothing is put back once the output itself has gone or been replaced, and the run exits with 1. An output is taken back only if `job.json` has become another's.
 Tests: that one, `files_that_are_removed_just_as_the_result_gets_its_name_are_put_back` and `removed_files_are_not_put_back_in_a_folder_that_was_emptied_or_is_another_jobs`.
 It costs an open file for each table. If the copy fails too (a crash, a full disk, or NFS, where a file that another machine removed can't be read), the run fails, and the folder is as if the table had been removed just after the run.

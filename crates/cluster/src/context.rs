@@ -16,9 +16,9 @@ use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Hosts, Network, PendingLinks};
 
 use crate::authority::MemoryFile;
-use crate::keepers::Keepers;
-use crate::outcome::{HostResult, Outcome};
-use crate::recent_reads::RecentReads;
+use crate::publishing::keepers::Keepers;
+use crate::publishing::outcome::{HostResult, Outcome};
+use crate::storage::recent_reads::RecentReads;
 use crate::{Error, FolderLock, Publication, Settings};
 
 /// Something for the user to see.

@@ -18,9 +18,11 @@ use warpsim_runtime::{
 use warpsim_store::{DataFile, FileId};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
+use crate::Status;
 use crate::context::{Context, Event, offload};
-use crate::rows::{self, Entry};
-use crate::{Status, hangs, replication, results, scrub};
+use crate::publishing::results;
+use crate::storage::rows::{self, Entry};
+use crate::storage::{hangs, replication, scrub};
 
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);

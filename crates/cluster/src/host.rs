@@ -15,13 +15,15 @@ use warpsim_transport::Hosts;
 use crate::authority::{Etcd, MemoryFile, note_copied};
 use crate::context::{ConfirmClaim, Context, Event, named};
 use crate::epoch_task::EpochTask;
-use crate::peers::{Listener, Peers};
-use crate::results::Collector;
-use crate::shared_store::open_store;
+use crate::net::peers::{Listener, Peers};
+use crate::publishing::distribution;
+use crate::publishing::results::Collector;
+use crate::storage::shared_store::open_store;
+use crate::storage::{disk_probe, disk_queue, scrub};
 use crate::{
     Completion, Error, Folder, Outcome, Place, Publisher, Settings, Source, Status, StatusEvent, saved_name,
 };
-use crate::{admit_start, disk_probe, disk_queue, distribution, processor_time, scrub};
+use crate::{admit_start, processor_time};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);

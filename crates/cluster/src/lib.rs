@@ -6,66 +6,43 @@
 
 mod authority;
 mod build;
-mod bulk;
-mod bulk_server;
-mod completion;
 mod context;
-mod disk_probe;
-mod disk_queue;
-mod distribution;
 mod epoch_task;
-mod folder;
-mod folder_lock;
-mod hangs;
 mod host;
-pub mod job_file;
-mod joining;
-mod keepers;
-mod log_file;
-mod manifest;
-mod outcome;
-mod output;
+mod net;
 mod parent_death;
-mod partial_tables;
-mod peers;
 mod processor_time;
-mod publication;
-mod publication_writer;
-mod receipts;
-mod recent_reads;
-mod record_transfer;
-mod removal;
-mod replication;
-mod results;
-mod rows;
-mod scrub;
+mod publishing;
+mod run_folder;
 mod settings;
-mod shared_store;
 mod slow_start;
-mod transfer;
+mod storage;
 
 pub use authority::{LauncherId, admit_start, last_recorded, may_lack_a_commit, note_first_launch};
 pub use build::{build_hash, saved_name, set_source_hash};
-pub use completion::Completion;
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};
-pub use folder::{Folder, lock};
-pub use folder_lock::FolderLock;
 pub use host::{Host, StopHandle};
-pub use joining::join;
-pub use outcome::{Outcome, Publisher, RunStatistics};
-pub use output::{write_output, write_output_after};
+pub use net::joining::join;
 pub use parent_death::die_with_parent;
-pub use partial_tables::{DraftFolder, PARTIAL_TABLES, reveal_partial_tables, shut_out_partial_tables};
-pub use publication::{
+pub use publishing::completion::Completion;
+pub use publishing::outcome::{Outcome, Publisher, RunStatistics};
+pub use publishing::output::{write_output, write_output_after};
+pub use publishing::partial_tables::{
+    DraftFolder, PARTIAL_TABLES, reveal_partial_tables, shut_out_partial_tables,
+};
+pub use publishing::publication::{
     FINAL_FILES, PARTIAL, Publication, REPORT, draft_of, drafted_name, write_atomically, write_once,
 };
-pub use publication_writer::{PublicationWriter, TableChunks};
-pub use receipts::{JOB, RECEIPTS, is_written, require_outputs, withdraw_output};
-pub use removal::{LOCK, note_removal, note_unmarked_removal, refuse_removed_run};
+pub use publishing::publication_writer::{PublicationWriter, TableChunks};
+pub use publishing::receipts::{JOB, RECEIPTS, is_written, require_outputs, withdraw_output};
+pub use publishing::transfer::cannot_hand_on;
+pub use run_folder::folder::{Folder, lock};
+pub use run_folder::folder_lock::FolderLock;
+pub use run_folder::job_file;
+pub use run_folder::removal::{LOCK, note_removal, note_unmarked_removal, refuse_removed_run};
 pub use settings::{Launch, Place, Settings};
-pub use shared_store::existing_store;
 pub use slow_start::say_if_slow;
-pub use transfer::cannot_hand_on;
+pub use storage::shared_store::existing_store;
 use warpsim_store::{held, own};
 
 /// Why a host stopped before its run did.

@@ -1,4 +1,4 @@
-//! A folder that was [removed](crate::removal) only on its launcher's machine, while the other hosts kept theirs.
+//! A folder that was [removed](crate::run_folder::removal) only on its launcher's machine, while the other hosts kept theirs.
 
 use std::fs::{self, File};
 use std::io;

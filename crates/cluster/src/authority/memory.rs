@@ -12,7 +12,7 @@ use warpsim_recovery::{Config, Memory, Note};
 use warpsim_runtime::Simulation;
 use warpsim_store::{Store, own, unless_absent};
 
-use crate::folder::is_copy;
+use crate::run_folder::folder::is_copy;
 use crate::{Error, Folder, LauncherId, Place, Settings, saved_name, write_atomically};
 
 pub(crate) const FILE: &str = "authority.json";

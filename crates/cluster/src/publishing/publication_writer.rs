@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use warpsim_store::{own, sync_and_close};
 
-use crate::manifest::{TABLES, Table};
+use crate::publishing::manifest::{TABLES, Table};
 use crate::{JOB, PARTIAL, Publication, draft_of, withdraw_output, write_output_after};
 
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -256,7 +256,7 @@ pub(crate) mod tests {
         let (sound, damaged, to) = (published_with(&sizes), published_with(&sizes), claimed());
         own::overwrite(&damaged.path().join("tables/a.parquet")).unwrap().write_all(b"rot").unwrap();
         assert!(Publication::read_checked(damaged.path()).is_err());
-        assert!(crate::distribution::own_copy(damaged.path(), true).unwrap().is_err());
+        assert!(crate::publishing::distribution::own_copy(damaged.path(), true).unwrap().is_err());
 
         let publication = Publication::read(damaged.path()).unwrap();
         let mut chunks = publication.table_chunks(damaged.path());

@@ -11,7 +11,7 @@ use warpsim_recovery::{Action, Failure, Input, Plan};
 use warpsim_store::{Error, Store};
 
 use crate::context::{Context, offload};
-use crate::shared_store::{self, persist};
+use crate::storage::shared_store::{self, persist};
 
 /// How often the run's id is written again, if the folder is removed in the middle of that.
 const MOST_TRIES: u32 = 10;

@@ -14,7 +14,8 @@ use warpsim_runtime::Job;
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
 use crate::context::{Context, offload};
-use crate::{Settings, build_hash, hangs};
+use crate::storage::hangs;
+use crate::{Settings, build_hash};
 
 /// How many of another run's files are copied at once.
 const COPIES_AT_ONCE: usize = 8;

@@ -10,10 +10,10 @@ use warpsim_engine::worker::Checkpoint;
 use warpsim_recovery::{Failure, HostId, Input, Origin, Plan, timeouts};
 use warpsim_store::{Damaged, DataFile, Error, FileId, Store};
 
-use crate::bulk::{self, Request};
 use crate::context::{Context, offload};
-use crate::hangs;
-use crate::shared_store::persist;
+use crate::net::bulk::{self, Request};
+use crate::storage::hangs;
+use crate::storage::shared_store::persist;
 
 /// How many files a host fetches at once.
 pub(crate) const FETCHES: usize = 4;

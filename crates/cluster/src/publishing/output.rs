@@ -10,11 +10,12 @@ use std::path::Path;
 
 use warpsim_store::{is_absent, own, unless_absent};
 
-use crate::manifest::{self, TABLES};
-use crate::publication::{write_and_place, write_atomically, write_once};
-use crate::receipts::{self, JOB};
-use crate::removal::note_removal;
-use crate::{FINAL_FILES, LOCK, job_file};
+use crate::publishing::manifest::{self, TABLES};
+use crate::publishing::publication::{write_and_place, write_atomically, write_once};
+use crate::publishing::receipts::{self, JOB};
+use crate::run_folder::job_file;
+use crate::run_folder::removal::note_removal;
+use crate::{FINAL_FILES, LOCK};
 
 /// Writes an output that appears whole or not at all, unless a user's file has its name.
 pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {

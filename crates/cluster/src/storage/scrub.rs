@@ -11,9 +11,9 @@ use warpsim_catalog::{CheckpointId, Commit};
 use warpsim_recovery::{Failure, HostId, timeouts};
 use warpsim_store::{DataFile, Entry, Error, FileId};
 
-use crate::bulk::{self, Request};
 use crate::context::{Context, offload};
-use crate::{hangs, record_transfer, replication};
+use crate::net::bulk::{self, Request};
+use crate::storage::{hangs, record_transfer, replication};
 
 /// How much is read at most, once the head start is over.
 const BYTES_A_SECOND: f64 = (8 << 20) as f64;

@@ -23,13 +23,13 @@ pub(crate) enum Request {
     Check(FileId),
     /// Here is the result of my workers.
     HostResult(EpochId),
-    /// Send me the files that you have published, by a [`transfer`](crate::transfer).
+    /// Send me the files that you have published, by a [`transfer`](crate::publishing::transfer).
     Publication,
     /// I have synced those files.
     Kept,
-    /// Tell me, once you know, whether I may leave without them: see [`keepers`](crate::keepers).
+    /// Tell me, once you know, whether I may leave without them: see [`keepers`](crate::publishing::keepers).
     Verdict,
-    /// Send me this commit's record [in parts](crate::record_transfer), since mine is damaged.
+    /// Send me this commit's record [in parts](crate::storage::record_transfer), since mine is damaged.
     GetRecord(CheckpointId),
 }
 

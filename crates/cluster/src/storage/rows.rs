@@ -20,8 +20,8 @@ use warpsim_runtime::RowBatch;
 use warpsim_store::{DataFile, FileId};
 
 use crate::context::{Context, offload};
-use crate::hangs;
-use crate::replication::{self, FETCHES};
+use crate::storage::hangs;
+use crate::storage::replication::{self, FETCHES};
 
 /// The leader holds the rows that come with the hosts' results in memory, packed. They have at most this many cells.
 const CELLS_WITH_RESULTS: usize = 64 << 20;

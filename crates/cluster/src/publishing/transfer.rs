@@ -10,7 +10,8 @@ use warpsim_recovery::timeouts;
 use warpsim_transport::PeerConnection;
 
 use crate::context::{Context, offload};
-use crate::{Publication, PublicationWriter, hangs};
+use crate::storage::hangs;
+use crate::{Publication, PublicationWriter};
 
 /// Why files did not arrive.
 pub(crate) enum Failure {

@@ -9,8 +9,9 @@ use std::path::{Path, PathBuf};
 
 use warpsim_store::{entries_of, is_absent, unless_absent};
 
-use crate::manifest::TABLES;
-use crate::{Publication, draft_of, drafted_name, receipts};
+use crate::publishing::manifest::TABLES;
+use crate::publishing::receipts;
+use crate::{Publication, draft_of, drafted_name};
 
 /// What the drafts of partial tables are named for.
 pub const PARTIAL_TABLES: &str = "partial-tables";
@@ -69,7 +70,7 @@ pub fn reveal_partial_tables(draft: DraftFolder, out: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::publication_writer::tests::published;
+    use crate::publishing::publication_writer::tests::published;
 
     #[test]
     fn late_partial_tables_neither_replace_nor_remove_those_of_a_verdict() {

@@ -14,7 +14,7 @@ use warpsim_recovery::{Input, timeouts};
 use warpsim_store::own;
 
 use crate::context::{Context, offload};
-use crate::shared_store;
+use crate::storage::shared_store;
 
 /// In a host's folder.
 const PROBE: &str = "probe";

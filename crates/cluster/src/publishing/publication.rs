@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
 
-use crate::manifest::{self, TABLES, Table, changed};
-use crate::receipts;
+use crate::publishing::manifest::{self, TABLES, Table, changed};
+use crate::publishing::receipts;
 
 /// A run is over once either of these is in its folder, so they are written last.
 pub const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
@@ -201,7 +201,7 @@ impl Publication {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::publication_writer::tests::published;
+    use crate::publishing::publication_writer::tests::published;
 
     #[test]
     fn a_file_or_a_folder_that_cannot_be_read_is_not_left_out() {

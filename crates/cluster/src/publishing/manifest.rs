@@ -10,7 +10,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use warpsim_store::{own, unless_absent};
 
-use crate::receipts::{self, RECEIPTS};
+use crate::publishing::receipts::{self, RECEIPTS};
 
 pub(crate) const TABLES: &str = "tables";
 

@@ -1,6 +1,6 @@
 //! The deadline for one file, which may hang on a disk that answers all else.
 //!
-//! It is counted in answers to the [disk's probe](crate::disk_probe), which come a second apart at least. So it does not
+//! It is counted in answers to the [disk's probe](crate::storage::disk_probe), which come a second apart at least. So it does not
 //! pass while this host is paused, or while its whole disk or the shared store is silent: nothing is wrong with the file then.
 
 use std::sync::atomic::Ordering::Relaxed;

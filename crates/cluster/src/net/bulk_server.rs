@@ -1,4 +1,4 @@
-//! Answers the [bulk requests](crate::bulk) of other hosts.
+//! Answers the [bulk requests](crate::net::bulk) of other hosts.
 
 use std::io;
 use std::sync::Arc;
@@ -8,9 +8,10 @@ use warpsim_recovery::{Failure, HostId, timeouts};
 use warpsim_store::DataFile;
 use warpsim_transport::PeerConnection;
 
-use crate::bulk::Request;
 use crate::context::{Context, Event, named, offload};
-use crate::{hangs, record_transfer, replication, transfer};
+use crate::net::bulk::Request;
+use crate::publishing::transfer;
+use crate::storage::{hangs, record_transfer, replication};
 
 pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: PeerConnection) -> io::Result<()> {
     let garbled = |error: &dyn ToString| {

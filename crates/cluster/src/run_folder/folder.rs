@@ -27,8 +27,8 @@ use warpsim_runtime::Job;
 use warpsim_store::{Lock, Store, entries_of, is_absent, own};
 use warpsim_transport::Hosts;
 
-use crate::log_file::{LOG, LogFile};
-use crate::removal::{INODE, LOCK};
+use crate::run_folder::log_file::{LOG, LogFile};
+use crate::run_folder::removal::{INODE, LOCK};
 use crate::{Completion, Error, FolderLock, Place, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";

@@ -14,9 +14,10 @@ use warpsim_transport::{
 };
 
 use crate::context::{Context, Event};
-use crate::joining::Welcome;
+use crate::net::bulk_server;
+use crate::net::joining::Welcome;
 use crate::settings::host_list;
-use crate::{Error, Place, Settings, authority, bulk_server};
+use crate::{Error, Place, Settings, authority};
 
 pub(crate) struct Peers {
     messenger: Arc<Messenger<Message>>,

@@ -1,0 +1,14 @@
+//! The end of a run: adding up the hosts' results, writing the files, and spreading them among the hosts.
+
+pub(crate) mod completion;
+pub(crate) mod distribution;
+pub(crate) mod keepers;
+pub(crate) mod manifest;
+pub(crate) mod outcome;
+pub(crate) mod output;
+pub(crate) mod partial_tables;
+pub(crate) mod publication;
+pub(crate) mod publication_writer;
+pub(crate) mod receipts;
+pub(crate) mod results;
+pub(crate) mod transfer;

@@ -1,0 +1,11 @@
+//! Checkpoints and rows on the hosts' disks and in a shared store: writing, copying, loading and checking them.
+
+pub(crate) mod disk_probe;
+pub(crate) mod disk_queue;
+pub(crate) mod hangs;
+pub(crate) mod recent_reads;
+pub(crate) mod record_transfer;
+pub(crate) mod replication;
+pub(crate) mod rows;
+pub(crate) mod scrub;
+pub(crate) mod shared_store;
