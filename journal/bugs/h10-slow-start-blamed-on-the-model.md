@@ -8,7 +8,7 @@ returned, while its helpers fork the workers, and while threads of `build` wait 
 **Fix.** The template says when the model is built, and is not blamed after that. Before, it is blamed only if all of its
 threads are asleep. One that is stopped is still replaced at any time.
 
-**Test.** `runtime/src/fork.rs`: `a_template_that_waits_is_blamed_only_until_it_has_built_the_model`. It tests the watchdog
+**Test.** `runtime/src/pool/fork.rs`: `a_template_that_waits_is_blamed_only_until_it_has_built_the_model`. It tests the watchdog
 alone, since no test can starve a helper for 10 s and stay reliable.
 
 **Cost.** One byte from the template to its host.

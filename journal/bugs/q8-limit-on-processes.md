@@ -6,7 +6,7 @@
 
 **Fix.** On that error the process tries to map 64 MiB. If it can, the advice names `ulimit -u`, and so does a failed `fork`.
 
-**Test.** `runtime/src/process_limit.rs`: `a_thread_that_cannot_start_while_there_is_memory_is_put_down_to_the_limit_on_processes`.
+**Test.** `runtime/src/failures/process_limit.rs`: `a_thread_that_cannot_start_while_there_is_memory_is_put_down_to_the_limit_on_processes`.
 The limit does not bind root, so in `crates/warpsim/tests/kernel/thread_limit.rs` a preloaded library stands in for it.
 
 **Cost.** The other hosts wait 12 s for one that can't start its workers.

@@ -21,7 +21,7 @@ but each order left a cousin: a flag that the reader raises before and after the
 call named the first, but took 0.8 ms a call, and was not kept.
 
 **Fourth fix.** The cause was that the check guessed at orders, and never saw the shared state. Now the witness's processes write-protect their memory, and so notice
-and undo what each call writes outside its LP (`runtime/src/undo.rs`). Every call is made on the model as it was built, and in each state that writes lead to
+and undo what each call writes outside its LP (`runtime/src/witness/undo.rs`). Every call is made on the model as it was built, and in each state that writes lead to
 (`witness/search.rs`). Writers stay for later batches, and the run is repeated for those that come late. A write accuses nobody: a call must do something
 else, and do so again in an ordinary process. What `anticipate`, `lane`, `warm_up` and `pack` write counts too. The two older orders are left only for where
 the search is cut short. The sample of `hindsight.rs` stays, for `check::simulate`, which has no witness.

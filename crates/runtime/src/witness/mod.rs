@@ -6,6 +6,7 @@
 
 mod pass;
 mod search;
+pub(crate) mod undo;
 
 use std::hash::RandomState;
 use std::io::{self, Read, Write};
@@ -25,9 +26,10 @@ use warpsim_model::Model;
 
 use self::pass::Passes;
 use self::search::Search;
-use crate::process_limit::explain_refusal;
-use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT};
-use crate::{Job, control, fork, undo};
+use crate::Job;
+use crate::failures::process_limit::explain_refusal;
+use crate::pool::{control, fork};
+use crate::worker::threads::{self, BUILD_BLOCKED, THREAD_LEFT};
 
 /// The argument with which the program is started as a witness. It should then call [`Witness::receive`], build the
 /// job's model, and call [`Simulation::witness`](crate::Simulation::witness).

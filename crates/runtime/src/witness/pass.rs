@@ -14,9 +14,10 @@ use rustix::process::{self, Resource, Rlimit, Signal, WaitOptions};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::current_event::CurrentEvent;
 
+use crate::pool::{control, fork};
 use crate::shared::shared_slice;
-use crate::undo::{Changes, UndoLog};
-use crate::{OUT_OF_MEMORY_STATUS, Watchdog, WatchdogLimits, control, fork, on_out_of_memory};
+use crate::witness::undo::{Changes, UndoLog};
+use crate::{OUT_OF_MEMORY_STATUS, Watchdog, WatchdogLimits, on_out_of_memory};
 
 const WATCH_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 /// After so many calls, a hash map that is made on first use gets other keys, and so another order.

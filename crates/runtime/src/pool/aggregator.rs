@@ -7,7 +7,7 @@ use warpsim_engine::worker::{Checkpoint, Shard};
 use warpsim_model::Time;
 use warpsim_model::kernel::Rows;
 
-use crate::control::WorkerMessage;
+use crate::pool::control::WorkerMessage;
 use crate::{PoolEvent, RowBatch, WorkerResult, WorkerStats};
 
 /// All of a pool's threads share one, and it emits one event at a time.

@@ -13,7 +13,7 @@ use warpsim_engine::{Diagnostic, Load};
 use warpsim_model::Time;
 use warpsim_model::kernel::Rows;
 
-use crate::waiting::CorePolicy;
+use crate::worker::waiting::CorePolicy;
 use crate::{Job, PausePoint, Progress, WorkerResult, WorkerStats};
 
 /// The argument with which the program is started to make a host's workers. It should then call
@@ -59,7 +59,7 @@ pub(crate) enum WorkerMessage {
     Failed(String),
     /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, and it exits.
     HookPanicked(String),
-    /// It has left its [seat](crate::seat), and sleeps until it is given it again.
+    /// It has left its [seat](crate::pool::seat), and sleeps until it is given it again.
     ShiftOver,
     /// Its last message.
     Done(WorkerResult),

@@ -16,8 +16,8 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, poll};
 use warpsim_engine::worker::{Checkpoint, Shard};
 
-use crate::aggregator::Aggregator;
-use crate::control::{self, WorkerMessage};
+use crate::pool::aggregator::Aggregator;
+use crate::pool::control::{self, WorkerMessage};
 
 /// How long a worker keeps a seat that others wait for. A newcomer must map the seat's pages and warm its own caches.
 pub(crate) const SHIFT: Duration = Duration::from_millis(200);

@@ -10,9 +10,10 @@ use rustix::process::Signal;
 use rustix::thread::gettid;
 use warpsim_engine::current_event::CurrentEvent;
 
-use crate::procfs;
+use crate::failures::memory;
+use crate::metrics::procfs;
 use crate::shared::SharedHeap;
-use crate::{ProcessFailure, Watchdog, WatchdogLimits, memory};
+use crate::{ProcessFailure, Watchdog, WatchdogLimits};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// The kernel's OOM killer gives no message, so the run stops itself once it can grow by less than `1 / LEAST_HEADROOM`

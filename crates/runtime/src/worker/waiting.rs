@@ -123,7 +123,7 @@ impl<'r> Waiter<'r> {
         }
     }
 
-    /// For a worker that has just taken over the [seat](crate::seat) that this belongs to.
+    /// For a worker that has just taken over the [seat](crate::pool::seat) that this belongs to.
     pub fn begin_shift(&mut self) {
         self.affinity.iter().for_each(|affinity| affinity.apply(self.is_crowded));
         (self.reviewed, self.slept) = ((Instant::now(), processor_time()), Duration::ZERO);

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Mutex;
 use std::{fs, io};
 
-use crate::procfs::field;
+use crate::metrics::procfs::field;
 use crate::shared::heap::SharedOrSystem;
 
 /// What a user is told to do when memory has run out.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Once, mpsc};
 use std::{panic, thread};
 
-use crate::memory::{MEMORY_ADVICE, exit_out_of_memory};
+use crate::failures::memory::{MEMORY_ADVICE, exit_out_of_memory};
 
 /// What a user is told to do when no more threads or processes can be started.
 pub const PROCESS_ADVICE: &str = "There are too many processes: raise `ulimit -u` or the container's limit on them, or \

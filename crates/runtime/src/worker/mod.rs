@@ -1,5 +1,9 @@
 //! A worker process: the loop that joins a Time Warp worker to its host and to the other workers.
 
+pub(crate) mod pause_point;
+pub(crate) mod threads;
+pub(crate) mod waiting;
+
 use std::io;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::os::fd::AsFd;
@@ -13,17 +17,16 @@ use warpsim_engine::worker::{Demand, Outcome, Pool, Step, Work, Worker};
 use warpsim_engine::{Ledger, catch_hook_panics, on_poisoned_lock};
 use warpsim_model::{Bytes, Model, Random};
 
-use crate::control::{self, ToHost, WorkerConfig, WorkerMessage};
-use crate::gateway::WorkerTransport;
-use crate::memory_gauge::MemoryGauge;
+use crate::metrics::load;
+use crate::metrics::memory_gauge::MemoryGauge;
+use crate::metrics::time_breakdown::{Stopwatch, TimeBreakdown};
+use crate::metrics::timeline::Timeline;
+use crate::pool::control::{self, ToHost, WorkerConfig, WorkerMessage};
+use crate::pool::gateway::WorkerTransport;
+use crate::pool::{fork, seat};
 use crate::shared::{AddressSpace, Region, SharedHeap, Sleep};
-use crate::time_breakdown::{Stopwatch, TimeBreakdown};
-use crate::timeline::Timeline;
-use crate::waiting::Waiter;
-use crate::{
-    Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, fork, load, on_out_of_memory,
-    seat, threads,
-};
+use crate::worker::waiting::Waiter;
+use crate::{Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, on_out_of_memory};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 const HOLD_UP: Duration = Duration::from_millis(2);

@@ -3,7 +3,7 @@
 //! The host starts one copy of the program, the *template*. That builds the model and the shared heap, forks
 //! the workers, hands the host a socket to each, and exits. So all workers have the same addresses and share
 //! one copy of the model. The host adopts them, and they die with it. Where workers outnumber the seats, the template
-//! has a helper fork the workers of each [seat](crate::seat), since 800 forks in a row take half a second.
+//! has a helper fork the workers of each [seat](crate::pool::seat), since 800 forks in a row take half a second.
 #![allow(unsafe_code)]
 
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
@@ -23,13 +23,14 @@ use rustix::net::{
 };
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
-use crate::control::{self, WorkerConfig};
-use crate::process_limit::{PROCESS_ADVICE, explain_refusal};
-use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
+use crate::failures::process_limit::{PROCESS_ADVICE, explain_refusal};
+use crate::metrics::procfs;
+use crate::pool::control::{self, WorkerConfig};
+use crate::pool::seat;
+use crate::worker::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
 use crate::{
     MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits,
 };
-use crate::{procfs, seat};
 
 const ROOM_FOR_ONE_SOCKET: usize = rustix::cmsg_space!(ScmRights(1));
 /// A template that is stopped for this long is killed, and the epoch starts again.
@@ -83,7 +84,7 @@ impl Drop for WorkerProcess {
         self.kill();
         let pid = self.pid;
         let is_traced =
-            || crate::procfs::field(format!("/proc/{}/status", self.id()), "TracerPid:") > Some(0);
+            || crate::metrics::procfs::field(format!("/proc/{}/status", self.id()), "TracerPid:") > Some(0);
         if self.status.is_none() && is_traced() {
             // Its debugger hears of its death first, and may keep that to itself for any time.
             let reap =

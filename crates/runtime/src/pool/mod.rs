@@ -1,5 +1,12 @@
 //! One host's workers, for one epoch.
 
+pub(crate) mod aggregator;
+pub(crate) mod control;
+pub(crate) mod fork;
+pub(crate) mod gateway;
+pub(crate) mod pool_event;
+pub(crate) mod seat;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,17 +19,17 @@ use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Optimism, Options};
 use warpsim_model::Time;
 
-use crate::aggregator::Aggregator;
-use crate::control::WorkerConfig;
-use crate::fork::{self, WorkerProcess};
-use crate::gateway::Gateway;
-use crate::process_limit::explain_refusal;
-use crate::seat::{self, SeatWorkers};
+use crate::failures::memory;
+use crate::failures::process_limit::explain_refusal;
+use crate::metrics::starvation;
+use crate::pool::aggregator::Aggregator;
+use crate::pool::control::WorkerConfig;
+use crate::pool::fork::WorkerProcess;
+use crate::pool::gateway::Gateway;
+use crate::pool::seat::SeatWorkers;
 use crate::shared::Region;
-use crate::waiting::CorePolicy;
-use crate::{
-    Job, PausePoint, PoolEvent, ProcessFailure, Watchdog, WatchdogLimits, WorkerStats, memory, starvation,
-};
+use crate::worker::waiting::CorePolicy;
+use crate::{Job, PausePoint, PoolEvent, ProcessFailure, Watchdog, WatchdogLimits, WorkerStats};
 
 /// What a [`WorkerPool`] is started with.
 pub struct PoolConfig {
