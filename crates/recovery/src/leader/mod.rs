@@ -1,42 +1,40 @@
 //! The leader: it keeps track of its followers, and meets every failure with a view change.
 
 pub(crate) mod attendance;
+mod blame;
 mod departures;
 pub(crate) mod epoch;
 pub(crate) mod followers;
 mod migration;
+mod orders;
 pub(crate) mod slowdown;
 mod spares;
+mod supervision;
 mod view_change;
 mod waiting;
 
 use std::collections::BTreeSet;
-use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_balance::Sharing;
-use warpsim_catalog::CommitDelta;
 use warpsim_engine::Scaling;
 
-use crate::authority::{HoldupNotice, Session, Step};
+use crate::authority::{HoldupNotice, Session};
 use crate::context::Context;
-use crate::leader::epoch::{Epoch, Migration, Startup};
+use crate::leader::epoch::Epoch;
 use crate::leader::followers::{Follower, Followers};
 use crate::leader::view_change::ViewChange;
 use crate::leader::waiting::WaitNotice;
 use crate::lease::Lease;
-use crate::message::{Activity, Claim, Heartbeat, Orders, Participation, Stage, Status, Term};
+use crate::message::{Activity, Status, Term};
 use crate::parts::Assembly;
-use crate::sickness::eviction::{Evictions, Offender, max_outliers};
-use crate::sickness::failure_policy::{FailureCounts, FailurePolicy};
+use crate::sickness::eviction::{Evictions, max_outliers};
+use crate::sickness::failure_policy::FailurePolicy;
 use crate::sickness::lapses::Lapses;
 use crate::sickness::reach::Answers;
 use crate::sickness::suspects::Suspects;
-use crate::{AuthorityKind, Config, Ending, Failure, HostId, Input, Plan, timeouts};
-
-/// After this many epochs in a row have been blamed on hosts, all suspects are left out even if commits then stop.
-const MOST_TRIES: u32 = 4;
+use crate::{Config, Ending, HostId, Input, Plan, timeouts};
 
 pub(crate) struct Leader {
     pub followers: Followers,
@@ -120,85 +118,6 @@ impl Leader {
         }
     }
 
-    pub fn claim(&self, config: &Config) -> Claim {
-        let granted =
-            self.authority.etcd.state.as_ref().filter(|state| state.members.first() == Some(&config.me));
-        let term = match config.authority {
-            AuthorityKind::Etcd => granted.map(|state| Term { has_majority: true, number: state.number }),
-            _ => self.term,
-        };
-        Claim { term, is_experienced: self.is_experienced }
-    }
-
-    pub fn orders(&self, now: Duration, config: &Config) -> Orders {
-        let common = Orders {
-            claim: self.claim(config),
-            reach: self.answers.reach,
-            probe_etcd: self.authority.etcd.has_long_failed(now),
-            evictions: self.evictions.digest(),
-            penalty: self.evictions.penalty(config.me),
-            failure_counts: self.policy.failure_counts.clone(),
-            ..Orders::default()
-        };
-        match &self.phase {
-            Phase::ViewChange(view) => Orders { epoch: view.epoch, ..common },
-            Phase::Epoch(epoch) => Orders {
-                epoch: epoch.plan.epoch,
-                stage: if epoch.roster().is_some() { Stage::Running } else { Stage::Starting },
-                may_begin: epoch.startup != Startup::SendingPlan,
-                is_relayed: epoch.is_relayed(now),
-                latest: epoch.standing.latest(),
-                may_print: epoch.standing.latest().is_some()
-                    && !epoch.lacks_etcd_lease
-                    && !epoch.lacks_store_lease,
-                lease_requests: epoch.lease_requests.0,
-                to_record: epoch.recording.as_ref().map(|commit| commit.checkpoint),
-                to_announce: epoch
-                    .committed
-                    .as_ref()
-                    .map(|commit| CommitDelta { pieces: Vec::new(), ..*commit }),
-                ..common
-            },
-        }
-    }
-
-    pub fn heartbeat(&self, orders: Orders, to: HostId, config: &Config) -> Heartbeat {
-        let report = self.followers.get(&to).map(|follower| follower.report.receipt()).unwrap_or_default();
-        let hears_receiver = self.answers.contains(to);
-        let lacks_evictions =
-            self.followers.get(&to).is_some_and(|it| it.status.evictions != orders.evictions);
-        let evictions = (lacks_evictions || self.evictions.are_few()).then(|| self.evictions.clone());
-        let mut heartbeat = Heartbeat {
-            orders,
-            evictions,
-            to_record: None,
-            size: config.size,
-            hears_receiver,
-            participation: Participation::None,
-            report,
-            plan: None,
-            roster: None,
-            retention: None,
-        };
-        if let (Phase::Epoch(epoch), Some(follower)) = (&self.phase, self.followers.get(&to)) {
-            (heartbeat.retention, heartbeat.participation) =
-                (epoch.retention, epoch.attendance.participation(to));
-            let is_relayed = heartbeat.orders.is_relayed && epoch.plan.has_relay_for(to);
-            match &follower.status.activity {
-                Activity::Listed(.., receipt) if heartbeat.participation != Participation::None => {
-                    heartbeat.plan = (!is_relayed).then(|| epoch.part_after(*receipt))
-                }
-                Activity::Working(_, work) => {
-                    heartbeat.roster = epoch.roster().cloned().filter(|_| !work.has_roster && !is_relayed);
-                    heartbeat.to_record =
-                        epoch.recording.as_ref().filter(|it| work.recorded != Some(it.checkpoint)).cloned();
-                }
-                _ => {}
-            }
-        }
-        heartbeat
-    }
-
     /// Returns whether the host needs a heartbeat at once: it is a new follower, or a report or a plan is on its way.
     pub fn note_status(
         &mut self,
@@ -272,33 +191,6 @@ impl Leader {
         Ok(())
     }
 
-    /// Quarantines the hosts whose disks hang, this one included, for as long as they do. If most disks are silent,
-    /// they are probably one, and the run can only wait for it.
-    fn leave_out_hung_disks(&mut self, cx: &mut Context) {
-        let silent_for = |span| self.followers.iter().filter(move |(_, it)| it.status.disk_silence >= span);
-        if silent_for(timeouts::DISK_HANG).next().is_none()
-            || silent_for(timeouts::DISK_HANG / 2).count() * 2 > self.followers.len()
-        {
-            return;
-        }
-        // A disk that commits can't do without may be merely slow, and is given longer each time.
-        let answering = self.followers.iter().filter(|(_, it)| it.status.disk_silence < timeouts::DISK_HANG);
-        let stretch =
-            if cx.config.can_commit(answering.map(|(&host, _)| host)) { 1 } else { cx.me.stretch() };
-        let hung = silent_for(timeouts::DISK_HANG * stretch).map(|(&host, it)| (host, it.incarnation));
-        let hung = Vec::from_iter(hung);
-        for (host, incarnation) in hung {
-            self.evictions.quarantine((host, incarnation), cx.out.age);
-            if let Phase::Epoch(epoch) = &mut self.phase
-                && epoch.attendance.counts(host)
-                && !epoch.drop_spares(&[host], cx)
-            {
-                cx.out.notice(format!("recovering, because of {host}: its disk does not answer"));
-                self.change_view(false, cx);
-            }
-        }
-    }
-
     /// Says what the run is waiting for, and hands the lead over if this host can't reach etcd, or the other hosts.
     fn review(&mut self, cx: &mut Context) {
         let me = cx.config.me;
@@ -341,22 +233,6 @@ impl Leader {
         if !self.evictions.contains(me) {
             cx.out.announce(self.evictions.evict((me, cx.config.incarnation), why, cx.out.age));
             self.change_view(true, cx);
-        }
-    }
-
-    /// Ends the long quarantines if commits have come to need those hosts. A new leader first lets the others find it.
-    fn release_needed_hosts(&mut self, cx: &Context) {
-        let has_led_for = self.followers.get(&cx.config.me).map(|me| cx.now - me.arrived);
-        if !matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable())
-            || has_led_for < Some(timeouts::suspicion(cx.config.size) * 2)
-        {
-            return;
-        }
-        let hosts = || self.followers.keys().copied();
-        let free = || hosts().filter(|&host| !self.evictions.is_quarantined(host));
-        let dispensable = Vec::from_iter(hosts().filter(|&host| self.evictions.is_dispensable(host)));
-        if !cx.config.can_commit(free()) && cx.config.can_commit(free().chain(dispensable.iter().copied())) {
-            dispensable.into_iter().for_each(|host| self.evictions.release(host, cx.out.age));
         }
     }
 
@@ -450,217 +326,4 @@ impl Leader {
         epoch.note_receipts(&self.followers);
         self.phase = Phase::Epoch(Box::new(epoch));
     }
-
-    fn supervise(&mut self, is_review: bool, cx: &mut Context) -> Result<(), Ending> {
-        let Phase::Epoch(epoch) = &mut self.phase else { return Ok(()) };
-        epoch.note_receipts(&self.followers);
-        if epoch.failure.is_some() {
-            return self.recover(cx);
-        }
-        epoch.invite_spares(&self.followers, &self.evictions, cx);
-        match epoch.check_attendance(&self.followers, cx).map(|()| epoch.works(&self.followers)) {
-            Err((host, failure)) => {
-                // Once failures recur, several hosts may be sick, and one epoch is to show them all.
-                let may_be_many = !self.evictions.is_empty()
-                    && failure.is_sign_of_sickness()
-                    && epoch.plan.members.len() > 4;
-                let links_fail = epoch.began + cx.me.suspicion(cx.config) * timeouts::LINK_FACTOR;
-                let from =
-                    if let Failure::Unreachable(_) = failure { links_fail.max(cx.now) } else { cx.now };
-                let due = if may_be_many { from + timeouts::suspicion(cx.config.size) } else { cx.now };
-                epoch.failure = Some((host, failure, due));
-                return self.recover(cx);
-            }
-            Ok(Some(works)) if epoch.advance(&works, &self.followers, cx).map_err(Ending::Failed)? => {
-                self.policy.failure_counts = FailureCounts::default();
-                self.evictions.note_checkpoint();
-                if epoch.is_durable() {
-                    self.suspects = Suspects::default();
-                }
-            }
-            Ok(_) => {}
-        }
-        match self.authority.consult(epoch, &self.followers, cx) {
-            Step::Nothing => {}
-            // A commit is announced before the epoch that made it may be left.
-            Step::Committed => return Ok(()),
-            Step::Overtaken(time, place) => {
-                let advice = match cx.config.authority {
-                    AuthorityKind::Etcd | AuthorityKind::Store => {
-                        " (if those were another run of this scenario, give this one a --run-name)"
-                    }
-                    _ => "",
-                };
-                cx.out.notice(format!(
-                    "other hosts have committed {time}{place}, so these begin again to catch up{advice}"
-                ));
-                self.change_view(false, cx);
-                return Ok(());
-            }
-        }
-        if epoch.roster().is_some() {
-            if is_review {
-                epoch.consider_migration(&self.followers, &mut self.evictions, cx);
-            }
-            epoch.request_lease(cx);
-            epoch.request_checkpoint(cx);
-        }
-        self.consider_leaving(cx)
-    }
-
-    /// Ends an epoch that has failed, once the other members have had time to report.
-    fn recover(&mut self, cx: &mut Context) -> Result<(), Ending> {
-        let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
-        let has_lost_one = epoch.attendance.hosts().any(|host| !self.followers.contains_key(&host));
-        let Some((host, failure, _)) =
-            epoch.failure.clone().filter(|&(.., due)| cx.now >= due || has_lost_one)
-        else {
-            return Ok(());
-        };
-        let (id, hosts) = (epoch.plan.epoch, cx.config.host_count());
-        let excused = cx.config.hosts().filter(|&host| self.evictions.is_quarantined(host)).count();
-        let excused = excused.min((hosts - 1) / 2) as u32;
-        let (why, first) =
-            self.policy.examine(&epoch.plan, host, failure.clone(), excused).map_err(Ending::Failed)?;
-        // Nobody is blamed if this host is alone, or if a suspect has fallen silent, since that already explains the
-        // failure.
-        let are_present = |suspects: &Vec<HostId>| suspects.iter().all(|it| self.followers.contains_key(it));
-        if self.followers.len() > 1 && !first.is_empty() && are_present(&first) {
-            let named = [first].into_iter().chain(like_failures(epoch, &failure, &self.followers, cx.config));
-            let pairs = Vec::from_iter(named.filter(are_present).filter_map(|suspects| {
-                let mut ends = suspects.into_iter().map(|host| (host, self.followers[&host].incarnation));
-                ends.next().map(|reporter| [reporter, ends.next().unwrap_or(reporter)])
-            }));
-            self.policy.failure_counts.blamed = self.policy.failure_counts.blamed.saturating_add(1);
-            let blamed = BTreeSet::from_iter(pairs.iter().flatten().copied());
-            self.evictions.blame(blamed.iter().copied(), id, cx.out.age);
-            if let Failure::Hung(_, waited, _) = failure {
-                blamed.iter().for_each(|it| self.evictions.quarantine_after_hang(it.0, waited, cx.out.age));
-            } else {
-                self.leave_out_suspects(&pairs, cx);
-            }
-            // If nobody is left, the search begins again, since some may have been mended meanwhile.
-            if self.followers.keys().all(|&host| self.evictions.is_quarantined(host)) {
-                let others = self.followers.keys().filter(|&&host| host != cx.config.me);
-                others.for_each(|&host| self.evictions.release(host, cx.out.age));
-            }
-        }
-        cx.out.notice(format!("recovering, because of {host}: {why}"));
-        self.change_view(false, cx);
-        Ok(())
-    }
-
-    /// Quarantines the hosts that best explain this epoch's failures, of which the first ended it, and the earlier ones.
-    fn leave_out_suspects(&mut self, pairs: &[[Offender; 2]], cx: &Context) {
-        let Self { followers, evictions, suspects, policy, .. } = self;
-        let (in_a_row, age) = (policy.failure_counts.blamed, cx.out.age);
-        pairs.iter().for_each(|&pair| suspects.note(pair, cx.now));
-        suspects.retain(|(host, its), _| followers.get(&host).is_some_and(|it| it.incarnation == its));
-        let find_cover = |suspects: &Suspects| {
-            let known = suspects.hosts();
-            let is_free = |host: &HostId| known.contains(host) || !evictions.is_quarantined(*host);
-            // If half of the hosts seem sick, the cause is more likely common to all.
-            let can_spare = |cover: &BTreeSet<HostId>| {
-                let rest = followers.keys().copied().filter(|host| is_free(host) && !cover.contains(host));
-                cover.len() * 2 < cx.config.host_count() && cx.config.can_commit(rest)
-            };
-            let out = known.iter().copied().filter(|&host| evictions.is_quarantined(host)).collect();
-            suspects.cover(out, |host| evictions.leadership_penalty(host).1, can_spare)
-        };
-        let cover = find_cover(suspects).or_else(|_| {
-            suspects.retain(|_, at| cx.now - at < timeouts::EVIDENCE);
-            find_cover(suspects)
-        });
-        let (is_spared, Ok(mut cover) | Err(mut cover)) = (cover.is_ok(), cover);
-        let mut do_commits_need_them = !is_spared;
-        if is_spared || in_a_row > MOST_TRIES {
-            suspects.hosts().difference(&cover).for_each(|&host| evictions.release(host, age));
-            // One earlier failure may have been chance.
-            let latest = BTreeSet::from_iter(pairs.iter().flatten().map(|&(host, _)| host));
-            cover.retain(|host| in_a_row > 2 || latest.contains(host));
-        } else {
-            cover.retain(|&host| pairs.iter().take(1).flatten().any(|end| end.0 == host));
-            let rest =
-                followers.keys().copied().filter(|it| !cover.contains(it) && !evictions.is_quarantined(*it));
-            do_commits_need_them = !cx.config.can_commit(rest);
-        }
-        for host in cover {
-            let offender = (host, followers[&host].incarnation);
-            evictions.consider_quarantine(offender, in_a_row, do_commits_need_them, age);
-        }
-    }
-
-    /// Ends the epoch if it has done what it was to do.
-    fn consider_leaving(&mut self, cx: &mut Context) -> Result<(), Ending> {
-        let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
-        let stop = epoch.plan.stop(cx.config.until);
-        // Ending prints that commit, which another start may have passed. A store is waited for longer than etcd.
-        if let Some(commit) = epoch.committed.clone().filter(|commit| Some(commit.time()) == stop) {
-            if epoch.have_all_printed() || !(epoch.lacks_store_lease || epoch.lacks_etcd_lease) {
-                return Err(Ending::Reached(commit));
-            } else if !epoch.lacks_etcd_lease {
-                return Ok(());
-            }
-        }
-        let is_at_stop = stop.is_some() && epoch.recorded_time() == stop;
-        let [in_one_epoch, in_all] = timeouts::LAST_COMMIT;
-        let waited = cx.now - cx.me.reached_stop_at.unwrap_or(cx.now);
-        let is_overdue = is_at_stop && cx.now - epoch.recorded_at >= in_one_epoch || waited >= in_all;
-        if is_overdue {
-            let why = match (self.authority.etcd.failure(), self.authority.holdup()) {
-                (Some(why), _) => format!("etcd does not answer: {why}"),
-                (None, Some(what)) => format!("no commit is announced until {what}"),
-                (None, None) => "too few hosts are left".into(),
-            };
-            return Err(Ending::Failed(format!(
-                "the run reached --until, but can't commit it, because {why}"
-            )));
-        }
-        // A checkpoint is announced before its epoch is left, unless the authority holds it up.
-        let is_printing = epoch.committed.is_some() && !epoch.have_all_printed() && cx.config.shared_store;
-        let is_settled =
-            epoch.uncommitted(cx.config).is_none() && !is_printing || self.authority.holdup().is_some();
-        let has_passed_runaway =
-            epoch.plan.conservative_until.is_some_and(|until| Some(until) <= epoch.recorded_time());
-        if is_settled && has_passed_runaway && !is_at_stop {
-            self.change_view(false, cx);
-        } else if let Some(Migration { decided, deadline, sharing }) = &epoch.migration
-            && (cx.now >= *deadline || is_settled && (epoch.recorded_at > *decided || is_at_stop))
-        {
-            if epoch.is_handing_over && self.are_all_leaving(cx.config) && !cx.config.is_launched {
-                let commit = epoch
-                    .committed
-                    .as_ref()
-                    .map(CommitDelta::time)
-                    .filter(|_| epoch.committed == epoch.recorded);
-                return if commit.is_some() && epoch.awaits_lines() {
-                    Ok(())
-                } else {
-                    Err(Ending::Preempted(commit))
-                };
-            }
-            self.sharing = sharing.clone().or(self.sharing.take());
-            self.change_view(true, cx);
-        }
-        Ok(())
-    }
-}
-
-/// The hosts that may be to blame for each of the epoch's failures that is of the same kind as its `first`.
-fn like_failures(epoch: &Epoch, first: &Failure, followers: &Followers, config: &Config) -> Vec<Vec<HostId>> {
-    let mut named = Vec::new();
-    for (host, failure, work) in epoch.failures(followers) {
-        match *failure {
-            _ if discriminant(failure) != discriminant(first) => {}
-            Failure::Unreachable(_) | Failure::Unshared(_) => {
-                named.extend(work.failed_peers.iter().map(|&peer| vec![host, peer]))
-            }
-            Failure::Hung(culprit, ..) => named.push(vec![culprit]),
-            Failure::Crashed(_) | Failure::Killed(_) => named.push(vec![host]),
-            _ => {}
-        }
-    }
-    // What most hosts suffer from is not cured by leaving them out.
-    let alone = BTreeSet::from_iter(named.iter().filter(|suspects| suspects.len() == 1));
-    if config.is_majority(alone.len()) { Vec::new() } else { named }
 }

@@ -1,0 +1,91 @@
+//! What the leader tells its followers in each heartbeat.
+
+use std::time::Duration;
+
+use warpsim_catalog::CommitDelta;
+
+use super::{Leader, Phase};
+use crate::leader::epoch::Startup;
+use crate::message::{Activity, Claim, Heartbeat, Orders, Participation, Stage, Term};
+use crate::{AuthorityKind, Config, HostId};
+
+impl Leader {
+    pub fn claim(&self, config: &Config) -> Claim {
+        let granted =
+            self.authority.etcd.state.as_ref().filter(|state| state.members.first() == Some(&config.me));
+        let term = match config.authority {
+            AuthorityKind::Etcd => granted.map(|state| Term { has_majority: true, number: state.number }),
+            _ => self.term,
+        };
+        Claim { term, is_experienced: self.is_experienced }
+    }
+
+    pub fn orders(&self, now: Duration, config: &Config) -> Orders {
+        let common = Orders {
+            claim: self.claim(config),
+            reach: self.answers.reach,
+            probe_etcd: self.authority.etcd.has_long_failed(now),
+            evictions: self.evictions.digest(),
+            penalty: self.evictions.penalty(config.me),
+            failure_counts: self.policy.failure_counts.clone(),
+            ..Orders::default()
+        };
+        match &self.phase {
+            Phase::ViewChange(view) => Orders { epoch: view.epoch, ..common },
+            Phase::Epoch(epoch) => Orders {
+                epoch: epoch.plan.epoch,
+                stage: if epoch.roster().is_some() { Stage::Running } else { Stage::Starting },
+                may_begin: epoch.startup != Startup::SendingPlan,
+                is_relayed: epoch.is_relayed(now),
+                latest: epoch.standing.latest(),
+                may_print: epoch.standing.latest().is_some()
+                    && !epoch.lacks_etcd_lease
+                    && !epoch.lacks_store_lease,
+                lease_requests: epoch.lease_requests.0,
+                to_record: epoch.recording.as_ref().map(|commit| commit.checkpoint),
+                to_announce: epoch
+                    .committed
+                    .as_ref()
+                    .map(|commit| CommitDelta { pieces: Vec::new(), ..*commit }),
+                ..common
+            },
+        }
+    }
+
+    pub fn heartbeat(&self, orders: Orders, to: HostId, config: &Config) -> Heartbeat {
+        let report = self.followers.get(&to).map(|follower| follower.report.receipt()).unwrap_or_default();
+        let hears_receiver = self.answers.contains(to);
+        let lacks_evictions =
+            self.followers.get(&to).is_some_and(|it| it.status.evictions != orders.evictions);
+        let evictions = (lacks_evictions || self.evictions.are_few()).then(|| self.evictions.clone());
+        let mut heartbeat = Heartbeat {
+            orders,
+            evictions,
+            to_record: None,
+            size: config.size,
+            hears_receiver,
+            participation: Participation::None,
+            report,
+            plan: None,
+            roster: None,
+            retention: None,
+        };
+        if let (Phase::Epoch(epoch), Some(follower)) = (&self.phase, self.followers.get(&to)) {
+            (heartbeat.retention, heartbeat.participation) =
+                (epoch.retention, epoch.attendance.participation(to));
+            let is_relayed = heartbeat.orders.is_relayed && epoch.plan.has_relay_for(to);
+            match &follower.status.activity {
+                Activity::Listed(.., receipt) if heartbeat.participation != Participation::None => {
+                    heartbeat.plan = (!is_relayed).then(|| epoch.part_after(*receipt))
+                }
+                Activity::Working(_, work) => {
+                    heartbeat.roster = epoch.roster().cloned().filter(|_| !work.has_roster && !is_relayed);
+                    heartbeat.to_record =
+                        epoch.recording.as_ref().filter(|it| work.recorded != Some(it.checkpoint)).cloned();
+                }
+                _ => {}
+            }
+        }
+        heartbeat
+    }
+}

@@ -1,0 +1,122 @@
+//! Listing what a store holds, and pruning what is no longer wanted.
+
+use std::collections::BTreeSet;
+
+use futures_util::{StreamExt, stream};
+use object_store::ObjectStore;
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, Retention};
+
+use super::{Store, lock};
+use crate::{Error, FileId, checksum, name};
+
+impl Store {
+    /// Leaves a file that can't be used out of this process's listings, so that no epoch counts on it again.
+    pub fn pass_over(&self, id: FileId) {
+        lock(&self.passed_over).insert(id);
+    }
+
+    /// The checkpoint files that are here.
+    pub async fn checkpoint_files(&self) -> Result<BTreeSet<CheckpointFileId>, Error> {
+        let files = self.list(name::CHECKPOINTS, name::to_checkpoint_file).await?;
+        Ok(self.usable(files, FileId::Checkpoint))
+    }
+
+    /// The pieces that are here.
+    pub async fn pieces(&self) -> Result<BTreeSet<PieceId>, Error> {
+        let pieces = self.list(name::ROWS, name::to_piece).await?;
+        Ok(self.usable(pieces, FileId::Piece))
+    }
+
+    pub(super) fn usable<T: Copy + Ord>(&self, mut listed: BTreeSet<T>, id: fn(T) -> FileId) -> BTreeSet<T> {
+        let passed_over = lock(&self.passed_over);
+        listed.retain(|&file| !passed_over.contains(&id(file)));
+        listed
+    }
+
+    /// Whether any piece is gone that the last [inventory](Self::inventory) listed, or that was written since.
+    pub async fn has_lost_pieces(&self) -> Result<bool, Error> {
+        let expected = lock(&self.expected_pieces).clone();
+        Ok(!expected.is_empty() && !expected.is_subset(&self.pieces().await?))
+    }
+
+    /// Likewise for the files of the last recorded checkpoint and later ones, but for those that this process has removed.
+    pub async fn has_lost_checkpoint(&self) -> Result<bool, Error> {
+        let expected = lock(&self.expected_files).clone();
+        let found = self.checkpoint_files().await?;
+        Ok(expected.difference(&found).any(|file| lock(&self.expected_files).contains(file)))
+    }
+
+    /// The checkpoints that are recorded here, including those whose files are gone.
+    pub async fn checkpoints(&self) -> Result<BTreeSet<CheckpointId>, Error> {
+        self.list(name::COMMITS, name::to_checkpoint).await
+    }
+
+    /// Lists what is here. Records that can't be read are reported.
+    pub async fn inventory(&self, mut damaged: impl FnMut(Error)) -> Result<Inventory, Error> {
+        let (files, pieces) = (self.checkpoint_files().await?, self.pieces().await?);
+        let loadable: BTreeSet<_> = files.iter().map(|file| file.checkpoint).collect();
+        let mut inventory = Inventory {
+            files: files.into_iter().collect(),
+            rows: PieceRange::covering(&pieces),
+            has_joined: self.has(&name::JOINED.into()).await?,
+            ..Inventory::default()
+        };
+        *lock(&self.expected_pieces) = pieces;
+        for checkpoint in self.checkpoints().await?.into_iter().rev() {
+            inventory.recorded = inventory.recorded.max(checkpoint.time);
+            if inventory.commits.is_empty() || loadable.contains(&checkpoint) {
+                match self.commit(checkpoint).await {
+                    Ok(commit) => inventory.commits.push(commit),
+                    Err(error @ (Error::Damaged(_) | Error::Missing(_) | Error::Unreadable(..))) => {
+                        damaged(error)
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        let needed = inventory.files.iter().filter(|file| file.checkpoint.time >= inventory.recorded);
+        *lock(&self.expected_files) = needed.copied().collect();
+        Ok(inventory)
+    }
+
+    /// Removes the checkpoint files that are no longer wanted, unless they are [kept](Self::keep). Pieces stay, and so
+    /// do commit records, for `warpsim verify`. But a long record is abridged: it lists the rows of every epoch so far,
+    /// and one of those for each commit would fill the disk.
+    pub async fn prune(&self, retention: &Retention) -> Result<(), Error> {
+        self.prune_where(|checkpoint| !retention.keeps(checkpoint)).await
+    }
+
+    /// Likewise in a shared store, where only the epochs that a host's `disk` has [claimed](Self::claim) are sure not to
+    /// be another run's.
+    pub async fn prune_claimed(&self, retention: &Retention, disk: &Self) -> Result<(), Error> {
+        let claimed = disk.list(name::EPOCHS, name::to_epoch).await?;
+        self.prune_where(|checkpoint| !retention.keeps(checkpoint) && claimed.contains(&checkpoint.epoch))
+            .await
+    }
+
+    pub(super) async fn prune_where(&self, is_unwanted: impl Fn(CheckpointId) -> bool) -> Result<(), Error> {
+        let (mut files, kept) =
+            (self.checkpoint_files().await?, self.list(name::KEPT, name::to_epoch).await?);
+        let goes = |checkpoint: &CheckpointId| is_unwanted(*checkpoint) && !kept.contains(&checkpoint.epoch);
+        files.retain(|file| goes(&file.checkpoint));
+        self.remove(files.into_iter().map(FileId::Checkpoint)).await;
+        let long = Vec::from_iter(lock(&self.records).long.iter().copied().filter(goes));
+        for checkpoint in long {
+            // One that stays as it is does no harm.
+            if let Ok(Commit { totals, .. }) = self.commit(checkpoint).await {
+                let abridged = checksum::wrap(&Commit::abridged(checkpoint, totals));
+                _ = self.write(&name::of_commit(checkpoint), abridged).await;
+            }
+            lock(&self.records).long.remove(&checkpoint);
+        }
+        Ok(())
+    }
+
+    /// Removes files as far as it can. One that stays does no harm.
+    pub async fn remove(&self, files: impl IntoIterator<Item = FileId>) {
+        let files = BTreeSet::from_iter(files);
+        lock(&self.expected_files).retain(|&file| !files.contains(&FileId::Checkpoint(file)));
+        let paths: Vec<_> = files.into_iter().map(|id| Ok(name::of_file(id))).collect();
+        self.objects.delete_stream(stream::iter(paths).boxed()).count().await;
+    }
+}

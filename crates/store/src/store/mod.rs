@@ -1,0 +1,237 @@
+//! Reading, writing and listing. A host's own disk and a shared store go through the same code.
+
+mod inventory;
+mod local;
+mod marks;
+mod objects;
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::{fs, io};
+
+use bytes::Bytes;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt};
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceId};
+
+use crate::error::explain;
+use crate::folder::make_folder_with;
+use crate::{Damaged, DataFile, Entry, Error, FileId, checksum, held, name};
+
+/// A record with no more ranges of rows than this fits in one block of a disk, so abridging it would gain nothing.
+const SHORT_RECORD: usize = 256;
+
+/// A place for checkpoints. Clones are the same place.
+#[derive(Clone)]
+pub struct Store {
+    objects: Arc<dyn ObjectStore>,
+    /// The same objects, through a client that waits for a large file to be written.
+    uploads: Option<Arc<dyn ObjectStore>>,
+    /// Where it is, if it is a folder.
+    pub(crate) folder: Option<PathBuf>,
+    /// How users know it.
+    place: Arc<str>,
+    /// What every file here ends with, after its checksum.
+    trailer: Bytes,
+    synced_marks: Arc<Mutex<BTreeSet<Path>>>,
+    /// The pieces that others count on this place to have.
+    expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,
+    /// Likewise the files of the last recorded checkpoint, and of any later one.
+    expected_files: Arc<Mutex<BTreeSet<CheckpointFileId>>>,
+    /// The files that are left out of listings, until they are written again.
+    passed_over: Arc<Mutex<BTreeSet<FileId>>>,
+    records: Arc<Mutex<Records>>,
+}
+
+#[derive(Default)]
+struct Records {
+    /// The latest that this process has synced.
+    synced: Option<CheckpointId>,
+    /// The damaged ones that are to go once that is another, and as late.
+    discarded: BTreeSet<CheckpointId>,
+    /// The long ones that this process has written or read, which are abridged when their checkpoints are pruned.
+    long: BTreeSet<CheckpointId>,
+}
+
+impl Store {
+    pub(crate) fn new(objects: impl ObjectStore, folder: Option<PathBuf>, place: String) -> Self {
+        Self {
+            objects: Arc::new(objects),
+            uploads: None,
+            folder,
+            place: place.into(),
+            trailer: Bytes::new(),
+            synced_marks: Arc::default(),
+            expected_pieces: Arc::default(),
+            expected_files: Arc::default(),
+            passed_over: Arc::default(),
+            records: Arc::default(),
+        }
+    }
+
+    /// A folder, which is made if need be.
+    pub fn folder(folder: &std::path::Path) -> Result<Self, Error> {
+        Self::folder_with(folder, &name::FOLDERS)
+    }
+
+    pub(crate) fn folder_with(folder: &std::path::Path, parts: &[&str]) -> Result<Self, Error> {
+        // A writer syncs only the folders that it makes, and another may have died half way through that.
+        make_folder_with(folder, parts)
+            .map_err(|error| explain(folder.display().to_string(), error.into()))?;
+        Self::existing(folder)
+    }
+
+    /// A folder that is there, to read from. Nothing is made in it.
+    pub fn existing(folder: &std::path::Path) -> Result<Self, Error> {
+        let place = folder.display().to_string();
+        // A prefix of its own would be resolved once, and so part from the folder's path if anything on the way is renamed.
+        if let Some(prefix) = held::unresolved(folder) {
+            if !held::is_held(folder) {
+                fs::metadata(folder).map_err(|error| explain(place.clone(), error.into()))?;
+            }
+            let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
+            return Ok(Self::new(files, Some(folder.into()), place));
+        }
+        match LocalFileSystem::new_with_prefix(folder) {
+            Ok(files) => Ok(Self::new(files.with_fsync(true), Some(folder.into()), place)),
+            Err(error) => Err(explain(place, error.into())),
+        }
+    }
+
+    /// The same store, which no other user can swap from now on. A folder must be the user's own.
+    pub fn held(self) -> Result<Self, Error> {
+        let Some(name) = &self.folder else { return Ok(self) };
+        let path = held::hold(name).map_err(|error| explain(self.place.to_string(), error.into()))?;
+        if path == *name {
+            Ok(self)
+        } else {
+            Ok(Self { place: self.place, trailer: self.trailer, ..Self::existing(&path)? })
+        }
+    }
+
+    /// The same store, in which a file that does not end with these bytes counts as damaged.
+    pub(crate) fn with_trailer(self, trailer: Bytes) -> Self {
+        Self { trailer, ..self }
+    }
+
+    /// A store inside this one.
+    pub(crate) fn part(&self, name: &str) -> Self {
+        let folder = self.folder.as_ref().map(|folder| folder.join(name));
+        Self::new(PrefixStore::new(self.objects.clone(), name), folder, format!("{}/{name}", self.place))
+            .with_trailer(self.trailer.clone())
+            .with_uploads(self.uploads.clone().map(|uploads| PrefixStore::new(uploads, name)))
+    }
+
+    pub(crate) fn with_uploads(self, uploads: Option<impl ObjectStore>) -> Self {
+        Self { uploads: uploads.map(|uploads| Arc::new(uploads) as _), ..self }
+    }
+
+    /// The names of the stores inside this one, and of anything else at its top.
+    pub(crate) async fn parts(&self) -> Result<BTreeSet<String>, Error> {
+        if self.folder.is_some() {
+            return self.patiently(|| self.names_in("", |_| true)).await.map(BTreeSet::from_iter);
+        }
+        let top = self.objects.list_with_delimiter(None).await;
+        let top = top.map_err(|error| self.failure(&Path::default(), error))?;
+        let paths = top.common_prefixes.iter().chain(top.objects.iter().map(|object| &object.location));
+        Ok(paths.filter_map(|path| Some(path.parts().next()?.as_ref().to_owned())).collect())
+    }
+
+    /// Whether this user made it. Who may write in a bucket is for its owner to say.
+    pub fn is_own(&self) -> bool {
+        self.folder.as_deref().is_none_or(|folder| crate::own::open_folder(folder).is_ok())
+    }
+
+    /// Whether it is a folder of that user's.
+    pub fn belongs_to(&self, user: u32) -> bool {
+        self.folder.iter().flat_map(fs::symlink_metadata).any(|folder| folder.uid() == user)
+    }
+
+    /// Writes a file, and returns once it is synced.
+    pub async fn put(&self, file: &DataFile) -> Result<(), Error> {
+        self.write(&name::of_file(file.id()), file.bytes().clone()).await?;
+        lock(&self.passed_over).remove(&file.id());
+        match file.id() {
+            FileId::Piece(id) => lock(&self.expected_pieces).insert(id),
+            FileId::Checkpoint(id) => lock(&self.expected_files).insert(id),
+        };
+        Ok(())
+    }
+
+    /// Writes a commit record, and returns once it is synced.
+    pub async fn record(&self, commit: &Commit) -> Result<(), Error> {
+        self.write(&name::of_commit(commit.checkpoint), checksum::wrap(commit)).await?;
+        {
+            let mut records = lock(&self.records);
+            records.discarded.remove(&commit.checkpoint);
+            records.synced = records.synced.max(Some(commit.checkpoint));
+        }
+        lock(&self.expected_files).retain(|file| file.checkpoint.time >= commit.time());
+        self.note_if_long(commit);
+        self.remove_discarded_records().await;
+        Ok(())
+    }
+
+    fn note_if_long(&self, commit: &Commit) {
+        lock(&self.records).long.extend((commit.rows.len() > SHORT_RECORD).then_some(commit.checkpoint));
+    }
+
+    /// Gives up a damaged record of which there is no sound copy. Its name may be all that is left of the last commit,
+    /// so it stays until a record that is as late has been synced here.
+    pub async fn discard_record(&self, checkpoint: CheckpointId) {
+        lock(&self.records).discarded.insert(checkpoint);
+        self.remove_discarded_records().await;
+    }
+
+    async fn remove_discarded_records(&self) {
+        let superseded = {
+            let Records { synced, discarded, .. } = &mut *lock(&self.records);
+            let is_superseded =
+                |old: &CheckpointId| synced.is_some_and(|new| new != *old && new.time >= old.time);
+            Vec::from_iter(discarded.extract_if(.., is_superseded))
+        };
+        for record in superseded {
+            _ = self.objects.delete(&name::of_commit(record)).await;
+        }
+    }
+
+    /// Reads a file.
+    pub async fn get(&self, id: FileId) -> Result<DataFile, Error> {
+        let (path, bytes) = (name::of_file(id), self.read(&name::of_file(id), Ok).await?);
+        // The checksum of a large file would hold up the heartbeats that share this thread.
+        match tokio::task::spawn_blocking(move || DataFile::check(id, bytes)).await {
+            Ok(checked) => checked.map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place))),
+            Err(error) => Err(explain(self.name_of(id), io::Error::other(error).into())),
+        }
+    }
+
+    /// How users know a file.
+    pub fn name_of(&self, entry: impl Into<Entry>) -> String {
+        format!("{}/{}", self.place, name::of_entry(entry.into()))
+    }
+
+    /// How many bytes a file has, or zero if that can't be found out.
+    pub async fn size_of(&self, entry: impl Into<Entry>) -> u64 {
+        self.objects.head(&name::of_entry(entry.into())).await.map_or(0, |file| file.size)
+    }
+
+    /// Reads a commit record.
+    pub async fn commit(&self, checkpoint: CheckpointId) -> Result<Commit, Error> {
+        let open = |file: Bytes| {
+            checksum::check(&file)?;
+            checksum::read(&file)
+                .ok()
+                .filter(|commit: &Commit| commit.checkpoint == checkpoint)
+                .ok_or(Damaged)
+        };
+        self.read(&name::of_commit(checkpoint), open).await.inspect(|commit| self.note_if_long(commit))
+    }
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
+}
