@@ -86,10 +86,12 @@ Some things that the entries take for granted:
 - [What UGAL compares](ugal.md): how it draws an intermediate router, and its default bias.
 - [Detours around dead links](detours.md): they always arrive, never deadlock, and cost little to find.
 - [Verdicts on deadlock](deadlock-verdicts.md): the fewest classes, the graph of channel dependencies, and when it is not built.
+- [Replay on a link](link-retry.md): go-back-N with no event and no state, for both fabrics.
 - [One list of warnings](one-list-of-warnings.md): how a warning about the scenario reaches every result, and what `window_limited` can honestly say.
 - [Ethernet](ethernet.md): few events a packet, and how the last case came to agree with htsim.
 - [Lasting connections](connections.md): how a frame finds its connection, a round trip for each path, and the defaults of real fabrics.
 - [Jobs, servers and planes](jobs.md): one executor for all jobs, and how well real machines can be predicted.
+- [Reduction and multicast in switches](in-network.md): a protocol from hop to hop, for both fabrics.
 - [A ring through each NIC](multi-ring.md): the default collectives among servers.
 - [Choosing a collective's algorithm](choosing-algorithms.md): by an estimate of its time.
 - [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.

@@ -120,6 +120,11 @@ pub enum Observation {
         time: Time,
         site: DropSite,
     },
+    /// A link has sent a corrupted packet of any kind again, and lost so much time by it.
+    Replayed {
+        far_end: (LpId, PortId),
+        took: Time,
+    },
     /// An acknowledgement, a request or a grant found a switch's control queue full.
     ControlDropped,
     /// A packet arrived for the first time.
@@ -169,6 +174,10 @@ pub enum Observation {
     ScaledUp {
         time: Time,
         size: Bytes,
+    },
+    /// A link has lost a reduction's packet, which is sent again unless that was its final try.
+    ReductionLoss {
+        is_final: bool,
     },
     /// What a job's rank has been doing.
     Activity {
