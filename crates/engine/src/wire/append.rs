@@ -17,9 +17,13 @@ pub(crate) fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
             Ok(())
         }
 
-        // Slices here are a few bytes long, for which a loop beats a call to `memcpy`.
+        // Most slices are a few bytes long, for which a loop beats a call to `memcpy`.
         #[inline]
         fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+            if bytes.len() > 16 {
+                self.0.extend_from_slice(bytes);
+                return Ok(());
+            }
             bytes.iter().try_for_each(|&byte| self.try_push(byte))
         }
 
