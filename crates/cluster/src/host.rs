@@ -8,7 +8,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, HostId, Input, Node, timeouts};
-use warpsim_runtime::Simulation;
+use warpsim_runtime::{Simulation, explain_refusal};
 use warpsim_store::held;
 use warpsim_transport::Hosts;
 
@@ -117,7 +117,7 @@ impl Host {
         folder.note_peers(&self.place);
         // Two threads carry frames; all that blocks is sent elsewhere.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
-        let runtime = runtime.map_err(Error::other)?;
+        let runtime = runtime.map_err(|error| Error::other(explain_refusal(error)))?;
         // A runtime that has one thread for that makes do with it if it can start no more.
         drop(runtime.spawn_blocking(|| {}));
         let ((events, inbox), (disk_queue, disk_actions)) = (mpsc::channel(), unbounded_channel());

@@ -3,8 +3,6 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Command;
-use std::thread::sleep;
-use std::time::Duration;
 
 use tempfile::TempDir;
 
@@ -35,16 +33,6 @@ fn begin_shortage(folder: &TempDir) {
 fn launch_with_shortage(of: &str, folder: &TempDir) -> Running {
     begin_shortage(folder);
     start(&scenario(), "--hosts 1 --workers 2", of, folder)
-}
-
-/// Lets the shortage last for some seconds from its first refusal.
-fn outlast_shortage(folder: &TempDir) {
-    let shortage = folder.path().join(SHORTAGE);
-    while fs::metadata(&shortage).unwrap().len() == 0 {
-        sleep(Duration::from_millis(10));
-    }
-    sleep(Duration::from_secs(3));
-    fs::remove_file(shortage).unwrap();
 }
 
 /// Reads standard error until the words have come so often, or it ends.
@@ -110,12 +98,12 @@ fn a_shortage_at_any_of_a_runs_first_threads_gives_advice_or_the_right_result() 
 }
 
 #[test]
-fn a_passing_shortage_of_threads_for_checkpoints_does_not_end_a_run() {
+fn commits_go_on_though_no_more_threads_can_be_started() {
     let (folder, endless) = (TempDir::new().unwrap(), Program::phold("lps=1000 end=1000s"));
     let mut run = start(&endless, "--workers 1 --checkpoint-every 200ms", "threads", &folder);
     run.wait_for("commit");
     begin_shortage(&folder);
-    outlast_shortage(&folder);
+    (0..15).for_each(|_| _ = run.wait_for("commit"));
     let status = run.child.try_wait().unwrap();
     run.child.kill().unwrap();
     assert_eq!(status, None, "{}", run.finish().stderr);
