@@ -159,11 +159,9 @@ class Checker(unittest.TestCase):
     def test_only_a_spare_that_is_said_to_be_dropped_may_lack_a_record(self) -> None:
         for dropped, caught in (3, set()), (4, {RECORD_UNSYNCED}):
             record = self.given(CRASHED)
-            last = record.of("started")[-1]
-            for started in record.of("started"):
+            for started in record.of("started")[1:]:
                 started["hosts"].append({"host": 3, "pid": 0})
-                host = dropped if started["workers"] != record.of("started")[0]["workers"] else 3
-                record.add("said", at=started["at"], by=last["stream"], text=f"going on without spare host {host}")
+                record.add("said", at=started["at"], by="", text=f"going on without spare host {dropped}")
             self.assertEqual(self.caught(), caught)
 
     def test_copies_that_are_all_in_one_rack_are_caught(self):
