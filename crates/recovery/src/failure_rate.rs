@@ -22,10 +22,15 @@ impl FailureRate {
         }
     }
 
+    /// The mean time between the latest failures. It grows while there is none.
+    pub fn mean_time(&self, now: Duration) -> Option<Duration> {
+        (now - *self.times.front()?).checked_div(self.times.len() as u32 - 1)
+    }
+
     /// Young's interval, at which checkpoints of this `cost` take as much time as the work that failures undo. There is
     /// none before the first failure.
     pub fn best_interval(&self, now: Duration, cost: Duration) -> Option<Duration> {
-        let between_failures = (now - *self.times.front()?).checked_div(self.times.len() as u32 - 1)?;
+        let between_failures = self.mean_time(now)?;
         Duration::try_from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt()).ok()
     }
 }

@@ -92,6 +92,8 @@ pub const NEW_LEADERS_FACTOR: u32 = 3;
 pub const ADMISSION: Duration = millis(400);
 /// It waits no longer than this, or than so many times what its epoch took to start.
 pub(crate) const LONGEST_ADMISSION: (Duration, u32) = (millis(5_000), 5);
+/// While failures are so frequent that a move would hardly pay, it waits this long for the next recovery to take it in.
+pub(crate) const ADMISSION_UNDER_CHURN: Duration = millis(8_000);
 /// The least and the most time between checkpoints, unless the user sets it.
 pub const CHECKPOINT_INTERVAL: [Duration; 2] = [millis(500), millis(60_000)];
 /// The longest that an epoch works before a checkpoint that is overdue, or whose cost is not yet known.

@@ -13,6 +13,9 @@ use crate::leader::followers::Followers;
 use crate::sickness::eviction::{Evictions, Penalty};
 use crate::{Announcement, Move, timeouts};
 
+/// A move takes a checkpoint, waits until that is stored, and loads it. Each costs about the same.
+const MOVE_OVER_CHECKPOINT: u32 = 3;
+
 impl Epoch {
     /// Decides on a migration, if one is worth it. A slow host overrides one that is waiting for it.
     pub fn consider_migration(&mut self, followers: &Followers, evictions: &mut Evictions, cx: &mut Context) {
@@ -70,6 +73,14 @@ impl Epoch {
         self.balancer.even_out(cx.now).inspect(|_| cx.out.announce(Announcement::Moving(Move::Uneven)))
     }
 
+    /// Whether so many more hosts are expected to make up for a move twice over, before a failure ends their epoch.
+    fn would_admission_pay(&self, newcomers: usize, cx: &Context) -> bool {
+        self.measured_cost().zip(cx.me.failure_rate.mean_time(cx.now)).is_none_or(|(checkpoint, lifetime)| {
+            let cost = checkpoint.saturating_mul(MOVE_OVER_CHECKPOINT * self.plan.working().count() as u32);
+            lifetime.saturating_mul(newcomers as u32) / 2 >= cost
+        })
+    }
+
     /// Whether the hosts that are without work have together waited for longer than a new epoch costs.
     fn should_admit(&self, followers: &Followers, evictions: &Evictions, cx: &mut Context) -> bool {
         let has_enough = self.has_enough_workers();
@@ -87,6 +98,13 @@ impl Epoch {
                 }
             });
         let waits = waiting.clone().map(|(_, host)| cx.now - host.arrived.max(self.began));
+        if self.is_durable()
+            && !is_recomputing
+            && waits.clone().max() < Some(timeouts::ADMISSION_UNDER_CHURN)
+            && !self.would_admission_pay(waits.clone().count(), cx)
+        {
+            return false;
+        }
         let price =
             timeouts::ADMISSION * if self.is_durable() { self.plan.working().count() as u32 } else { 1 };
         let (longest, starts) = timeouts::LONGEST_ADMISSION;

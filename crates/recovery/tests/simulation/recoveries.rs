@@ -277,6 +277,21 @@ fn frequent_failures_bring_checkpoints_at_youngs_interval_unless_the_user_has_se
 }
 
 #[test]
+fn frequent_losses_take_returning_hosts_in_without_a_move_and_the_last_still_gets_work() {
+    let mut world = World::new(1, Setup { checkpoint_every: None, end: Time::MAX, ..Setup::of(8) });
+    world.checkpoint_cost = SECOND / 2;
+    world.boot_all();
+    for host in (1..6).map(HostId) {
+        world.run_for(6 * SECOND);
+        world.destroy(host);
+        world.run_for(2 * SECOND);
+        assert_eq!((world.working().len(), world.last_plan().moves), (7, 0));
+        world.boot(host);
+    }
+    assert!(world.run_until(10 * SECOND, |world| world.working().len() == 8));
+}
+
+#[test]
 fn failures_that_come_faster_than_the_best_interval_do_not_stop_commits() {
     let mut world = World::new(1, Setup { checkpoint_every: None, end: Time::MAX, ..Setup::of(1) });
     world.checkpoint_cost = 10 * SECOND;
