@@ -6,6 +6,7 @@ use std::io;
 use rayon::prelude::*;
 use warpsim_engine::check::{Checker, Failure};
 use warpsim_engine::current_event::Call;
+use warpsim_engine::partition::Outlook;
 use warpsim_engine::retrace::{self, OnProgress, PastEvent};
 use warpsim_engine::sequential::{Pause, Sequential};
 use warpsim_engine::what_if::{self, Converter};
@@ -33,6 +34,9 @@ pub trait Simulation: Any + Send + Sync {
 
     /// See [`Model::expected_events`].
     fn expected_events(&self) -> Option<u64>;
+
+    /// What it can tell of good partitions.
+    fn outlook(&self) -> Outlook;
 
     /// How many machines it can use.
     fn scaling(&self) -> Scaling {
@@ -159,6 +163,10 @@ impl<M: Model> Simulation for M {
 
     fn expected_events(&self) -> Option<u64> {
         Model::expected_events(self)
+    }
+
+    fn outlook(&self) -> Outlook {
+        Outlook::of(self)
     }
 
     fn replay<'a>(&'a self, check: Option<(&'a dyn Simulation, WitnessProcess)>) -> Box<dyn Replay + 'a> {
