@@ -72,6 +72,7 @@ Some things that the entries take for granted:
 - [etcd as the one authority](one-authority.md): anyone may compute, and only etcd decides what is announced.
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
+- [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back, and why we keep etcd.
 - [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit.
 - [Tables at `--until`, and verifying by windows](partial-tables.md).

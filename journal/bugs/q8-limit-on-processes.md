@@ -39,3 +39,5 @@ Now each of those starts is tried again until there is room or a signal comes (`
 Tests, in `thread_limit.rs`: `nor_does_one_that_begins_just_after_a_lone_run_has_looked_for_room`, `nor_does_one_that_begins_at_any_of_a_runs_first_threads` and `a_signal_ends_the_wait_for_a_runs_first_threads`.
 
 **Cost.** A run keeps the threads that it has while it waits, as it does when it waits for workers. That made [runs wait for each other](runs-wait-for-each-others-places.md), so now it keeps them for seconds only.
+
+**Since removed:** all waiting at this limit, and its tests. It was out of proportion to a rare fault that costs only time. A run now gives the advice, fails, and resumes when it is started again.

@@ -35,3 +35,5 @@ Of two sweeps under a tight limit one now often leaves with status 1, where both
 
 **A host that had given way could miss the end of its run**, and then exited with status 1 as a latecomer does. It now notes on its disk that it has joined, so if it finds no majority it goes on alone after 30 s, and computes the result itself.
 Test: `a_host_that_has_given_way_gets_the_result_though_the_others_have_left`, which takes over a minute. The cost is that such a host works alone even if it never could have reached the others. Alone it can't commit, so at `--until` it still fails, as any host does that returns too late.
+
+**Since removed:** all waiting at this limit, and its tests. It was out of proportion to a rare fault that costs only time. A run now gives the advice, fails, and resumes when it is started again.
