@@ -1,0 +1,66 @@
+# What a loss costs
+
+**The problem.** Eight one-core hosts run a dragonfly of 65,536 endpoints, and one is lost every 10 s, or every 5 s, and returns empty after 3 s. They kept 50% and 26% of their speed, and the aims were 80% and 60%.
+At a million endpoints, work was to move again 1 s after a kill. **The aims of 80% and of 1 s are missed.**
+
+## Where the time went
+
+| for each loss, at one in 10 s | seconds |
+| --- | --- |
+| work since the last checkpoint, of which one came every 5 s | 1 to 3 |
+| noticing, and planning | 0.01 |
+| starting workers and building the model (0.05 at a million endpoints, 0.08 for `step-16k`) | under 0.1 |
+| fetching and loading | about 0.6 |
+| the returning host's own epoch: a checkpoint, its storing, and another load | about 1.3 |
+| a needless checkpoint 1 s into each of the two epochs | about 1 |
+
+A checkpoint cost each host 0.5 s of processor time, for 33 MB of state that LZ4 makes 23. A third of that was the worker's pause, and a third was the kernel's making fresh pages for copies.
+**The first guess was wrong:** keeping the survivors' processes and their model would save a few hundredths of a second, so it was not built. Survivors must go back to the checkpoint in any case, and read their own file from the page cache.
+
+## What was changed
+
+| change | what it gains by itself (one run each, on a crowded machine) |
+| --- | --- |
+| Workers compress each shard, and send them one by one. The host makes one copy where it made four. | The host's part of a checkpoint fell from 0.34 s of processor time to 0.23, of which 0.04 only moved to the worker. |
+| A file is read and checked once for all who take a part of it, and they ask different holders. | With the first: workers start 0.41 s after a kill at a million endpoints, in place of 0.60. |
+| Pending events are loaded in their narrow form, and long slices are serialised whole. | The slow filing left the profile, where it was about 6% of a load. Not timed alone. |
+| After a failure the interval is at most Young's, √(2 × cost × mean time between failures), and an epoch inherits the cost. | One machine, a worker killed at random every 25 s, both builds side by side: 183 s in place of 410. With another seed, under overload, both were stopped, at 126 and 97 million events. |
+| A returning host waits up to 8 s for the next recovery, if a move would not pay for itself twice before the next failure. | In the seeded simulation, no move for five losses. For failures at random times it should about break even. |
+
+All but the last, in turn with the build before them, on a quiet 32-core machine. Every result was right.
+
+| | before | after |
+| --- | --- | --- |
+| a million endpoints: from a kill to `started`, s | 0.80, 0.76, 1.17, 0.77, 0.99, 0.83 | 0.44, 0.45, 0.48, 0.38, 0.51, 0.53 |
+| … to a progress line past the checkpoint, which takes about 0.4 s of real work | 2.44, 1.94, 2.50, 1.92, 2.50, 2.03 | 1.63, 1.60, 1.63, 1.27, 1.71, 1.67 |
+| … to the next commit, which is now put off | 4.3 to 6.4 | 6.6 to 7.9 |
+| … peak memory of all hosts, GB | 6.4 to 6.6 | 5.2 to 5.9 |
+| the eight hosts, with no loss, s | 20.7, 21.9, 21.9 | 21.6, 21.4, 21.0 |
+| … a loss every 10 s | 26.7, 32.6, 32.4 | **35.3, 33.1, 34.7** |
+| … every 5 s | 26.3, 22.8, 22.2 | 20.9, 28.1, 21.0 |
+
+Other jobs shared the machine during the runs with no loss, so ratios to those flatter both builds. At 5 s, two kills in each run struck a host that had not been given work again, and cost nothing.
+
+**At 10 s it got worse.** The returning host's move came 3 s before each loss, and the interval was then about 4 s, so all that the eight did together was lost. The old needless checkpoint had saved some of it.
+That led to the last change, which has not been timed on a quiet machine.
+
+A checkpoint of `step-16k` has 5 MB and pauses the workers for 0.05 s. With a failure every two minutes, Young's interval is then under 5 s, and the run should take about 4% longer. That is calculated, and was not run.
+
+## Going back, or replaying from kept frames
+
+If all go back, checkpoints and lost work together take at least √(2C/M) of the time, for a cost C and a time M between failures. With C = 0.4 s and M = 10 s that is 28%, before any load.
+So **80% needs a checkpoint of well under 0.1 s, or survivors that do not go back.** A snapshot in the survivors' memory does not help: the lost part still needs its copy on another machine, and making that is the cost.
+
+Replay was measured only as far as its cost. Each host sends 337 MB of frames in this run, about 20 MB a second, and its worker holds 170 MB.
+
+| | going back | replaying the lost part |
+| --- | --- | --- |
+| memory for frames, at an interval of 7 s | none | 140 MB a host, and over 1 GB at the longest interval |
+| time to catch up, if one spare replays | half an interval | the same, since the others wait for it |
+| … if the seven survivors share the replay | half an interval | a seventh of that |
+| speed at one loss in 10 s, by a model on paper | about 55% | about 75% |
+
+So replay is the only way near the aim, and only if it is shared. It was not built. Frames are coded against each link's dictionary, and hold speculative events too, so the log would have to be of committed events.
+Survivors would need a consistent cut without the dead host, and would have to take over blocks while they run. At one loss in ten minutes it would gain about 3%.
+
+Left in a checkpoint: serialising, which is bound by cache misses and by variable-length integers (0.09 s), LZ4 (0.04 s), and the kernel's fresh pages for three files and four buffers (0.11 s).
