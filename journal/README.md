@@ -50,6 +50,8 @@ Some things that the entries take for granted:
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
 - [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
+- [HPCC, and four transports against their peers](hpcc.md): telemetry that takes no room in a frame, and why DCTCP marked too little.
+- [Transports over credits](transports-over-credits.md): one trait for a transport, and one NIC for both fabrics.
 - [DCTCP, Swift and selective RoCE](more-transports.md): what was checked against their papers, and what was left out.
 - [Time and memory that do not grow](memory.md): a long backlog is generated again and not stored.
 - [Tiny runs](tiny-runs.md): a run of milliseconds starts no host, and a report of thousands draws a hundred.
@@ -88,6 +90,9 @@ Some things that the entries take for granted:
 - [Detours around dead links](detours.md): they always arrive, never deadlock, and cost little to find.
 - [Verdicts on deadlock](deadlock-verdicts.md): the fewest classes, the graph of channel dependencies, and when it is not built.
 - [Replay on a link](link-retry.md): go-back-N with no event and no state, for both fabrics.
+- [Switches that differ](router-overrides.md): a router's delay and buffers become part of its links' kinds.
+- [Wormhole switching](wormhole.md): an event for each flit, a fair allocator with no clock, and BookSim.
+- [Optical circuits](circuits.md): dark links as outages that routers know of.
 - [One list of warnings](one-list-of-warnings.md): how a warning about the scenario reaches every result, and what `window_limited` can honestly say.
 - [Ethernet](ethernet.md): few events a packet, and how the last case came to agree with htsim.
 - [Lasting connections](connections.md): how a frame finds its connection, a round trip for each path, and the defaults of real fabrics.

@@ -12,6 +12,8 @@ use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::slices;
+use crate::ethernet::switch::features::Features;
+use crate::ethernet::transit::Transits;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::ids::EntryId;
@@ -19,6 +21,7 @@ use crate::inventory::{Inventory, describe_cost};
 use crate::keys::Keys;
 use crate::kinds::Kinds;
 use crate::link::{BANDWIDTHS, Links, Tier};
+use crate::link_layer::circuits::Circuits;
 use crate::names::Names;
 use crate::placement::Placement;
 use crate::priority::Priorities;
@@ -27,16 +30,18 @@ use crate::reduction::{Forest, Group};
 use crate::report::cost::Costs;
 use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
+use crate::router::marking::RouterMarking;
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Detours, Routing};
 use crate::scale_up::Contention;
-use crate::scenario::FaultKind;
+use crate::scenario::{FaultKind, Queueing, RouterKind};
 use crate::servers::Servers;
 use crate::topology::lattice::LatticeKeys;
 use crate::topology::slicing::Slicing;
 use crate::topology::{PlaneKeys, Planes};
 use crate::traffic::{EntryKeys, Fabric, Volume};
-use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic, transports};
+use crate::transports::TransportProtocol;
+use crate::{Network, Scenario, congestion, ethernet, round_trip, routing, topology, traffic, transports};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
@@ -45,24 +50,24 @@ impl FromScenario for Network {
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let is_ethernet = ethernet::design::Fabric::is_wanted(&given)?;
-        let mut transport = Transport::new(&given.transport)?;
+        let protocol = transports::of(given.transport.kind);
+        let mut transport = Transport::new(&given.transport, has_telemetry(&given, protocol)?)?;
         transport.forgets_transmissions =
             given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
         let classes = priority_classes(&given)?;
         let priorities = Priorities::new(if is_ethernet { &[] } else { &classes });
         let mut router = RouterDesign::new(&given.router, transport.largest_packet(), &priorities)?;
-        let buffers = Tier::ALL.map(|tier| router.buffers.assured(tier));
         let mut links = Links::new(
             given.links.clone(),
-            buffers,
-            router.delay + router.credit_delay,
-            transport.largest_packet(),
+            router.usual().receiver(),
+            [transport.largest_packet(), router.credit_unit],
         )?;
         let kinds = Kinds::installed();
         let (routing, rule_keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
         let rule = |router: &RouterDesign| {
-            let buffer = Bytes(router.buffers.smallest().into());
+            let buffer =
+                Bytes(router.buffers().map(|buffers| buffers.smallest()).min().unwrap_or_default().into());
             (routing.build)(&rule_keys, &routing::Blueprint { largest_packet, buffer })
         };
         let routing::Traits { paths, reconsiders, .. } = rule(&router)?.traits();
@@ -83,13 +88,22 @@ impl FromScenario for Network {
         let topology = Planes::of((kind.build)(&keys, &mut blueprint)?, planes)?;
         let topology::Blueprint { names, servers, .. } = blueprint;
         let topology = topology::slow::apply(topology, &names, &mut links)?;
+        let topology = router.fit_to((topology, &names), &mut links, &priorities, inputs)?;
         let mut servers = Servers::new(servers, kind.name, &*topology)?;
         links.report_unused_keys(given.router.buffer.filter(|_| !is_ethernet), inputs);
-        if !is_ethernet && given.router.dynamic_threshold.is_some() && router.buffers.shared == 0 {
-            inputs.ignore("router.dynamic_threshold", "no buffer is shared");
+        if !is_ethernet && !router.has_pools {
+            let usual = given.router.dynamic_threshold.map(|_| "router.dynamic_threshold".to_owned());
+            for key in router.overrides.paths_of("dynamic_threshold").chain(usual) {
+                inputs.ignore(&key, "no buffer is shared");
+            }
+        }
+        if router.is_wormhole && given.router.queueing == Some(Queueing::Voq) {
+            inputs.ignore("router.queueing", "under wormhole switching each channel is a FIFO");
+        }
+        if protocol.is_none() && given.router.ecn.is_some() {
+            inputs.ignore("router.ecn", "only the transports \"uet\" and \"roce\" react to marks");
         }
         // The topology needed the rule's paths, and the rule needs the buffers of the topology's links.
-        router.buffers.fit_to(&links);
         let rule = rule(&router)?;
         let overhead = router.least_overhead(&links, transport.wire_bytes(0));
         let hello = given.hello.as_ref().map(|given| Hello::new(given, overhead)).transpose()?;
@@ -111,8 +125,9 @@ impl FromScenario for Network {
             deadlock: Deadlock::new(kind.is_built_in, routing.is_built_in),
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
+            circuits: Circuits::new(&given.circuits, &*topology, &placement)?,
             recording: Recording::new(&given.output)?,
-            probes: Probe::all(&given.output.probes, is_ethernet, &*topology, &placement)?,
+            probes: Probe::all(&given.output.probes, protocol.is_some(), &*topology, &placement)?,
             expectations: Vec::new(),
             costs: given.cost.map(Costs::checked).transpose()?,
             least_delay,
@@ -126,10 +141,13 @@ impl FromScenario for Network {
             traffic_names: Vec::new(),
             traffic_scopes: Vec::new(),
             traffic_awaits_acks: false,
+            traffic_often_reacts: false,
             classes,
             priorities,
             ethernet: None,
+            transits: Transits::default(),
             nic: None,
+            marking: None,
             timings: Timings::default(),
             topology,
             placement,
@@ -143,9 +161,9 @@ impl FromScenario for Network {
             network.transport.largest_packet(),
             network.routing.waypoints_from,
         );
-        if let Some(hello) = network.hello {
-            network.routing.detours = Detours::new(hello.foresee(&network));
-        }
+        let mut dead = network.hello.map(|hello| hello.foresee(&network)).unwrap_or_default();
+        network.circuits.foresee(&mut dead);
+        network.routing.detours = Detours::new(dead);
         if let Some(slicing) = &mut network.placement.slicing {
             slicing.expect_dead_ports(
                 &network.routing.detours.dead_periods().map(|(router, ..)| router).collect(),
@@ -153,18 +171,15 @@ impl FromScenario for Network {
         }
         network.routing.detours.is_forgetful = inputs.is_for_witness();
         let reducing = network.add_traffic(&given, inputs)?;
-        network.forest = Forest::new(reducing, &given, &network, inputs)?;
+        network.forest = Forest::new(reducing, &given, network.parts(), inputs)?;
         network.contention =
             Contention::new(&network.servers, &network.traffic, &network.traffic_scopes, &network.classes);
-        if let Some(transport) = transports::of(given.transport.kind) {
-            let mut nic = NicDesign::new(&given, transport, network.parts(), inputs)?;
-            let fabric = ethernet::design::Fabric::new(&given, &mut nic, network.parts(), inputs)?;
-            network.transport.retransmit_after = nic.longest_timeout(network.parts());
-            network.transport.window = nic.window.0;
-            (network.ethernet, network.nic) = (Some(Box::new(fabric)), Some(Box::new(nic)));
+        if let Some(protocol) = protocol {
+            network.add_nics(&given, protocol, inputs)?;
         }
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
+        network.traffic_often_reacts = often_reacts(&network.traffic);
         if network.transport.reliable && !inputs.was_validated() {
             round_trip::check(&network, inputs);
         }
@@ -185,7 +200,8 @@ impl FromScenario for Network {
 
     fn describe(&self) -> Vec<String> {
         let shape = self.topology.shape();
-        let detours = if self.hello.is_some() { ", and more for detours" } else { "" };
+        let detours =
+            if self.hello.is_some() || !self.circuits.are_none() { ", and more for detours" } else { "" };
         let classes = match self.priorities.count() {
             1 => String::new(),
             count => format!(", in each of {count} priority classes"),
@@ -213,7 +229,9 @@ impl FromScenario for Network {
                 self.total(|volume| volume.packets)
             ),
         ];
-        lines.into_iter().chain(describe_cost(self)).collect()
+        let flit = Bytes(self.router.credit_unit.into());
+        let wormhole = self.router.is_wormhole.then(|| format!("wormhole switching, with flits of {flit}"));
+        lines.into_iter().chain(wormhole).chain(describe_cost(self)).collect()
     }
 
     fn inventory(&self) -> Option<Value> {
@@ -238,6 +256,21 @@ impl FromScenario for Network {
     }
 }
 
+fn has_telemetry(given: &Scenario, protocol: Option<&dyn TransportProtocol>) -> Result<bool, Invalid> {
+    let (kinds, Some(protocol)) = (Kinds::installed(), protocol) else { return Ok(false) };
+    let name = kinds.controls.select(&protocol.chosen_control(&given.transport), congestion::KEYS)?.0.name;
+    let is_read = kinds.telemetry_readers.contains(&name);
+    if is_read && given.router.kind != RouterKind::Ethernet {
+        let problem = format!("\"{name}\" reads telemetry, which routers with credits don't add");
+        return Err(Invalid::new(
+            congestion::KEYS.0,
+            problem,
+            "use another, or set `router.kind` to \"ethernet\"",
+        ));
+    }
+    Ok(is_read)
+}
+
 fn priority_classes(given: &Scenario) -> Result<Vec<u8>, Invalid> {
     let class = |(number, entry)| {
         let path = format!("traffic.{number}");
@@ -249,6 +282,36 @@ fn priority_classes(given: &Scenario) -> Result<Vec<u8>, Invalid> {
 }
 
 impl Network {
+    /// Adds the design of NICs that have connections, and what switches or routers do for those.
+    fn add_nics(
+        &mut self,
+        given: &Scenario,
+        protocol: &dyn TransportProtocol,
+        inputs: &mut dyn Inputs,
+    ) -> Result<(), Invalid> {
+        if self.router.is_wormhole {
+            let problem = "this transport can't run under wormhole switching";
+            return Err(Invalid::new(
+                "transport.kind",
+                problem,
+                "use \"reliable\", or buffers that hold a packet and no `router.flit`",
+            ));
+        }
+        let mut nic = NicDesign::new(given, protocol, self.parts(), inputs)?;
+        if given.router.kind == RouterKind::Ethernet {
+            let fabric = ethernet::design::Fabric::new(given, &mut nic, self.parts(), inputs)?;
+            self.transits = Transits::new(fabric.switch.cuts_through_to, nic.ack_bytes, self.parts());
+            self.ethernet = Some(fabric);
+        } else if let Some(ecn) = Features::of(given).ecn {
+            self.marking = Some(Box::new(RouterMarking::new(ecn, nic.needs.grants.is_some(), self.parts())?));
+        }
+        ethernet::nic::mismatches::warn(given, &nic, self.parts(), inputs);
+        self.transport.retransmit_after = nic.longest_timeout(self.parts());
+        self.transport.window = nic.window.0;
+        self.nic = Some(nic);
+        Ok(())
+    }
+
     /// It returns the groups that reduce in the network.
     fn add_traffic(&mut self, given: &Scenario, inputs: &mut dyn Inputs) -> Result<Vec<Group>, Invalid> {
         let reducing = RefCell::default();
@@ -278,7 +341,6 @@ impl Network {
                 servers: &self.servers,
                 host: &self.host,
                 lattice: lattice.as_deref(),
-                router_delay: self.router.delay,
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,
@@ -302,4 +364,11 @@ impl Network {
     fn total(&self, part: impl Fn(Volume) -> f64) -> f64 {
         self.traffic.iter().fold(0.0, |sum, pattern| sum + part(pattern.volume()))
     }
+}
+
+/// Whether at least one packet in 32 ends a message that a pattern reacts to.
+fn often_reacts(traffic: &[Box<dyn crate::traffic::AnyPattern>]) -> bool {
+    let reactions =
+        traffic.iter().filter(|pattern| pattern.reacts()).map(|pattern| pattern.volume().messages);
+    32.0 * reactions.sum::<f64>() >= traffic.iter().map(|pattern| pattern.volume().packets).sum()
 }

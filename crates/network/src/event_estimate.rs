@@ -5,6 +5,7 @@
 
 use warpsim_model::Random;
 
+use crate::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::traffic::Workload;
 use crate::{Network, round_trip};
 
@@ -20,14 +21,19 @@ pub fn expected_events(network: &Network) -> u64 {
         };
     let events = network.traffic.iter().map(|pattern| {
         // A packet causes an arrival and a credit at each router, and one arrival at its destination.
-        // On Ethernet it causes no credits, but a wake-up at its source.
+        // On Ethernet it causes no credits, but a wake-up at its source. With credits, a transport header is an event too.
         let routers = mean_routers(&**pattern, samples, network);
         let per_packet = match network.ethernet {
             Some(_) => trips * (routers + 1.0) + 1.0,
+            None if network.nic.is_some() => trips * (2.0 * routers + 2.0),
             None => trips * (2.0 * routers + 1.0),
         };
         let volume = pattern.volume();
-        volume.messages + volume.packets * per_packet
+        // Each flit behind a head causes an arrival and a credit at each router too.
+        let bytes = volume.wire_time * network.injection_bandwidth.0 as f64 / BIT_PICOSECONDS_PER_BYTE as f64;
+        let flits =
+            if network.router.is_wormhole { bytes / f64::from(network.router.credit_unit) } else { 0.0 };
+        volume.messages + volume.packets * per_packet + (flits - volume.packets).max(0.0) * 2.0 * routers
     });
     events.sum::<f64>() as u64
 }

@@ -10,6 +10,7 @@ use crate::event::{Event, Fault};
 use crate::fabric::AnyPacket;
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
+use crate::link_layer::spans::{coalesce, is_within};
 use crate::placement::Placement;
 use crate::scenario::{self, FaultKind, RouterKind, Scenario, TransportKind};
 use crate::topology::{Topology, cables, far_end, wires};
@@ -83,9 +84,7 @@ impl Faults {
     }
 
     pub fn is_down(&self, lp: LpId, port: PortId, time: Time) -> bool {
-        self.outages.get(&(lp, port)).is_some_and(|outages| {
-            outages.get(outages.partition_point(|it| it.end <= time)).is_some_and(|it| it.start <= time)
-        })
+        self.outages.get(&(lp, port)).is_some_and(|outages| is_within(outages, time))
     }
 
     /// The first time at which a fault happens in one timetable and not in the other, or [`Time::MAX`].
@@ -246,12 +245,7 @@ impl Planner<'_> {
     fn take_down(&mut self, lp: LpId, port: PortId, outage: &Range<Time>) {
         let outages = self.faults.outages.entry((lp, port)).or_default();
         outages.push(outage.clone());
-        outages.sort_by_key(|outage| outage.start);
-        outages.dedup_by(|later, earlier| {
-            let touches = later.start <= earlier.end;
-            earlier.end = if touches { earlier.end.max(later.end) } else { earlier.end };
-            touches
-        });
+        coalesce(outages);
     }
 }
 

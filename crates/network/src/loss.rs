@@ -10,6 +10,8 @@
 use warpsim_model::Time;
 
 use crate::endpoint::out_of_band::delay_ahead;
+use crate::ethernet::signal::{self, Loss};
+use crate::ethernet::transport_header::Departure;
 use crate::event::Event;
 use crate::ids::EndpointId;
 use crate::packet::{Header, Packet};
@@ -21,7 +23,7 @@ use crate::{AnyNetwork, Context, Network};
 impl Network {
     /// Whether a link may have lost a packet by this time, however light the load: it is lossy, or has been down.
     pub fn may_have_lost_packets(&self, time: Time) -> bool {
-        let mut outages = self.faults.outages().flat_map(|(.., outages)| outages);
+        let mut outages = self.outages().flat_map(|(.., outages)| outages);
         self.loss() > 0.0 || outages.any(|outage| outage.start <= time)
     }
 }
@@ -33,17 +35,34 @@ pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network
     if packet.is_watched() {
         let [sender, destination] =
             if packet.is_ack() { [destination, source] } else { [source, destination] };
-        tell(sender, Event::Signal(Signal::OwnLoss { destination, sequence }), Time::ZERO, network, cx);
+        let notice = match network.nic {
+            None => Signal::OwnLoss { destination, sequence },
+            Some(_) => Signal::Nic(signal::Signal::Lost { destination, sequence, cause: Loss::Failure }),
+        };
+        tell(sender, Event::Signal(notice), Time::ZERO, network, cx);
+    }
+    // A notice must not come before the message's manifest, or the packet's transport header.
+    let ahead = delay_ahead([source, destination], network);
+    if network.nic.is_some() {
+        let departure = Departure { plane: plane_of(site, network, cx), time: sent };
+        tell(destination, Event::Signal(Signal::HeaderLoss { source, departure }), ahead, network, cx);
     }
     if packet.is_ack() {
         return;
     }
     cx.observe(Observation::Dropped(time));
     cx.observe(Observation::Lost { packet: Transmission { source, sequence, sent }, time, site });
-    if network.transport.has_few_retries() {
-        // It must not come before the message's manifest.
-        let manifest = delay_ahead([source, destination], network);
-        tell(destination, Event::Signal(Signal::Loss { source, sequence }), manifest, network, cx);
+    if network.nic.is_none() && network.transport.has_few_retries() {
+        tell(destination, Event::Signal(Signal::Loss { source, sequence }), ahead, network, cx);
+    }
+}
+
+/// The plane in which this LP drops a packet. One end of every link is a router.
+fn plane_of(site: DropSite, Network { placement, .. }: &Network, cx: &Context) -> u8 {
+    let far = if let DropSite::Link(far, _) = site { far } else { cx.me() };
+    match [cx.me(), far].map(|lp| placement.node(lp)) {
+        [Node::Router(router), _] | [_, Node::Router(router)] => placement.plane_of(router),
+        _ => unreachable!("only links and routers drop packets"),
     }
 }
 
@@ -60,7 +79,7 @@ pub fn tell<M: AnyNetwork>(
         Node::Router(router) => placement.twin(router),
         Node::Endpoint(endpoint) => placement.home(endpoint).0,
     };
-    let delay = network.router.delay + placement.separation(here, placement.home(endpoint).0) + Time(1);
+    let delay = network.router.least_delay + placement.separation(here, placement.home(endpoint).0) + Time(1);
     cx.send(
         placement.endpoint_lp(endpoint),
         delay.max(longer_than + Time(1)).max(network.least_delay),

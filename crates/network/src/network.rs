@@ -1,15 +1,19 @@
 //! The parts of a network that every handler may read. `model.rs` gives each event to its handler.
 
-use warpsim_model::{Bandwidth, Time};
+use std::ops::Range;
+
+use warpsim_model::{Bandwidth, LpId, Time};
 
 use crate::endpoint::transport::Transport;
 use crate::ethernet::design::Fabric;
 use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::parts::Parts;
+use crate::ethernet::transit::Transits;
 use crate::faults::Faults;
 use crate::host_costs::HostCosts;
-use crate::ids::EntryId;
+use crate::ids::{EntryId, PortId};
 use crate::link::Links;
+use crate::link_layer::circuits::Circuits;
 use crate::placement::Placement;
 use crate::priority::Priorities;
 use crate::probe::design::Probe;
@@ -18,6 +22,7 @@ use crate::report::Recording;
 use crate::report::cost::Costs;
 use crate::report::expectations::Expectation;
 use crate::router::design::{Hello, RouterDesign};
+use crate::router::marking::RouterMarking;
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Routing};
 use crate::scale_up::Contention;
@@ -44,12 +49,15 @@ pub struct Network {
     pub(crate) forest: Forest,
     pub(crate) host: HostCosts,
     pub(crate) faults: Faults,
+    pub(crate) circuits: Circuits,
     pub(crate) traffic: Vec<Box<dyn AnyPattern>>,
     /// What the scenario calls each of those, if anything.
     pub(crate) traffic_names: Vec<Option<String>>,
     pub(crate) traffic_scopes: Vec<Scope>,
     /// Whether any of the patterns wants to hear of acknowledgements.
     pub(crate) traffic_awaits_acks: bool,
+    /// Whether many packets end a message that a pattern reacts to.
+    pub(crate) traffic_often_reacts: bool,
     pub(crate) recording: Recording,
     pub(crate) probes: Vec<Probe>,
     pub(crate) expectations: Vec<Expectation>,
@@ -63,9 +71,12 @@ pub struct Network {
     /// How credit routers rank those classes. Ethernet switches use the classes themselves.
     pub(crate) priorities: Priorities,
     /// If its routers are Ethernet switches.
-    pub(crate) ethernet: Option<Box<Fabric>>,
+    pub(crate) ethernet: Option<Fabric>,
+    pub(crate) transits: Transits,
     /// If its transport has connections.
-    pub(crate) nic: Option<Box<NicDesign>>,
+    pub(crate) nic: Option<NicDesign>,
+    /// If its routers have credits, and mark packets for such a transport.
+    pub(crate) marking: Option<Box<RouterMarking>>,
 }
 
 impl Network {
@@ -98,6 +109,16 @@ impl Network {
             planes: self.planes(),
             classes,
         }
+    }
+
+    /// Each port whose link is ever down or dark, and when.
+    pub(crate) fn outages(&self) -> impl Iterator<Item = (LpId, PortId, &[Range<Time>])> {
+        self.faults.outages().chain(self.circuits.darkness())
+    }
+
+    /// Whether a port's link loses all the packets that start at this time.
+    pub(crate) fn is_out(&self, (lp, port): (LpId, PortId), time: Time) -> bool {
+        self.faults.is_down(lp, port, time) || self.circuits.is_dark((lp, port), time)
     }
 
     pub(crate) fn planes(&self) -> u16 {

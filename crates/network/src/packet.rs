@@ -32,9 +32,11 @@ pub struct Header {
     pub transmission: Time,
     /// Its place among all the packets of its source. A retry repeats it, and so does an acknowledgement.
     pub sequence: u32,
-    /// Its top bit is [`WATCHED`].
+    /// Its top bits are [`WATCHED`] and [`MARKED`].
     payload: u32,
-    waypoint: [u8; 3],
+    /// The low and the high bits of its waypoint.
+    waypoint_low: u16,
+    waypoint_high: u8,
     pub leg: Leg,
     /// How many routers it has crossed.
     pub hops: u16,
@@ -46,6 +48,8 @@ pub struct Header {
 
 /// The source of the data is to be [told](crate::loss) if this packet is dropped.
 const WATCHED: u32 = 1 << 31;
+/// It has met [congestion](crate::router::marking).
+const MARKED: u32 = 1 << 30;
 
 /// The part of its route that a packet is on.
 #[derive(
@@ -83,7 +87,8 @@ impl Packet {
             sequence,
             payload,
             leg: Leg::Direct,
-            waypoint: [0; 3],
+            waypoint_low: 0,
+            waypoint_high: 0,
             channel: Channel(0),
             class: 0,
             hops: 0,
@@ -102,6 +107,11 @@ impl Packet {
     pub fn watched_if(self, is_watched: bool) -> Self {
         let payload = self.payload | if is_watched { WATCHED } else { 0 };
         Self { header: Header { payload, ..self.header }, ..self }
+    }
+
+    pub fn marked(mut self) -> Self {
+        self.header.payload |= MARKED;
+        self
     }
 }
 
@@ -132,20 +142,21 @@ impl AnyPacket for Packet {
             transmission,
             sequence,
             payload,
-            waypoint: [low, middle, high],
+            waypoint_low,
+            waypoint_high,
             leg,
             hops,
             class,
             channel,
         } = Header::of(words)?;
-        let waypoint = [low, middle, high];
         let header = Header {
             source,
             destination,
             transmission,
             sequence,
             payload,
-            waypoint,
+            waypoint_low,
+            waypoint_high,
             leg,
             hops,
             class,
@@ -207,6 +218,10 @@ impl Header {
         self.payload & WATCHED != 0
     }
 
+    pub fn is_marked(&self) -> bool {
+        self.payload & MARKED != 0
+    }
+
     #[inline]
     pub fn is_ack(&self) -> bool {
         self.payload() == 0
@@ -214,7 +229,7 @@ impl Header {
 
     #[inline]
     pub fn payload(&self) -> u32 {
-        self.payload & !WATCHED
+        self.payload & !(WATCHED | MARKED)
     }
 
     /// The same for all packets from one source to one destination.
@@ -225,14 +240,16 @@ impl Header {
 
     #[inline]
     pub fn waypoint(&self) -> RouterId {
-        let [low, middle, high] = self.waypoint;
-        RouterId(u32::from_le_bytes([low, middle, high, 0]))
+        // Reading both at once from a packet that has just been written field by field would stall.
+        RouterId(
+            u32::from(std::hint::black_box(self.waypoint_high)) << u16::BITS | u32::from(self.waypoint_low),
+        )
     }
 
     #[inline]
     pub fn begin(&mut self, leg: Leg, waypoint: RouterId) {
-        let [low, middle, high, _] = waypoint.0.to_le_bytes();
-        (self.leg, self.waypoint) = (leg, [low, middle, high]);
+        (self.leg, self.waypoint_low, self.waypoint_high) =
+            (leg, waypoint.0 as u16, (waypoint.0 >> u16::BITS) as u8);
     }
 }
 

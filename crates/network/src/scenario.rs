@@ -29,7 +29,7 @@ pub struct Scenario {
     pub(crate) topology: KindTable,
     /// The wires. Each carries data both ways at once.
     pub(crate) links: Links,
-    /// All routers are alike.
+    /// What all routers are like, but for their `overrides`.
     pub(crate) router: Router,
     /// How a router picks the link by which a packet goes on.
     #[serde(default)]
@@ -53,6 +53,10 @@ pub struct Scenario {
     /// happens, and gets a warning.
     #[serde(default)]
     pub(crate) faults: Vec<Fault>,
+    /// Settings of optical circuit switches. A link of the topology that any of them names is dark unless the latest one does.
+    /// Routing knows, and needs no `[hello]`.
+    #[serde(default)]
+    pub(crate) circuits: Vec<Circuit>,
     /// What is measured and written.
     #[serde(default)]
     pub(crate) output: Output,
@@ -135,12 +139,16 @@ pub struct Router {
     /// For `credit`: from the departure of a packet's last bit until its credit is sent back. Default: none.
     #[serde(default)]
     pub credit_delay: Time,
-    /// For `credit`: the room in each virtual channel of each input, or by the kind of its link. It must hold a packet:
-    /// `mtu` + `header`. Default: one packet, if there is a `shared_buffer`.
+    /// For `credit`: the room in each virtual channel of each input, or by the kind of its link. One that is smaller
+    /// than a packet, which is `mtu` + `header`, turns on wormhole switching. Default: one packet or flit, if there is a `shared_buffer`.
     pub buffer: Option<ByTier<Bytes>>,
-    /// For `credit`: where packets wait. Default: `"voq"`.
-    #[serde(default)]
-    pub queueing: Queueing,
+    // It models buffers that are smaller than a packet. It is off since each flit costs about what a whole packet otherwise
+    // does. Turn it on for networks on a chip or in a package. See journal/wormhole.md.
+    /// For `credit`: the unit of wormhole switching, which giving it turns on. Default: `"16B"` if any `buffer` is smaller than
+    /// a packet, and otherwise none.
+    pub flit: Option<Bytes>,
+    /// For `credit`: where packets wait. Flits always wait in FIFOs. Default: `"voq"`.
+    pub queueing: Option<Queueing>,
     /// For `credit`: the crossbar's rate over a link's. Default: no limit under `voq`, and 1 under `fifo`.
     pub speedup: Option<f64>,
     /// For `credit`: from 1 to 255 for each link and priority class. Too few get a warning, and may deadlock.
@@ -172,7 +180,7 @@ pub struct Router {
     /// For `ethernet`: without PFC, how many control packets an output sends for each data packet while both wait.
     /// Default: as many headers as are the size of that packet, so that a flood's trimmed headers take half a link at most.
     pub control_weight: Option<u64>,
-    /// For `ethernet`: whether packets that leave a long queue are marked. A table sets the thresholds. Default: `true`.
+    /// Whether packets that leave a long queue are marked, under the transports `uet` and `roce`. A table sets the thresholds. Default: `true`.
     pub ecn: Option<EcnChoice>,
     // A sender learns of a loss without a timeout; that gain was not measured by itself. It is off since Ultra
     // Ethernet leaves it optional, and plain switches drop. Turn it on for switches that have it. See journal/ethernet.md.
@@ -196,12 +204,49 @@ pub struct Router {
     pub resume_offset: Option<Bytes>,
     /// For `ethernet`: under PFC, the size of a pause or a resume. Default: `"64B"`.
     pub pause_frame: Option<Bytes>,
+    /// Routers that differ from the others. Where entries name the same router and key, the last one counts.
+    #[serde(default)]
+    pub overrides: Vec<Override>,
+}
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Override {
+    /// The routers that are so many links from the nearest one with endpoints, so 0 is the leaves. Give this or `routers`.
+    /// Default: none.
+    pub tier: Option<u64>,
+    /// These routers, by their numbers or their names in `topology.file`. Default: none.
+    pub routers: Option<Vec<NumberOrText>>,
+    /// Their own `router.delay`. Default: the others'.
+    pub delay: Option<Time>,
+    /// For `credit`: their own `router.credit_delay`. Default: the others'.
+    pub credit_delay: Option<Time>,
+    /// For `credit`: their own `router.buffer`. Default: the others'.
+    pub buffer: Option<ByTier<Bytes>>,
+    /// For `credit`: their own `router.speedup`. Default: the others'.
+    pub speedup: Option<f64>,
+    /// For `ethernet`: their own `router.queue`. Default: the others'.
+    pub queue: Option<Bytes>,
+    /// Their own `router.shared_buffer`. Default: the others'.
+    pub shared_buffer: Option<Bytes>,
+    /// Their own `router.dynamic_threshold`. Default: the others'.
+    pub dynamic_threshold: Option<f64>,
+    /// For `ethernet`: their own `router.control_queue`. Default: the others'.
+    pub control_queue: Option<Bytes>,
+    /// For `ethernet`: their own `router.ecn`. Default: the others'.
+    pub ecn: Option<EcnChoice>,
+    /// For `ethernet`: their own `router.headroom`. Default: the others'.
+    pub headroom: Option<Bytes>,
+    /// For `ethernet`: their own `router.reserved`. Default: the others'.
+    pub reserved: Option<Bytes>,
+    /// For `ethernet`: their own `router.resume_offset`. Default: the others'.
+    pub resume_offset: Option<Bytes>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum RouterKind {
-    /// Virtual cut-through, with credit flow control.
+    /// Virtual cut-through or wormhole switching, with credit flow control.
     #[default]
     Credit,
     /// An output-queued Ethernet switch, for the transports `uet` and `roce`.
@@ -236,7 +281,8 @@ impl<'de> Deserialize<'de> for EcnChoice {
 #[serde(deny_unknown_fields)]
 pub struct Ecn {
     /// A queue of up to this length marks nothing. Default: a fifth of `queue` in whole packets (of its default with
-    /// trimming, if it is not given); or under `roce` in a shared buffer, 100kB for each 100 Gb/s of the link, and no less.
+    /// trimming, if it is not given); or under `roce` in a shared buffer, 100kB for each 100 Gb/s of the link, and no less;
+    /// or with credits, a fifth of `buffer`.
     pub min: Option<Bytes>,
     /// A longer one than this marks everything. Default: four fifths of the same, or 400kB likewise.
     pub max: Option<Bytes>,
@@ -244,6 +290,8 @@ pub struct Ecn {
     pub probability: Option<f64>,
     /// Whether the ports that lead to endpoints mark too. Default: they do, unless receivers give grants.
     pub last_hop: Option<bool>,
+    /// Whether an Ethernet switch marks a packet as it joins its queue, and not as it leaves. Default: only under `dctcp`.
+    pub on_arrival: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
@@ -291,6 +339,8 @@ pub struct Transport {
     pub control_weight: Option<u64>,
     /// For `uet`, `roce`: the size of an acknowledgement, a request or a grant. Default: `header`.
     pub ack: Option<Bytes>,
+    /// For `uet`, `roce`: what telemetry adds to `header`, if the congestion control reads it, as `hpcc` does. Default: `"42B"`.
+    pub telemetry: Option<Bytes>,
     /// For `uet`: a receiver acknowledges when so much has come, if nothing has made it do so sooner. Default:
     /// `"16KiB"`.
     pub ack_every: Option<Bytes>,
@@ -367,6 +417,23 @@ pub struct Hello {
     pub every: Time,
     /// How many missed greetings make a link dead.
     pub dead_after: u64,
+}
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Circuit {
+    /// When the links that it does not name go dark. Default: `"0ns"`.
+    #[serde(default)]
+    pub at: Time,
+    /// How much later those that it names are lit. One that is lit already stays so. Default: `"0ns"`.
+    #[serde(default)]
+    pub reconfiguration: Time,
+    /// The pairs of routers whose links it lights, as in `[[0, 2], [1, 3]]`, by their numbers or their names.
+    pub connect: Vec<Vec<NumberOrText>>,
+    /// For how long before `at` routing avoids the links that go dark. Packets that still wait for them at `at` are lost.
+    /// Default: `"0ns"`.
+    #[serde(default)]
+    pub drain: Time,
 }
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]

@@ -137,12 +137,21 @@ impl HostState {
         network: &Network,
         cx: &mut Context<M>,
     ) -> Result<(), Impossible> {
-        // An Ethernet fabric records a message when it is closed, and no sender will close this one.
-        if network.ethernet.is_some() {
+        // A NIC with connections records a message when it is closed, and no sender will close this one.
+        if network.nic.is_some() {
             let message = Message::new(source, nic.id(), manifest, cx.now());
             cx.observe(Observation::Closed { message, acknowledged: Time::MAX });
         }
         self.on_message((source, manifest), nic, network, cx)
+    }
+
+    /// Prefetches its part in an entry.
+    #[inline(never)]
+    pub fn prefetch_role(&self, entry: EntryId) {
+        _ = self
+            .roles
+            .binary_search_by_key(&entry, |&(entry, _)| entry)
+            .map(|place| self.roles[place].1.prefetch());
     }
 
     /// All of a message has arrived.

@@ -1,4 +1,4 @@
-//! What crosses an Ethernet link, and the other events of an Ethernet fabric.
+//! What crosses an Ethernet link.
 
 use std::fmt;
 use std::mem::offset_of;
@@ -7,9 +7,11 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Header, Portable, Time};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use crate::fabric::{AnyPacket, AnySignal};
+pub use super::signal::{Handle, Loss, Signal};
+use super::transport_header::TransportHeader;
+use crate::fabric::AnyPacket;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::packet::Leg;
+use crate::packet::{Leg, Packet};
 
 /// A data packet, or a control packet. Every hop copies it, and the digest reads it, as it lies in memory.
 /// Three of its fields mean different things in different kinds, and have a method for each meaning.
@@ -22,10 +24,11 @@ pub struct Frame {
     /// Above the 24 bits of the source are its kind, its priority class and its leg.
     source_and_kind: u32,
     destination_and_flags: u32,
+    /// A time of sending, or a selective acknowledgement's map. It lies within one half of the header, or reading it
+    /// would wait for both halves of a fresh copy to reach the cache.
+    time_or_map: u64,
     /// The data packet that it is or that it answers, by its place among all the packets of its sender.
     pub sequence: u32,
-    /// A time of sending, or a selective acknowledgement's map.
-    time_or_map: u64,
     /// A running count of bytes, which wraps round.
     running_total: u32,
     /// What switches hash, together with its two ends.
@@ -101,6 +104,14 @@ impl Frame {
         }
     }
 
+    /// Makes a frame that has no extension into the one that has come to a `port`.
+    #[inline(always)]
+    pub fn refill(&mut self, (port, header): (u16, &Header)) -> &Self {
+        self.as_mut_bytes()[..size_of::<Header>()].copy_from_slice(header.as_bytes());
+        self.input = PortId(port);
+        self
+    }
+
     /// Fills in a data packet's `class`, its `payload`, and when its first bit is `sent`.
     #[inline]
     pub fn set_data(&mut self, class: u8, payload: u32, sent: Time) {
@@ -145,10 +156,15 @@ impl Frame {
     /// The same, if that has no extension: its present header, and what is to be done to a copy of it. A header that was
     /// changed before it was copied would go by way of the stack.
     #[inline(always)]
-    pub fn header_on_link(&self, hops: u8) -> Option<(&Header, impl FnOnce(&mut Header))> {
+    pub fn header_on_link<const IS_PLAIN: bool>(
+        &self,
+        hops: u8,
+    ) -> Option<(&Header, impl FnOnce(&mut Header))> {
         const WORD: usize = offset_of!(Frame, waypoint_and_hops) / size_of::<u32>();
-        let word = self.waypoint_and_hops.checked_add(u32::from(hops) << ID_BITS)?;
-        Some((self.header()?, move |header: &mut Header| header[WORD] = word))
+        let (word, overflows) = self.waypoint_and_hops.overflowing_add(u32::from(hops) << ID_BITS);
+        let (header, _) = Header::ref_from_prefix(self.as_bytes()).ok()?;
+        let is_narrow = IS_PLAIN || !overflows && self.header().is_some();
+        is_narrow.then_some((header, move |header: &mut Header| header[WORD] = word))
     }
 
     /// It is `None` if the frame has an extension.
@@ -173,6 +189,14 @@ impl Frame {
             4 => Kind::Nack,
             _ => Kind::Grant,
         }
+    }
+
+    /// Whether it is a control packet or has the `full` payload, stays narrow on its next link, and may be lost in silence.
+    #[inline(always)]
+    pub fn is_plain(&self, full: u32) -> bool {
+        std::hint::select_unpredictable(self.kind() == Kind::Data, self.payload(), full) == full
+            && self.header_on_link::<false>(1).is_some()
+            && !self.has(Flag::Watched)
     }
 
     /// Whether it goes from a connection's receiver back to its sender.
@@ -296,6 +320,37 @@ impl Frame {
         self.source_and_kind = (self.source_and_kind % (1 << LEG_SHIFT)) | (leg as u32) << LEG_SHIFT;
         self.waypoint_and_hops = self.waypoint_and_hops & !ID_MASK | waypoint.0;
     }
+
+    pub fn transport_header(&self) -> TransportHeader {
+        let Self { source_and_kind, time_or_map, running_total, entropy, payload_or_offset, .. } = *self;
+        let flags = (self.destination_and_flags >> ID_BITS) as u8;
+        TransportHeader { source_and_kind, flags, time_or_map, running_total, entropy, payload_or_offset }
+    }
+
+    /// The frame that has crossed routers with credits as this `packet`.
+    pub fn of_packet(packet: &Packet, header: TransportHeader) -> Self {
+        let mut frame = Self {
+            source_and_kind: header.source_and_kind,
+            destination_and_flags: packet.destination.0 | u32::from(header.flags) << ID_BITS,
+            sequence: packet.sequence,
+            time_or_map: header.time_or_map,
+            running_total: header.running_total,
+            entropy: header.entropy,
+            payload_or_offset: header.payload_or_offset,
+            waypoint_and_hops: u32::from(packet.hops) << ID_BITS,
+            input: packet.input,
+            extension: Extension { hops: packet.hops & !0xff },
+        };
+        frame.begin(packet.leg, packet.waypoint());
+        frame.set(Flag::Marked, packet.is_marked());
+        frame
+    }
+}
+
+impl TransportHeader {
+    pub fn source(self) -> EndpointId {
+        EndpointId(self.source_and_kind & ID_MASK)
+    }
 }
 
 impl AnyPacket for Frame {
@@ -355,66 +410,5 @@ impl fmt::Debug for Frame {
         }?;
         let mark = if self.has(Flag::Marked) { ", marked" } else { "" };
         write!(f, " from {:?} to {:?}, entropy {entropy}{mark}", self.source(), self.destination())
-    }
-}
-
-/// A connection's place in its NIC's table. A timer or a queue may hold one for longer than the connection is there.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
-pub struct Handle {
-    pub slot: u32,
-    /// How many the table had taken in before it.
-    pub serial: u32,
-}
-
-/// Why a packet will not arrive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
-pub enum Loss {
-    /// A queue was full.
-    Congestion,
-    /// A link corrupted it or was down, or there was no path.
-    Failure,
-}
-
-/// An event that is not a packet.
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
-pub enum Signal {
-    /// The neighbour on a port wants no more data of a class.
-    Pause { port: PortId, class: u8 },
-    /// It has room again.
-    Resume { port: PortId, class: u8 },
-    /// A switch must send the packets that have begun to leave it.
-    Sweep,
-    /// A connection's oldest unanswered packet may be overdue.
-    Timeout(Handle),
-    /// A connection's congestion control lets its next packet go.
-    Pace(Handle),
-    /// A [watched](Flag::Watched) packet is lost, or the answer to it.
-    Lost { destination: EndpointId, sequence: u32, cause: Loss },
-    /// One of a receiver's pacers may give its next grant.
-    NextGrant { pacer: u16 },
-    /// What a receiver has not acknowledged on a connection may have waited long enough.
-    AckDue(Handle),
-    /// A sender has forgotten the part of a message that has this `first` packet, so its receiver can. It takes no
-    /// bandwidth, like the manifest that opened it.
-    Close { source: EndpointId, first: u32, is_acknowledged: bool },
-}
-
-impl warpsim_model::Event for Signal {}
-
-impl AnySignal for Signal {
-    fn event_kind(&self) -> u8 {
-        match self {
-            Self::Sweep | Self::Pace { .. } | Self::NextGrant { .. } | Self::AckDue { .. } => 3,
-            Self::Timeout { .. } => 6,
-            Self::Lost { .. } => 10,
-            Self::Pause { .. } => 15,
-            Self::Resume { .. } => 16,
-            Self::Close { .. } => 17,
-        }
-    }
-
-    #[inline]
-    fn released_port(&self, _: bool) -> Option<PortId> {
-        if let Self::Resume { port, .. } = *self { Some(port) } else { None }
     }
 }

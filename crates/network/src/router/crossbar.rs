@@ -76,7 +76,7 @@ impl Crossbar {
             self.cross(&buffered, ports, network, cx);
             return Ok(());
         }
-        ports.hold(&packet, hop, !has_credit, network, cx)?;
+        ports.hold((packet.input, packet.channel), hop, !has_credit, network, &mut cx.wires())?;
         if std::mem::replace(&mut tail.has_head, network.router.queueing == Queueing::Fifo) {
             tail.packets.push_back(buffered);
         } else {
@@ -162,9 +162,9 @@ impl Crossbar {
         network: &Network,
         cx: &Context,
     ) -> Time {
-        let on_link = network.links[ports[hop.output].link].time_for(hop.bytes);
-        let crossed_at =
-            cx.now() + Time((on_link.0 as f64 / network.router.speedup.unwrap_or(1.0)).ceil() as u64);
+        let link = &network.links[ports[hop.output].link];
+        let speedup = network.router[link.near].speedup.unwrap_or(1.0);
+        let crossed_at = cx.now() + Time((link.time_for(hop.bytes).0 as f64 / speedup).ceil() as u64);
         self.points[packet.input.index()].input_free_at = crossed_at;
         self.points[hop.output.index()].output_free_at = crossed_at;
         crossed_at

@@ -16,6 +16,7 @@ use crate::event::{Event, Greeting};
 use crate::ids::{PortId, RouterId};
 use crate::keys::HORIZON;
 use crate::link_end::{Far, LinkEnd};
+use crate::link_layer::spans::coalesce;
 use crate::placement::Node;
 use crate::topology::far_end;
 use crate::{AnyNetwork, Context, Network};
@@ -51,12 +52,7 @@ impl Hello {
         let first_from = |time: Time| time.0.div_ceil(self.every.0).max(1);
         let mut runs: Vec<_> =
             outages.iter().map(|outage| first_from(outage.start)..first_from(outage.end)).collect();
-        runs.sort_by_key(|run| run.start);
-        runs.dedup_by(|later, earlier| {
-            let touches = later.start <= earlier.end;
-            earlier.end = if touches { earlier.end.max(later.end) } else { earlier.end };
-            touches
-        });
+        coalesce(&mut runs);
         runs
     }
 }
@@ -125,7 +121,14 @@ impl HelloState {
         }
     }
 
-    pub fn on_greeting(&mut self, id: PortId, sequence: u64, port: &mut LinkEnd) -> Result<(), Impossible> {
+    pub fn on_greeting(
+        &mut self,
+        id: PortId,
+        sequence: u64,
+        port: &mut LinkEnd,
+        network: &Network,
+        now: Time,
+    ) -> Result<(), Impossible> {
         let heard = &mut self.heard[id.index()];
         ensure!(
             sequence > *heard,
@@ -133,9 +136,32 @@ impl HelloState {
         );
         *heard = sequence;
         if self.has_given_up {
-            port.dead = false;
+            port.dead = port.dead && network.circuits.is_avoided(port.far_end(), now);
         }
         Ok(())
+    }
+
+    /// Holds dead the ports whose circuits are to be avoided, beside those that have fallen silent.
+    #[cold]
+    pub fn on_reconfiguration(
+        &mut self,
+        me: RouterId,
+        ports: &mut [impl DerefMut<Target = LinkEnd>],
+        network: &Network,
+        now: Time,
+    ) {
+        for (id, port) in (0..).map(PortId).zip(ports) {
+            let Some(latency) =
+                slower_direction(me, id, network).filter(|_| network.circuits.has(port.far_end()))
+            else {
+                continue;
+            };
+            let is_silent = network
+                .hello
+                .is_some_and(|it| now.0 / it.every.0 >= it.verdict_round(self.heard[id.index()], latency));
+            port.dead = is_silent || network.circuits.is_avoided(port.far_end(), now);
+            self.has_given_up |= is_silent;
+        }
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use warpsim_model::{Bandwidth, Time};
 
 use super::design::RouterDesign;
-use crate::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind, Links};
+use crate::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind, Links, Rate};
 
 /// So many kinds of link are listed.
 const KINDS: usize = 256;
@@ -16,9 +16,11 @@ pub struct Timings {
     /// Rounded down; or zero, for a link that is not [listed](Self::has).
     byte_time: [u64; KINDS],
     latency: [Time; KINDS],
+    delay: [Time; KINDS],
     credit_lag: [Time; KINDS],
     buffer: [u64; KINDS],
     settled_below: [u64; KINDS],
+    rate: [Rate; KINDS],
 }
 
 /// One kind of link in that table.
@@ -28,7 +30,15 @@ pub struct Timing<'a>(&'a Timings, usize);
 impl Default for Timings {
     fn default() -> Self {
         let (zeros, times) = ([0; KINDS], [Time::ZERO; KINDS]);
-        Self { byte_time: zeros, latency: times, credit_lag: times, buffer: zeros, settled_below: zeros }
+        Self {
+            byte_time: zeros,
+            latency: times,
+            delay: times,
+            credit_lag: times,
+            buffer: zeros,
+            settled_below: zeros,
+            rate: [Rate::default(); KINDS],
+        }
     }
 }
 
@@ -39,8 +49,10 @@ impl Timings {
         for (kind, link) in links.kinds().iter().enumerate().take(KINDS) {
             table.byte_time[kind] = byte_time(link.bandwidth, largest_packet).unwrap_or(0);
             table.latency[kind] = link.latency;
+            table.delay[kind] = link.delay;
             table.credit_lag[kind] = router.credit_lag(link);
             table.buffer[kind] = link.buffer.into();
+            table.rate[kind] = link.rate;
             table.settled_below[kind] = match waypoints_from {
                 0 => 0,
                 load => load.saturating_add(link.pipe.into()),
@@ -73,6 +85,11 @@ impl Timing<'_> {
         self.0.latency[self.1]
     }
 
+    #[inline(always)]
+    pub fn delay(self) -> Time {
+        self.0.delay[self.1]
+    }
+
     /// See [`RouterDesign::credit_lag`].
     #[inline(always)]
     pub fn credit_lag(self) -> Time {
@@ -82,6 +99,11 @@ impl Timing<'_> {
     #[inline(always)]
     pub fn buffer(self) -> u64 {
         self.0.buffer[self.1]
+    }
+
+    #[inline(always)]
+    pub fn rate(self) -> Rate {
+        self.0.rate[self.1]
     }
 
     /// While a port is owed less than this and no packet waits, its load is too low for routing to look for a waypoint.

@@ -43,7 +43,10 @@ const DEFAULT_SEEDS: &[Range<u64>] = &[
     generator::RAIL_SEEDS,
     generator::REDUCING_SEEDS,
     generator::APPLICATION_SEEDS,
+    generator::IMPORT_SEEDS,
     generator::TRANSPORT_SEEDS,
+    generator::CONNECTED_CREDIT_SEEDS,
+    generator::TELEMETRY_SEEDS,
     generator::HARDWARE_SEEDS,
 ];
 /// No more seeds are begun after this many have failed.

@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 
-use warpsim_model::kernel::{Key, copy_fresh};
-use warpsim_model::{Impossible, LpId, Model};
+use warpsim_model::kernel::{Itinerary, Key, copy_fresh};
+use warpsim_model::{Impossible, LpId, Model, Time};
 
 use super::hops::Streak;
 use super::run::{Run, Running};
@@ -13,11 +13,20 @@ use crate::current_event::CurrentEvent;
 use crate::panics::catch;
 
 impl<M: Model> Run<'_, M> {
-    /// Runs the events that have the tickets, and the late ones that come among them and after them.
+    /// Runs the events that have the tickets, and the late ones that come among them and after them. If there are
+    /// [`visits`](super::visits), there are no tickets.
     #[inline]
-    pub fn run(&mut self) {
+    pub fn run(&mut self, visits: Option<(&mut Itinerary, usize, Time)>) {
         if !self.arrivals.is_empty() {
             self.totals.merge(Totals::of_narrow(self.arrivals, self.order.base));
+        }
+        if let Some((itinerary, stage, length)) = visits {
+            let Err(reason) = catch("the handler", || self.run_visits(itinerary, stage, length)).flatten()
+            else {
+                return;
+            };
+            self.fail(&reason);
+            self.abandon_visits(itinerary);
         }
         while let Err(reason) = catch("the handler", || self.run_rest()).flatten() {
             self.fail(&reason);
@@ -59,7 +68,7 @@ impl<M: Model> Run<'_, M> {
     }
 
     #[inline(always)]
-    fn has_late(&self) -> bool {
+    pub fn has_late(&self) -> bool {
         !self.late.is_empty() || self.call.effects.quantum.alarm.is_some()
     }
 

@@ -12,6 +12,7 @@
 //! 0 each time that it gets busy. The [directory] at each end leads from the one to the other.
 
 mod connection;
+pub mod counter;
 pub mod design;
 mod directory;
 pub mod endpoint;
@@ -21,6 +22,8 @@ mod go_back_n;
 mod idle;
 mod incoming;
 pub mod link_layer;
+pub mod mismatches;
+pub mod over_credits;
 mod pacer;
 mod packet_set;
 mod part;

@@ -1,6 +1,6 @@
 //! What Ethernet switches can do. Where a scenario does not say, they do what its transport is deployed with.
 
-use crate::scenario::{Ecn, EcnChoice, Scenario};
+use crate::scenario::{Ecn, EcnChoice, Router, RouterKind, Scenario};
 use crate::transports;
 
 #[derive(Clone, Copy)]
@@ -13,6 +13,8 @@ pub struct Features {
     pub trims: bool,
     /// The thresholds of marking, if it is on.
     pub ecn: Option<Ecn>,
+    /// The default of its `on_arrival`.
+    pub marks_on_arrival: bool,
 }
 
 impl Features {
@@ -24,11 +26,16 @@ impl Features {
             is_roce,
             is_shared: router.shared_buffer.is_some() || (router.queue.is_none() && (is_roce || pfc)),
             pfc,
-            trims: router.trimming && !pfc,
-            ecn: match router.ecn.unwrap_or(EcnChoice::Flag(true)) {
-                EcnChoice::Flag(is_on) => is_on.then(Ecn::default),
-                EcnChoice::Table(thresholds) => Some(thresholds),
-            },
+            trims: router.trimming && !pfc && router.kind == RouterKind::Ethernet,
+            marks_on_arrival: false,
+            ecn: Self::ecn_of(router),
+        }
+    }
+
+    pub fn ecn_of(router: &Router) -> Option<Ecn> {
+        match router.ecn.unwrap_or(EcnChoice::Flag(true)) {
+            EcnChoice::Flag(is_on) => is_on.then(Ecn::default),
+            EcnChoice::Table(thresholds) => Some(thresholds),
         }
     }
 }

@@ -12,6 +12,7 @@ mod faults;
 mod graph;
 mod graph_formats;
 mod hardware;
+mod imports;
 mod jobs;
 mod mixtures;
 mod rails;
@@ -26,6 +27,7 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 
+pub use self::hardware::circuits;
 pub use self::rails::rail_only;
 use crate::dice::Dice;
 
@@ -50,8 +52,22 @@ pub const REDUCING_SEEDS: Range<u64> = 11_000_340..11_000_460;
 /// These seeds have an [application](applications). Half of them are Ethernet's.
 pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
 
+/// These seeds have [`imports`]. Half of them are Ethernet's.
+pub const IMPORT_SEEDS: Range<u64> = 13_200_380..13_200_420;
+
 /// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
 pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
+
+/// These seeds have `uet` or `roce` among routers with credits, and so do the next ones up to Ethernet's.
+pub const CONNECTED_CREDIT_SEEDS: Range<u64> = 66_000_550..66_000_620;
+
+/// These seeds, and the Ethernet seeds that directly follow them, have HPCC under RoCE, and may mark on arrival.
+pub const TELEMETRY_SEEDS: Range<u64> = 66_000_950..66_001_010;
+
+/// Whether a scenario's transport is `uet` or `roce`.
+pub fn has_connections(keys: &Value) -> bool {
+    ["uet", "roce"].iter().any(|&kind| keys["transport"]["kind"] == kind)
+}
 
 /// From the first of these seeds on, links and switches may have the features of [`hardware`]. A third of these are Ethernet's.
 pub const HARDWARE_SEEDS: Range<u64> = 55_000_300..55_000_450;
@@ -140,6 +156,12 @@ pub fn generate(seed: u64) -> Scenario {
         if seed >= TRANSPORT_SEEDS.start {
             ethernet::vary_transport(&mut dice("transport"), &mut keys["transport"]);
         }
+        if seed / ETHERNET_SEEDS.end == TELEMETRY_SEEDS.start / ETHERNET_SEEDS.end {
+            ethernet::vary_signals(&mut dice("signals"), &mut keys);
+        }
+    }
+    if (CONNECTED_CREDIT_SEEDS.start..CONNECTED_CREDIT_SEEDS.start + ETHERNET_SEEDS.start).contains(&seed) {
+        ethernet::connect_over_credits(&mut dice("connections"), &mut keys, &mut scenario);
     }
     keys["topology"] = topology.keys;
     fabric::vary_router(&mut dice("variants"), &mut keys);
@@ -149,6 +171,9 @@ pub fn generate(seed: u64) -> Scenario {
     }
     if APPLICATION_SEEDS.contains(&seed) {
         applications::add(&mut dice("applications"), &mut keys, &mut scenario);
+    }
+    if IMPORT_SEEDS.contains(&seed) {
+        imports::add(&mut dice("imports"), &mut keys, &mut scenario);
     }
     transformers::vary(&mut dice("transformers"), &mut keys);
     if seed >= PRIORITY_SEEDS.start && keys["router"]["kind"] != "ethernet" {
@@ -167,6 +192,16 @@ pub fn generate(seed: u64) -> Scenario {
     let has = |feature| seed >= HARDWARE_SEEDS.start && dice(feature).chance(0.4);
     if has("has bit errors") {
         hardware::add_bit_errors(&mut dice("bit errors"), &mut keys, &mut scenario);
+    }
+    if has("has flits") && !has_connections(&keys) {
+        hardware::add_flits(&mut dice("flits"), &mut keys);
+    }
+    if let Some(ends) = topology.neighbours.filter(|_| has("has circuits")) {
+        keys["circuits"] = circuits(&mut dice("circuits"), &[ends.map(|end| scenario.router_number(end))]);
+        scenario.may_drop = true;
+    }
+    if has("has overrides") {
+        hardware::add_overrides(&mut dice("overrides"), &mut keys, &scenario);
     }
     if dice("is probed").chance(0.2) {
         sign_off::add_probes(&mut dice("probes"), topology.neighbours, &mut keys, &scenario);
