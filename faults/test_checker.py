@@ -159,7 +159,7 @@ class Checker(unittest.TestCase):
     def test_only_a_spare_that_is_said_to_be_dropped_may_lack_a_record(self) -> None:
         for dropped, caught in (3, set()), (4, {RECORD_UNSYNCED}):
             record = self.given(CRASHED)
-            for started in record.of("started")[1:]:
+            for started in record.of("started"):
                 started["hosts"].append({"host": 3, "pid": 0})
                 record.add("said", at=started["at"], by="", text=f"going on without spare host {dropped}")
             self.assertEqual(self.caught(), caught)
