@@ -13,7 +13,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection};
 use warpsim_fuzz::sow;
 use warpsim_recovery::{HostId, Message};
-use warpsim_transport::{Channel, Credentials, Hosts, PeerConnection, Network, PassKey, Secret};
+use warpsim_transport::{Channel, Credentials, Hosts, Network, PassKey, PeerConnection, Secret};
 
 /// A loopback address of its own, so that it takes no ports from anything else.
 const ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 70, 70, 70);

@@ -41,6 +41,7 @@ impl Host {
     fn new(me: u32) -> Self {
         let hosts = || (0..HOSTS).map(HostId);
         let config = Config {
+            outlook: Default::default(),
             me: HostId(me),
             locations: hosts().map(|host| (host, Location { machine: host, rack: HostId(0) })).collect(),
             voters: hosts().collect(),
