@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use std::time::Duration;
+
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, HostId, Input};
 
@@ -64,7 +66,7 @@ fn the_leader_counts_the_processor_time_of_spares_and_of_lost_hosts_once() {
 
 /// A run that stops at `--until` writes `run.json` when its leader has finished already.
 #[test]
-fn so_it_is_when_the_run_stops_at_until() {
+fn processor_time_is_counted_once_when_the_run_stops_at_until() {
     let mut world = under_way(Setup { most_working: 4, until: Some(Time(2000)), ..Setup::of(7) });
     world.pause(HostId(6), SECOND);
     assert!(world.run_until(120 * SECOND, |world| world.promises.has_stopped));
@@ -246,6 +248,63 @@ fn the_interval_between_checkpoints_follows_their_cost_up_to_a_minute() {
     }
 }
 
+/// The intervals between checkpoints that cost this much, after a worker has been killed four times at this period.
+fn intervals_after_failures(setup: Setup, cost: Duration, period: Duration) -> Vec<Duration> {
+    let mut world = World::new(1, Setup { end: Time::MAX, ..setup });
+    world.checkpoint_cost = cost;
+    world.boot_all();
+    for _ in 0..4 {
+        world.run_for(period);
+        world.kill_worker(HostId(0));
+    }
+    let next_interval = |_| {
+        let (since, records) = (world.now, world.promises.records.len());
+        assert!(world.run_until(100 * SECOND, |world| world.promises.records.len() > records));
+        world.now - since
+    };
+    (0..2).map(next_interval).collect()
+}
+
+#[test]
+fn frequent_failures_bring_checkpoints_at_youngs_interval_unless_the_user_has_set_one() {
+    for (hosts, every, period, expected) in
+        [(5, None, 16, 4), (1, None, 120, 11), (5, Some(9 * SECOND), 16, 9)]
+    {
+        let setup = Setup { checkpoint_every: every, ..Setup::of(hosts) };
+        let intervals = intervals_after_failures(setup, SECOND / 2, period * SECOND);
+        assert_eq!((intervals[1] + SECOND / 2).as_secs(), expected, "{hosts} hosts");
+    }
+}
+
+#[test]
+fn frequent_losses_take_returning_hosts_in_without_a_move_and_the_last_still_gets_work() {
+    let mut world = World::new(1, Setup { checkpoint_every: None, end: Time::MAX, ..Setup::of(8) });
+    world.checkpoint_cost = SECOND / 2;
+    world.boot_all();
+    for host in (1..6).map(HostId) {
+        world.run_for(6 * SECOND);
+        world.destroy(host);
+        world.run_for(2 * SECOND);
+        assert_eq!((world.working().len(), world.last_plan().moves), (7, 0));
+        world.boot(host);
+    }
+    assert!(world.run_until(10 * SECOND, |world| world.working().len() == 8));
+}
+
+#[test]
+fn failures_that_come_faster_than_the_best_interval_do_not_stop_commits() {
+    let mut world = World::new(1, Setup { checkpoint_every: None, end: Time::MAX, ..Setup::of(1) });
+    world.checkpoint_cost = 10 * SECOND;
+    world.boot_all();
+    assert!(world.commits_within(10 * SECOND));
+    let before = world.promises.announced;
+    for _ in 0..3 {
+        world.kill_worker(HostId(0));
+        world.run_for(SECOND);
+    }
+    assert!(world.promises.announced > before);
+}
+
 #[test]
 fn commits_are_announced_again_only_past_the_last_damaged_record() {
     let mut world = under_way(Setup::of(1));
@@ -312,7 +371,7 @@ fn a_run_with_enough_workers_goes_back_to_its_lost_checkpoint_when_the_holders_r
 }
 
 #[test]
-fn so_it_does_if_the_one_that_returns_lists_its_disk_slowly() {
+fn a_run_goes_back_to_its_lost_checkpoint_though_the_holder_lists_its_disk_slowly() {
     for most_working in [1, 2] {
         let mut world = under_way(Setup { most_working, end: Time(1 << 40), ..Setup::of(7) });
         world.run_for(300 * SECOND);

@@ -34,12 +34,17 @@ enum Output {
     Line(Arc<str>),
     /// The tables in this folder, which are read only as fast as the launcher takes them.
     Tables(PathBuf, Publication),
+    /// It is dropped once all before it is written.
+    Flush {
+        _done: mpsc::Sender<()>,
+    },
 }
 
 impl Output {
     fn write(self, mut write_line: impl FnMut(&str) -> io::Result<()>) -> io::Result<()> {
         match self {
             Self::Line(line) => write_line(&line),
+            Self::Flush { .. } => Ok(()),
             Self::Tables(out, files) => {
                 // If a table can't be read, or is damaged, the launcher is left without the files, and asks another host.
                 let mut chunks = files.table_chunks(&out);
@@ -131,6 +136,16 @@ impl Subscribers {
         self.has_written.store(true, Relaxed);
     }
 
+    /// Waits until all that is queued has been written. Returns whether any launcher is left that has taken it in time.
+    pub fn flush(&self) -> bool {
+        let (done, written) = mpsc::channel();
+        self.state()
+            .queues
+            .retain(move |(lines, _)| lines.send(Output::Flush { _done: done.clone() }).is_ok());
+        written.recv_timeout(WRITE_TIMEOUT) != Err(mpsc::RecvTimeoutError::Timeout)
+            && !self.state().queues.is_empty()
+    }
+
     /// Waits until every queue has been written out.
     pub fn close(&self) {
         let writers: Vec<_> = self.state().queues.drain(..).map(|(_, writer)| writer).collect();
@@ -175,7 +190,7 @@ mod tests {
     }
 
     #[test]
-    fn and_of_no_commit_that_another_start_may_have_passed() {
+    fn a_new_launcher_hears_of_no_commit_that_another_start_may_have_passed() {
         let subscribers = Subscribers::default();
         subscribers.allow_for_overtaking();
         for status in [started(100), resumed(100), commit(200)] {

@@ -5,12 +5,12 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::desk::{Desk, Running};
 
 const RUN: &str = "run design.toml --json --out out";
-const HELD: &str = "--leash leash --checkpoint-every 1h";
+const HELD: &str = "--pause-file pause_file --checkpoint-every 1h";
 
 fn held_run(flags: &str) -> (Desk, Running) {
     let desk = Desk::new();
     desk.write("hosts.txt", "127.0.0.1\n");
-    desk.write("leash", "10us");
+    desk.write("pause_file", "10us");
     let run = desk.start(&format!("{RUN} {HELD} {flags}"));
     run.await_line("started");
     (desk, run)
@@ -21,7 +21,7 @@ fn the_commits_of_a_run_whose_folder_was_removed_answer_no_earlier_until() {
     let ways = ["--workers 1", "--workers 1 --hosts 1", "--workers 1 --hosts hosts.txt --launch env"];
     for (way, removal) in ways.into_iter().zip(["mv out removed", "mv out/hosts removed", "mv out removed"]) {
         let (desk, old) = held_run(&format!("{way} --until 30us"));
-        desk.shell(&format!("{removal}; rm leash"));
+        desk.shell(&format!("{removal}; rm pause_file"));
         assert_eq!(old.finish().ends_with(0, "").times("commit").last(), Some(&30));
         for way in ways.into_iter().chain(["--sequential"]) {
             let new = desk.call(&format!("{RUN} {way} --until 5us")).ends_with(2, "was removed");
@@ -35,9 +35,9 @@ fn the_commits_of_a_run_whose_folder_was_removed_answer_no_earlier_until() {
 }
 
 #[test]
-fn nor_does_its_result() {
+fn the_result_of_a_run_whose_folder_was_removed_answers_no_earlier_until() {
     let (desk, old) = held_run("--workers 1 --until 1s");
-    desk.shell("mv out removed; rm leash");
+    desk.shell("mv out removed; rm pause_file");
     old.finish().ends_with(0, "");
     desk.call(&format!("{RUN} --until 5us")).ends_with(2, "was removed");
     desk.call("host design.toml --hosts hosts.txt --index 0 --out out --until 5us")
@@ -46,13 +46,13 @@ fn nor_does_its_result() {
 }
 
 #[test]
-fn nor_do_those_of_a_host_that_its_launcher_started_again_in_the_removed_folder() {
+fn the_commits_of_a_host_that_restarted_in_a_removed_folder_answer_no_earlier_until() {
     for hosts in ["1", "hosts.txt --launch env"] {
         let (desk, old) = held_run(&format!("--workers 1 --until 30us --hosts {hosts}"));
         let host =
             Pid::from_raw(old.await_line("started")["hosts"][0]["pid"].as_i64().unwrap() as i32).unwrap();
         kill_process(host, Signal::STOP).unwrap();
-        desk.shell("mv out removed; rm leash");
+        desk.shell("mv out removed; rm pause_file");
         kill_process(host, Signal::KILL).unwrap();
         old.finish().ends_with(0, "");
         desk.call(&format!("{RUN} --workers 1 --until 5us")).ends_with(2, "was removed");
@@ -60,7 +60,7 @@ fn nor_do_those_of_a_host_that_its_launcher_started_again_in_the_removed_folder(
 }
 
 #[test]
-fn nor_does_a_record_that_came_just_after_the_removal_and_was_the_runs_last() {
+fn a_last_record_that_came_just_after_a_removal_answers_no_earlier_until() {
     for (way, folder) in
         [("--workers 1", "hosts"), ("--hosts hosts.txt --launch env --workers 1", "launcher")]
     {
@@ -90,7 +90,7 @@ fn a_copy_that_has_lost_its_empty_folders_and_its_locks_is_not_taken_for_one_tha
 
 /// Others can't copy the secret.
 #[test]
-fn nor_is_a_copy_of_a_launched_run_that_has_lost_its_secret_too() {
+fn a_copy_of_a_launched_run_without_its_secret_is_not_taken_for_one_that_was_removed() {
     let (desk, way) = (Desk::new(), "--hosts hosts.txt --launch env --workers 1");
     desk.write("hosts.txt", "127.0.0.1\n");
     desk.run(&format!("{way} --out first --until 30us"));

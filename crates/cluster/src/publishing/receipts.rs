@@ -1,0 +1,190 @@
+//! Telling a run's outputs from files that its user has put in their place, or has edited.
+//!
+//! Before an output gets its name, an empty file that is named for its contents is synced among the receipts. So whatever a
+//! crash leaves has a receipt, and only a file that has one is ever replaced, removed or taken for the run's verdict. Receipts
+//! stay, since hosts that share the folder may be publishing at once.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+
+use blake3::{Hash, Hasher};
+use serde_json::{Map, Value};
+use warpsim_store::{entries_of, own, unless_absent};
+
+/// The folder that holds them. It is not hidden, so that `cp -r DIR/*` takes it along.
+pub const RECEIPTS: &str = "warpsim-receipts";
+/// Says whose a run's folder is.
+pub const JOB: &str = "job.json";
+/// A table may be huge, and is known well enough by its length and its end, which has its index.
+const MOST_HASHED: u64 = 16 << 20;
+
+fn receipt(out: &Path, name: &Path, contents: impl Read + Seek) -> io::Result<PathBuf> {
+    Ok(out.join(RECEIPTS).join(name_of(out, name, contents)?))
+}
+
+/// The name of an output's receipt.
+pub(crate) fn name_of(out: &Path, name: &Path, mut contents: impl Read + Seek) -> io::Result<String> {
+    let (mut hasher, length) = (blake3::Hasher::new(), contents.seek(SeekFrom::End(0))?);
+    // Another job's receipts count for nothing, should they be copied here or left behind.
+    if let Some(job) = unless_absent(own::open(&out.join(JOB)))? {
+        hasher.update(hash_job(job)?.as_bytes());
+    }
+    contents.seek(SeekFrom::Start(length.saturating_sub(MOST_HASHED)))?;
+    hasher.update(&length.to_le_bytes()).update(name.as_os_str().as_encoded_bytes());
+    Ok(hasher.update_reader(contents)?.finalize().to_hex()[..32].to_owned())
+}
+
+/// A hash of the values in a `job.json`, however it is laid out. It is part of stored receipts, so it must never change.
+pub(crate) fn hash_job(job: File) -> io::Result<Hash> {
+    /// By the file's device, inode, size and time of change, since it may hold a large trace.
+    static KNOWN: Mutex<BTreeMap<[u64; 5], Hash>> = Mutex::new(BTreeMap::new());
+    let known = || KNOWN.lock().unwrap_or_else(PoisonError::into_inner);
+    let version =
+        job.metadata().map(|it| [it.dev(), it.ino(), it.len(), it.ctime() as u64, it.ctime_nsec() as u64])?;
+    if let Some(&hash) = known().get(&version) {
+        return Ok(hash);
+    }
+    let mut members = match serde_json::from_reader(BufReader::new(job)) {
+        Err(error) if error.is_io() => return Err(error.into()),
+        object => hash_members(&object.unwrap_or_default(), 1),
+    };
+    members.sort_unstable();
+    Ok(*known().entry(version).or_insert(blake3::hash(members.as_flattened())))
+}
+
+fn hash_members(object: &Map<String, Value>, depth: u64) -> Vec<[u8; blake3::OUT_LEN]> {
+    /// No UTF-8 text has this byte.
+    const QUOTE: &[u8] = &[0xff];
+    let mut members = Vec::new();
+    for (key, value) in object {
+        let mut member = Hasher::new();
+        member.update(QUOTE).update(key.as_bytes()).update(QUOTE).update(b":");
+        match value {
+            Value::Object(inner) => members.extend(hash_members(inner, depth + 1)),
+            Value::String(text) => _ = member.update(QUOTE).update(text.as_bytes()).update(QUOTE),
+            other => _ = member.update(other.to_string().as_bytes()),
+        }
+        members.push(member.update(&depth.to_le_bytes()).finalize().into());
+    }
+    members
+}
+
+/// Whether warpsim wrote these contents under this name.
+pub(crate) fn covers(out: &Path, name: &str, contents: impl Read + Seek) -> io::Result<bool> {
+    receipt(out, name.as_ref(), contents)?.try_exists()
+}
+
+/// Syncs the receipts of outputs that are about to get these names.
+pub(crate) fn issue(
+    out: &Path,
+    outputs: impl IntoIterator<Item = (PathBuf, impl Read + Seek)>,
+) -> io::Result<()> {
+    let folder = out.join(RECEIPTS);
+    match fs::create_dir(&folder) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && fs::metadata(&folder)?.is_dir() => {}
+        made => made?,
+    }
+    // All are empty, so they are names of one file where that can be, which is then made and synced only once.
+    let mut files = Vec::<(PathBuf, File)>::new();
+    for (name, contents) in outputs {
+        let receipt = receipt(out, &name, contents)?;
+        if files.first().is_none_or(|(first, _)| fs::hard_link(first, &receipt).is_err()) {
+            files.push((receipt.clone(), own::overwrite(&receipt)?));
+        }
+    }
+    files.iter().try_for_each(|(_, file)| file.sync_all())?;
+    [&folder, out].iter().try_for_each(|folder| File::open(folder)?.sync_all())
+}
+
+/// Whether something that has no receipt has this name.
+fn is_users(out: &Path, name: &Path) -> io::Result<bool> {
+    match unless_absent(own::open(&out.join(name))) {
+        Ok(None) => Ok(false),
+        Ok(Some(file)) => Ok(!receipt(out, name, file)?.try_exists()?),
+        Err(error) if own::is_refusal(&error) => Ok(true),
+        Err(error) => Err(error),
+    }
+}
+
+/// The name itself, or for a folder those of the tables in it.
+fn files_under(out: &Path, name: &str) -> io::Result<Vec<PathBuf>> {
+    // If it is absent it is not looked for again, since another host's folder of tables may get the name meanwhile.
+    let Some(found) = unless_absent(fs::symlink_metadata(out.join(name)))? else { return Ok(Vec::new()) };
+    if !found.is_dir() {
+        return Ok(vec![name.into()]);
+    }
+    let files = entries_of(&out.join(name))?.into_iter().map(|entry| Path::new(name).join(entry.file_name()));
+    Ok(files.filter(|file| file.extension().is_some_and(|kind| kind == "parquet")).collect())
+}
+
+/// Whether warpsim wrote the file that has this name.
+pub fn is_written(out: &Path, name: &str) -> io::Result<bool> {
+    Ok(out.join(name).try_exists()? && !is_users(out, name.as_ref())?)
+}
+
+/// Fails with [`io::ErrorKind::AlreadyExists`] if a user's file has one of these names.
+pub fn require_outputs(out: &Path, names: &[&str]) -> io::Result<()> {
+    for name in names {
+        for file in files_under(out, name)? {
+            if is_users(out, &file)? {
+                let why = format!("{} is not as warpsim wrote it, and is in the way", file.display());
+                return Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Removes an output or a folder of tables, but for what is the user's.
+pub fn withdraw_output(out: &Path, name: &str) -> io::Result<()> {
+    withdraw_by(out, name, fs::remove_file)
+}
+
+/// The same, with another way to `remove` a file.
+pub(crate) fn withdraw_by(
+    out: &Path,
+    name: &str,
+    remove: impl Fn(PathBuf) -> io::Result<()>,
+) -> io::Result<()> {
+    for file in files_under(out, name)? {
+        if !is_users(out, &file)? {
+            unless_absent(remove(out.join(file)))?;
+        }
+    }
+    _ = fs::remove_dir(out.join(name));
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::write_output;
+
+    fn write_job(out: &Path, trace: &str) {
+        let job = format!(r#"{{"model": "a", "version": 1, "scenario": "", "files": {{"a": "{trace}"}}}}"#);
+        fs::write(out.join(JOB), job).unwrap();
+    }
+
+    fn bytes_read_by_this_thread() -> usize {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn a_job_is_read_once_for_all_its_receipts_and_again_if_it_changes() {
+        let (out, trace) = (tempfile::tempdir().unwrap(), "1 23".repeat(1 << 18));
+        write_job(out.path(), &trace);
+        let before = bytes_read_by_this_thread();
+        for name in ["summary.txt", "run.json"] {
+            write_output(out.path(), name, b"text").unwrap();
+            assert!(is_written(out.path(), name).unwrap());
+        }
+        assert!(bytes_read_by_this_thread() - before < 2 * trace.len());
+        write_job(out.path(), &trace.replace(' ', ""));
+        assert!(!is_written(out.path(), "run.json").unwrap());
+    }
+}

@@ -1,0 +1,254 @@
+//! Putting checkpoint files and pieces on the disks that are to hold them, and getting them back from any.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use warpsim_engine::worker::Checkpoint;
+use warpsim_recovery::{Failure, HostId, Input, Origin, Plan, timeouts};
+use warpsim_store::{Damaged, DataFile, Error, FileId, Store};
+
+use crate::context::{Context, offload};
+use crate::net::bulk::{self, Request};
+use crate::storage::hangs;
+use crate::storage::shared_store::persist;
+
+/// How many files a host fetches at once.
+pub(crate) const FETCHES: usize = 4;
+/// From how many checkpoint files it gathers shards at once. It needs only a small part of each.
+const LOADS: usize = 16;
+/// How many lost copies it makes at once. Each spends most of its time waiting for a sync.
+const REPAIRS: usize = 8;
+
+const LOST_PIECES: &str = "stored rows have vanished from its disk";
+
+/// The disks on which a host puts its new files. There are none if the run has a shared store.
+pub(crate) fn holders_for(context: &Context, plan: &Plan, writer: HostId) -> Vec<HostId> {
+    let member = plan.member(writer).filter(|_| context.shared.is_none());
+    member.map_or(Vec::new(), |member| [&[writer][..], &member.replicas].concat())
+}
+
+/// Names the storing of these `files`, for a user who is kept waiting.
+pub(crate) fn describe(context: &Context, files: &str, holders: &[HostId]) -> String {
+    let names = Vec::from_iter(holders.iter().map(HostId::to_string));
+    let place = if names.is_empty() { "in --store".into() } else { format!("on {}", names.join(", ")) };
+    format!("{} to store {files} {place}", context.me)
+}
+
+/// Returns once the file is synced to the disks of these hosts, or with none, to the shared store.
+pub(crate) async fn replicate(context: &Context, file: &DataFile, holders: &[HostId]) -> Result<(), Failure> {
+    let copy = async |holder: HostId| {
+        match context.shared.as_ref().filter(|_| holders.is_empty()) {
+            Some(shared) => write(context, shared, file, persist(context, || shared.put(file))).await?,
+            None if holder == context.me => put(context, file).await?,
+            None => _ = bulk::ask(context, holder, Request::Put(file.id()), file.bytes()).await?,
+        }
+        if let FileId::Checkpoint(id) = file.id()
+            && (holder != context.me || holders.len() < 2)
+        {
+            context.tell(Input::Copied(id.checkpoint, holder));
+        }
+        Ok(())
+    };
+    let targets = if holders.is_empty() { &[context.me][..] } else { holders };
+    try_join_all(targets.iter().copied().map(copy)).await.map(drop)
+}
+
+/// Syncs a file to this host's disk. A checkpoint counts on the pieces before it, so it fails if any has vanished.
+pub(crate) async fn put(context: &Context, file: &DataFile) -> Result<(), Failure> {
+    write(context, &context.disk, file, context.disk.put(file)).await?;
+    if let FileId::Checkpoint(_) = file.id() {
+        let look = hangs::limit(context, "list its rows", 0, context.disk.has_lost_pieces());
+        let has_lost = look.await.map_err(|hung| hung.blame(context))?;
+        if has_lost.map_err(|error| Failure::Transient(error.to_string()))? {
+            return Err(Failure::Transient(LOST_PIECES.into()));
+        }
+    }
+    Ok(())
+}
+
+/// Returns once a piece, or a file of the last checkpoint, has vanished from this host's disk. The next checkpoint may be
+/// far off, and a spare may never be sent one.
+pub(crate) async fn await_lost_files(context: &Context) -> Failure {
+    loop {
+        tokio::time::sleep(timeouts::SCRUB).await;
+        if let Ok(Ok(true)) = hangs::limit(context, "list its rows", 0, context.disk.has_lost_pieces()).await
+        {
+            return Failure::Transient(LOST_PIECES.into());
+        }
+        let look = hangs::limit(context, "list its files", 0, context.disk.has_lost_checkpoint());
+        if let Ok(Ok(true)) = look.await {
+            return Failure::Transient("a file of the last checkpoint has vanished from its disk".into());
+        }
+    }
+}
+
+/// Waits for the `call` that writes a file to a store.
+pub(crate) async fn write(
+    context: &Context,
+    store: &Store,
+    file: &DataFile,
+    call: impl Future<Output = Result<(), Error>>,
+) -> Result<(), Failure> {
+    let task = format!("write {}", store.name_of(file.id()));
+    let written = hangs::limit(context, &task, file.bytes().len() as u64, call).await;
+    context.check_write(written.map_err(|hung| hung.blame(context))?)
+}
+
+/// Reads a file. The next view change does not count on one that is damaged or stays unreadable, but only a damaged one
+/// is removed.
+pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<DataFile, Failure> {
+    let is_own_disk = std::ptr::eq(store, &context.disk);
+    let read = || hangs::get(context, store, id);
+    let file = if is_own_disk { read().await } else { persist(context, read).await };
+    let error = match file {
+        Ok(file) => return Ok(file),
+        Err(error @ Error::Other(..)) if !is_own_disk => return Err(context.fail(error)),
+        Err(error @ Error::TooManyFiles(_)) => return Err(context.fail(error)),
+        Err(error) => error,
+    };
+    if let Error::Damaged(_) | Error::Unreadable(..) = error {
+        context.notice(format!("{error}; another copy is used, or else it is computed again"));
+        store.pass_over(id);
+    }
+    if let Error::Damaged(_) = error {
+        _ = hangs::limit(context, &format!("remove {}", store.name_of(id)), 0, store.remove([id])).await;
+    }
+    Err(Failure::Transient(error.to_string()))
+}
+
+/// Likewise from this host's disk. Other hosts may want parts of a file that `is_being_loaded`, so they share one read.
+pub(crate) async fn get_own(
+    context: &Context,
+    id: FileId,
+    is_being_loaded: bool,
+) -> Result<DataFile, Failure> {
+    let read = get(context, &context.disk, id);
+    if is_being_loaded && context.network.is_some() {
+        context.recent_reads.get_or_read(id, read).await
+    } else {
+        read.await
+    }
+}
+
+/// Tries this host's disk, then each other holder's, then the shared store. With `lps`, only their shards may come.
+///
+/// A holder that could not be reached is tried last from then on, or each of a run's files would wait for it in vain.
+/// So is this host's disk, once a file has been slow. Members come before hosts that sit out, which may be sick.
+pub(crate) async fn fetch(
+    context: &Context,
+    plan: &Plan,
+    id: FileId,
+    holders: &[HostId],
+    lps: Option<Vec<Range<u32>>>,
+) -> Result<DataFile, Failure> {
+    let mut file = Err(Failure::Transient("a file is on no disk".into()));
+    let (is_here, is_suspect) = (holders.contains(&context.me), context.hangs.doublings.load(Relaxed) > 0);
+    if is_here && !is_suspect {
+        file = get_own(context, id, lps.is_some()).await;
+    }
+    let unreachable = || context.unreachable_holders.lock().expect("nothing panics while it is locked");
+    let mut others = Vec::from_iter(holders.iter().copied().filter(|&holder| holder != context.me));
+    // Each host begins with another holder, so that they share the sending.
+    let first = context.me.index().checked_rem(others.len()).unwrap_or(0);
+    others.rotate_left(first);
+    others.sort_by_cached_key(|&holder| {
+        (unreachable().contains(&holder), plan.member(holder).is_none(), plan.evicted.contains(&holder))
+    });
+    for holder in others {
+        if file.is_err() {
+            let garbled = |error| Failure::Crashed(format!("a file from {holder}: {error}"));
+            let request = Request::Get(id, lps.clone());
+            let bytes = match plan.member(holder) {
+                Some(_) => bulk::ask(context, holder, request, &[]).await,
+                None => ask_outsider(context, holder, request).await,
+            };
+            match bytes {
+                Ok(_) => unreachable().remove(&holder),
+                Err(_) => unreachable().insert(holder),
+            };
+            file = match bytes {
+                Ok(bytes) => offload(move || DataFile::check(id, bytes.into())).await.map_err(garbled),
+                Err(failure) => Err(failure),
+            };
+        }
+    }
+    if is_here && is_suspect && file.is_err() {
+        file = get(context, &context.disk, id).await;
+    }
+    let Some(shared) = context.shared.as_ref().filter(|_| file.is_err()) else { return file };
+    match get(context, shared, id).await {
+        // Only the leader lists the store, so it must see the fault for itself. If it sees none, this host has it.
+        Err(Failure::Transient(why)) if plan.leader != context.me => {
+            bulk::ask(context, plan.leader, Request::Check(id), &[]).await.and(Err(Failure::Crashed(why)))
+        }
+        file => file,
+    }
+}
+
+/// The epoch does not end if a host that sits out falls silent, so the wait for one has a limit. That doubles each time
+/// that it is met, since the host may be merely slow.
+async fn ask_outsider(context: &Context, holder: HostId, request: Request) -> Result<Vec<u8>, Failure> {
+    let (doublings, began) = (context.hangs.outsiders_doublings.load(Relaxed), Instant::now());
+    let silence = timeouts::for_file(0) * (1 << doublings);
+    let answer = bulk::ask_unless_silent(context, holder, request, &[], silence).await;
+    if answer.is_err() && began.elapsed() >= silence {
+        context.hangs.outsiders_doublings.fetch_max(doublings + 1, Relaxed);
+    }
+    answer
+}
+
+/// Gathers the shards of these LPs.
+pub(crate) async fn load(
+    context: &Context,
+    plan: &Plan,
+    origin: &Origin,
+    lps: &[Range<u32>],
+) -> Result<Checkpoint, Failure> {
+    let garbled = |error| Failure::Crashed(format!("a checkpoint file: {error}"));
+    let fetch_file = async |rank: usize| {
+        let (id, holders) = origin.files.get(rank).ok_or(garbled(Damaged))?;
+        fetch(context, plan, FileId::Checkpoint(*id), holders, Some(lps.to_vec())).await
+    };
+    // Any file says which others are needed. One on this host's disk is the quickest to read.
+    let first_rank = origin.files.iter().position(|(_, holders)| holders.contains(&context.me));
+    let first_rank = first_rank.unwrap_or(context.me.index() % origin.files.len().max(1));
+    let first = fetch_file(first_rank).await?;
+    let load_file = async |rank: usize| {
+        let (file, lps) =
+            (if rank == first_rank { first.clone() } else { fetch_file(rank).await? }, lps.to_vec());
+        offload(move || file.shards(&lps)).await.map_err(garbled)
+    };
+    let loads = Vec::from_iter(first.owners().map_err(garbled)?.ranks_with(lps).into_iter().map(load_file));
+    Ok(Checkpoint {
+        time: origin.commit.time(),
+        shards: stream::iter(loads).buffer_unordered(LOADS).try_concat().await?,
+    })
+}
+
+/// Replaces the lost copies of files that these hosts hold, if this host is responsible for that. The first holder with
+/// workers is, because only a host with workers reports checkpoints, and so can delay the next one until the copies
+/// exist.
+pub(crate) async fn repair(
+    context: &Context,
+    plan: &Plan,
+    ids: impl Iterator<Item = FileId>,
+    holders: &[HostId],
+) -> Result<(), Failure> {
+    let has_workers = |&&holder: &&HostId| plan.member(holder).is_some_and(|member| member.workers > 0);
+    if *holders.iter().find(has_workers).unwrap_or(&plan.leader) != context.me {
+        return Ok(());
+    }
+    let new_holders = if context.shared.is_some() { Vec::new() } else { plan.further_holders(holders) };
+    if !new_holders.is_empty() || context.shared.is_some() {
+        let copy = async |id| {
+            replicate(context, &fetch(context, plan, id, holders, None).await?, &new_holders).await
+        };
+        let copies =
+            stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(REPAIRS).try_collect::<()>();
+        context.say_if_slow(describe(context, "files that lack copies", &new_holders), copies).await?;
+    }
+    Ok(())
+}
