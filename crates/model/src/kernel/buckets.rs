@@ -35,9 +35,9 @@ pub struct Buckets<E: Copy> {
     /// Events of any kind.
     pub events: Lists<Envelope<E>, 16>,
     /// Packets.
-    pub arrivals: Lists<Arrival, 24>,
+    pub arrivals: Lists<Arrival, 48>,
     /// Credits.
-    pub refunds: Lists<Refund, 40>,
+    pub refunds: Lists<Refund, 84>,
     occupied: Box<Occupied>,
 }
 
