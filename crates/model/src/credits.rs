@@ -117,7 +117,6 @@ impl Mark {
     const AWAITED: Self = Self(u64::MAX);
     const UNIT: u32 = 64;
 
-    /// Its 48 bits last a block for months.
     #[inline(always)]
     fn number(self) -> u64 {
         self.0 >> u16::BITS

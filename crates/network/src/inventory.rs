@@ -39,7 +39,8 @@ impl Inventory {
         let channels = network.routing.channels.built(channels_needed);
         let routers = || (0..shape.routers).map(RouterId);
         let max_radix = routers().map(|router| topology.radix(router)).max().unwrap_or(0);
-        let outputs = routers().flat_map(|router| wires(&**topology, router));
+        let has_global = links.has(Tier::Global);
+        let outputs = routers().take_while(|_| has_global).flat_map(|router| wires(&**topology, router));
         let global = outputs.filter(|(_, wire)| links[wire.link].tier == Tier::Global).count() as u64 / 2;
         let cuts = topology.bisections().into_iter().filter(|&(count, _)| count > 0);
         let cuts = cuts.filter_map(|(count, tier)| count.checked_mul(links.bandwidth(tier).ok()?.0));

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::io;
+use std::sync::{Mutex, PoisonError};
 
 use rayon::prelude::*;
 use warpsim_engine::check::{Checker, Failure};
@@ -219,10 +220,15 @@ impl<M: Model> Simulation for M {
 
     fn partial_ledger(&self, shards: &[Shard], until: Time) -> io::Result<(Vec<u8>, Rows)> {
         crate::start_rayon();
-        let mut whole = merge(
-            shards.par_iter().map(|shard| shard.partial_ledger(self, until).map_err(io::Error::other)),
-        )?;
-        let rows = whole.output.take_rows();
+        // Rows that stayed in their ledgers would be copied again by each merge.
+        let rows = Mutex::new(Rows::default());
+        let whole = merge(shards.par_iter().map(|shard| {
+            let mut ledger = shard.partial_ledger(self, until).map_err(io::Error::other)?;
+            let own = ledger.output.take_rows();
+            rows.lock().unwrap_or_else(PoisonError::into_inner).extend(&own);
+            Ok(ledger)
+        }))?;
+        let rows = rows.into_inner().unwrap_or_else(PoisonError::into_inner);
         Ok((postcard::to_stdvec(&whole).map_err(io::Error::other)?, rows))
     }
 

@@ -57,11 +57,24 @@ impl Shard {
 
     /// What it adds to the partial result of its checkpoint, which was taken at `time`.
     pub fn partial_ledger<M: Model>(&self, model: &M, time: Time) -> Result<Ledger<M::Statistics>, Damaged> {
-        let (processes, _, output): Contents<M> =
-            attempt(|| postcard::from_bytes(&self.bytes).ok()).ok_or(Damaged(self.lps.start))?;
-        let mut ledger = Ledger { totals: self.totals, output: output.unwrap_or_default(), failure: None };
-        ledger.finish_early(model, self.lps.clone().zip(processes.iter().map(|lp| &lp.state)), time);
+        let mut rest = &self.bytes[..];
+        let mut ledger = Ledger { totals: self.totals, ..Ledger::default() };
+        // One LP at a time takes no memory but that of the last, so threads do not wait for each other's allocations.
+        for id in self.lps.clone().take(self.take(&mut rest)?) {
+            let lp: Process<M> = self.take(&mut rest)?;
+            ledger.finish_early(model, std::iter::once((id, &lp.state)), time);
+        }
+        let (_, output): (&[u8], Option<Output<M::Statistics>>) = self.take(&mut rest)?;
+        ledger.output.merge(output.unwrap_or_default());
         Ok(ledger)
+    }
+
+    /// Takes the next part of its [`Contents`] off the `rest` of them.
+    fn take<'b, T: Deserialize<'b>>(&self, rest: &mut &'b [u8]) -> Result<T, Damaged> {
+        let (part, after) =
+            attempt(|| postcard::take_from_bytes(rest).ok()).ok_or(Damaged(self.lps.start))?;
+        *rest = after;
+        Ok(part)
     }
 
     /// The shard of some LPs, and the events that are pending at them.

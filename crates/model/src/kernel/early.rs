@@ -6,6 +6,9 @@ use std::hint::select_unpredictable;
 use super::{LazyKey, Narrow, Refund};
 use crate::{Key, Time};
 
+/// A port has room for so many marks, which last a block for months. They begin again after a checkpoint is loaded.
+const MARKS: u64 = u64::MAX >> u16::BITS;
+
 /// Each credit has a *mark*, which no earlier credit for its LP has had. A port's [`Credits`](crate::Credits) keep the mark
 /// of the last that was counted for them, and so need no clearing when the quantum ends.
 #[derive(Default)]
@@ -49,6 +52,7 @@ impl EarlyCredits {
     /// Begins to count the refunds.
     #[inline]
     pub fn counter(&mut self) -> (&[Refund], Counter<'_>) {
+        assert!(self.zero + (self.refunds.len() as u64) < MARKS, "a block has had 2⁴⁸ credits in one epoch");
         if self.previous.len() < self.refunds.len() {
             self.previous.resize(self.refunds.len(), 0);
             self.readings.resize_with(self.refunds.len() + 1, Cell::default);
