@@ -180,7 +180,7 @@ pub struct Router {
     /// For `ethernet`: without PFC, how many control packets an output sends for each data packet while both wait.
     /// Default: as many headers as are the size of that packet, so that a flood's trimmed headers take half a link at most.
     pub control_weight: Option<u64>,
-    /// For `ethernet`: whether packets that leave a long queue are marked. A table sets the thresholds. Default: `true`.
+    /// Whether packets that leave a long queue are marked, under the transports `uet` and `roce`. A table sets the thresholds. Default: `true`.
     pub ecn: Option<EcnChoice>,
     // A sender learns of a loss without a timeout; that gain was not measured by itself. It is off since Ultra
     // Ethernet leaves it optional, and plain switches drop. Turn it on for switches that have it. See journal/ethernet.md.
@@ -281,7 +281,8 @@ impl<'de> Deserialize<'de> for EcnChoice {
 #[serde(deny_unknown_fields)]
 pub struct Ecn {
     /// A queue of up to this length marks nothing. Default: a fifth of `queue` in whole packets (of its default with
-    /// trimming, if it is not given); or under `roce` in a shared buffer, 100kB for each 100 Gb/s of the link, and no less.
+    /// trimming, if it is not given); or under `roce` in a shared buffer, 100kB for each 100 Gb/s of the link, and no less;
+    /// or with credits, a fifth of `buffer`.
     pub min: Option<Bytes>,
     /// A longer one than this marks everything. Default: four fifths of the same, or 400kB likewise.
     pub max: Option<Bytes>,
@@ -289,6 +290,8 @@ pub struct Ecn {
     pub probability: Option<f64>,
     /// Whether the ports that lead to endpoints mark too. Default: they do, unless receivers give grants.
     pub last_hop: Option<bool>,
+    /// Whether an Ethernet switch marks a packet as it joins its queue, and not as it leaves. Default: only under `dctcp`.
+    pub on_arrival: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
@@ -336,6 +339,8 @@ pub struct Transport {
     pub control_weight: Option<u64>,
     /// For `uet`, `roce`: the size of an acknowledgement, a request or a grant. Default: `header`.
     pub ack: Option<Bytes>,
+    /// For `uet`, `roce`: what telemetry adds to `header`, if the congestion control reads it, as `hpcc` does. Default: `"42B"`.
+    pub telemetry: Option<Bytes>,
     /// For `uet`: a receiver acknowledges when so much has come, if nothing has made it do so sooner. Default:
     /// `"16KiB"`.
     pub ack_every: Option<Bytes>,

@@ -7,6 +7,7 @@ use foldhash::fast::FixedState;
 use warpsim_model::Time;
 
 use crate::ids::{PortId, RouterId};
+use crate::link_layer::spans::is_within;
 use crate::topology::{Topology, Wire};
 
 /// A map that is only looked up, so that its order has no effect.
@@ -28,5 +29,5 @@ impl Map<'_> {
 }
 
 pub fn is_live(dead: &DeadPorts, router: RouterId, port: PortId, time: Time) -> bool {
-    dead.get(&(router, port)).is_none_or(|spans| !spans.iter().any(|span| span.contains(&time)))
+    dead.get(&(router, port)).is_none_or(|spans| !is_within(spans, time))
 }
