@@ -3,6 +3,8 @@
 //! A worker has a mailbox for each link, and one for all blocks, which it [sorts](super::sorted_mail). What it sends in
 //! one round is read in the next, straight from its memory, by whichever worker runs the task.
 
+use std::mem::take;
+
 use crossbeam_utils::CachePadded;
 
 use super::mailbox::{Bundle, Mailbox};
@@ -14,11 +16,13 @@ pub(crate) struct Mail<E> {
     /// By link, and then the one for blocks.
     boxes: CachePadded<Vec<Mailbox<E>>>,
     sorted: SortedMail<E>,
+    /// Whether that has just given up its room, as the next mailbox that is lent should.
+    has_shrunk: bool,
 }
 
 impl<E> Default for Mail<E> {
     fn default() -> Self {
-        Self { boxes: vec![Mailbox::default()].into(), sorted: SortedMail::default() }
+        Self { boxes: vec![Mailbox::default()].into(), sorted: SortedMail::default(), has_shrunk: false }
     }
 }
 
@@ -37,6 +41,18 @@ impl<E: Copy> Mail<E> {
     #[inline(always)]
     pub fn to(&mut self, task: usize, routes: &Routes) -> &mut Mailbox<E> {
         &mut self.boxes(routes)[task.min(routes.links())]
+    }
+
+    /// Gives it an empty mailbox for blocks. A worker's mail of two rounds is alive at once, but they can share that.
+    pub fn lend(&mut self, mailbox: Mailbox<E>) {
+        if !take(&mut self.has_shrunk) {
+            *self.unsorted() = mailbox;
+        }
+    }
+
+    /// The mailbox for blocks.
+    pub fn unsorted(&mut self) -> &mut Mailbox<E> {
+        self.boxes.last_mut().expect("there is one for blocks")
     }
 
     /// Sorts what has been sent to the blocks among a host's `tasks`, if that is at `least` so many events. Blocks see
@@ -69,7 +85,7 @@ impl<E: Copy> Mail<E> {
         debug_assert!(unsorted.is_empty(), "mail was left unsorted");
         links.iter_mut().for_each(Mailbox::clear);
         if self.sorted.clear() {
-            (*unsorted, self.sorted) = Default::default();
+            (self.sorted, self.has_shrunk) = (SortedMail::default(), true);
         }
     }
 }

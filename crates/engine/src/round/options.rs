@@ -115,7 +115,7 @@ impl Default for Tuning {
             solo_round: 48,
             compresses: true,
             full_lanes: 256 << 10,
-            full_mailbox: 128,
+            full_mailbox: 96,
             round_time: 10_000,
             move_time: 100,
             review_time: 10_000,

@@ -31,6 +31,7 @@ mod window;
 use std::time::{Duration, Instant};
 
 pub use crate::round::activity::Activity;
+use crate::round::mailbox::Mailbox;
 pub use crate::round::options::{Optimism, Options, Tuning};
 use crate::round::plan::RoundOutput;
 pub use crate::round::scheduler::Demand;
@@ -65,6 +66,8 @@ pub struct Worker<'p, M: Model> {
     phase: Phase,
     workspace: Workspace<M>,
     coders: Box<Coders>,
+    /// Its mailbox for blocks, from when it reports until its next task.
+    spare_mailbox: Option<Mailbox<M::Event>>,
     /// What its own blocks are loaded from, in the first round.
     origin: Option<Checkpoint>,
     /// What it has gathered in a round that cuts a checkpoint or halts the run.
@@ -94,7 +97,7 @@ enum Phase {
     Running(Work),
     /// It has ended a turn, and may have enough mail for another host to send it at once.
     Sending,
-    /// It has given its outcome of this round, and has yet to report.
+    /// It has given its outcome of this round, if any, and has yet to report.
     Reporting,
     /// It has closed a round, and is to open the next for these workers, or else when frames have come.
     Opening(Option<Demand>),
@@ -168,6 +171,7 @@ impl<'p, M: Model> Worker<'p, M> {
             phase: Phase::Claiming,
             workspace: Workspace::new(model, &pool.setup),
             coders: Box::new(Coders::new(&pool.setup.tuning)),
+            spare_mailbox: None,
             origin,
             shards: Vec::new(),
             diagnostic: None,
@@ -195,7 +199,10 @@ impl<'p, M: Model> Worker<'p, M> {
                     self.workspace.activity.stolen += u64::from(self.participant.is_stealing());
                 }
                 Phase::Claiming => {
-                    return self.outcome().map_or_else(|| self.report(), |part| Ok(Step::Outcome(part)));
+                    if let Some(part) = self.outcome() {
+                        return Ok(Step::Outcome(part));
+                    }
+                    self.phase = Phase::Reporting;
                 }
                 Phase::Running(_) if self.workspace.work >= self.share_at && self.participant.share() => {
                     return Ok(Step::Opened(Demand::Many));
@@ -237,6 +244,9 @@ impl<'p, M: Model> Worker<'p, M> {
         let Access { control, task, output, previous } = self.participant.access().expect("it has a task");
         let (model, pool, plan, worker) = (self.model, self.pool, &control.plan, &mut self.workspace);
         worker.last_real = worker.last_real.max(plan.last_real);
+        if let Some(mailbox) = self.spare_mailbox.take() {
+            output.mail.lend(mailbox);
+        }
         let block = match task.expect("it has a task") {
             Task::Block(block) => block,
             Task::Vacant => unreachable!("a vacant task was queued"),
@@ -370,7 +380,13 @@ impl<'p, M: Model> Worker<'p, M> {
     fn report(&mut self) -> Result<Step<M::Statistics>, BadInput> {
         self.phase = Phase::Claiming;
         let Some(Access { output, control, .. }) = self.participant.access() else { return Ok(Step::Idle) };
+        let is_own_step = output.mail.unsorted().len() > self.pool.setup.tuning.least_step;
         output.mail.sort(0, control.plan.tasks, &control.plan.routes);
+        if is_own_step {
+            self.phase = Phase::Reporting;
+            return Ok(Step::Worked(Work::Messaging));
+        }
+        self.spare_mailbox = Some(std::mem::take(output.mail.unsorted()));
         let Workspace { ledger, activity, last_real, .. } = &mut self.workspace;
         activity.gvt_rounds = control.plan.gvt_rounds;
         let (committed, processed, rolled_back) =
