@@ -44,7 +44,7 @@ use crate::{Network, Scenario, congestion, ethernet, round_trip, routing, topolo
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 28;
+    const VERSION: u32 = 29;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
