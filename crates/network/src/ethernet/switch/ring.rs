@@ -1,7 +1,7 @@
 //! A queue of frames. Its room is a power of two, so it finds an end in a third of the instructions that a `VecDeque` takes.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use warpsim_model::{Portable, prefetch_at};
+use warpsim_model::{Portable, in_bulk, prefetch_at};
 use zerocopy::FromZeros;
 
 use crate::ethernet::frame::Frame;
@@ -106,13 +106,17 @@ impl Ring {
 /// Only its frames are saved, since its room depends on when that was last looked at.
 impl Serialize for Ring {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.iter())
+        let (wrapped, front) = self.room.split_at(self.place(self.head).min(self.room.len()));
+        match (self.len() as usize).checked_sub(front.len()) {
+            None | Some(0) => in_bulk::serialize(&front[..self.len() as usize], serializer),
+            Some(more) => in_bulk::serialize(&[front, &wrapped[..more]].concat(), serializer),
+        }
     }
 }
 
 impl<'de> Deserialize<'de> for Ring {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let frames = Vec::deserialize(deserializer)?;
+        let frames: Vec<Frame> = in_bulk::deserialize(deserializer)?;
         Ok(if frames.is_empty() { Self::default() } else { Self::with_room(frames.into_iter()) })
     }
 }
