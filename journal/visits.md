@@ -53,7 +53,22 @@ The sprayed times, and the last count, are of a larger fabric, which began at 6,
 
 A NIC on four planes took 1,190 instructions to send where it now takes 850, in a run of 4,480, since that shape is compiled apart.
 
-RESULTS
+## Time
+
+**The aim was half the time, and is missed.** These are nanoseconds of events and mail for each packet, on 32 workers of a quiet machine: the median of three runs in turn, and the worst in brackets.
+The later build also has the other work of the same day, such as slices and sorted mail.
+
+| | before | after | times as fast |
+| --- | --- | --- | --- |
+| 12 ms of one stage's rings, of 16,384 GPUs | 401 (401) | 261 (291) | 1.54 |
+| 2 ms of those of 131,072 | 404 (405) | 276 (311) | 1.46 |
+| 4 ms of rings under RoCE | 546 (560) | 385 (414) | 1.42 |
+| the first 300 ms of the step on 131,072, with its bursts | 1,801 (2,024) | 1,243 (1,461) | 1.45 |
+
+On one worker, spraying over two tiers took 1.01 s for 1.38, and a permutation under `uet` 1.26 for 1.40. Four RoCE scenarios at 100 Gb/s gained only 1 to 6%: their switches have about one frame for each output in a quantum.
+An incast under PFC took 1.98 s for 1.12, because its long windows gave way to rollback's history. With `--optimism none` it took 1.26 for 1.34, in one run each.
+
+What is left in the rings is half the NICs' own loop, and a quarter the switch. No single step in either is worth over 5%.
 
 ## What failed, and wrong guesses
 
@@ -62,6 +77,7 @@ RESULTS
 - **A tighter loop round the same sort and keys** gained 7%. Inlining the NIC's handlers into the loop gained nothing: they spill as much as their calls had saved.
 - **A term of steady sweeps that runs out by itself** moved the end of a run from 468 µs to 506. A term now ends once no frame has come for a quantum.
 - **Copying a queued frame in the pieces that it was written in.** A read of four bytes after a write of two had 3 to 5% of the samples. Without it the stall moved on, and four workloads took 0.98 to 1.02 times as long. It is in the history, with a prefetch of a port's counters.
+- **That saving queues frame by frame made that incast slow.** It was a tenth of its samples, and they are saved in bulk again, but the run had as many rounds as before.
 - **Visits in every quantum** made an incast under PFC a fifth slower, with 1.4 events a visit. A stage of under 32 events now has none.
 
 ## Not built
