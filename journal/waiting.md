@@ -69,3 +69,8 @@ The new timings also led the seeded simulation to a real bug. A recut changed th
 
 `check` left out greetings, Ethernet's sweeps and the wake-ups of routers with FIFOs, so it had as little as a quarter of the events. It also spread the events over a last timeout, which made RoCE's rounds look 40 times as thin as they are.
 An event costs one worker 39 to 380 ns in 34 scenarios. A fit with seven constants was out by 0.4 to 2.5, so the forecast has only a term for thin rounds and one for the model's size.
+It is now within a half of the events in 31 of them, against 26, and of the time in 20, against 18. It can't foresee retransmissions, and FIFO routers and all-to-alls cost up to five times what it says.
+
+## What still loses
+
+Beside a busy loop on each of eight cores, in one run each, the default against one worker: `incast-roce` 2.22 s against 2.18, `shared-cluster` 3.89 against 3.81, `ring16-roce` 2.54 against 1.87, and `rpc-chains` 0.56 against 0.40.
