@@ -77,6 +77,7 @@ Some things that the entries take for granted:
 - [etcd as the one authority](one-authority.md): anyone may compute, and only etcd decides what is announced.
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
+- [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back, and why we keep etcd.
 - [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit.
 - [Tables at `--until`, and verifying by windows](partial-tables.md).
@@ -105,6 +106,7 @@ Some things that the entries take for granted:
 - [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
 - [Sharing a scale-up port](scale-up-switch.md): exact fair shares, one event a message in a ring, forwarding, and slower manifests.
 - [Replaying traces](traces.md): one graph for all formats, and an account of any schedule that can't finish.
+- [A trace of 2 GB](large-traces.md): pieces, packed tables and a hash in place of the text; and SimAI's and ns-3's files.
 - [Reading Chakra traces](chakra.md): every field of the schema, and one order for a group's collectives.
 - [Ties in GOAL](goal-ties.md): why the order of lines no longer matters.
 - [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.

@@ -92,6 +92,8 @@ pub const NEW_LEADERS_FACTOR: u32 = 3;
 pub const ADMISSION: Duration = millis(400);
 /// It waits no longer than this, or than so many times what its epoch took to start.
 pub(crate) const LONGEST_ADMISSION: (Duration, u32) = (millis(5_000), 5);
+/// While failures are so frequent that a move would hardly pay, it waits this long for the next recovery to take it in.
+pub(crate) const ADMISSION_UNDER_CHURN: Duration = millis(8_000);
 /// The least and the most time between checkpoints, unless the user sets it.
 pub const CHECKPOINT_INTERVAL: [Duration; 2] = [millis(500), millis(60_000)];
 /// The longest that an epoch works before a checkpoint that is overdue, or whose cost is not yet known.
@@ -114,8 +116,6 @@ pub const LAPSE: Duration = millis(120_000);
 pub const QUARANTINE: Duration = millis(5_000);
 /// How long a failure counts against its hosts, if commits can't do without all that are under suspicion.
 pub const EVIDENCE: Duration = millis(120_000);
-/// How long a host that is short of processes waits before its epoch fails.
-pub const PROCESS_SHORTAGE: Duration = millis(12_000);
 /// How long one request to etcd may take. It grows while requests fail.
 pub const ETCD_REQUEST: Duration = millis(700);
 /// The pause after a request to etcd has failed.

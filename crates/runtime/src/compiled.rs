@@ -61,7 +61,7 @@ impl CompiledFiles {
         let Some(memory) = memory.map(Arc::new) else { return bytes.into() };
         if memory.map.len() > MOST_IN_MEMORY {
             // Compiling it has taken as much again.
-            crate::memory::release_free_memory();
+            crate::failures::memory::release_free_memory();
         }
         let entry = Entry::Own { source: source.to_owned(), memory: Arc::downgrade(&memory) };
         self.entries().insert(key.to_owned(), entry);

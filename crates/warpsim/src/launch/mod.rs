@@ -57,7 +57,7 @@ use warpsim_catalog::CommitDelta;
 use warpsim_cluster::{Error, Launch, LauncherId, Settings, Status, admit_start, note_first_launch};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
-use warpsim_runtime::{Simulation, Usage, give_way, refuse_endless_turns};
+use warpsim_runtime::{Simulation, Usage};
 use warpsim_transport::Secret;
 
 use crate::claim::Claim;
@@ -113,8 +113,6 @@ struct Launcher<'a> {
     has_more_events: bool,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
-    /// Whether the run has been short of processes for so long that it is to give up all that it has.
-    must_give_way: bool,
 }
 
 /// Launches the hosts, and returns when the run has ended and they have too.
@@ -185,7 +183,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
     // Hosts of a launch with other flags, or from a copy of the folder, get another secret, so the two never mix.
     let flags = postcard::to_io(&(&settings, &fleet.hosts, run), blake3::Hasher::new()).map_err(|_| {
         Failure::BadInput(miette::miette!(
-            "with --hosts, the full paths of --out and --leash must be valid UTF-8"
+            "with --hosts, the full paths of --out and --pause-file must be valid UTF-8"
         ))
     })?;
 
@@ -244,7 +242,6 @@ impl<'a> Launcher<'a> {
             attaching: None,
             has_more_events: false,
             is_taken_over: false,
-            must_give_way: false,
         }
     }
 
@@ -267,7 +264,7 @@ impl<'a> Launcher<'a> {
             if let Some(ending) = self.handle_events()? {
                 self.claim.confirm()?;
                 if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
-                    let parts = self.await_partial_result(checkpoint);
+                    let parts = self.await_partial_result(checkpoint)?;
                     self.check_not_overtaken(checkpoint.time)?;
                     let published = partial::publish_checkpoint(
                         checkpoint,
@@ -287,11 +284,6 @@ impl<'a> Launcher<'a> {
             }
             if self.should_stop_for_signal() {
                 return Err(self.preemption.conclude(self.display));
-            }
-            if self.must_give_way {
-                refuse_endless_turns().while_("starting the hosts")?;
-                self.shut_down();
-                return Err(give_way()).while_("giving way to other runs");
             }
         }
     }
@@ -330,13 +322,16 @@ impl<'a> Launcher<'a> {
                     }
                     self.show_status(host, status)
                 }
-                ProcessEvent::Message(HostMessage::Partial(part)) => self.partial_result.extend([part]),
+                ProcessEvent::Message(HostMessage::Partial(part)) => {
+                    self.partial_result.add(part, self.out)?
+                }
                 ProcessEvent::Message(HostMessage::Finished(outcome)) => {
                     if let Some(ending) = self.on_finished(host, outcome)? {
                         return Ok(Some(ending));
                     }
                 }
-                ProcessEvent::Message(_) | ProcessEvent::OutputClosed => {}
+                ProcessEvent::Message(_) | ProcessEvent::Backpressure { .. } | ProcessEvent::OutputClosed => {
+                }
             }
         }
         Ok(None)

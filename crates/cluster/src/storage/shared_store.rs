@@ -1,0 +1,257 @@
+//! A run's dealings with a `--store`, which other runs may use too, which may fail for a while, and which a machine
+//! may have failed to mount.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, RunId};
+use warpsim_model::Time;
+use warpsim_recovery::{Failure, Input, Mark, Marks, Plan, timeouts};
+use warpsim_runtime::Job;
+use warpsim_store::{Error, FileId, SharedStore, Store};
+
+use crate::context::{Context, offload};
+use crate::storage::hangs;
+use crate::{Settings, build_hash};
+
+/// How many of another run's files are copied at once.
+const COPIES_AT_ONCE: usize = 8;
+
+/// What all runs of a job by this build have in the store at `url`.
+pub(crate) fn open_store(url: &str, job: &Job) -> Result<SharedStore, crate::Error> {
+    SharedStore::open(url, &job.fingerprint(), build_hash().map_err(crate::Error::other)?).map_err(unusable)
+}
+
+/// The same of any `user`, for a reader, which makes nothing there.
+pub fn existing_store(url: &str, job: &Job, user: u32) -> Result<Option<SharedStore>, crate::Error> {
+    SharedStore::existing(url, &job.fingerprint(), build_hash().map_err(crate::Error::other)?, user)
+        .map_err(unusable)
+}
+
+fn unusable(error: Error) -> crate::Error {
+    if error.is_bad_input() { crate::Error::BadInput(error.to_string()) } else { crate::Error::other(error) }
+}
+
+impl Settings {
+    /// Whether the run can go on elsewhere without meeting any of these hosts.
+    pub fn can_be_overtaken(&self) -> bool {
+        self.store.is_some() || !self.etcd.is_empty()
+    }
+
+    /// This run's own part of its shared store, if it has one. The run has the same name there as in etcd.
+    pub fn own_store(&self) -> Result<Option<Store>, crate::Error> {
+        let open = |url: &String| open_store(url, &self.job)?.of_run(&self.etcd_key).map_err(unusable);
+        self.store.as_ref().map(open).transpose()
+    }
+}
+
+/// Repeats a request to the store until it is answered, or its outage has lasted too long.
+pub(crate) async fn persist<T, F>(context: &Context, request: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let (health, began, [least, most]) = (&context.store_health, Instant::now(), timeouts::STORE_BACKOFF);
+    let mut pause = least;
+    loop {
+        let answer = request().await;
+        // A store that has never worked is more likely to be wrongly named.
+        let has_worked = health.has_ever_worked.fetch_or(answer.is_ok(), Relaxed);
+        let limit = if has_worked { timeouts::STORE_OUTAGE } else { timeouts::GIVE_UP };
+        match answer {
+            Err(error @ Error::Other(..)) if began.elapsed() < limit => {
+                if !health.is_failing.swap(true, Relaxed) && pause == least {
+                    context.notice(format!("waiting for the shared store: {error}"));
+                }
+            }
+            answer => return answer,
+        }
+        sleep(pause).await;
+        pause = most.min(pause * 2);
+    }
+}
+
+/// Returns once the store answers. One that fails counts as silent until it can be written to and listed, so that the
+/// other hosts go on without this one if the fault is its alone.
+pub(crate) async fn probe(context: &Context, store: &Store) {
+    if context.store_health.is_failing.load(Relaxed) {
+        let write_and_list = || async {
+            store.probe_by_writing().await?;
+            store.checkpoint_files().await.map(drop)
+        };
+        _ = context.check_write(persist(context, write_and_list).await);
+        context.store_health.is_failing.store(false, Relaxed);
+    }
+    store.probe(warpsim_transport::random()).await;
+}
+
+/// The run's ids in its part of the store, which gets one if it has none. Two first starts at once may leave two.
+pub(crate) async fn own_ids(context: &Context, store: &Store) -> Result<BTreeSet<RunId>, Error> {
+    let (ids, new) = (persist(context, || store.run_ids()).await?, RunId(warpsim_transport::random()));
+    if !ids.is_empty() {
+        return Ok(ids);
+    }
+    persist(context, || store.add_run_id(new)).await.map(|()| [new].into())
+}
+
+/// The ids in all parts of the store that can be read. A run that has been given another name, as by moving its folder, has
+/// not lost its store, and [adopts](adopt) its checkpoint there.
+pub(crate) async fn ids_under_any_name(context: &Context, all: &SharedStore) -> BTreeSet<RunId> {
+    let mut ids = BTreeSet::new();
+    if !context.config.memory.is_empty() {
+        for part in persist(context, || all.runs()).await.unwrap_or_default() {
+            ids.extend(part.run_ids().await.unwrap_or_default());
+        }
+    }
+    ids
+}
+
+/// Marks the time of a line that is to be printed, and tells what other leaders have marked. The store had this id when it was listed.
+pub(crate) async fn mark(
+    context: &Context,
+    store: &Store,
+    run: RunId,
+    Mark { time, author, .. }: Mark,
+) -> Result<Marks, Failure> {
+    let mut all = BTreeSet::new();
+    context
+        .check_write(persist(context, || store.announce(time, author)).await.map(|listed| all = listed))?;
+    // A bare mount point has the store's path, and none of its marks.
+    if !persist(context, || store.has_run_id(run)).await.map_err(|error| context.fail(error))? {
+        return Err(Failure::Transient("the run's id has vanished from the shared store".into()));
+    }
+    let mut latest = all.last().map_or(time, |&(latest, _)| latest);
+    // All runs that were given no name have the same one, and hosts that pass this one's `--until` had other flags.
+    let is_unnamed = context.settings.etcd_key.ends_with('/');
+    if let Some(until) = context.config.until.filter(|_| is_unnamed && latest > time) {
+        let recorded = store.inventory(|_| {}).await.map_or(latest, |store| store.recorded);
+        if latest.max(recorded) > until {
+            latest = time;
+        }
+    }
+    Ok(Marks { latest, overtaken: all.range(..(time, 0)).copied().collect() })
+}
+
+/// Checks, before a commit is recorded, that the store has its checkpoint. That each writer says so is not enough, since
+/// one that lacks the mount has written to its own disk. So the leader looks, and so does a host on another machine.
+pub(crate) async fn confirm(
+    context: &Context,
+    store: &Store,
+    plan: &Plan,
+    commit: &Commit,
+) -> Result<(), Failure> {
+    if context.me != plan.leader && plan.witness() != Some(context.me) {
+        return Ok(());
+    }
+    let began = Instant::now();
+    loop {
+        let is_last_look = began.elapsed() >= timeouts::STORE_LAG;
+        match look_for(context, store, plan, commit, is_last_look).await {
+            Err(Failure::Unshared(_)) if !is_last_look => {}
+            found => return found,
+        }
+        sleep(timeouts::STORE_BACKOFF[0]).await;
+    }
+}
+
+async fn look_for(
+    context: &Context,
+    store: &Store,
+    plan: &Plan,
+    commit: &Commit,
+    is_last_look: bool,
+) -> Result<(), Failure> {
+    let files = persist(context, || store.checkpoint_files()).await.map_err(|error| context.fail(error))?;
+    let files = files.iter().filter(|file| file.checkpoint == commit.checkpoint);
+    let (ranks, writers) = (BTreeSet::from_iter(files.map(|file| file.rank)), plan.working().zip(0..));
+    let unseen = Vec::from_iter(writers.filter(|(_, rank)| !ranks.contains(rank)).map(|(it, _)| it.host));
+    let others = plan.working().filter(|member| member.host != context.me).count();
+    match unseen[..] {
+        [] => {}
+        _ if unseen.contains(&context.me) => {
+            return Err(Failure::Transient("a checkpoint has vanished from the shared store".into()));
+        }
+        [_, _, ..] if unseen.len() == others => return Err(Failure::Unshared(context.me)),
+        [writer, ..] => {
+            // With every such writer, the leader can leave them all out at once.
+            for &writer in unseen.iter().filter(|_| is_last_look) {
+                context.tell(Input::Failed(plan.epoch, Failure::Unshared(writer)));
+            }
+            return Err(Failure::Unshared(writer));
+        }
+    }
+    if !commit.rows.is_empty() {
+        let pieces = persist(context, || store.pieces()).await.map_err(|error| context.fail(error))?;
+        if !pieces_of(commit).all(|piece| pieces.contains(&piece)) {
+            return Err(Failure::Transient("stored rows have vanished from the shared store".into()));
+        }
+    }
+    Ok(())
+}
+
+fn pieces_of(commit: &Commit) -> impl Iterator<Item = PieceId> {
+    commit.rows.iter().copied().flat_map(PieceRange::ids)
+}
+
+/// Gives the run a copy of the latest checkpoint up to `--until` that another run has in the store, unless it has come
+/// as far itself, or would skip a checkpoint that it was asked to take. The other run may prune its own at any time. What can't be read there is only computed again.
+pub(crate) async fn adopt(context: &Context, all: &SharedStore, own: &Store) -> Result<(), Error> {
+    let recorded = persist(context, || own.checkpoints()).await?.last().map_or(Time::ZERO, |last| last.time);
+    let (cuts, passed) = (&context.settings.options.cut_at, recorded.max(context.config.floor));
+    let next_cut = cuts.iter().copied().filter(|&cut| cut > passed).min().unwrap_or(Time::MAX);
+    let is_of_use = |commit: &Commit| {
+        recorded < commit.time()
+            && commit.time() < next_cut
+            && commit.time() <= context.config.until.unwrap_or(Time::MAX)
+    };
+    let mut offers = Vec::new();
+    let others = persist(context, || all.runs()).await?;
+    // Another user could have forged theirs.
+    for other in offload(move || Vec::from_iter(others.into_iter().filter(Store::is_own))).await {
+        match other.inventory(drop).await {
+            Ok(Inventory { files, commits, .. }) => {
+                for commit in commits.into_iter().filter(is_of_use) {
+                    let its =
+                        Vec::from_iter(files.iter().copied().filter(|it| it.checkpoint == commit.checkpoint));
+                    if its.first().is_some_and(|file| file.of as usize == its.len()) {
+                        offers.push((other.clone(), commit, its));
+                    }
+                }
+            }
+            Err(error) => context.notice(format!("another run's checkpoints are passed over: {error}")),
+        }
+    }
+    offers.sort_by_key(|(_, commit, _)| commit.checkpoint);
+    for (other, commit, files) in offers.iter().rev() {
+        match copy(context, other.clone(), own, commit.checkpoint, files).await {
+            Ok(()) => break,
+            Err(error) => context.notice(format!("another run's checkpoint is passed over: {error}")),
+        }
+    }
+    Ok(())
+}
+
+/// The record is written last, so a copy that is cut short counts for nothing.
+async fn copy(
+    context: &Context,
+    from: Store,
+    to: &Store,
+    checkpoint: CheckpointId,
+    files: &[CheckpointFileId],
+) -> Result<(), Error> {
+    // Another user may have put theirs in its place since it was listed.
+    let from = &offload(move || from.held()).await?;
+    let commit = &from.commit(checkpoint).await?;
+    context.disk.claim_copy(commit.checkpoint.epoch).await?;
+    let copy = async |id| {
+        let file = persist(context, || hangs::get(context, from, id)).await?;
+        let (task, put) = (format!("write {}", to.name_of(id)), persist(context, || to.put(&file)));
+        let written = hangs::limit(context, &task, file.bytes().len() as u64, put).await;
+        written.map_err(|hung| Error::Other(to.name_of(id), hung.into()))?
+    };
+    let ids = files.iter().copied().map(FileId::Checkpoint).chain(pieces_of(commit).map(FileId::Piece));
+    stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
+    persist(context, || to.record(commit)).await
+}
