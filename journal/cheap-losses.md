@@ -42,7 +42,8 @@ All but the last, in turn with the build before them, on a quiet 32-core machine
 Other jobs shared the machine during the runs with no loss, so ratios to those flatter both builds. At 5 s, two kills in each run struck a host that had not been given work again, and cost nothing.
 
 **At 10 s it got worse.** The returning host's move came 3 s before each loss, and the interval was then about 4 s, so all that the eight did together was lost. The old needless checkpoint had saved some of it.
-That led to the last change, which has not been timed on a quiet machine.
+That led to the last change, which has not been timed on a quiet machine. With it, on a crowded machine and in a build with less optimisation, no run made a move.
+They kept 79%, 60% and 67% of their speed at 10 s, and 76% and 63% at 5 s, where only three kills of five or six struck a host that worked.
 
 A checkpoint of `step-16k` has 5 MB and pauses the workers for 0.05 s. With a failure every two minutes, Young's interval is then under 5 s, and the run should take about 4% longer. That is calculated, and was not run.
 
