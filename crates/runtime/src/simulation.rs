@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::io;
+use std::sync::{Mutex, PoisonError};
 
 use rayon::prelude::*;
 use warpsim_engine::check::{Checker, Failure};
@@ -40,7 +41,13 @@ pub trait Simulation: Any + Send + Sync {
 
     /// How many machines it can use.
     fn scaling(&self) -> Scaling {
-        Scaling::new(&self.layout(), self.expected_events().zip(self.expected_end()))
+        // A long wait for a last timeout takes next to no rounds.
+        let end = self
+            .expected_end()
+            .into_iter()
+            .chain(self.busy_until().map(|busy| busy.saturating_add(busy)))
+            .min();
+        Scaling::new(&self.layout(), self.expected_events().zip(end))
     }
 
     /// Starts a sequential run. It is in the check mode if it is given a twin and a witness, which were built from the
@@ -219,10 +226,15 @@ impl<M: Model> Simulation for M {
 
     fn partial_ledger(&self, shards: &[Shard], until: Time) -> io::Result<(Vec<u8>, Rows)> {
         crate::start_rayon();
-        let mut whole = merge(
-            shards.par_iter().map(|shard| shard.partial_ledger(self, until).map_err(io::Error::other)),
-        )?;
-        let rows = whole.output.take_rows();
+        // Rows that stayed in their ledgers would be copied again by each merge.
+        let rows = Mutex::new(Rows::default());
+        let whole = merge(shards.par_iter().map(|shard| {
+            let mut ledger = shard.partial_ledger(self, until).map_err(io::Error::other)?;
+            let own = ledger.output.take_rows();
+            rows.lock().unwrap_or_else(PoisonError::into_inner).extend(&own);
+            Ok(ledger)
+        }))?;
+        let rows = rows.into_inner().unwrap_or_else(PoisonError::into_inner);
         Ok((postcard::to_stdvec(&whole).map_err(io::Error::other)?, rows))
     }
 

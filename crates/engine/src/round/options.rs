@@ -77,7 +77,10 @@ pub struct Tuning {
     pub speculation: usize,
     /// A round with no more events and blocks than this is quicker if one worker does all of it.
     pub solo_round: u64,
-    /// Whether frames for other hosts are compressed, which pays only on a slow network.
+    /// A lone host may merge its blocks as for one worker, while its rounds are solo or a lookahead has fewer events than
+    /// this. With zero it never does.
+    pub thin_round: u64,
+    /// Whether envelopes for other hosts are compressed, which pays only on a slow network. Parcels always are.
     pub compresses: bool,
     /// A worker sends packets and credits before the round ends, once it has so many bytes of them for one link.
     pub full_lanes: usize,
@@ -113,9 +116,10 @@ impl Default for Tuning {
             least_step: 64,
             speculation: 4096,
             solo_round: 48,
+            thin_round: 80,
             compresses: true,
             full_lanes: 256 << 10,
-            full_mailbox: 128,
+            full_mailbox: 96,
             round_time: 10_000,
             move_time: 100,
             review_time: 10_000,

@@ -8,8 +8,8 @@ use warpsim_model::kernel::{Key, Spacing};
 use warpsim_model::{Model, Segment, Time, prefetch_one};
 
 use super::balancer::{Balancer, EVENT_TIME};
+use super::choice::{Merging, SOLO_ROUNDS, Sharing};
 use super::long_window::LongWindows;
-use super::sharing::Sharing;
 use super::stride::Stride;
 use super::window::Window;
 use crate::Malformed;
@@ -63,6 +63,8 @@ pub(super) struct Coordinator {
     anti_messages_gone: u64,
     termination: Termination,
     stride: Stride,
+    /// What the host covers of that in this round of GVT. It must not grow once the host has reported that it is at rest.
+    span: Time,
     /// The buckets that calendars prefer, if the model has a least delay.
     buckets: Option<Spacing>,
     /// The lookahead that they divide.
@@ -77,6 +79,7 @@ pub(super) struct Coordinator {
     /// When its first round closed.
     began: Option<Instant>,
     sharing: Sharing,
+    merging: Merging,
     /// How much work the worker that opens the next round is to do alone, if any.
     pub solo_work: Option<usize>,
 }
@@ -131,6 +134,7 @@ impl Coordinator {
             },
             wants_cut: false,
             workers: host.workers(),
+            merging: Merging::new(options, !host.has_peers() && host.workers() > 1, balancer.merging_time()),
             balancer,
             host_lookahead: host.host_lookahead,
             exchange: host.has_peers().then(|| Exchange::new(grid, host.rank)),
@@ -145,16 +149,17 @@ impl Coordinator {
             recent_bytes: 0,
             anti_messages_gone: 0,
             termination,
+            span: Time::ZERO,
             buckets: None,
             divided: None,
             stride: Stride::new(layout, &options.tuning),
             window: Window::new(options.optimism, &options.tuning, host.has_peers()),
-            long_windows: LongWindows::new(options, host.has_peers()),
+            long_windows: LongWindows::new(options, host),
             imported: Key::MAX,
             counts: Report::EMPTY,
             pace: Pace { workers: host.workers() as u32, ..Pace::default() },
             began: None,
-            sharing: Sharing::new(host.workers(), &options.tuning),
+            sharing: Sharing::new(&options.tuning),
             solo_work: None,
         }
     }
@@ -230,9 +235,14 @@ impl Coordinator {
         let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
         if self.exchange.is_none() {
             let is_long = self.plan.long_window.is_some() || self.plan.verdict == Some(Verdict::Undo);
-            self.solo_work = self.sharing.plan_round(is_long);
+            let planned = self.sharing.plan_round(is_long);
+            self.solo_work = if self.is_always_solo() { Some(usize::MAX) } else { planned };
         }
         Ok(ClosedRound { run, demand: self.demand(&round, has_changed || run.is_some()) })
+    }
+
+    fn is_always_solo(&self) -> bool {
+        self.workers == 1 || self.balancer.is_merged()
     }
 
     /// Plans the fronts of the next round, after a round that may have ended one of GVT. Says whether there are any.
@@ -300,19 +310,20 @@ impl Coordinator {
         let (mut report, mut busiest) = (Report::EMPTY, 0);
         self.plan.senders.clear();
         (self.plan.mail_base, self.imported) = (self.plan.base, Key::MAX);
-        for (worker, output) in outputs.iter() {
-            report = report.merge(output.report);
-            busiest = busiest.max(output.report.committed);
-            report.window.work = report.window.work.max(output.report.processed);
-            self.plan.senders.extend(output.has_mail.then_some(worker));
+        for (worker, summary, output) in outputs.iter() {
+            let own = if let Some(own) = summary.report() { own } else { output.report };
+            report = report.merge(own);
+            busiest = busiest.max(own.committed);
+            report.window.work = report.window.work.max(own.processed);
+            self.plan.senders.extend(summary.has_mail.then_some(worker));
             if let Some(exchange) = &mut self.exchange {
                 output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
                 if output.has_remote_anti_messages {
                     self.anti_messages_gone = self.plan.gvt_rounds + GVTS_TO_LEAVE;
                 }
                 self.imported = self.imported.min(output.first_imported);
-            } else {
-                report.window.note_crossing(self.plan.horizon, output.first_mailed);
+            } else if summary.first_mailed < Time::MAX {
+                report.window.note_crossing(self.plan.horizon, Key::at(summary.first_mailed));
             }
         }
         self.pace.busiest = self.pace.busiest.saturating_add(busiest);
@@ -331,9 +342,20 @@ impl Coordinator {
                 pace.elapsed + (work + round.pace.waited) / self.workers as u64
             }
         };
-        let is_typical = self.plan.decision == Some(Decision::Continue) && clock.is_some();
-        self.sharing.note_round(round.processed + blocks, is_typical.then(|| pace.elapsed - before));
-        *pace
+        let (time, is_typical) = (pace.elapsed - before, self.plan.decision == Some(Decision::Continue));
+        let is_serial = self.solo_work.is_some() || self.sharing.gains_little();
+        if !self.is_always_solo() {
+            self.sharing
+                .note_round(round.processed + blocks, (is_typical && clock.is_some()).then_some(time));
+        }
+        if is_typical && self.merging.is_wanted() == self.balancer.is_merged() {
+            // A replay's density has been seen in its window.
+            let rounds =
+                if self.plan.verdict == Some(Verdict::Undo) { u64::MAX } else { round.window.rounds };
+            self.merging.note_round(round.processed, rounds, time, is_serial);
+            self.balancer.want_merged(self.merging.is_wanted());
+        }
+        self.pace
     }
 
     fn decide(&mut self, run: &Report, least_delay: Time) -> Decision {
@@ -347,6 +369,7 @@ impl Coordinator {
         (self.pace.busiest, self.work) = (0, 0);
         self.plan.is_certain = self.is_conservative && least_delay == Time::ZERO;
         self.stride.adapt(run, self.lookahead(), least_delay);
+        self.span = self.span_in_step(run.gvt().time());
         let foremost = self.fronts.as_ref().map_or(Time::ZERO, Fronts::foremost);
         let safe_span = self.stride.span().max(foremost.saturating_sub(run.gvt().time()));
         let span = safe_span.max(self.long_windows.proven_span(run.gvt()));
@@ -354,10 +377,21 @@ impl Coordinator {
         self.plan.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
             let is_needless = self.long_windows.are_thriving() && !self.window.is_open();
+            let run =
+                &Report { pace: Pace { busiest: self.as_if_shared(run.pace.busiest), ..run.pace }, ..*run };
             self.window.adapt(run, safe_span, decision == Decision::Continue && !is_needless);
         }
         self.wants_cut &= !matches!(decision, Decision::Cut(_));
         decision
+    }
+
+    /// What the `busiest` worker of a solo round would have had in a shared one that is as full, beside its own cost.
+    fn as_if_shared(&self, busiest: u64) -> u64 {
+        match self.solo_work {
+            None => busiest,
+            Some(_) if self.is_always_solo() => busiest.saturating_mul(SOLO_ROUNDS),
+            Some(_) => busiest / self.workers as u64,
+        }
     }
 
     /// How far past GVT events are safe.
@@ -370,7 +404,7 @@ impl Coordinator {
             return;
         }
         let gvt = self.termination.gvt();
-        let (span, plan) = (self.span_in_step(gvt.time()), &mut self.plan);
+        let (span, plan) = (self.span, &mut self.plan);
         plan.barrier = self.termination.barrier();
         self.safe = horizon(gvt, span).min(plan.barrier).min(self.window.ceiling(gvt));
         self.safe = self.safe.max(self.long_windows.proven);

@@ -38,11 +38,8 @@ impl Host {
         };
         while self.now < end {
             self.now += balancer.lookahead;
-            if balancer.note_round(
-                by_worker(&balancer.parts)
-                    .map(|events| events * balancer.lookahead.0 / 1_000_000)
-                    .into_iter(),
-            ) {
+            let events = by_worker(&balancer.parts).map(|events| events * balancer.lookahead.0 / 1_000_000);
+            if balancer.note_round(events.iter().sum(), events.into_iter().max().unwrap()) {
                 let span = self.now - std::mem::replace(&mut reviewed, self.now);
                 let events = Vec::from_iter(balancer.parts.iter().map(|part| of(part) * span.0 / 1_000_000));
                 if let Some(mut plan) = balancer.review(self.now, |task| (events[task], 0.0)) {
@@ -100,4 +97,17 @@ fn a_hot_group_stays_whole_if_its_rounds_would_be_empty() {
     let mut host = Host::new(192, Time(10));
     host.run(100, hot(64..128));
     assert_eq!(host.balancer.lookahead, GLOBAL);
+}
+
+#[test]
+fn blocks_that_were_merged_for_one_worker_are_cut_as_before() {
+    let mut host = Host::new(2, GLOBAL);
+    let blocks = |host: &Host| Vec::from_iter(host.balancer.parts.iter().map(|part| part.lps.clone()));
+    let before = blocks(&host);
+    host.balancer.want_merged(true);
+    host.run(1000, |_| 1);
+    assert_eq!((before.len(), blocks(&host).len()), (WORKERS, 2));
+    host.balancer.want_merged(false);
+    host.run(1000, |_| 1);
+    assert_eq!(blocks(&host), before);
 }
