@@ -124,6 +124,7 @@ impl<M: Model> Turn<'_, M> {
             };
             let events = self.worker.activity.processed - before;
             self.worker.activity.speculated += events;
+            self.worker.activity.in_long_windows += events;
             (own.processed, own.steps) = (own.processed + events, own.steps + 1);
             let report = &mut self.output.report.window;
             report.front = report.front.max(if events > 0 { reached } else { Key::ZERO });

@@ -27,6 +27,8 @@ counts! {
     processed,
     /// Those of them that were run on speculation.
     speculated,
+    /// Those of the speculated ones that ran in long windows.
+    in_long_windows,
     /// Events undone.
     rolled_back,
     /// Rollbacks for a straggler or an anti-message. Only those follow a state that the run never has.

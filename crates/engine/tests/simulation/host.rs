@@ -103,8 +103,8 @@ impl<'m> Host<'m> {
         let mut transport = Access { port: &mut self.port, timing: &self.timing, random };
         let step = worker.step(&mut transport, *may_steal).unwrap();
         let after = worker.activity();
-        progress
-            .note_safe_events((after.processed - after.speculated) - (before.processed - before.speculated));
+        let bounded = |it: Activity| it.processed - it.speculated + it.in_long_windows;
+        progress.note_bounded_events(bounded(after) - bounded(before));
         *holds_stolen_task = after.stolen > before.stolen && matches!(step, Step::Worked(_));
         match step {
             Step::Worked(_) => self.note_work(me),

@@ -5,7 +5,7 @@ use warpsim_model::kernel::Key;
 
 /// The run's GVT must move within this many of its rounds.
 const PATIENCE_ROUNDS: u64 = 8;
-/// It must move within this many turns of each actor, unless some host is getting through its safe work.
+/// It must move within this many turns of each actor, unless some host is getting through its safe work or a long window.
 /// With no lookahead between the host's blocks, that may take thousands of its own rounds.
 const PATIENCE_TURNS: usize = 50_000;
 
@@ -34,8 +34,8 @@ impl Progress {
         assert!(self.idle_rounds < PATIENCE_ROUNDS, "rounds go by and the run stays at {:?}", self.gvt);
     }
 
-    /// There are only so many safe events until GVT moves, so they can't hide a run that is stuck.
-    pub fn note_safe_events(&mut self, events: u64) {
+    /// There are only so many safe events, or events of a long window, in a round of GVT. So they can't hide a run that is stuck.
+    pub fn note_bounded_events(&mut self, events: u64) {
         if events > 0 {
             self.idle_turns = 0;
         }
