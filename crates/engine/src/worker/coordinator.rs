@@ -63,6 +63,8 @@ pub(super) struct Coordinator {
     anti_messages_gone: u64,
     termination: Termination,
     stride: Stride,
+    /// What the host covers of that in this round of GVT. It must not grow once the host has reported that it is at rest.
+    span: Time,
     /// The buckets that calendars prefer, if the model has a least delay.
     buckets: Option<Spacing>,
     /// The lookahead that they divide.
@@ -145,6 +147,7 @@ impl Coordinator {
             recent_bytes: 0,
             anti_messages_gone: 0,
             termination,
+            span: Time::ZERO,
             buckets: None,
             divided: None,
             stride: Stride::new(layout, &options.tuning),
@@ -347,6 +350,7 @@ impl Coordinator {
         (self.pace.busiest, self.work) = (0, 0);
         self.plan.is_certain = self.is_conservative && least_delay == Time::ZERO;
         self.stride.adapt(run, self.lookahead(), least_delay);
+        self.span = self.span_in_step(run.gvt().time());
         let foremost = self.fronts.as_ref().map_or(Time::ZERO, Fronts::foremost);
         let safe_span = self.stride.span().max(foremost.saturating_sub(run.gvt().time()));
         let span = safe_span.max(self.long_windows.proven_span(run.gvt()));
@@ -370,7 +374,7 @@ impl Coordinator {
             return;
         }
         let gvt = self.termination.gvt();
-        let (span, plan) = (self.span_in_step(gvt.time()), &mut self.plan);
+        let (span, plan) = (self.span, &mut self.plan);
         plan.barrier = self.termination.barrier();
         self.safe = horizon(gvt, span).min(plan.barrier).min(self.window.ceiling(gvt));
         self.safe = self.safe.max(self.long_windows.proven);
