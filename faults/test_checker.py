@@ -17,10 +17,10 @@ from .plan import fixed
 from .promises import breaches
 from .record import Record
 
-# The tests need commits to spoil, and on a busy machine only a run on a leash is sure to have any.
-CRASHED = dataclasses.replace(fixed(101, "local", 3, "keep-alives", "blackout under-way"), leash=0.1)
+# The tests need commits to spoil, and on a busy machine only a run held back is sure to have any.
+CRASHED = dataclasses.replace(fixed(101, "local", 3, "keep-alives", "blackout under-way"), pause_at=0.1)
 BUGGY = fixed(102, "single", 1, "duplicate-ack")
-SYNCS_NOTHING = dataclasses.replace(fixed(103, "single", 1, "keep-alives"), leash=0.1)
+SYNCS_NOTHING = dataclasses.replace(fixed(103, "single", 1, "keep-alives"), pause_at=0.1)
 SHARDS_UNSYNCED = "commits_are_synced_before_they_are_announced"
 RECORD_UNSYNCED = "a_commits_record_is_synced_before_it_is_announced"
 WRONG_PARTIAL = "a_partial_result_is_the_sequential_one_and_gives_way_to_the_verdict"
@@ -155,6 +155,14 @@ class Checker(unittest.TestCase):
         for started in self.given(CRASHED).of("started"):
             started["hosts"].append({"host": 3, "pid": 0})
         self.assertEqual(self.caught(), {RECORD_UNSYNCED})
+
+    def test_only_a_spare_that_is_said_to_be_dropped_may_lack_a_record(self) -> None:
+        for dropped, caught in (3, set()), (4, {RECORD_UNSYNCED}):
+            record = self.given(CRASHED)
+            for started in record.of("started"):
+                started["hosts"].append({"host": 3, "pid": 0})
+                record.add("said", at=started["at"], by="", text=f"going on without spare host {dropped}")
+            self.assertEqual(self.caught(), caught)
 
     def test_copies_that_are_all_in_one_rack_are_caught(self):
         for racks, caught in [("aaab", {"no_rack_holds_all_copies"}), ("aab", set())]:

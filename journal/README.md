@@ -26,6 +26,7 @@ Some things that the entries take for granted:
 - [How far to run ahead](window.md): five rules for the window of optimism, and why each fell short.
 - [A window that opens in the tail](window-rule.md): the rule that followed those, and a bound on storms of rollbacks.
 - [Long windows](long-windows.md): snapshots of whole blocks in place of a round for each lookahead, and a default that seldom loses.
+- [Where one machine's workers wait](waiting.md): the slowest core, needless trials, and merging the blocks of thin runs.
 - [Verdicts that depend on the scenario alone](verdicts.md): a limit of the machine is never reported as a bug of the design.
 
 ## Speed on one machine
@@ -47,7 +48,8 @@ Some things that the entries take for granted:
 - [Letting the processor overlap events](overlapping-events.md): where the main job's time goes, routing ahead of the hop, and prefetching that gave nothing.
 - [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
 - [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.
-- [Blocks smaller than a leaf](switch-slices.md): a design for a switch in slices, which was not built.
+- [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
+- [Skewed fronts](skewed-fronts.md): a safe time for each hop of a path, so that hosts exchange less often across a busy cut.
 - [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
@@ -77,6 +79,7 @@ Some things that the entries take for granted:
 - [etcd as the one authority](one-authority.md): anyone may compute, and only etcd decides what is announced.
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
+- [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back, and why we keep etcd.
 - [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit.
 - [Tables at `--until`, and verifying by windows](partial-tables.md).
@@ -105,6 +108,7 @@ Some things that the entries take for granted:
 - [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
 - [Sharing a scale-up port](scale-up-switch.md): exact fair shares, one event a message in a ring, forwarding, and slower manifests.
 - [Replaying traces](traces.md): one graph for all formats, and an account of any schedule that can't finish.
+- [A trace of 2 GB](large-traces.md): pieces, packed tables and a hash in place of the text; and SimAI's and ns-3's files.
 - [Reading Chakra traces](chakra.md): every field of the schema, and one order for a group's collectives.
 - [Ties in GOAL](goal-ties.md): why the order of lines no longer matters.
 - [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 
 use futures_util::FutureExt;
@@ -17,8 +16,9 @@ use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Hosts, Network, PendingLinks};
 
 use crate::authority::MemoryFile;
-use crate::keepers::Keepers;
-use crate::outcome::{HostResult, Outcome};
+use crate::publishing::keepers::Keepers;
+use crate::publishing::outcome::{HostResult, Outcome};
+use crate::storage::recent_reads::RecentReads;
 use crate::{Error, FolderLock, Publication, Settings};
 
 /// Something for the user to see.
@@ -122,6 +122,7 @@ pub(crate) struct Context {
     pub pending_links: Arc<PendingLinks>,
     /// The hosts that could not be reached when a file was last wanted from them.
     pub unreachable_holders: Mutex<BTreeSet<HostId>>,
+    pub recent_reads: RecentReads,
     pub keepers: Keepers,
     /// What this host's workers did in the epochs that are over.
     pub earlier_stats: Mutex<WorkerStats>,
@@ -201,30 +202,14 @@ impl Context {
 
 /// A failure for another process, which does not know the path of a folder that this one holds open.
 pub(crate) fn named(mut failure: Failure) -> Failure {
-    use Failure::{
-        Crashed, Disconnected, Fatal, Hung, Killed, Runaway, ShortOfProcesses, Transient, Unreachable,
-        Unshared,
-    };
+    use Failure::{Crashed, Disconnected, Fatal, Hung, Killed, Runaway, Transient, Unreachable, Unshared};
     match &mut failure {
-        Transient(why)
-        | Killed(why)
-        | Crashed(why)
-        | Runaway { why, .. }
-        | Fatal(why)
-        | Hung(.., why)
-        | ShortOfProcesses(why) => *why = warpsim_store::held::named(why),
+        Transient(why) | Killed(why) | Crashed(why) | Runaway { why, .. } | Fatal(why) | Hung(.., why) => {
+            *why = warpsim_store::held::named(why)
+        }
         Disconnected(_) | Unreachable(_) | Unshared(_) => {}
     }
     failure
-}
-
-/// How many threads the host's runtime has.
-pub(crate) static THREADS: AtomicUsize = AtomicUsize::new(0);
-
-/// How many more that is than usual. It gets one whenever all are busy, and the probe of the disk keeps them all alive.
-pub(crate) fn spare_threads() -> usize {
-    const USUAL: usize = 5;
-    THREADS.load(Relaxed).saturating_sub(USUAL)
 }
 
 /// Runs work that blocks, off the threads that carry frames.

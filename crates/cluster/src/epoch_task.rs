@@ -13,15 +13,16 @@ use warpsim_engine::{Diagnostic, Owners, Totals};
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, Input, Pids, Plan, Stored, timeouts};
 use warpsim_runtime::{
-    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult,
-    check_process_limit, explain_limit, give_way, has_tries_left, note_refusal,
+    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult, explain_limit,
 };
 use warpsim_store::{DataFile, FileId};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
-use crate::context::{Context, Event, offload, spare_threads};
-use crate::rows::{self, Entry};
-use crate::{Error, Status, hangs, replication, results, scrub};
+use crate::Status;
+use crate::context::{Context, Event, offload};
+use crate::publishing::results;
+use crate::storage::rows::{self, Entry};
+use crate::storage::{hangs, replication, scrub};
 
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
@@ -30,8 +31,10 @@ const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
 const RECORD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// On a network with a shorter round trip than this, compressing frames takes more time than it saves.
+/// On a network with a shorter round trip than this, compressing envelopes takes more time than it saves.
 const FAST_NETWORK: Duration = Duration::from_micros(100);
+/// A frame costs little there, so packets and credits leave in smaller ones while blocks still run.
+const FULL_LANES_ON_A_FAST_NETWORK: usize = 64 << 10;
 
 pub(crate) struct EpochTask {
     pub plan: Arc<Plan>,
@@ -115,28 +118,11 @@ impl Work {
         }
         let (sender, events) = mpsc::unbounded_channel();
         let send_frame = move |peer: usize, frame: &[u8]| senders[&peer].send(frame);
-        let places = pool_config.processes_and_threads();
         let workers =
             offload(move || WorkerPool::start(pool_config, send_frame, move |item| drop(sender.send(item))))
                 .await;
-        if let Some(error) = workers.as_ref().err().filter(|it| it.kind() == std::io::ErrorKind::WouldBlock) {
-            self.context
-                .notice(format!("waiting for {} to be able to start workers: {error}", self.context.me));
-            if note_refusal() {
-                offload(give_way).await;
-            }
-            tokio::time::sleep(timeouts::PROCESS_SHORTAGE).await;
-            // By now the last epoch's workers are gone.
-            let wanted = places.saturating_sub(if has_tries_left() { spare_threads() } else { 0 });
-            if let Err(why) = offload(move || check_process_limit(wanted)).await {
-                self.context.raise(Event::Fatal(Error::BadInput(why)));
-            }
-        }
         let workers = workers.map_err(|error| match error.kind() {
             std::io::ErrorKind::Deadlock => Failure::Fatal(error.to_string()),
-            std::io::ErrorKind::WouldBlock => {
-                Failure::ShortOfProcesses(format!("it can't start workers: {error}"))
-            }
             _ => Failure::Crashed(format!("it can't start workers: {error}")),
         })?;
         tracing::info!(round_trip = ?self.context.network.as_ref().and_then(|network| network.round_trip()), "the workers have started");
@@ -185,7 +171,14 @@ impl Work {
         options.until = plan.stop(options.until).into_iter().chain(plan.conservative_until).min();
         options.cut_at.extend(plan.lost());
         let round_trip = self.context.network.as_ref().and_then(|network| network.round_trip());
+        if !settings.delay.is_zero() {
+            // Merged blocks would send no messages to delay.
+            options.tuning.thin_round = 0;
+        }
         options.tuning.compresses = round_trip.is_none_or(|round_trip| round_trip > FAST_NETWORK);
+        if !options.tuning.compresses {
+            options.tuning.full_lanes = FULL_LANES_ON_A_FAST_NETWORK;
+        }
         if plan.conservative_until.is_some() {
             options.optimism = Optimism::None;
         }

@@ -29,7 +29,7 @@ pub struct Shard {
     pub lps: Range<u32>,
     /// The totals of its part of the ledger. Those of a whole checkpoint add up to the run's so far.
     pub totals: Totals,
-    /// The rest, which only a worker can read.
+    /// The rest, which only a worker can read. The worker compresses it, while it is still in its cache.
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }
@@ -57,7 +57,8 @@ impl Shard {
 
     /// What it adds to the partial result of its checkpoint, which was taken at `time`.
     pub fn partial_ledger<M: Model>(&self, model: &M, time: Time) -> Result<Ledger<M::Statistics>, Damaged> {
-        let mut rest = &self.bytes[..];
+        let plain = decompress(&self.bytes).ok_or(Damaged(self.lps.start))?;
+        let mut rest = &plain[..];
         let mut ledger = Ledger { totals: self.totals, ..Ledger::default() };
         // One LP at a time takes no memory but that of the last, so threads do not wait for each other's allocations.
         for id in self.lps.clone().take(self.take(&mut rest)?) {
@@ -87,14 +88,14 @@ impl Shard {
         hook("a state's or an event's `Serialize`", || {
             wire::append(&(processes, Bytes::new(&encode(pending)), None::<()>), &mut bytes)
         });
-        bytes.shrink_to_fit();
-        Self { lps, totals: Totals::default(), bytes }
+        Self { lps, totals: Totals::default(), bytes: compress(&bytes) }
     }
 
     /// Reads a shard of the checkpoint at `time`.
     pub(crate) fn open<M: Model>(&self, time: Time) -> Result<OpenShard<M>, Damaged> {
         let read = || {
-            let (processes, pending, output): Contents<M> = postcard::from_bytes(&self.bytes).ok()?;
+            let plain = decompress(&self.bytes)?;
+            let (processes, pending, output): Contents<M> = postcard::from_bytes(&plain).ok()?;
             let pending = decode(pending)?;
             let belongs =
                 |envelope: &Envelope<_>| self.lps.contains(&envelope.to.0) && envelope.key.time() >= time;
@@ -111,7 +112,7 @@ impl Shard {
     pub(crate) fn of_ledger<M: Model>(ledger: &Ledger<M::Statistics>, beside: u32) -> Self {
         let (none, mut bytes): (&[()], _) = (&[], Vec::new());
         wire::append(&(none, none, Some(&ledger.output)), &mut bytes);
-        Self { lps: beside..beside, totals: ledger.totals, bytes }
+        Self { lps: beside..beside, totals: ledger.totals, bytes: compress(&bytes) }
     }
 }
 
@@ -145,16 +146,31 @@ impl<M: Model> Turn<'_, M> {
 
     fn load(&mut self, shard: &Shard, time: Time) -> Option<()> {
         let mine = self.block.ids.clone();
-        let OpenShard { processes, pending, ledger } = shard.open::<M>(time).ok()?;
+        let OpenShard { processes, mut pending, ledger } = shard.open::<M>(time).ok()?;
         let processes = shard.lps.clone().zip(processes).filter(|(id, _)| mine.contains(id));
         self.block.lps.extend(processes.map(|(_, process)| Lp::new(process)));
-        self.worker.effects.sends.extend(pending.iter().filter(|envelope| mine.contains(&envelope.to.0)));
-        self.commit_sends();
+        pending.retain(|envelope| mine.contains(&envelope.to.0));
+        let real = pending.iter().filter(|envelope| !envelope.event.is_maintenance());
+        self.worker.last_real = real.map(|envelope| envelope.key).fold(self.worker.last_real, Key::max);
+        self.block.calendar.extend(&pending);
         if mine.contains(&shard.lps.start) {
             self.worker.ledger.merge(ledger);
         }
         Some(())
     }
+}
+
+fn compress(plain: &[u8]) -> Vec<u8> {
+    let mut bytes = lz4_flex::block::compress_prepend_size(plain);
+    bytes.shrink_to_fit();
+    bytes
+}
+
+fn decompress(bytes: &[u8]) -> Option<Vec<u8>> {
+    /// LZ4 can do no better, so a greater stated size is false.
+    const BEST_RATIO: usize = 255;
+    let (size, compressed) = lz4_flex::block::uncompressed_size(bytes).ok()?;
+    (size <= compressed.len() * BEST_RATIO).then(|| lz4_flex::block::decompress(compressed, size).ok())?
 }
 
 /// Events that follow each other on a link differ least, so they are put in that order.

@@ -11,18 +11,18 @@
 //! | who runs which, and what a round is given and gives back | the module `round` |
 //! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
-//! | whether one worker does a round alone | `sharing`, and `sparse` for the blocks that it may leave out |
+//! | whether one worker does a round alone | `choice`, and `sparse` for the blocks that it may leave out |
 //! | rounds that cover many lookaheads | `long_window` while nothing crosses, and `gvt::fronts` while much does |
 //! | other hosts | `link`, and `export` for packets and credits |
 
 mod balancer;
+mod choice;
 mod coordinator;
 mod export;
 mod link;
 mod long_window;
 mod pool;
 mod review;
-mod sharing;
 mod sparse;
 mod stride;
 mod transport;
@@ -409,7 +409,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let round = self.participant.closing().expect("it finished the last task");
         let report = round.control.gather(&round.outputs);
         let Coordinator { balancer, plan, .. } = &mut *round.control;
-        if balancer.note_round(round.outputs.iter().map(|(_, output)| output.report.processed))
+        if balancer.note_round(report.processed, report.window.work)
             || balancer.postponed.is_some() && plan.long_window.is_none()
         {
             Review { model: self.model, pool: self.pool, worker: &mut self.workspace, round }

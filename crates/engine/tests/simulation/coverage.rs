@@ -36,6 +36,8 @@ pub enum Situation {
     StolenTask,
     /// Blocks were split or merged.
     Recut,
+    /// They were merged as for one worker, and then cut as before.
+    Unmerged,
     /// A worker stalled in the middle of another's task.
     StalledThief,
     /// A host closed many rounds while one of its workers was asleep or stalled, and then that one worked again.
@@ -89,6 +91,7 @@ impl Coverage {
         self.note(Situation::StolenTask, activity.stolen > 0);
         self.skewed |= u64::from(activity.skewed > 0);
         self.note(Situation::Recut, activity.recuts > 0);
+        self.note(Situation::Unmerged, activity.unmerged > 0);
     }
 
     /// For an epoch in which nothing but long windows can have run ahead.

@@ -96,6 +96,16 @@ impl Setup {
         are_alone
     }
 
+    /// Has a lone host soon merge its blocks as for one worker, and cut them again.
+    pub fn favour_merging(&mut self, random: &mut Random) {
+        (self.shape, self.grid) = (ClusterShape::even(1, 2 + random.index(6)), Grid::new(1));
+        if self.options.optimism != Optimism::None {
+            self.options.optimism = Optimism::Auto;
+        }
+        let tuning = &mut self.options.tuning;
+        (tuning.thin_round, tuning.move_time, tuning.review_time) = (random.pick(&[8, 2048]), 0, 0);
+    }
+
     /// Makes up a measured load for this many LPs: none at all, an even one, or a few hot spots.
     pub fn measure_load(&mut self, lps: u32, random: &mut Random) {
         let (busy, most) = (random.pick(&[0.0, 0.1, 1.0]), random.pick(&[2, 1000, 1 << 32]));
@@ -135,6 +145,7 @@ fn random_options(end: Time, random: &mut Random) -> Options {
             shortest_period: Duration::from_micros(random.pick(&[0, 16, 4096])),
             census: random.pick(&[1024, 64, 4]),
             first_bucket: random.pick(&[Time::MAX, Time::MAX, Time(1 << 21), Time(7)]),
+            thin_round: 0,
             ..Tuning::default()
         },
     }

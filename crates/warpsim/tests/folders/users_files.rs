@@ -91,20 +91,21 @@ fn a_file_that_is_later_put_under_an_outputs_name_is_kept_and_the_run_goes_on_on
 }
 
 #[test]
-fn so_is_one_that_is_put_there_while_the_run_goes_on() {
+fn a_file_that_is_put_under_an_outputs_name_during_the_run_is_kept() {
     let desk = Desk::new();
-    desk.write("leash", "10us");
-    let run = desk.start("run design.toml --json --workers 1 --out out --leash leash --checkpoint-every 1h");
+    desk.write("pause_file", "10us");
+    let run = desk
+        .start("run design.toml --json --workers 1 --out out --pause-file pause_file --checkpoint-every 1h");
     run.await_line("started");
     desk.write("out/summary.txt", WORK);
-    desk.shell("rm leash");
+    desk.shell("rm pause_file");
     let run = run.finish();
     assert!(run.status != Some(0) && run.stderr.contains("summary.txt"), "{}", run.stderr);
     assert_eq!(desk.read("out/summary.txt"), WORK);
 }
 
 #[test]
-fn so_is_one_under_a_name_that_another_command_writes() {
+fn a_users_file_under_a_name_that_another_command_writes_is_kept() {
     let desk = Desk::new();
     desk.run("--workers 1 --out run");
     let sweep = format!("{SWEEP} --out sweep");
@@ -162,18 +163,19 @@ fn another_runs_verdict_is_never_taken_for_a_stopped_runs() {
 }
 
 #[test]
-fn nor_for_that_of_one_which_goes_on() {
+fn another_runs_verdict_is_never_taken_for_a_running_runs() {
     let [local, remote] = ["--hosts 1", "--hosts hosts.txt --launch env"];
     for (way, restarts) in [("", false), (local, false), (remote, false), (local, true), (remote, true)] {
         let desk = Desk::new();
         desk.write("hosts.txt", "127.0.0.1\n");
-        desk.write("leash", "10us");
-        let run = desk.start(&format!("run design.toml --json --workers 1 --out out --leash leash {way}"));
+        desk.write("pause_file", "10us");
+        let run = desk
+            .start(&format!("run design.toml --json --workers 1 --out out --pause-file pause_file {way}"));
         let host = run.await_line("started")["hosts"][0]["pid"].clone();
         desk.run("--workers 1 --out other --set seed=7");
         // A host that starts again looks whether the run is over.
         let kill = if restarts { format!("kill -9 {host};") } else { String::new() };
-        desk.shell(&format!("cp other/result.json out; {kill} rm leash"));
+        desk.shell(&format!("cp other/result.json out; {kill} rm pause_file"));
         wait_until("it names the file", || desk.read("0.stderr").contains("result.json").then_some(()));
         assert_eq!(desk.read("out/result.json"), desk.read("other/result.json"));
         // A launcher starts its hosts again until the file has been moved.
@@ -188,7 +190,7 @@ fn first_run(desk: &Desk, out: &str) -> String {
 }
 
 #[test]
-fn nor_for_a_row_of_a_sweep() {
+fn another_runs_verdict_is_never_taken_for_a_row_of_a_sweep() {
     let (desk, sweep) = (Desk::new(), format!("{SWEEP} --out out"));
     desk.run("--workers 1 --out other --set seed=7");
     desk.call(&sweep).ends_with(0, "");
@@ -250,7 +252,7 @@ fn a_run_is_still_over_once_its_job_has_been_laid_out_afresh() {
 }
 
 #[test]
-fn or_rewritten_with_the_same_values_but_not_with_others() {
+fn a_job_that_is_rewritten_is_the_same_only_if_its_values_are() {
     let desk = Desk::new();
     let rewrite = |out: &str| {
         let job: BTreeMap<String, Value> =

@@ -1,0 +1,250 @@
+//! The files of a run that is over, on their way from one machine's folder to another's.
+
+use std::fs::{self, File};
+use std::io::{self, Cursor, Write};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
+
+use crate::publishing::manifest::{self, TABLES, Table, changed};
+use crate::publishing::receipts;
+
+/// A run is over once either of these is in its folder, so they are written last.
+pub const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
+/// A diagnostic has only the first.
+const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
+/// What a run has measured up to `--until`. The verdict takes its place.
+pub const PARTIAL: &str = "partial.json";
+/// The page that `warpsim report` draws.
+pub const REPORT: &str = "report.html";
+/// Tells a report from a page of the user's own.
+const REPORTS_MARK: &str = r#"<span class="brand">warpsim</span>"#;
+
+/// The published files. Tables may be large, so their bytes travel apart: see [`PublicationWriter`](crate::PublicationWriter).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Publication {
+    pub(crate) tables: Vec<Table>,
+    /// Each other file's name and contents.
+    pub(crate) files: Vec<(FileName, ByteBuf)>,
+}
+
+/// The name of one of the files that a run publishes beside its tables. A publication may come from
+/// another machine, and one with any other name in it can't be deserialised.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub(crate) struct FileName(String);
+
+impl FileName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for FileName {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        let is_known = EARLIER_FILES.iter().chain(&FINAL_FILES).any(|known| *known == name);
+        is_known.then_some(Self(name)).ok_or("a run publishes no such file")
+    }
+}
+
+/// Where to prepare a file or a folder. Several hosts may be publishing into one folder.
+pub fn draft_of(folder: &Path, name: &str) -> PathBuf {
+    folder.join(format!(".{name}.{:016x}.draft", warpsim_transport::random()))
+}
+
+/// The name that a draft is for, if `draft` is just what [`draft_of`] makes.
+pub fn drafted_name(draft: &str) -> Option<&str> {
+    let (name, number) = draft.strip_prefix('.')?.strip_suffix(".draft")?.rsplit_once('.')?;
+    (number.len() == 16 && number.bytes().all(|digit| digit.is_ascii_hexdigit())).then_some(name)
+}
+
+/// Writes a file that appears whole or not at all, and is synced.
+pub fn write_atomically(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    write_and_place(folder, name, |file| file.write_all(contents), |draft, file| fs::rename(draft, file))
+}
+
+/// The same, unless the file is there already: of several processes that write it at once, the first wins.
+pub fn write_once(
+    folder: &Path,
+    name: &str,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    write_and_place(folder, name, fill, |draft, file| {
+        if fs::hard_link(draft, file).is_ok() || file.try_exists()? {
+            _ = fs::remove_file(draft);
+            return Ok(());
+        }
+        // The file system has no hard links.
+        match renameat_with(CWD, draft, CWD, file, RenameFlags::NOREPLACE) {
+            Err(Errno::EXIST) => fs::remove_file(draft),
+            renamed => renamed.or_else(|_| fs::rename(draft, file)),
+        }
+    })
+}
+
+pub(crate) fn write_and_place(
+    folder: &Path,
+    name: &str,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+    place: impl FnOnce(&Path, &Path) -> io::Result<()>,
+) -> io::Result<()> {
+    let draft = draft_of(folder, name);
+    let write = || {
+        let mut file = File::create_new(&draft)?;
+        fill(&mut file)?;
+        sync_and_close(file)?;
+        place(&draft, &folder.join(name))?;
+        File::open(folder)?.sync_all()
+    };
+    write().inspect_err(|_| drop(fs::remove_file(&draft)))
+}
+
+impl Publication {
+    /// Whether this folder has a verdict, whoever put it there.
+    pub fn look_in(out: &Path) -> io::Result<bool> {
+        FINAL_FILES.iter().try_fold(false, |is_over, name| Ok(is_over || out.join(name).try_exists()?))
+    }
+
+    /// Whether its run is seen to be over, by a verdict of its own. This is for those who otherwise look again, or fetch or compute the files.
+    pub fn is_in(out: &Path) -> bool {
+        Self::look_in(out).unwrap_or(false) && receipts::require_outputs(out, &FINAL_FILES).is_ok()
+    }
+
+    /// Reads what is published, to hand it on. It fails if nothing is, or if a file has since been damaged, edited or
+    /// removed. Tables are judged by their receipts here, and by all their bytes as they are sent.
+    pub fn read(out: &Path) -> io::Result<Self> {
+        let read = |name: &str| {
+            let contents = unless_absent(own::read(&out.join(name)))?.ok_or_else(|| changed(name))?;
+            match receipts::covers(out, name, Cursor::new(&contents))? {
+                true => Ok((FileName(name.into()), ByteBuf::from(contents))),
+                false => Err(changed(name)),
+            }
+        };
+        let [result, diagnostic] = FINAL_FILES;
+        let (name, earlier) = match () {
+            () if out.join(result).try_exists()? => (result, &EARLIER_FILES[..]),
+            () if out.join(diagnostic).try_exists()? => (diagnostic, &EARLIER_FILES[..1]),
+            () => return Err(io::Error::other(format!("nothing is published in {}", out.display()))),
+        };
+        let verdict = read(name)?;
+        let tables = manifest::read(out, (name, &verdict.1))?;
+        for path in tables.iter().map(Table::path) {
+            if !receipts::is_written(out, &path)? {
+                return Err(changed(&path));
+            }
+        }
+        let files = earlier.iter().copied().map(read).chain([Ok(verdict)]);
+        Ok(Self { tables, files: files.collect::<io::Result<_>>()? })
+    }
+
+    /// The same, but it checks every byte of the tables now. This is for a copy that may have lain on the disk for long.
+    pub fn read_checked(out: &Path) -> io::Result<Self> {
+        let read = Self::read(out)?;
+        read.tables.iter().try_for_each(|table| table.require_in(out)).map(|()| read)
+    }
+
+    /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written, or a
+    /// sweep's table changes.
+    pub fn withdraw_report(out: &Path) {
+        if !Self::is_in(out) && Self::has_report(out) {
+            _ = fs::remove_file(out.join(REPORT));
+        }
+    }
+
+    /// Whether the folder has a page that `warpsim report` drew. A colleague may have, so it has no receipt.
+    pub fn has_report(out: &Path) -> bool {
+        own::read_to_string(&out.join(REPORT)).is_ok_and(|text| text.contains(REPORTS_MARK))
+    }
+
+    /// Makes a draft folder the run's tables. One that is there already may be damaged where its receipt does not show it,
+    /// so it is replaced, unless it is the user's.
+    pub fn reveal_tables(draft: &Path, out: &Path) -> io::Result<()> {
+        let tables = out.join(TABLES);
+        let open =
+            |entry: fs::DirEntry| Ok((Path::new(TABLES).join(entry.file_name()), File::open(entry.path())?));
+        receipts::issue(out, io::Result::<Vec<_>>::from_iter(entries_of(draft)?.into_iter().map(open))?)?;
+        match fs::rename(draft, &tables) {
+            Err(_) if tables.is_dir() => {}
+            renamed => return renamed,
+        }
+        for entry in fs::read_dir(draft)? {
+            let name = entry?.file_name();
+            let path = format!("{TABLES}/{}", name.display());
+            if !tables.join(&name).try_exists()? || receipts::is_written(out, &path)? {
+                fs::rename(draft.join(&name), tables.join(&name))?;
+                File::open(&tables)?.sync_all()?;
+            }
+        }
+        fs::remove_dir_all(draft)
+    }
+
+    /// The contents of a file other than a table.
+    pub fn file(&self, name: &str) -> Option<&[u8]> {
+        self.files.iter().find(|(found, _)| found.0 == name).map(|(_, contents)| contents.as_slice())
+    }
+
+    pub(crate) fn table_bytes(&self) -> u64 {
+        self.tables.iter().map(|table| table.size).sum()
+    }
+
+    pub(crate) fn without_tables(&self) -> Self {
+        Self { tables: Vec::new(), files: self.files.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::publishing::publication_writer::tests::published;
+
+    #[test]
+    fn a_file_or_a_folder_that_cannot_be_read_is_not_left_out() {
+        for name in [TABLES, "summary.txt"] {
+            let out = published();
+            assert!(Publication::read(out.path()).is_ok());
+            fs::rename(out.path().join(name), out.path().join("moved")).unwrap();
+            // Any call on a link to itself fails.
+            std::os::unix::fs::symlink(name, out.path().join(name)).unwrap();
+            assert!(Publication::read(out.path()).is_err(), "{name}");
+        }
+    }
+
+    #[test]
+    fn a_publication_with_a_missing_or_changed_file_is_not_handed_on() {
+        let spoilers: [fn(PathBuf) -> io::Result<()>; 2] = [fs::remove_file, |file| fs::write(file, "mine")];
+        for name in ["tables/c.parquet", "summary.txt", "run.json", "result.json"] {
+            for spoil in spoilers {
+                let out = published();
+                spoil(out.path().join(name)).unwrap();
+                assert!(Publication::read(out.path()).is_err(), "{name}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_table_that_the_user_has_added_stays_behind() {
+        let out = published();
+        fs::write(out.path().join("tables/mine.parquet"), "mine").unwrap();
+        assert_eq!(Publication::read_checked(out.path()).unwrap().tables.len(), 3);
+    }
+
+    #[test]
+    fn a_peer_can_name_no_path_and_no_file_that_a_run_does_not_publish() {
+        let is_accepted = |table: &str, file: &str| {
+            let sent = postcard::to_stdvec(&(vec![(table, 4u64, [0u8; 32])], vec![(file, "text")])).unwrap();
+            postcard::from_bytes::<Publication>(&sent).is_ok()
+        };
+        assert!(is_accepted("links.parquet", "result.json"));
+        for name in
+            ["/../../a.parquet", "../a.parquet", "/tmp/a.parquet", "..", "", "job.json", "design.toml"]
+        {
+            assert!(!is_accepted(name, "result.json") && !is_accepted("links.parquet", name), "{name}");
+        }
+    }
+}
