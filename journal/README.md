@@ -43,7 +43,7 @@ Some things that the entries take for granted:
 - [Lanes, and one hop written once](lanes.md): events of one kind run together, through the model's only handler.
 - [The engine's share of a narrow event](narrow-engine.md): buckets in step with the rounds, cheaper quanta, and a sweep that saved instructions but no time.
 - [A hop in fewer instructions](narrow-hop.md): six layouts of a credit router's hop, and why registers are what is left.
-- [Congested hops, cache misses and the end of a run](congested-hops.md): hops that queue, cached loads, and why the main job is not twice as fast.
+- [Hops that queue, cache misses and the end of a run](hops-that-queue.md): cached loads, and why the main job is not twice as fast.
 - [Sorted mail](sorted-mail.md): one mailbox for all of a host's blocks.
 - [Letting the processor overlap events](overlapping-events.md): where the main job's time goes, routing ahead of the hop, and prefetching that gave nothing.
 - [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.

@@ -1,80 +1,79 @@
-# Congested hops, cache misses and the end of a run
+# Hops that have a choice, or have to wait
 
-**The aim** was the main job at twice the speed of 0.1.0, and the other benchmarks at 1.6 times. [Narrow hops](narrow-hop.md) had
-done little for congested and adaptive fabrics, where most packets still went to a handler.
+**The problem.** [Lanes](lanes.md) made a hop cheap where the packet has only one way out. But on a congested dragonfly an event still took 706 instructions, and on a model of `aurora-day` 821.
+Routing was 380 of those 821.
 
-## The outcome
+**How it was measured.** The machine was overloaded, so equal runs differed by a fifth in time. The work was done on models of the benchmarks, most with 2,000 to 10,000
+endpoints, in one process. Instructions are Callgrind's, over a few microseconds of steady traffic. Times are from `perf`. To cancel the noise, each is given as a percentage
+of the time in the functions that were not being changed, and that repeats to within about 1.5 points. Results and digests are the same as before on 112 small scenarios that cross twelve networks
+with every rule, and so are the digests of ten larger runs.
 
-**Both aims were missed.** These are seconds from launch to result on 32 cores, with the builds run in turn. They include every other change since 0.1.0.
-The main job's are medians of four runs, and the rest are one run each. Those marked † are from just before [two rounds shared a mailbox](sorted-mail.md).
+| time, as a percentage of other work | routing, before | after | queues, before | after |
+| --- | --- | --- | --- | --- |
+| `aurora-day`, 5,248 endpoints | 27.1 | 19.8 | 15.5 | 11.1 |
+| a congested dragonfly, 33,280 endpoints | 13.0 | 10.6 | 33.1 | 17.8 |
+| `llama-24k`, 2,048 endpoints | 27.2 | 26.8 | 8.2 | 6.2 |
+| `torus-short-links`, whole | 8.3 | 4.0 | | |
 
-| | 0.1.0 | now | speed-up | MiB in 0.1.0 | now |
-| --- | --- | --- | --- | --- | --- |
-| the main job | 9.24 | 6.87 | 1.34 | 1,725 | 1,723 |
-| `hyperx-hot-spots` † | 25.1 | 17.0 | 1.48 | 3,985 | 3,216 |
-| `torus-short-links` † | 15.1 | 10.0 | 1.51 | 1,223 | 1,210 |
-| `fat-tree-collectives` † | 13.9 | 9.7 | 1.43 | 3,122 | 3,134 |
-| `aurora-day` † | 34.6 | 22.1 | 1.56 | 3,563 | 3,333 |
-| `fugaku-faults` † | 22.6 | 14.7 | 1.54 | 2,955 | 2,671 |
-| `llama-24k` | 7.1 | 8.3 | **0.86** | 575 | 477 |
-| `training-4096` †, while the machine was noisy | 10.1 | 6.4 | 1.57 | 278 | 147 |
-| `hot-spines` | 1.72 | 1.38 | 1.25 | 331 | 286 |
-| `hot-groups` | 2.75 | 2.10 | 1.31 | 387 | 375 |
-| `moving-hot-spot` | 2.86 | 1.88 | 1.52 | 611 | 509 |
-| `thin-rounds` | 3.73 | 3.55 | 1.05 | 52 | 58 |
+"Routing" includes forwarding the packet that was routed, which is over half of the instructions of `Router::route`.
 
-The main job was at 1.28 before, so it gained about 5%, and that took all the memory that it had saved, about 100 MB. HyperX was at 1.03, and the fat tree at 1.15.
-The workers of `llama-24k` take 2.7 s in place of 3.7, but it takes longer to start, in reading and checking its trace.
+## Routing: ask less
 
-## Method
+- **A sole hop on every leg.** A packet on its way to or from a waypoint used to ask the rule at each router. It now asks `sole_hop` first, as a direct one does.
+- **No choice is made twice.** UGAL chose a port to compare, named a waypoint, and was then asked for the port again. `Rule::depart` returns both.
+- **A dragonfly's paths by formula.** Parallel links between two groups leave from consecutive routers and land on consecutive ones. So two subtractions say whether
+  either end of a trip has one of them, where there was a loop over the links. `next_hops` fell from 84 instructions an event to 23, though the sole hops that it now finds cost 26.
+- **Nothing is read just after it was written in other pieces.** A processor can't forward several small stores to one wide load, and then waits for all earlier stores, which
+  include the last event's cache misses. 84% of the time in `choose` was one copy of a `Trip`. Trips now cross the dynamic call in registers, a `PortSet` is built in
+  registers, and a packet is copied only when its leg changes.
+- **Among three ports or fewer,** each port's load and its random tie-breaker (its *lot*) are read, with no branch on either. Among more ports, the lot is still drawn first.
+- **A lattice's first dimension** was looked up in a table of a byte for each router. That took few instructions, but 41% of `sole_hop`'s time went in missing the cache. Two tables of
+  a digit each halved the time.
 
-In the trials below, one process steps 32 workers in turn, so blocks and mail are as on 32 cores. The builds that are compared share
-one core. Figures are nanoseconds for each event over a stretch of the run, from **one run each** on a busy machine, so a
-difference of 1 or 2% means little. Those for one function are its share of a profile. No change alters a result.
+On `aurora-day` an event fell from 821 instructions to 652, and from 4.7 mispredictions to 3.3.
 
-This method flatters changes that save cache misses within a core, and can't see what mail costs between cores.
+**A choice among many ports gained nothing.** In a loaded Clos the first lot's port is hardly ever idle, so all 16 are read, at about 45 instructions each. Over a quarter of those reads
+must add back credits that were counted early. Skipping that where a port has lost already would need a new method of `Credits`. It was tried: 26.6 and 29.7, against 26.8 and 28.5.
 
-## What was kept
+## Queues: it was the cache
 
-| change | gain |
+A router's waiting packets were in a small map of rings, with a tree beyond eight. The guess was that searching and allocating were the cost. They were not: three fifths of the time in a credit's handler
+was the first read of a waiting packet.
+
+| on `aurora-day` | queues, as a percentage of other work |
 | --- | --- |
-| A hop can queue its packet. Adaptive choices, a quarter of the time in trees, are made among cached loads. A port's pending credits are summed once. | `llama-24k` 99.3 to 73.6, fat tree 120.5 to 115.1, `aurora-day` 165.2 to 159.1, main job none |
-| A port keeps a bound on its early credits, and lists are prefetched ahead of their ends. | main job 59.5 to 57.3 |
-| A set of ports is not moved just after it is written, which stalled. | that function 6.5 to 4.8 |
-| A rank's role and a stalled port's counters are prefetched. | those functions 3.2 to 1.0, and 5.4 to 2.7 |
-| Only blocks that fit in the cache are warmed up, | fat tree 100.6 to 98.6 |
-| … and only very busy LPs, | HyperX 92.6 to 89.6, `moving-hot-spot` 163.6 to 158.7 |
-| … but also the calendars of short turns. | HyperX 89.2 to 87.2, `fugaku-faults` 122.1 to 118.7, torus 91.3 to 88.9 |
-| Events that fall before the calendar's ring end its census sooner. | first 30 µs of `fugaku-faults` 146.6 to 120.8 |
-| A port's record queue is in its own cache line, a send to another block does not look its stage up, and Zipf draws interpolate. | main job 48.6 to 47.5, HyperX 92.6 to 89.2, `fugaku-faults` 128.6 to 122.1, torus 93.6 to 91.3 |
-| A rank holds its first few tasks and mailboxes itself. | fat tree 97.4 to 91.0 |
-| Pages of packets and credits are twice as long. | main job 0.9 less for 24 MB, HyperX 2.5 less for 124 MB |
-| Lots are drawn with AVX2, windows are summed by groups of destinations, and a busy sender keeps its list's room (35 MB). | not timed alone, or within the noise |
-| A partial result is summed up one LP at a time, since its threads had queued for the allocator's lock. Workers pack their own last rows. | from the last event of `aurora-day` or `fugaku-faults` to `partial.json`: about 3 s less, on 32 cores |
+| a small map of rings | 15.5 |
+| lists in one pool of cells ("Link a router's waiting packets through one pool of cells") | about 19, worked out from two profiles |
+| a table of rings ("Give each waiting channel a ring of its own again, found by a table") | 16.1 |
+| the same, warmed before a busy turn | 11.1 |
 
-**Why cached loads give the same choice.** A port's load falls only at a time that is known, or in a handler. The cache forgets a load
-at that time, and all of them after a handler, so none is ever too high. The winner's load is read afresh. If it was right, no other port can be better.
+The lists never allocate, but each packet that a credit releases, and the one that it does not, is a miss that can't begin until the last has ended. In a ring they lie side by side.
+The table is no quicker than the map by itself. It is kept because its rings are in one list, which a router can read through before a busy turn, with all the misses under way together.
+On the congested dragonfly that alone took an event from 251 ns to 196.
 
-## What failed
+Making the compiler write a packet straight into its ring, and prefetching for a Zipf draw, could not be told from noise, and were not kept.
 
-| trial | outcome |
-| --- | --- |
-| A second link in each page, to prefetch by | Warming fell from 7.7 to 6.0, but making room rose from 2.4 to 4.8. It is in the history. |
-| Prefetching spare pages, or every credit's port | no gain |
-| Computing a packet's key only when it is needed | no gain that could be measured; it was kept |
-| Prefetching envelopes in the loop that routes ahead | no gain |
-| No warming up at all | the same on the main job |
-| No prefetch of a packet's input port | A hop rose from 8.8 to 11 in the main job, from 10 to 40 in HyperX and from 17.5 to 59 in the torus. |
+## Smaller things
 
-## What is left
+- A packet's time on a link is one fixed-point product, exact for every size and bandwidth. At 54 Gbps it had been a 128-bit division: 624 instructions an event became 599 on `fugaku-faults`,
+  and other networks pay two more.
+- One link of another bandwidth used to take every router off the short path. Now only the routers that have such links leave it: 677 instructions an event became 633, which is what equal links cost.
+- A Zipf draw goes through a guide table, and a shuffle looks its rounds up. Together they fell from 3.8 to 1.6 on `aurora-day`, where the second figure is from a shorter run.
+- A greeting does not touch its port until the router has given up on some link. This and prefetching for greetings and waypoints were not measured by themselves.
 
-In its quickest runs (6.3 s, against 8.4), of the main job's 195 core-seconds, events take 143, mail 32, waiting 13 and the checkpoint 2. Twice the speed of 0.1.0 is 130
-in all. So **work on waiting, mail and checkpoints alone can't reach it:** events must be fewer or cheaper. These are estimates, and none was built:
+## Where that leaves the benchmarks
 
-- Manifests are about 5% of the time, but the handling of losses and copies needs them.
-- Credits between a router and its endpoints are 3 to 5%.
-- No way was found to drop an endpoint's wake-up without changing latencies.
-- Smaller endpoints would give 2 or 3%, and a pool for queued packets about 4% of `aurora-day`.
+Core-seconds on six workers, one run each, with the two programs running side by side on the overloaded machine. "After" has lanes, and everything above but the lattice's tables, the shuffle,
+the greetings and the mixed links.
 
-One more was measured. Where a turn has only about a thousand events, blocks of two to four times the weight are cheaper: HyperX 97.8 to 91.2,
-`fugaku-faults` 190.6 to 170.2, torus 88 to 78. Fewer blocks balance worse, which this method does not show.
+| | 8592cfd | after | times as fast | the aim |
+| --- | --- | --- | --- | --- |
+| `aurora-day` to 536 µs | 1,000 | 634 | 1.58 | 2 |
+| `fugaku-faults` to 261 µs | 504 | 351 | 1.43 | 2 |
+| `llama-24k` to 738 µs, on four workers | 176 | 97 | 1.82 | 2 |
+| `fat-tree-collectives` | 293 | 197 | 1.49 | 1.5 |
+| `hyperx-hot-spots` | 470 | 338 | 1.39 | 1.5 |
+| `torus-short-links` | 330 | 272 | 1.22 | 1.5 |
+
+The aims were missed, and routing and queues can't close the gap: together they are now a tenth to a fifth of each run. An event takes 500 to 650 instructions and 100 to 200 ns,
+so most of its time goes in waiting for memory. On the tori, counting credits is 12 to 17% by itself. On `aurora-day`, the endpoints' lists of packets in flight and of open messages were nearly a quarter.

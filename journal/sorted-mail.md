@@ -9,7 +9,7 @@ the mailbox is full. A block reads one run from each sender. Links keep their ow
 
 **The result is a small gain.** On four workers, posting and sorting together took about 850 samples of a profile, against 1,011.
 It was not timed alone on 32 cores, where the sort takes 7 of the main job's 195 core-seconds, and reading mail still takes 25.
-[The outcome of all these changes](congested-hops.md#the-outcome) is given together.
+[The outcome of all these changes](hops-that-queue.md#the-outcome) is given together.
 
 | trial | outcome |
 | --- | --- |

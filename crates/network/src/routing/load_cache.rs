@@ -2,7 +2,7 @@
 //!
 //! An adaptive choice in a tree is among dozens of ports, of which only one or two have changed since the last. So the
 //! least is found among the cached loads, several at a time. Those are never too high: a load falls only at a time that is
-//! known, or in a handler. So if the winner's is right, it is the true winner. See journal/congested-hops.md.
+//! known, or in a handler. So if the winner's is right, it is the true winner. See journal/hops-that-queue.md.
 
 use smallvec::SmallVec;
 use warpsim_model::Time;
