@@ -59,11 +59,13 @@ impl<const COLUMNS: usize> Packer<COLUMNS> {
         self.blocks.truncate(end);
     }
 
-    pub fn into_bytes(mut self) -> Vec<u8> {
+    /// Moves the table to the end of some bytes, and is then ready for another. Returns where it ends.
+    pub fn append_to(&mut self, bytes: &mut Vec<u8>) -> usize {
         self.end_block();
-        let starts =
-            self.starts.iter().map(|start| ((self.starts.len() * WORD + start) as u64).to_le_bytes());
-        [Vec::from_iter(starts).as_flattened(), &self.blocks].concat()
+        let first = self.starts.len() * WORD;
+        bytes.extend(self.starts.drain(..).flat_map(|start| ((first + start) as u64).to_le_bytes()));
+        bytes.append(&mut self.blocks);
+        bytes.len()
     }
 }
 
@@ -114,7 +116,9 @@ mod tests {
         let rows = Vec::from_iter((0..1000).map(|nth| [u64::MAX, random.bits(), (1 << 50) + nth, 0]));
         let mut packer = Packer::default();
         rows.iter().for_each(|&row| packer.push(row));
-        let bytes = [packer.into_bytes(), vec![0xff; PADDING]].concat();
+        let mut bytes = Vec::new();
+        packer.append_to(&mut bytes);
+        bytes.extend([0xff; PADDING]);
         assert!((0..rows.len()).map(|index| Row::<4>::of(&bytes, index).cells::<4>()).eq(rows));
         assert_eq!(bytes.len(), 1000 * (8 + 1) + 8 * (8 + 4 * 9) + PADDING);
     }

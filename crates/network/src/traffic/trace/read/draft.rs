@@ -34,7 +34,7 @@ impl Draft {
 
     /// Ranks may come in any order.
     pub fn add(&mut self, section: Section) -> Result<(), Flaw> {
-        let Section { rank, line, operations, roots, contents, work, tables } = section;
+        let Section { rank, line, operations, roots, contents, work, bytes, ends } = section;
         self.operations += operations;
         if self.operations > 1 << OpId::BITS {
             return Err(at(line, "split it")(format!(
@@ -44,7 +44,10 @@ impl Draft {
         }
         let starts = self.tables.each_ref().map(Vec::len);
         self.extents[rank as usize] = Extent { first_operation: operations as u32, roots, tables: starts };
-        self.tables.iter_mut().zip(tables).for_each(|(all, own)| all.extend(own));
+        let mut start = 0;
+        for (all, end) in self.tables.iter_mut().zip(ends) {
+            all.extend_from_slice(&bytes[std::mem::replace(&mut start, end)..end]);
+        }
         self.work.push(work);
         self.contents.operations += contents.operations;
         self.contents.has_wildcards |= contents.has_wildcards;

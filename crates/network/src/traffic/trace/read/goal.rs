@@ -110,12 +110,20 @@ struct Reader<'a> {
     line: u32,
     terms: &'a Terms,
     ranks: u32,
+    /// Those of the block that is being read.
+    operations: Vec<Operation<'a>>,
+    orderings: Vec<Ordering<'a>>,
+    compiler: Compiler,
 }
+
+/// A line, the label of a waiter, and what that waits for.
+type Ordering<'a> = (u32, &'a str, Milestone, &'a str);
 
 impl<'a> Reader<'a> {
     fn new(piece: &'a Piece, ranks: u32, terms: &'a Terms) -> Self {
         let line = piece.lines_before.saturating_add(1);
-        Self { words: Words { rest: &piece.text, line }.peekable(), line, terms, ranks }
+        let (words, compiler) = (Words { rest: &piece.text, line }.peekable(), Compiler::new(terms.mtu));
+        Self { words, line, terms, ranks, operations: Vec::new(), orderings: Vec::new(), compiler }
     }
 
     /// The number of ranks, and its line.
@@ -153,7 +161,8 @@ impl<'a> Reader<'a> {
 
     fn block(&mut self, rank: u32) -> Result<Section, Flaw> {
         let unclosed = self.blame("end it with `}`");
-        let (mut operations, mut orderings) = (Vec::new(), Vec::new());
+        self.operations.clear();
+        self.orderings.clear();
         loop {
             let first = match self.word_on_any_line() {
                 Some("}") => break,
@@ -171,14 +180,15 @@ impl<'a> Reader<'a> {
                     let on = self.word().ok_or_else(|| at(line, FORM)(unexpected(None, "a label")))?;
                     let milestone =
                         if joint == "requires" { Milestone::Finished } else { Milestone::Started };
-                    orderings.push((line, first, milestone, on));
+                    self.orderings.push((line, first, milestone, on));
                     continue;
                 }
             };
-            operations.push(Operation { label, action: self.action(verb).map_err(self.blame(FORM))?, line });
+            let action = self.action(verb).map_err(self.blame(FORM))?;
+            self.operations.push(Operation { label, action, line });
         }
-        label_order::sort(&mut operations, rank);
-        compile(rank, &operations, orderings, self.terms.mtu)
+        label_order::sort(&mut self.operations, rank);
+        compile(rank, &self.operations, &self.orderings, &mut self.compiler)
     }
 
     fn action(&mut self, verb: Option<&str>) -> Result<Action, String> {
@@ -237,12 +247,11 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// Each of the `orderings` has its line, the label of the waiter, and what that waits for.
 fn compile(
     rank: u32,
     operations: &[Operation],
-    orderings: Vec<(u32, &str, Milestone, &str)>,
-    mtu: Bytes,
+    orderings: &[Ordering],
+    compiler: &mut Compiler,
 ) -> Result<Section, Flaw> {
     let mut labels = HashMap::<&str, u32>::with_capacity(operations.len());
     for (index, &Operation { label, line, .. }) in (0..).zip(operations) {
@@ -252,7 +261,7 @@ fn compile(
         }
     }
     let (mut inputs, mut dependencies) = (vec![0; operations.len()], Vec::with_capacity(orderings.len()));
-    for (line, waiter, milestone, on) in orderings {
+    for &(line, waiter, milestone, on) in orderings {
         let find = |label: &str| {
             let unknown = || at(line, LABEL)(format!("rank {rank} has no operation `{label:.40}`"));
             labels.get(label).copied().ok_or_else(unknown)
@@ -262,7 +271,7 @@ fn compile(
         dependencies.push((find(on)?, waiter, milestone));
     }
     dependencies.sort_unstable_by_key(|&(on, waiter, milestone)| (on, waiter, milestone as u8));
-    let (mut compiler, mut dependencies) = (Compiler::new(rank, mtu), dependencies.into_iter().peekable());
+    let mut dependencies = dependencies.into_iter().peekable();
     for (own, (&operation, inputs)) in (0..).zip(operations.iter().zip(inputs)) {
         let waiters = std::iter::from_fn(|| dependencies.next_if(|&(on, ..)| on == own));
         compiler.add(
@@ -271,5 +280,5 @@ fn compile(
             waiters.map(|(_, index, milestone)| (milestone, Place { rank, index })),
         );
     }
-    Ok(compiler.finish())
+    Ok(compiler.finish(rank))
 }

@@ -25,7 +25,9 @@ pub struct Section {
     pub roots: u32,
     pub contents: Contents,
     pub work: Work,
-    pub tables: [Vec<u8>; TABLES],
+    /// Its tables, one after another, and where each ends.
+    pub bytes: Vec<u8>,
+    pub ends: [usize; TABLES],
 }
 
 /// What a rank sends, and the picoseconds for which its first cpu computes.
@@ -38,6 +40,7 @@ pub struct Work {
     pub computing: f64,
 }
 
+/// It keeps its lists from rank to rank, since threads that grew new ones would wait for the allocator's lock.
 #[derive(Default)]
 pub struct Compiler {
     section: Section,
@@ -46,13 +49,15 @@ pub struct Compiler {
     records: Packer<RECORD>,
     waiters: Packer<3>,
     roots: Vec<(Time, u32)>,
+    sorted_roots: Packer<1>,
     origins: Packer<2>,
     labels: Vec<u8>,
+    bytes: Vec<u8>,
 }
 
 impl Compiler {
-    pub fn new(rank: u32, mtu: Bytes) -> Self {
-        Self { section: Section { rank, ..Section::default() }, mtu, ..Self::default() }
+    pub fn new(mtu: Bytes) -> Self {
+        Self { mtu, ..Self::default() }
     }
 
     /// Adds an operation that is the waiter of so many dependencies, with those that wait for it.
@@ -94,18 +99,22 @@ impl Compiler {
         self.origins.push([line.into(), self.labels.len() as u64]);
     }
 
-    pub fn finish(mut self) -> Section {
-        let mut roots = Packer::default();
+    /// Ends the operations of a rank. Those of the next can then be added.
+    pub fn finish(&mut self, rank: u32) -> Section {
+        let (roots, bytes) = (self.roots.len() as u32, &mut self.bytes);
         self.roots.sort_unstable();
-        self.roots.iter().for_each(|&(_, index)| roots.push([index.into()]));
-        let tables = [
-            self.envelopes.into_bytes(),
-            self.records.into_bytes(),
-            self.waiters.into_bytes(),
-            roots.into_bytes(),
-            self.origins.into_bytes(),
-            self.labels,
+        self.roots.drain(..).for_each(|(_, index)| self.sorted_roots.push([index.into()]));
+        bytes.clear();
+        let ends = [
+            self.envelopes.append_to(bytes),
+            self.records.append_to(bytes),
+            self.waiters.append_to(bytes),
+            self.sorted_roots.append_to(bytes),
+            self.origins.append_to(bytes),
+            bytes.len() + self.labels.len(),
         ];
-        Section { roots: self.roots.len() as u32, tables, ..self.section }
+        let bytes = [&bytes[..], &self.labels].concat();
+        self.labels.clear();
+        Section { rank, roots, bytes, ends, ..std::mem::take(&mut self.section) }
     }
 }

@@ -70,10 +70,10 @@ impl<T: Serialize + DeserializeOwned> Spool<T> {
             let mut by_rank = vec![Vec::new(); ranks];
             entries::<T>(&bin).for_each(|(place, _, bytes)| by_rank[place as usize].extend_from_slice(bytes));
             drop(bin);
+            let mut compiler = Compiler::new(mtu);
             let section = |(rank, own): (u32, Vec<u8>)| {
-                let mut compiler = Compiler::new(rank, mtu);
                 fill(rank, &mut entries(&own).map(|(_, item, _)| item), &mut compiler);
-                compiler.finish()
+                compiler.finish(rank)
             };
             Ok(Vec::from_iter((first..).zip(by_rank).filter(|(_, own)| !own.is_empty()).map(section)))
         };
