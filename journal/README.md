@@ -144,6 +144,7 @@ Some things that the entries take for granted:
 - [The model's version 26](version-26.md): the order of GOAL operations, and overloads beside a job.
 - [The model's version 27](version-27.md): lasting connections, a ring through each NIC, and the defaults of real systems.
 - [The model's version 28](version-28.md): algorithms by an estimate of time, and Ethernet's new random numbers.
+- [The model's version 29](version-29.md): Ethernet's slices and sweeps, GOAL's digests, and a trace's start.
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
 
