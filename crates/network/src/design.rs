@@ -26,7 +26,6 @@ use crate::placement::Placement;
 use crate::priority::Priorities;
 use crate::probe::design::Probe;
 use crate::reduction::{Forest, Group};
-use crate::report::cost::Costs;
 use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
 use crate::router::marking::RouterMarking;
@@ -132,7 +131,7 @@ impl FromScenario for Network {
             recording: Recording::new(&given.output)?,
             probes: Probe::all(&given.output.probes, protocol.is_some(), &*topology, &placement)?,
             expectations: Vec::new(),
-            costs: given.cost.map(Costs::checked).transpose()?,
+            costs: given.cost.map(|costs| costs.checked(&links)).transpose()?,
             least_delay,
             least_delay_except_downlinks,
             injection_bandwidth,

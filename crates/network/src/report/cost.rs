@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::Invalid;
 
 use crate::keys::Keys;
+use crate::link::{Links, Tier};
 
 /// It keeps every total finite.
 const MOST: f64 = 1e15;
@@ -16,7 +17,7 @@ pub struct Costs {
     router: Cost,
     /// Each port that a router is built with, as `max_radix` counts them.
     port: Cost,
-    /// Each link, with both its directions.
+    /// Each link, with both its directions. If any kind has a cost, each kind that the topology has needs one.
     link: LinkCosts,
 }
 
@@ -25,7 +26,7 @@ pub struct Costs {
 struct LinkCosts {
     /// One between an endpoint and its router.
     endpoint: Cost,
-    /// One between two routers that is not global.
+    /// One between two routers that is not global. In a topology from a file, all between routers are local.
     local: Cost,
     /// One between a dragonfly's groups, or to the top tier of a fat tree or a Clos.
     global: Cost,
@@ -57,10 +58,19 @@ impl Costs {
         ]
     }
 
-    pub fn checked(self) -> Result<Self, Invalid> {
+    pub fn checked(self, links: &Links) -> Result<Self, Invalid> {
         for (path, Cost { price, watts }) in self.parts() {
             Keys(path).within("price", price.unwrap_or(0.0), 0.0..=MOST)?;
             Keys(path).within("watts", watts.unwrap_or(0.0), 0.0..=MOST)?;
+        }
+        let [_, _, of_links @ ..] = self.parts();
+        let is_given = of_links.map(|(_, cost)| cost.price.or(cost.watts).is_some());
+        let left_out = Tier::ALL.into_iter().find(|&tier| links.has(tier) && !is_given[tier as usize]);
+        if let Some(tier) = left_out.filter(|_| is_given.contains(&true)) {
+            let name = Tier::NAMES[tier as usize];
+            let problem = format!("this topology has {name} links, and only other kinds have a cost");
+            let fix = format!("add `{name} = {{ price = … }}` to `cost.link`, with 0 if they cost nothing");
+            return Err(Keys("cost.link").invalid(name, problem, fix));
         }
         Ok(self)
     }

@@ -61,3 +61,14 @@ fn the_cost_is_the_sum_over_routers_ports_and_links() {
     assert_eq!(totals(&study.with("topology.planes = 2")), [2.0 * price, 511.2]);
     assert_eq!(study.with("cost.port.watts = -1").build().err().unwrap().key, "cost.port.watts");
 }
+
+#[test]
+fn a_kind_of_link_that_has_no_cost_while_others_have_one_is_refused() {
+    let graph = Study::new("topology = { kind = 'graph', file = 'wiring' }").file("0,1");
+    let priced = graph.with("cost.link = { endpoint.price = 1, global.price = 50 }");
+    assert_eq!(priced.clone().build().err().unwrap().key, "cost.link.local");
+    let price = |study: Study| study.run().real("inventory/price");
+    assert_eq!(price(priced.with("cost.link.local.price = 7")), 9.0);
+    assert_eq!(price(priced.with("cost.link.local.price = 0")), 2.0);
+    assert_eq!(price(graph.with("cost.router.price = 5")), 10.0);
+}
