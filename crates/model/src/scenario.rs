@@ -113,7 +113,7 @@ pub trait Inputs {
     /// "because". It is not needed for a key whose [description](crate::schema_of) names other kinds.
     fn ignore(&mut self, _key: &str, _reason: &str) {}
 
-    /// The same for a key that can't be left out. Only a designer who overrides or varies it is told.
+    /// The same for a key that most scenarios need. Only a designer who overrides or varies it is told.
     fn ignore_required(&mut self, _key: &str, _reason: &str) {}
 
     /// Whether this very scenario has been found valid elsewhere, so that costly checks can be left out.

@@ -78,13 +78,14 @@ impl FromScenario for Network {
         if let Some(Bandwidth(all)) = host.bandwidth {
             links.endpoint_limit = Bandwidth(all / u64::from(planes)).max(*BANDWIDTHS.start());
         }
-        let injection_bandwidth = links.bandwidth(Tier::Endpoint)?.min(links.endpoint_limit) * planes.into();
-        transport.fit_window(&given.transport, injection_bandwidth);
         let (names, servers) = (Names::default(), given.servers);
         let mut blueprint =
             topology::Blueprint { paths, reconsiders, links: &mut links, inputs, names, servers };
         let topology = Planes::of((kind.build)(&keys, &mut blueprint)?, planes)?;
         let topology::Blueprint { names, servers, .. } = blueprint;
+        let injection_bandwidth =
+            Keys("links").required("bandwidth", links.fastest(Tier::Endpoint))? * planes.into();
+        transport.fit_window(&given.transport, injection_bandwidth);
         let topology = topology::slow::apply(topology, &names, &mut links)?;
         let topology = router.fit_to((topology, &names), &mut links, &priorities, inputs)?;
         let mut servers = Servers::new(servers, kind.name, &*topology)?;

@@ -187,8 +187,9 @@ impl Links {
         receiver: Receiver,
         [largest_packet, credit_unit]: [u32; 2],
     ) -> Result<Self, Invalid> {
-        for (key, bandwidth) in given.bandwidth.entries("bandwidth").iter().filter(|(_, it)| it.is_some()) {
-            Keys("links").within(key, *bandwidth, BANDWIDTHS)?;
+        let bandwidths = given.bandwidth.iter().flat_map(|all| all.entries("bandwidth"));
+        for (key, bandwidth) in bandwidths.filter(|(_, it)| it.is_some()) {
+            Keys("links").within(&key, bandwidth, BANDWIDTHS)?;
         }
         Keys("links").within("loss", Some(given.loss), 0.0..=1.0)?;
         Keys("links").within("bit_error_rate", given.bit_error_rate, 0.0..=1.0)?;
@@ -216,7 +217,8 @@ impl Links {
 
     /// The bandwidth that the scenario gives the links of a tier.
     pub fn bandwidth(&self, tier: Tier) -> Result<Bandwidth, Invalid> {
-        let (key, bandwidth) = &self.given.bandwidth.entries("bandwidth")[tier as usize];
+        let all = Keys("links").required("bandwidth", self.given.bandwidth)?;
+        let (key, bandwidth) = &all.entries("bandwidth")[tier as usize];
         Keys("links").required(key, *bandwidth)
     }
 
@@ -231,6 +233,11 @@ impl Links {
         self.kinds.iter().any(|link| link.tier == tier)
     }
 
+    /// The bandwidth of the fastest link that the topology has in a tier.
+    pub fn fastest(&self, tier: Tier) -> Option<Bandwidth> {
+        self.kinds.iter().filter(|link| link.tier == tier).map(|link| link.bandwidth).max()
+    }
+
     fn given_latencies(&self) -> [Option<Time>; 3] {
         let scenario::Latency { endpoint, local, global } = self.given.latency;
         [endpoint, local, global]
@@ -238,15 +245,18 @@ impl Links {
 
     /// Once the topology is built: reports the scenario's latencies, bandwidths and `buffers` that no link has.
     pub fn report_unused_keys(&self, buffers: Option<ByTier<Bytes>>, inputs: &mut dyn Inputs) {
-        let [(key, _), ..] = self.given.bandwidth.entries("links.bandwidth");
-        let tiers = if self.given.bandwidth.names(Tier::Endpoint as usize) { 1 } else { Tier::ALL.len() };
-        if !self.uses_bandwidth[..tiers].contains(&true) {
-            inputs.ignore_required(&key, "the topology's file gives each such link a bandwidth of its own");
+        if let Some(bandwidth) = self.given.bandwidth {
+            let [(key, _), ..] = bandwidth.entries("links.bandwidth");
+            let tiers = if bandwidth.names(Tier::Endpoint as usize) { 1 } else { Tier::ALL.len() };
+            if !self.uses_bandwidth[..tiers].contains(&true) {
+                inputs
+                    .ignore_required(&key, "the topology's file gives each such link a bandwidth of its own");
+            }
         }
         for (tier, name) in Tier::ALL.into_iter().zip(Tier::NAMES) {
             let has_latency = self.given_latencies()[tier as usize].is_some();
-            // Traffic is reckoned at an endpoint's bandwidth, even if no link has it.
-            let has_bandwidth = self.given.bandwidth.names(tier as usize) && tier != Tier::Endpoint;
+            let has_bandwidth =
+                self.given.bandwidth.is_some_and(|all| all.names(tier as usize)) && tier != Tier::Endpoint;
             for (table, key, is_unused) in [
                 ("links", "latency", has_latency && !self.uses_latency[tier as usize]),
                 ("links", "bandwidth", has_bandwidth && !self.uses_bandwidth[tier as usize]),

@@ -28,6 +28,7 @@ pub struct Scenario {
     /// In a graph they keep the numbers of its file.
     pub(crate) topology: KindTable,
     /// The wires. Each carries data both ways at once.
+    #[serde(default)]
     pub(crate) links: Links,
     /// What all routers are like, but for their `overrides`.
     pub(crate) router: Router,
@@ -72,11 +73,11 @@ pub struct Scenario {
     pub keeps_switches_whole: bool,
 }
 
-#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Links {
-    /// In each direction: of every link, or of each kind.
-    pub bandwidth: ByTier<Bandwidth>,
+    /// In each direction: of every link, or of each kind. It is needed unless `topology.file` gives each link its own.
+    pub bandwidth: Option<ByTier<Bandwidth>>,
     /// How long a bit takes to cross each kind of link. Leave out a kind that the topology lacks.
     #[serde(default)]
     pub latency: Latency,

@@ -218,7 +218,7 @@ impl<'a> Blueprint<'a> {
         self.fabric.acknowledges
     }
 
-    /// `links.bandwidth` over all planes, or `host.bandwidth` if that is less. Every [`Cost`] is reckoned at it.
+    /// The fastest endpoint's bandwidth over all planes, or `host.bandwidth` if that is less. Every [`Cost`] is reckoned at it.
     pub fn given_bandwidth(&self) -> Bandwidth {
         self.fabric.bandwidth
     }

@@ -1,6 +1,6 @@
 //! The topology files of other programs: each gives the network that its edge list gives.
 
-use warpsim_model::{LpId, Model};
+use warpsim_model::{FromScenario, LpId, Model};
 use warpsim_network::with_model;
 
 use crate::study::Study;
@@ -228,4 +228,18 @@ fn a_topology_that_is_cut_short_or_malformed_is_refused_with_the_cause() {
             "{expected}: {refusal}"
         );
     }
+}
+
+#[test]
+fn a_bandwidth_that_no_link_has_changes_nothing_and_may_be_left_out() {
+    let bare = Study::whole(
+        "topology = { kind = 'graph', file = 'wiring' }\nrouter = { delay = '30ns', buffer = '1MiB' }",
+    )
+    .file("0,1,5us,400Gbps\n0,e0,10ns,200Gbps\n1,e1,10ns,200Gbps")
+    .traffic("kind = 'uniform', size = '64KiB', load = 0.9, duration = '100us'");
+    let seen = |study: &Study| (study.clone().build().unwrap().describe(), behaviour(study));
+    for bandwidth in ["10Gbps", "800Gbps"] {
+        assert_eq!(seen(&bare.with(&format!("links.bandwidth = '{bandwidth}'"))), seen(&bare));
+    }
+    assert_eq!(bare.file("0,e0,10ns,200Gbps\n0,e1,10ns").build().err().unwrap().key, "links.bandwidth");
 }

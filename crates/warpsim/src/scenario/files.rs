@@ -80,7 +80,7 @@ pub(super) struct Files {
     /// Those of a job that has been validated.
     pub earlier_warnings: Vec<(String, String)>,
     pub ignored: Vec<IgnoredKey>,
-    /// Those that have no effect, but must be given.
+    /// Those that have no effect, though most scenarios need them.
     pub required_in_vain: Vec<IgnoredKey>,
     pub is_for_witness: bool,
 }
