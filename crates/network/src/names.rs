@@ -39,11 +39,14 @@ impl Names {
         plane as u64 * per_plane + u64::from(self.numbers[place])
     }
 
+    /// What the file calls a router, if not by a number.
+    pub fn of_router(&self, router: RouterId) -> Option<&String> {
+        self.routers.get(&((self.number(router) % self.per_plane()?) as u32))
+    }
+
     /// As in `router 3`, or `router 3 (leaf-a)`.
     pub fn router(&self, router: RouterId) -> String {
-        let number = self.number(router);
-        let name = self.per_plane().and_then(|per_plane| self.routers.get(&((number % per_plane) as u32)));
-        with_name(format!("router {number}"), name)
+        with_name(format!("router {}", self.number(router)), self.of_router(router))
     }
 
     pub fn endpoint(&self, endpoint: EndpointId) -> String {

@@ -95,6 +95,19 @@ impl Graph {
             let problem = format!("no name in {path} begins with `{prefix}`");
             return Err(KEYS.invalid("endpoint_prefix", problem, "correct it, or leave it out"));
         }
+        if let Some(hosts) =
+            wiring.likely_hosts().filter(|_| format.has_free_names() && given.endpoints_per_router.is_none())
+        {
+            let (count, name) = (hosts.len(), hosts[0]);
+            let prefix = name.split(char::is_numeric).next().filter(|it| !it.is_empty()).unwrap_or(name);
+            let problem = format!(
+                "every node of {path} is taken for a router, though {count}, such as `{name:.40}`, have only one link"
+            );
+            let fix = format!(
+                "if those are hosts, add `endpoint_prefix = \"{prefix:.40}\"`, and if not, `endpoints_per_router = 1`"
+            );
+            blueprint.inputs.warn(KEYS.invalid("endpoint_prefix", problem, fix));
+        }
         blueprint.names = std::mem::take(&mut wiring.names);
         blueprint.servers.endpoints = blueprint.servers.endpoints.or(wiring.servers.endpoints);
         blueprint.servers.scale_up = blueprint.servers.scale_up.or(wiring.servers.scale_up);

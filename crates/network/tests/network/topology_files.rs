@@ -243,3 +243,16 @@ fn a_bandwidth_that_no_link_has_changes_nothing_and_may_be_left_out() {
     }
     assert_eq!(bare.file("0,e0,10ns,200Gbps\n0,e1,10ns").build().err().unwrap().key, "links.bandwidth");
 }
+
+#[test]
+fn named_routers_that_look_like_hosts_get_a_warning_with_their_prefix() {
+    let star = "from,to\ngpu01,leaf\ngpu02,leaf\ngpu03,leaf";
+    assert!(warnings(star).contains("`endpoint_prefix = \"gpu\"`"));
+    assert_eq!(warnings(&format!("{star}\ngpu01,gpu02")), "");
+    assert_eq!(warnings("from,to\n0,1\n0,2\n0,3"), "");
+    for key in ["topology.endpoint_prefix = 'gpu'", "topology.endpoints_per_router = 1"] {
+        let mut study = graph(star).with(key);
+        study.build().unwrap();
+        assert!(study.warnings.is_empty(), "{key}");
+    }
+}

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use warpsim_model::Time;
 
 use super::rating::Rating;
+use crate::ids::RouterId;
 use crate::names::Names;
 use crate::server_keys::ServerKeys;
 use crate::text_file::Flaw;
@@ -23,6 +24,17 @@ pub struct Wiring {
     pub servers: ServerKeys,
     /// Of what it says besides, and is left out.
     pub warnings: Vec<Flaw>,
+}
+
+impl Wiring {
+    /// The named routers that have just one link, if the file has no endpoints, and they are three or more and at least half of all.
+    pub fn likely_hosts(&self) -> Option<Vec<&String>> {
+        let mut links = vec![0u32; self.routers as usize];
+        self.cables.iter().flat_map(|cable| cable.ends).for_each(|end| links[end as usize] += 1);
+        let stubs = (0..self.routers).map(RouterId).filter(|router| links[router.index()] == 1);
+        let names = Vec::from_iter(stubs.filter_map(|router| self.names.of_router(router)));
+        (self.endpoints.is_empty() && names.len() >= links.len().div_ceil(2).max(3)).then_some(names)
+    }
 }
 
 /// A link between two routers, with the rating of the direction that leaves each.
