@@ -178,6 +178,19 @@ fn under_pfc_two_failed_links_of_a_fat_tree_can_close_a_cycle_and_one_cannot() {
     assert_eq!(is_free(&study.with(&down(&[[0, 4], [1, 5]]))), false);
 }
 
+/// A packet that has bounced off a leaf may go back to the spine that it came from, once that spine's link is up again.
+#[test]
+fn under_pfc_one_repaired_link_can_close_a_cycle_and_the_advice_says_so() {
+    let repaired = Study::new(FAT_TREE)
+        .with(PFC)
+        .fault("kind = 'link-down', routers = [0, 4], at = '5us', repair_at = '50us'");
+    assert_eq!(is_free(&repaired), true);
+    let mut noticed = repaired.with(HELLO);
+    assert_eq!(verdicts(&noticed).json["dependency_cycle"].as_array().unwrap().len(), 2);
+    noticed.build().unwrap();
+    assert!(noticed.warnings.iter().any(|warning| warning.to_string().contains("without `repair_at`")));
+}
+
 #[test]
 fn detours_are_judged_by_the_channels_that_they_take() {
     let study = Study::new(FAT_TREE).with(&down(&[[0, 4], [1, 5]]));

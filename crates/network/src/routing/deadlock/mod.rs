@@ -35,6 +35,8 @@ const HAS_CLASSES: &str = "it has a channel for each class that its routing take
 const TOO_LARGE: &str = "its graph of channel dependencies is too large to search";
 const OWN_RULE: &str =
     "the paths that its rule may choose among have a cycle, and only the rule knows which it takes";
+const DETOURS_UNDER_PFC: &str = "detours share each link's one buffer, and can close a cycle if several links are down, or if one \
+    comes back and packets turn round: try one failure without `repair_at`, switches without PFC, or credit routers";
 
 impl Network {
     /// Warns of a design that is not known to be free of deadlock. The search may take seconds, so a copy of a design that was
@@ -154,7 +156,7 @@ impl Network {
                 "use paths that only go up and then down, or credit routers".into(),
             ),
             Some(_) if self.ethernet.is_some() => {
-                ("router.pfc", "under PFC".into(), "fail fewer links, or use switches without PFC".into())
+                ("router.pfc", "under PFC".into(), DETOURS_UNDER_PFC.into())
             }
             None if channels.is_given && channels.classes < u8::MAX => {
                 let fix = format!("use {}, or leave the key out", channels.by_default);
