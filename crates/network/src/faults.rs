@@ -142,7 +142,7 @@ impl Planner<'_> {
                 return self.cut_all(links.chain(to_endpoints).collect(), fault, keys);
             }
             FaultKind::DuplicateAck => {
-                let endpoint = self.placement.numbering.named(keys, "endpoint", fault.endpoint)?;
+                let endpoint = self.placement.find_endpoint(keys, "endpoint", fault.endpoint.as_ref())?;
                 (self.placement.endpoint_lp(endpoint), Fault::DuplicateAck)
             }
             FaultKind::DuplicateCredit => (self.placement.router_lp(router()?), Fault::DuplicateCredit),
@@ -163,9 +163,9 @@ impl Planner<'_> {
         let mut links = BTreeSet::new();
         keys.only_beside("cable", fault.cable, "routers", fault.routers.is_some())?;
         keys.only_beside("plane", fault.plane, "endpoint", fault.endpoint.is_some())?;
-        match (fault.routers.as_deref(), fault.random, fault.endpoint) {
+        match (fault.routers.as_deref(), fault.random, &fault.endpoint) {
             (None, None, Some(_)) => {
-                let endpoint = self.placement.numbering.named(keys, "endpoint", fault.endpoint)?;
+                let endpoint = self.placement.find_endpoint(keys, "endpoint", fault.endpoint.as_ref())?;
                 let all = self.placement.planes;
                 let only = fault.plane.map(|plane| keys.member("plane", plane, "plane", all)).transpose()?;
                 let planes = only.map_or(0..all, |plane| plane..plane + 1);

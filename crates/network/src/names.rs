@@ -82,6 +82,27 @@ impl Names {
         if router < count.into() { Ok(RouterId(router as u32)) } else { Err(in_the_file()) }
     }
 
+    /// The number of the endpoint that a key of the scenario names. A number is passed on unchecked.
+    pub fn endpoint_number(
+        &self,
+        keys: Keys,
+        key: &str,
+        given: Option<&NumberOrText>,
+    ) -> Result<u64, Invalid> {
+        let name = match keys.required(key, given)? {
+            NumberOrText::Number(number) => return Ok(*number),
+            NumberOrText::Text(name) => name,
+        };
+        let found = self.endpoints.iter().find(|(_, known)| *known == name);
+        found.map(|(&number, _)| number.into()).ok_or_else(|| {
+            let fix = match self.endpoints.values().next() {
+                Some(first) => format!("use one that `topology.file` names, such as \"{first}\""),
+                None => "give its number, without quotes".into(),
+            };
+            keys.invalid(key, format!("there is no endpoint {name}"), fix)
+        })
+    }
+
     /// All names, the routers' first. A table's labels last as long as the program.
     pub fn words(&self) -> &'static [&'static str] {
         let names = self.routers.values().chain(self.endpoints.values());

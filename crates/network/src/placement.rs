@@ -3,12 +3,14 @@
 //! plane 0, which the twins of that router come just before. A segment ends with its routers' [slices](Slicing), if they have any.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, LpId, Segment, Time};
+use warpsim_model::{Bandwidth, Invalid, LpId, Segment, Time};
 
 use crate::divisor::Divisor;
 use crate::ids::{EndpointId, PortId, RouterId};
+use crate::keys::Keys;
 use crate::link::{LinkKind, Links, Tier};
 use crate::names::Names;
+use crate::number_or_text::NumberOrText;
 use crate::numbering::Numbering;
 use crate::servers::Servers;
 use crate::topology::Topology;
@@ -191,6 +193,16 @@ impl Placement {
     ) -> (RouterId, PortId, LinkKind) {
         let (router, place) = self.home_in(plane, endpoint);
         (router, PortId(topology.ports(router) + place as u16), topology.endpoint_link_at(router, endpoint))
+    }
+
+    /// The endpoint whose number or name a key of the scenario has.
+    pub fn find_endpoint(
+        &self,
+        keys: Keys,
+        key: &str,
+        given: Option<&NumberOrText>,
+    ) -> Result<EndpointId, Invalid> {
+        self.numbering.named(keys, key, Some(self.names.endpoint_number(keys, key, given)?))
     }
 
     /// Of an endpoint's links together.

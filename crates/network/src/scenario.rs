@@ -109,7 +109,7 @@ pub struct Slow {
     /// Only this one of those, counting from 0. Default: all.
     pub cable: Option<u64>,
     /// This endpoint's link, in each plane. Default: none.
-    pub endpoint: Option<u64>,
+    pub endpoint: Option<NumberOrText>,
     /// The share of their rate that the links keep, from 0.001 to 1. Their private Ethernet queues and their ECN
     /// thresholds shrink likewise. Default: 1.
     pub factor: Option<f64>,
@@ -451,7 +451,7 @@ pub struct Fault {
     /// For `router-down`, `duplicate-credit`, `stale-hello`: the router at fault, by its number or its name.
     pub router: Option<NumberOrText>,
     /// For `link-down`, `duplicate-ack`: the endpoint whose link fails, or that is at fault. Default: none.
-    pub endpoint: Option<u64>,
+    pub endpoint: Option<NumberOrText>,
     /// For `link-down`: only that endpoint's link into this plane. Default: all.
     pub plane: Option<u64>,
     /// For `link-down`: only this one of the parallel links between the `routers`, counting from 0. Default: all.

@@ -32,32 +32,38 @@ impl Probe {
         let probe = |(number, given): (usize, &ProbeKeys)| {
             let path = format!("output.probes.{number}");
             let keys = Keys(&path);
-            let endpoint = |key, number| placement.numbering.named(keys, key, number);
-            let (lp, target) = match (&given.routers, given.endpoint, given.from.or(given.to)) {
-                (Some(ends), None, None) => {
-                    let (router, ports) = cables::between((ends, None), keys, topology, &placement.names)?;
-                    let (lps, outputs): (Vec<_>, _) =
-                        ports.iter().map(|&port| placement.output(router, port, topology)).unzip();
-                    (lps[0], Target::Outputs(outputs))
-                }
-                (None, Some(_), None) => {
-                    let (router, port, _) =
-                        placement.attachment(endpoint("endpoint", given.endpoint)?, 0, topology);
-                    (placement.router_lp(router), Target::Outputs(vec![port]))
-                }
-                (None, None, Some(_)) if has_connections => (
-                    placement.endpoint_lp(endpoint("from", given.from)?),
-                    Target::ConnectionsTo(endpoint("to", given.to)?),
-                ),
-                (None, None, Some(_)) => {
-                    let problem = "only the transports `uet` and `roce` have connections";
-                    return Err(Invalid::new(path, problem, "watch a link, with `routers` or `endpoint`"));
-                }
-                _ => {
-                    let fix = "give either `routers = [a, b]`, or `endpoint`, or `from` and `to`";
-                    return Err(Invalid::new(path, "it is not clear what to watch", fix));
-                }
-            };
+            let endpoint = |key, given: &Option<_>| placement.find_endpoint(keys, key, given.as_ref());
+            let (lp, target) =
+                match (&given.routers, &given.endpoint, given.from.as_ref().or(given.to.as_ref())) {
+                    (Some(ends), None, None) => {
+                        let (router, ports) =
+                            cables::between((ends, None), keys, topology, &placement.names)?;
+                        let (lps, outputs): (Vec<_>, _) =
+                            ports.iter().map(|&port| placement.output(router, port, topology)).unzip();
+                        (lps[0], Target::Outputs(outputs))
+                    }
+                    (None, Some(_), None) => {
+                        let (router, port, _) =
+                            placement.attachment(endpoint("endpoint", &given.endpoint)?, 0, topology);
+                        (placement.router_lp(router), Target::Outputs(vec![port]))
+                    }
+                    (None, None, Some(_)) if has_connections => (
+                        placement.endpoint_lp(endpoint("from", &given.from)?),
+                        Target::ConnectionsTo(endpoint("to", &given.to)?),
+                    ),
+                    (None, None, Some(_)) => {
+                        let problem = "only the transports `uet` and `roce` have connections";
+                        return Err(Invalid::new(
+                            path,
+                            problem,
+                            "watch a link, with `routers` or `endpoint`",
+                        ));
+                    }
+                    _ => {
+                        let fix = "give either `routers = [a, b]`, or `endpoint`, or `from` and `to`";
+                        return Err(Invalid::new(path, "it is not clear what to watch", fix));
+                    }
+                };
             let every =
                 keys.within("every", given.every.unwrap_or(DEFAULT_EVERY), Time::from_ns(1)..=LONGEST_DELAY)?;
             Ok(Self { lp, target, every })

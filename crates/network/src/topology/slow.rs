@@ -76,14 +76,15 @@ impl Flaws {
             factor: within("factor", given.factor, 0.001).transpose()?,
             bit_error_rate: within("bit_error_rate", given.bit_error_rate, 0.0).transpose()?,
         };
-        let (router, ports) = match (&given.router, &given.routers, given.endpoint) {
+        let (router, ports) = match (&given.router, &given.routers, &given.endpoint) {
             (Some(router), None, None) => {
                 let router = names.find_router(keys, "router", Some(router), whole.shape().routers)?;
                 self.routers.entry(router).or_default().add(flaw);
                 (router, wires(whole, router).map(|(port, _)| port).collect())
             }
             (None, Some(ends), None) => cables::between((ends, given.cable), keys, whole, names)?,
-            (None, None, Some(number)) => {
+            (None, None, Some(endpoint)) => {
+                let number = names.endpoint_number(keys, "endpoint", Some(endpoint))?;
                 let mut all = (0..whole.shape().endpoints).map(|position| endpoint_at(position, whole));
                 let endpoint = all.find(|it| u64::from(it.0) == number).ok_or_else(|| {
                     keys.invalid("endpoint", format!("there is no endpoint {number}"), "name one that exists")

@@ -256,3 +256,22 @@ fn named_routers_that_look_like_hosts_get_a_warning_with_their_prefix() {
         assert!(study.warnings.is_empty(), "{key}");
     }
 }
+
+#[test]
+fn a_speed_of_400g_is_in_gigabits_and_a_rack_called_4g_is_no_speed() {
+    assert_same("from,to,speed\n0,1,400G\n1,2,2.5 G", "from,to 0,1,400Gbps 1,2,2.5Gbps");
+    assert_same("from,to,rack\n0,1,4G", "0,1");
+}
+
+#[test]
+fn probes_faults_and_slow_links_take_an_endpoints_name() {
+    let named = graph("from,to\ngpu1,leaf\ngpu2,leaf\ngpu3,leaf").with("topology.endpoint_prefix = 'gpu'");
+    let with = |keys: &str, endpoint| named.with(&keys.replace("WHICH", endpoint));
+    let probe = "output.probes = [{ endpoint = WHICH }]";
+    let slow = "links.slow = [{ endpoint = WHICH, factor = 0.5 }]";
+    let fault = "faults = [{ kind = 'link-down', endpoint = WHICH, at = '0us', repair_at = '1us' }]";
+    for keys in [probe, slow, fault] {
+        assert_eq!(behaviour(&with(keys, "'gpu2'")), behaviour(&with(keys, "1")));
+        assert_eq!(with(keys, "'gpu4'").build().err().unwrap().problem, "there is no endpoint gpu4");
+    }
+}

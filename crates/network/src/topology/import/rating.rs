@@ -39,10 +39,11 @@ impl Rating {
         Ok(())
     }
 
-    /// Reads a bandwidth, or a bare number of a `unit`.
+    /// Reads a bandwidth, or a bare number of a `unit`. Cabling lists write `400G` for 400 Gb/s.
     pub fn read_bandwidth(&mut self, word: &str, unit: Option<u64>) -> Result<(), String> {
         let bare = unit.and_then(|unit| cell::scaled(word, unit));
-        let bandwidth = bare.map_or_else(|| word.parse(), |rate| Ok(Bandwidth(rate)))?;
+        let gigabits = || cell::scaled(word.strip_suffix(['G', 'g'])?.trim_end(), 1_000_000_000);
+        let bandwidth = bare.or_else(gigabits).map_or_else(|| word.parse(), |rate| Ok(Bandwidth(rate)))?;
         if !BANDWIDTHS.contains(&bandwidth) {
             return Err(format!("{bandwidth} is not from {} to {}", BANDWIDTHS.start(), BANDWIDTHS.end()));
         }
