@@ -59,7 +59,7 @@ fn a_validator_refuses_unknown_keys_and_kinds_and_missing_units() {
         ("\"40ns\"", "40"),
         ("\"2KiB\"", "\"2ns\""),
         ("size = \"512B\"", "size = { pdf = 'sizes.txt' }"),
-        ("bandwidth =", "# ="),
+        ("delay =", "# ="),
     ] {
         assert!(edited(from, to).is_err(), "{to} was accepted");
     }
