@@ -132,7 +132,10 @@ impl FromScenario for Network {
             recording: Recording::new(&given.output)?,
             probes: Probe::all(&given.output.probes, protocol.is_some(), &*topology, &placement)?,
             expectations: Vec::new(),
-            costs: given.cost.map(|costs| costs.checked(&links)).transpose()?,
+            costs: given
+                .cost
+                .map(|costs| costs.checked(Tier::ALL.map(|tier| links.has(tier))))
+                .transpose()?,
             least_delay,
             least_delay_except_downlinks,
             injection_bandwidth,

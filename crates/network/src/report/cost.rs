@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::Invalid;
 
 use crate::keys::Keys;
-use crate::link::{Links, Tier};
 
 /// It keeps every total finite.
 const MOST: f64 = 1e15;
@@ -58,16 +57,17 @@ impl Costs {
         ]
     }
 
-    pub fn checked(self, links: &Links) -> Result<Self, Invalid> {
+    /// For a topology that has links in these tiers.
+    pub fn checked(self, has_tier: [bool; 3]) -> Result<Self, Invalid> {
         for (path, Cost { price, watts }) in self.parts() {
             Keys(path).within("price", price.unwrap_or(0.0), 0.0..=MOST)?;
             Keys(path).within("watts", watts.unwrap_or(0.0), 0.0..=MOST)?;
         }
         let [_, _, of_links @ ..] = self.parts();
         let is_given = of_links.map(|(_, cost)| cost.price.or(cost.watts).is_some());
-        let left_out = Tier::ALL.into_iter().find(|&tier| links.has(tier) && !is_given[tier as usize]);
+        let left_out = (0..of_links.len()).find(|&tier| has_tier[tier] && !is_given[tier]);
         if let Some(tier) = left_out.filter(|_| is_given.contains(&true)) {
-            let name = Tier::NAMES[tier as usize];
+            let name = of_links[tier].0.trim_start_matches("cost.link.");
             let problem = format!("this topology has {name} links, and only other kinds have a cost");
             let fix = format!("add `{name} = {{ price = … }}` to `cost.link`, with 0 if they cost nothing");
             return Err(Keys("cost.link").invalid(name, problem, fix));
