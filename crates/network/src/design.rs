@@ -26,7 +26,6 @@ use crate::placement::Placement;
 use crate::priority::Priorities;
 use crate::probe::design::Probe;
 use crate::reduction::{Forest, Group};
-use crate::report::cost::Costs;
 use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
 use crate::router::marking::RouterMarking;
@@ -79,13 +78,14 @@ impl FromScenario for Network {
         if let Some(Bandwidth(all)) = host.bandwidth {
             links.endpoint_limit = Bandwidth(all / u64::from(planes)).max(*BANDWIDTHS.start());
         }
-        let injection_bandwidth = links.bandwidth(Tier::Endpoint)?.min(links.endpoint_limit) * planes.into();
-        transport.fit_window(&given.transport, injection_bandwidth);
         let (names, servers) = (Names::default(), given.servers);
         let mut blueprint =
             topology::Blueprint { paths, reconsiders, links: &mut links, inputs, names, servers };
         let topology = Planes::of((kind.build)(&keys, &mut blueprint)?, planes)?;
         let topology::Blueprint { names, servers, .. } = blueprint;
+        let injection_bandwidth =
+            Keys("links").required("bandwidth", links.fastest(Tier::Endpoint))? * planes.into();
+        transport.fit_window(&given.transport, injection_bandwidth);
         let topology = topology::slow::apply(topology, &names, &mut links)?;
         let topology = router.fit_to((topology, &names), &mut links, &priorities, inputs)?;
         let mut servers = Servers::new(servers, kind.name, &*topology)?;
@@ -132,7 +132,10 @@ impl FromScenario for Network {
             recording: Recording::new(&given.output)?,
             probes: Probe::all(&given.output.probes, protocol.is_some(), &*topology, &placement)?,
             expectations: Vec::new(),
-            costs: given.cost.map(Costs::checked).transpose()?,
+            costs: given
+                .cost
+                .map(|costs| costs.checked(Tier::ALL.map(|tier| links.has(tier))))
+                .transpose()?,
             least_delay,
             least_delay_except_downlinks,
             injection_bandwidth,

@@ -39,11 +39,14 @@ impl Names {
         plane as u64 * per_plane + u64::from(self.numbers[place])
     }
 
+    /// What the file calls a router, if not by a number.
+    pub fn of_router(&self, router: RouterId) -> Option<&String> {
+        self.routers.get(&((self.number(router) % self.per_plane()?) as u32))
+    }
+
     /// As in `router 3`, or `router 3 (leaf-a)`.
     pub fn router(&self, router: RouterId) -> String {
-        let number = self.number(router);
-        let name = self.per_plane().and_then(|per_plane| self.routers.get(&((number % per_plane) as u32)));
-        with_name(format!("router {number}"), name)
+        with_name(format!("router {}", self.number(router)), self.of_router(router))
     }
 
     pub fn endpoint(&self, endpoint: EndpointId) -> String {
@@ -77,6 +80,27 @@ impl Names {
         let place = self.numbers.binary_search(&((number % per_plane) as u32)).map_err(|_| in_the_file())?;
         let router = number / per_plane * self.numbers.len() as u64 + place as u64;
         if router < count.into() { Ok(RouterId(router as u32)) } else { Err(in_the_file()) }
+    }
+
+    /// The number of the endpoint that a key of the scenario names. A number is passed on unchecked.
+    pub fn endpoint_number(
+        &self,
+        keys: Keys,
+        key: &str,
+        given: Option<&NumberOrText>,
+    ) -> Result<u64, Invalid> {
+        let name = match keys.required(key, given)? {
+            NumberOrText::Number(number) => return Ok(*number),
+            NumberOrText::Text(name) => name,
+        };
+        let found = self.endpoints.iter().find(|(_, known)| *known == name);
+        found.map(|(&number, _)| number.into()).ok_or_else(|| {
+            let fix = match self.endpoints.values().next() {
+                Some(first) => format!("use one that `topology.file` names, such as \"{first}\""),
+                None => "give its number, without quotes".into(),
+            };
+            keys.invalid(key, format!("there is no endpoint {name}"), fix)
+        })
     }
 
     /// All names, the routers' first. A table's labels last as long as the program.

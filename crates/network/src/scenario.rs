@@ -28,6 +28,7 @@ pub struct Scenario {
     /// In a graph they keep the numbers of its file.
     pub(crate) topology: KindTable,
     /// The wires. Each carries data both ways at once.
+    #[serde(default)]
     pub(crate) links: Links,
     /// What all routers are like, but for their `overrides`.
     pub(crate) router: Router,
@@ -72,11 +73,11 @@ pub struct Scenario {
     pub keeps_switches_whole: bool,
 }
 
-#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Links {
-    /// In each direction: of every link, or of each kind.
-    pub bandwidth: ByTier<Bandwidth>,
+    /// In each direction: of every link, or of each kind. It is needed unless `topology.file` gives each link its own.
+    pub bandwidth: Option<ByTier<Bandwidth>>,
     /// How long a bit takes to cross each kind of link. Leave out a kind that the topology lacks.
     #[serde(default)]
     pub latency: Latency,
@@ -108,7 +109,7 @@ pub struct Slow {
     /// Only this one of those, counting from 0. Default: all.
     pub cable: Option<u64>,
     /// This endpoint's link, in each plane. Default: none.
-    pub endpoint: Option<u64>,
+    pub endpoint: Option<NumberOrText>,
     /// The share of their rate that the links keep, from 0.001 to 1. Their private Ethernet queues and their ECN
     /// thresholds shrink likewise. Default: 1.
     pub factor: Option<f64>,
@@ -450,7 +451,7 @@ pub struct Fault {
     /// For `router-down`, `duplicate-credit`, `stale-hello`: the router at fault, by its number or its name.
     pub router: Option<NumberOrText>,
     /// For `link-down`, `duplicate-ack`: the endpoint whose link fails, or that is at fault. Default: none.
-    pub endpoint: Option<u64>,
+    pub endpoint: Option<NumberOrText>,
     /// For `link-down`: only that endpoint's link into this plane. Default: all.
     pub plane: Option<u64>,
     /// For `link-down`: only this one of the parallel links between the `routers`, counting from 0. Default: all.

@@ -1,6 +1,6 @@
 //! The topology files of other programs: each gives the network that its edge list gives.
 
-use warpsim_model::{LpId, Model};
+use warpsim_model::{FromScenario, LpId, Model};
 use warpsim_network::with_model;
 
 use crate::study::Study;
@@ -227,5 +227,51 @@ fn a_topology_that_is_cut_short_or_malformed_is_refused_with_the_cause() {
             refusal.key == "topology.file" && refusal.problem.contains(expected),
             "{expected}: {refusal}"
         );
+    }
+}
+
+#[test]
+fn a_bandwidth_that_no_link_has_changes_nothing_and_may_be_left_out() {
+    let bare = Study::whole(
+        "topology = { kind = 'graph', file = 'wiring' }\nrouter = { delay = '30ns', buffer = '1MiB' }",
+    )
+    .file("0,1,5us,400Gbps\n0,e0,10ns,200Gbps\n1,e1,10ns,200Gbps")
+    .traffic("kind = 'uniform', size = '64KiB', load = 0.9, duration = '100us'");
+    let seen = |study: &Study| (study.clone().build().unwrap().describe(), behaviour(study));
+    for bandwidth in ["10Gbps", "800Gbps"] {
+        assert_eq!(seen(&bare.with(&format!("links.bandwidth = '{bandwidth}'"))), seen(&bare));
+    }
+    assert_eq!(bare.file("0,e0,10ns,200Gbps\n0,e1,10ns").build().err().unwrap().key, "links.bandwidth");
+}
+
+#[test]
+fn named_routers_that_look_like_hosts_get_a_warning_with_their_prefix() {
+    let star = "from,to\ngpu01,leaf\ngpu02,leaf\ngpu03,leaf";
+    assert!(warnings(star).contains("`endpoint_prefix = \"gpu\"`"));
+    assert_eq!(warnings(&format!("{star}\ngpu01,gpu02")), "");
+    assert_eq!(warnings("from,to\n0,1\n0,2\n0,3"), "");
+    for key in ["topology.endpoint_prefix = 'gpu'", "topology.endpoints_per_router = 1"] {
+        let mut study = graph(star).with(key);
+        study.build().unwrap();
+        assert!(study.warnings.is_empty(), "{key}");
+    }
+}
+
+#[test]
+fn a_speed_of_400g_is_in_gigabits_and_a_rack_called_4g_is_no_speed() {
+    assert_same("from,to,speed\n0,1,400G\n1,2,2.5 G", "from,to 0,1,400Gbps 1,2,2.5Gbps");
+    assert_same("from,to,rack\n0,1,4G", "0,1");
+}
+
+#[test]
+fn probes_faults_and_slow_links_take_an_endpoints_name() {
+    let named = graph("from,to\ngpu1,leaf\ngpu2,leaf\ngpu3,leaf").with("topology.endpoint_prefix = 'gpu'");
+    let with = |keys: &str, endpoint| named.with(&keys.replace("WHICH", endpoint));
+    let probe = "output.probes = [{ endpoint = WHICH }]";
+    let slow = "links.slow = [{ endpoint = WHICH, factor = 0.5 }]";
+    let fault = "faults = [{ kind = 'link-down', endpoint = WHICH, at = '0us', repair_at = '1us' }]";
+    for keys in [probe, slow, fault] {
+        assert_eq!(behaviour(&with(keys, "'gpu2'")), behaviour(&with(keys, "1")));
+        assert_eq!(with(keys, "'gpu4'").build().err().unwrap().problem, "there is no endpoint gpu4");
     }
 }
