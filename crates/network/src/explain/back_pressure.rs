@@ -110,6 +110,10 @@ impl Links {
         (sender, self.output(sender, far_end, network).port)
     }
 
+    pub fn far_end(&self, link: LinkId) -> FarEnd {
+        self.far_ends[&link]
+    }
+
     #[inline]
     fn output(&mut self, sender: LpId, far_end: FarEnd, network: &Network) -> &mut Output {
         self.outputs.entry(far_end).or_insert_with(|| {

@@ -7,7 +7,7 @@ use warpsim_model::Time;
 
 use super::back_pressure::{Reason, Root};
 use super::crossing::{LinkId, Wiring};
-use super::flight::Journey;
+use super::flight::{Held, Journey};
 use super::tracer::Tracer;
 use crate::ids::EndpointId;
 use crate::link::Tier;
@@ -52,6 +52,8 @@ pub struct Cause {
     /// Its worst episode. The `shares` are those of that time, and the rest is of the whole run.
     pub from_ps: u64,
     pub to_ps: u64,
+    /// Of a link that was down: those from its first loss to its last.
+    pub outages: Vec<Outage>,
     /// The entry with the largest of the `shares`.
     traffic: Option<u16>,
     pub shares: Vec<Share>,
@@ -63,6 +65,13 @@ pub struct Cause {
     pub packets_lost: u64,
     pub longest_wait_ps: u64,
     pub links_held_back: usize,
+}
+
+#[derive(Serialize)]
+pub struct Outage {
+    pub down_ps: u64,
+    /// It is `None` if the link is never repaired.
+    pub up_ps: Option<u64>,
 }
 
 /// A traffic entry's part of the bytes that waited for a link, or were lost there.
@@ -96,6 +105,8 @@ pub struct Hop {
     /// When the packet was ready for the link. At the source, it is when its message was created.
     pub ready_ps: u64,
     pub wait_ps: u64,
+    /// At the source, the part of the wait that came before retries.
+    pub retransmit_wait_ps: u64,
     pub behind: Option<Culprit>,
 }
 
@@ -170,6 +181,17 @@ impl Tracer<'_> {
             .collect()
     }
 
+    fn outages(&self, root: Root) -> Vec<Outage> {
+        let (episode, far_end) = (&self.accounts[&root].worst, self.links.far_end(root.link));
+        let ports = self.network.faults.outages();
+        ports
+            .filter(|&(lp, port, _)| root.reason == Reason::Down && (lp, port) == far_end)
+            .flat_map(|(.., outages)| outages)
+            .filter(|outage| outage.start <= episode.to && outage.end > episode.from)
+            .map(|it| Outage { down_ps: it.start.0, up_ps: (it.end < Time::MAX).then_some(it.end.0) })
+            .collect()
+    }
+
     fn cause(&self, root: Root, all_delay: f64) -> Cause {
         let (account, shares) = (&self.accounts[&root], self.shares(root));
         Cause {
@@ -177,6 +199,7 @@ impl Tracer<'_> {
             reason: self.reason(root),
             from_ps: account.worst.from.0,
             to_ps: account.worst.to.0,
+            outages: self.outages(root),
             traffic: shares.first().map(|largest| largest.traffic),
             shares,
             delay_ps: account.delay.0,
@@ -197,9 +220,13 @@ impl Tracer<'_> {
     fn message(&self, source: EndpointId, latency: Time, journey: &Journey) -> Message {
         let manifest = journey.manifest;
         let hops = journey.hops.iter().enumerate().map(|(number, hop)| {
-            let ready = if number == 0 { manifest.created } else { hop.ready };
-            let behind = hop.root.map(|root| self.culprit(root));
-            Hop { link: self.link(hop.link), ready_ps: ready.0, wait_ps: (hop.start - ready).0, behind }
+            let (ready, held) =
+                if number == 0 { (manifest.created, journey.held) } else { (hop.ready, Held::default()) };
+            let wait_ps = (hop.start - ready).0;
+            // At the source the wait is the whole message's, and the root only that of its last packet.
+            let behind = hop.root.filter(|_| held.in_all.0 <= wait_ps / 2).map(|root| self.culprit(root));
+            let retransmit_wait_ps = held.to_retransmit.0;
+            Hop { link: self.link(hop.link), ready_ps: ready.0, wait_ps, retransmit_wait_ps, behind }
         });
         Message {
             source: source.0,

@@ -20,8 +20,19 @@ pub struct Flight {
     pub load: (EntryId, u32),
     /// When it is through the delay of the router that it is at, or on its way to.
     pub ready: Time,
+    pub is_retry: bool,
+    /// Its message's, up to when it left its source.
+    pub held: Held,
     pub fate: Fate,
     pub hops: SmallVec<[Hop; 8]>,
+}
+
+/// How long a message's packets have waited at their source with no link to blame.
+#[derive(Clone, Copy, Default)]
+pub struct Held {
+    pub in_all: Time,
+    /// The part that came before retries: for a timer, or for news of a loss.
+    pub to_retransmit: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -47,6 +58,9 @@ pub struct Hop {
 pub struct OpenMessage {
     pub manifest: Manifest,
     pub packets: u64,
+    /// How many of them have been sent at least once.
+    pub sent: u64,
+    pub held: Held,
     /// When its next packet could leave, if nothing else were in the way.
     pub ready: Time,
     pub evidence: Evidence,
@@ -59,6 +73,7 @@ pub struct Journey {
     pub destination: EndpointId,
     pub manifest: Manifest,
     pub hops: Vec<Hop>,
+    pub held: Held,
     pub lost: u64,
     pub root: Option<Root>,
 }

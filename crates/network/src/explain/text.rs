@@ -4,11 +4,12 @@ use std::fmt::{self, Display, Formatter};
 
 use warpsim_model::{Bytes, Time};
 
-use super::findings::{Cause, Culprit, Findings, Hop, Message};
+use super::findings::{Cause, Culprit, Findings, Hop, Message, Outage};
 use crate::rounding::roughly;
 
 /// The JSON has more.
 const CAUSES_SHOWN: usize = 5;
+const OUTAGES_SHOWN: usize = 4;
 
 fn time(picoseconds: u64) -> Time {
     roughly(picoseconds as f64)
@@ -49,7 +50,15 @@ impl Display for Cause {
         let [from, to, delay, longest] =
             [self.from_ps, self.to_ps, self.delay_ps, self.longest_wait_ps].map(time);
         writeln!(f, "{} was {reason}", link.name)?;
-        writeln!(f, "     worst    from {from} to {to}")?;
+        if self.outages.is_empty() {
+            writeln!(f, "     worst    from {from} to {to}")?;
+        } else {
+            let shown = self.outages.iter().take(OUTAGES_SHOWN).map(Outage::to_string);
+            let others = self.outages.len().saturating_sub(OUTAGES_SHOWN);
+            let more = (others > 0).then(|| format!("and {others} more"));
+            writeln!(f, "     down     {}", Vec::from_iter(shown.chain(more)).join(", "))?;
+            writeln!(f, "     losses   the first at {from}, the last at {to}")?;
+        }
         let shares = self.shares.iter().map(|it| format!("{} ({:.0}%)", it.name, 100.0 * it.share));
         writeln!(f, "     traffic  {}", Vec::from_iter(shares).join(", "))?;
         let (messages, percent) = (counted(self.messages, "message"), 100.0 * self.delay_share);
@@ -63,6 +72,15 @@ impl Display for Cause {
         ];
         let signs = signs.into_iter().filter(|&(amount, _)| amount > 0).map(|(_, sign)| sign);
         writeln!(f, "     signs    {}", Vec::from_iter(signs).join(", "))
+    }
+}
+
+impl Display for Outage {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        match self.up_ps {
+            Some(up) => write!(f, "from {} to {}", Time(self.down_ps), Time(up)),
+            None => write!(f, "from {} on", Time(self.down_ps)),
+        }
     }
 }
 
@@ -89,6 +107,13 @@ impl Display for Hop {
         match &self.behind {
             Some(culprit) if culprit.link == self.link => write!(f, ", {}", culprit.state()),
             Some(culprit) => write!(f, ", held back by {culprit}"),
+            None if self.retransmit_wait_ps > 0 => {
+                write!(
+                    f,
+                    ", held by its sender, which waited {} to retransmit",
+                    time(self.retransmit_wait_ps)
+                )
+            }
             None if self.link.endpoint.is_some() && self.wait_ps > 0 => write!(f, ", held by its sender"),
             None => Ok(()),
         }

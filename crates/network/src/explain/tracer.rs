@@ -13,7 +13,7 @@ use warpsim_model::{LpId, Time, touch};
 use super::back_pressure::{Blocker, Links, Reason, Root};
 use super::blame::{Accounts, Charge, Evidence};
 use super::crossing::{LinkId, MessageId};
-use super::flight::{Fate, Flight, Hop, Journey, OpenMessage};
+use super::flight::{Fate, Flight, Held, Hop, Journey, OpenMessage};
 use crate::event::{Announcement, Event};
 use crate::fabric::{AnySignal, Cargo, Carrier};
 use crate::idle_latency::{self, Stage};
@@ -90,8 +90,8 @@ impl<'a> Tracer<'a> {
             if let Event::Manifest(Announcement { source, manifest }) = sent.event {
                 let (packets, evidence) =
                     (self.network.transport.packets(manifest.size), Evidence::default());
-                let (ready, crossings) = (manifest.created, HashMap::default());
-                let message = OpenMessage { manifest, packets, ready, evidence, crossings };
+                let (ready, held, crossings) = (manifest.created, Held::default(), HashMap::default());
+                let message = OpenMessage { manifest, packets, sent: 0, held, ready, evidence, crossings };
                 self.open_at(source).insert(manifest.first, message);
             }
         }
@@ -200,11 +200,14 @@ impl<'a> Tracer<'a> {
         let transport = &self.network.transport;
         let (&first, message) = self.open_at(packet.source).range_mut(..=packet.sequence).next_back()?;
         let message = Some(message).filter(|message| u64::from(packet.sequence - first) < message.packets)?;
-        let (ready, manifest) = (message.ready, message.manifest);
+        let OpenMessage { ready, manifest, held, .. } = *message;
+        let number = u64::from(packet.sequence - first);
+        let is_retry = number < message.sent;
+        message.sent = message.sent.max(number + 1);
         message.ready = left.unwrap_or(ready);
         let load = (manifest.entry, transport.wire_bytes(manifest.size.0.min(transport.mtu.into()) as u32));
-        let new =
-            Flight { packet, message: first, load, ready, fate: Fate::Uneventful, hops: SmallVec::new() };
+        let (fate, hops) = (Fate::Uneventful, SmallVec::new());
+        let new = Flight { packet, message: first, load, ready, is_retry, held, fate, hops };
         let Some(mut flight) = self.spare.pop() else { return Some(Box::new(new)) };
         *flight = new;
         Some(flight)
@@ -230,7 +233,14 @@ impl<'a> Tracer<'a> {
         }
         let (ready, input) = (flight.ready.min(start), flight.hops.last().map(|hop| hop.link));
         let message = Some((packet.source, flight.message));
-        let (root, blocker) = self.links.root_of_wait(&crossing, ready, (input, message), self.network);
+        let (root, blocker) = match input {
+            // Its sender was not trying to send it all that time, however busy the link was.
+            None if flight.is_retry => (None, None),
+            _ => self.links.root_of_wait(&crossing, ready, (input, message), self.network),
+        };
+        if input.is_none() && root.is_none() && start > ready {
+            self.note_held(&mut flight, start - ready);
+        }
         if let Some((input, blocker)) = input.zip(blocker).filter(|(input, _)| !self.lps.contains(&input.0.0))
         {
             self.tell(input.0, News::Blocked(input, blocker));
@@ -251,6 +261,16 @@ impl<'a> Tracer<'a> {
         flight.hops.push(Hop { link, kind: crossing.kind, ready, start, root, is_own_wait });
         flight.ready = arrival;
         self.tell(sent.to, News::Approaching(packet, flight));
+    }
+
+    fn note_held(&mut self, flight: &mut Flight, wait: Time) {
+        flight.held.in_all += wait;
+        if flight.is_retry {
+            flight.held.to_retransmit += wait;
+        }
+        if let Some(message) = self.open_at(flight.packet.source).get_mut(&flight.message) {
+            message.held = flight.held;
+        }
     }
 
     #[cold]
@@ -307,8 +327,8 @@ impl<'a> Tracer<'a> {
         let rank = (Reverse(now - manifest.created), (last.packet.source, last.message));
         if self.slowest.len() < self.wanted || self.slowest.last_key_value().is_some_and(|(&it, _)| rank < it)
         {
-            self.slowest
-                .insert(rank, Journey { destination, manifest, hops: last.hops.to_vec(), lost, root });
+            let (hops, held) = (last.hops.to_vec(), last.held);
+            self.slowest.insert(rank, Journey { destination, manifest, hops, held, lost, root });
             self.keep_only_the_slowest();
         }
     }

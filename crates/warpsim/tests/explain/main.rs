@@ -263,3 +263,26 @@ fn a_sprayed_message_is_not_excused_by_its_slow_links() {
     let delay: f64 = list(&findings["causes"]).iter().map(|cause| cause["delay_ps"].as_f64().unwrap()).sum();
     assert!((120e6..200e6).contains(&delay), "{delay}");
 }
+
+#[test]
+fn a_wait_for_the_retransmission_timer_is_not_called_congestion() {
+    let flags = "--sequential --set transport.retransmit_after=1ms --set traffic.0.size=32KiB --set traffic.0.load=0.5";
+    let run = example("failing-link", flags);
+    let explanation = explain(&run, "--slowest 100");
+    let timed_out = Vec::from_iter(list(&explanation["slowest"]).iter().filter(|it| it["packets_lost"] != 0));
+    assert!(!timed_out.is_empty());
+    for message in timed_out {
+        let at_source = &message["hops"][0];
+        assert!(at_source["behind"].is_null(), "{message}");
+        assert!(at_source["retransmit_wait_ps"].as_u64() > Some(900_000_000), "{message}");
+    }
+    assert!(String::from_utf8_lossy(&try_to_explain(&run, "").stdout).contains("to retransmit"));
+}
+
+#[test]
+fn each_outage_of_a_flapping_link_is_listed() {
+    let flaps = "--set faults.0.repair_at=70us --set faults.0.every=50us --set faults.0.times=3";
+    let text = try_to_explain(&example("failing-link", &format!("--sequential {flaps}")), "").stdout;
+    let text = String::from_utf8_lossy(&text);
+    assert!(text.contains("from 50us to 70us, from 100us to 120us, from 150us to 170us\n"), "{text}");
+}
