@@ -26,17 +26,27 @@ pub(crate) struct Expectation {
     text: String,
 }
 
+impl Expectation {
+    fn of(verdict: &Value) -> Option<Self> {
+        let expectation = Self::deserialize(verdict).ok()?;
+        #[cfg(feature = "network")]
+        let expectation = Self { text: warpsim_network::describe_verdict(verdict), ..expectation };
+        Some(expectation)
+    }
+}
+
 impl Assessment {
     /// Reads the part of `result.json` that has an `outcome`, such as `network`.
     pub fn of(result: &Value) -> Self {
         let mut parts = result.as_object().into_iter().flat_map(|result| result.values());
         let part = parts.find(|part| part["outcome"].is_string()).unwrap_or(&Value::Null);
         let outcome = part["outcome"].as_str().unwrap_or(COMPLETED);
+        let verdicts = part["expectations"].as_array().into_iter().flatten();
         Self {
             outcome: outcome.to_owned(),
             failure: (outcome != COMPLETED).then(|| explain(outcome, &part["messages"])),
             warnings: serde_json::from_value(part["warnings"].clone()).unwrap_or_default(),
-            expectations: serde_json::from_value(part["expectations"].clone()).unwrap_or_default(),
+            expectations: verdicts.filter_map(Expectation::of).collect(),
         }
     }
 

@@ -105,6 +105,28 @@ impl Expectation {
     }
 }
 
+/// An entry of a result's `expectations` for people to read: its exact `text`, with the value in its bound's unit.
+pub fn describe_verdict(verdict: &Value) -> String {
+    let text = verdict["text"].as_str().unwrap_or_default();
+    match (verdict["figure"].as_str(), in_unit_of_bound(verdict), text.split_once(", and must be ")) {
+        (Some(figure), Some(value), Some((_, terms))) => format!("{figure} is {value}, and must be {terms}"),
+        _ => text.to_owned(),
+    }
+}
+
+/// To four significant digits, or as many more as tell it from its bounds.
+fn in_unit_of_bound(verdict: &Value) -> Option<String> {
+    let (unit, value) = (Unit::of(verdict["figure"].as_str()?)?, verdict["value"].as_f64()?);
+    let bounds = Vec::from_iter(RELATIONS.iter().filter_map(|(key, _)| verdict[key].as_f64()));
+    let bound = unit.show(bounds.last().filter(|&&bound| bound > 0.0)?.round() as u64);
+    let name = bound.trim_start_matches(|c: char| !c.is_alphabetic());
+    let scale = unit.parse(&format!("1{name}")).ok()? as f64;
+    let is_faithful =
+        |shown: &f64| bounds.iter().all(|it| shown.total_cmp(&(it / scale)) == value.total_cmp(it));
+    let mut roundings = (3..17).filter_map(|decimals| format!("{:.decimals$e}", value / scale).parse().ok());
+    roundings.find(is_faithful).map(|shown| format!("{shown}{name}"))
+}
+
 fn compare(found: &Value, bound: &Value) -> Option<Ordering> {
     match (found.as_u64().zip(bound.as_u64()), found.as_f64().zip(bound.as_f64())) {
         (Some((found, bound)), _) => Some(found.cmp(&bound)),

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use warpsim_model::{Bytes, Invalid, Output, Statistics, Summary, Time};
 
-use super::expectations::{ExpectKeys, Expectation};
+use super::expectations::{ExpectKeys, Expectation, describe_verdict};
 use super::series::Sample;
 use super::totals::{Messages, Tally, Totals};
 use super::utilisation::publish_as_shares;
@@ -32,7 +32,7 @@ pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Su
     let verdicts = Vec::from_iter(network.expectations.iter().map(|expectation| expectation.judge(&json)));
     for verdict in &verdicts {
         let word = if verdict["met"] == true { "met" } else { "NOT MET" };
-        lines.push(format!("{word:17}{}", verdict["text"].as_str().unwrap_or_default()));
+        lines.push(format!("{word:17}{}", describe_verdict(verdict)));
     }
     if !verdicts.is_empty() {
         json["expectations"] = verdicts.into();

@@ -37,6 +37,7 @@ const OF_JOBS: &[Column] = &[
 ];
 /// Only so many of the first entries are looked at.
 const MOST_ENTRIES: usize = 8;
+const PRICE: Column = ("price", "network.inventory.price", 1.0, 0);
 const COUNTS: [Column; 4] = [
     ("lost messages", "network.messages.failed", 1.0, 0),
     ("events", "events.real", 1.0, 0),
@@ -88,7 +89,7 @@ fn by_point(summary: &Table, plan: &Plan, has_warnings: bool) -> Vec<Vec<String>
         .collect()
 }
 
-/// The network's figures, and then the jobs'. Those of any entry but the first are headed with its number.
+/// The network's figures, the jobs', and the price. Those of any entry but the first are headed with its number.
 fn performance(table: &Table, is_shown: fn(&Value) -> bool) -> Vec<Vec<String>> {
     let mut columns =
         Vec::from_iter(PERFORMANCE.iter().filter_map(|column| numbers(table, column, is_shown)));
@@ -99,6 +100,7 @@ fn performance(table: &Table, is_shown: fn(&Value) -> bool) -> Vec<Vec<String>> 
             columns.extend(numbers(table, &(&heading, &name, unit, decimals), is_shown));
         }
     }
+    columns.extend(numbers(table, &PRICE, |_| true));
     columns
 }
 

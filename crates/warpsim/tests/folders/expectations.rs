@@ -57,3 +57,31 @@ fn hosts_publish_the_verdict_on_deadlock_that_their_launcher_found() {
         assert_eq!(desk.json(&format!("{channels}/result.json"))["network"]["deadlock_free"], is_free);
     }
 }
+
+#[test]
+fn a_verdict_gives_its_value_in_the_unit_of_its_bound() {
+    let desk = expecting_500_messages();
+    let bound = "--set expect.0.figure=completion_time_ps --set expect.0.at_least=900ms";
+    let call = desk.call(&format!("run design.toml --out a --sequential {bound}"));
+    call.ends_with(4, "ms, and must be at least 900ms");
+    assert!(desk.read("a/summary.txt").contains("ms, and must be at least 900ms"));
+}
+
+#[test]
+fn a_verdict_is_never_rounded_onto_its_bound() {
+    for (value, shown) in [(494_656_629, "494.7us"), (700_000_001, "700.000001us"), (700_000_000, "700us")] {
+        let text = |value: &str| format!("time_ps is {value}, and must be at most 700us");
+        let exact = text(&format!("{value}ps"));
+        let verdict =
+            serde_json::json!({ "figure": "time_ps", "value": value, "at_most": 7e8, "text": exact });
+        assert_eq!(warpsim_network::describe_verdict(&verdict), text(shown));
+    }
+}
+
+#[test]
+fn a_sweep_prints_the_price_of_each_design() {
+    let desk = Desk::new();
+    let sweep = "sweep design.toml --vary cost.router.watts=1,2 --set cost.router.price=31111 --workers 2 --out sweep";
+    let table = desk.call(sweep).ends_with(0, "").stdout;
+    assert!(table.contains(" price") && table.matches(" 124444").count() == 2, "{table}");
+}
