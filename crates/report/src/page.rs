@@ -28,6 +28,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../web/network/sizes.js"),
     include_str!("../web/network/jobs.js"),
     include_str!("../web/network/links.js"),
+    include_str!("../web/network/link-errors.js"),
     include_str!("../web/network/rankings.js"),
     include_str!("../web/network/verdict.js"),
     include_str!("../web/network/merit.js"),

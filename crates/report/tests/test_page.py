@@ -507,6 +507,11 @@ def test_a_design_that_can_deadlock_is_said_to_though_its_run_completed(run, rep
     assert report(ring).locator(".notice strong").first.inner_text() == "Can deadlock"
 
 
+def test_the_verdict_on_deadlock_says_with_how_many_virtual_channels_it_holds(run, report):
+    page = report(run("out", "router.virtual_channels=7"))
+    assert "with 7 virtual channels" in page.locator(".notice").first.inner_text()
+
+
 def test_a_sweep_draws_its_figure_of_merit_against_what_was_varied_and_against_cost(warpsim, report, tmp_path):
     flags = ["--vary=topology.parents.1=4,8", "--set=expect=[{figure='accepted_load',at_least=0.55}]"]
     warpsim("sweep", ROOT / "examples/sign-off.toml", *flags, "--workers=2", "--out=sweep", status=4)
@@ -517,6 +522,7 @@ def test_a_sweep_draws_its_figure_of_merit_against_what_was_varied_and_against_c
     assert (line["x"], line["y"]) == ([4, 8], list(rows["network.accepted_load"]))
     dots = [(*dot["x"], *dot["y"]) for dot in traces(page, "What it costs")]
     assert dots == list(zip(rows["network.inventory.price"], rows["network.accepted_load"]))
+    assert f"{rows['network.inventory.price'][0]:,.0f}" in card(page, "Inventories").inner_text()
     press_every_button(page)
 
 
@@ -529,3 +535,50 @@ def test_probes_are_drawn_with_the_values_of_their_table(run, report):
         "window, class 0",
         "in flight, class 0",
     ]
+
+
+def test_a_probe_says_that_it_has_no_window_and_that_its_samples_are_averaged(run, report):
+    probes = "output.probes=[{endpoint=0,every='20ns'},{from=1,to=0}]"
+    hpcc = "transport={kind='roce',congestion_control='hpcc'}"
+    page = report(run("out", hpcc, probes, scenario=ROOT / "examples/probes.toml"))
+    assert len(traces(page, "Endpoint 1 to endpoint 0: bytes in flight")) == 1
+    assert "Each point is the mean of up to" in card(page, "The link to endpoint 0: use").inner_text()
+
+
+def test_a_flapping_link_has_each_outage_listed_and_its_labels_above_the_curve(run, warpsim, report):
+    flaps = ["faults.0.repair_at=70us", "faults.0.every=50us", "faults.0.times=3"]
+    folder = run("out", *flaps, scenario=ROOT / "examples/failing-link.toml")
+    warpsim("explain", folder)
+    page = report(folder)
+    when = page.locator("#causes tbody td").nth(2).inner_text()
+    assert re.findall(r"\d+", when) == ["50", "70", "100", "120", "150", "170"]
+    load = card(page, "Accepted load over time")
+    labels = [label.bounding_box() for label in load.locator(".annotation-text").all()]
+    assert max(box["y"] + box["height"] for box in labels) < load.locator(".js-line").bounding_box()["y"]
+
+
+def test_a_bad_cable_is_named_with_the_count_of_replays(run, report):
+    folder = run("out", scenario=ROOT / "examples/bad-cable.toml")
+    text = card(report(folder), "Link errors").inner_text()
+    assert f"replayed {network(folder)['link_replays']:,} corrupted packets" in text
+    assert re.search(r"routers \W?0, 8\W+bit error rate 1e-6", text)
+
+
+def test_an_expectation_has_its_value_in_the_unit_of_its_bound(run, report):
+    folder = run("out", "expect=[{figure='completion_time_ps',at_most='900us'}]")
+    value = network(folder)["completion_time_ps"] / 1e6
+    assert f"is {value:.4g} µs, and must be at most 900 µs" in report(folder).inner_text("#overview")
+
+
+def test_equal_prices_have_round_ticks(warpsim, report, tmp_path):
+    flags = ["--vary=traffic.0.load=0.1,0.2", "--set=cost.router.price=3369", "--workers=2"]
+    warpsim("sweep", HERE / "design.toml", *flags, "--out=sweep")
+    ticks = card(report(tmp_path / "sweep"), "What it costs").locator(".xtick").all_text_contents()
+    assert ticks and all(tick.endswith(",000") for tick in ticks)
+
+
+def test_the_heat_map_of_a_topology_file_names_its_switches_in_tiers(run, report, tmp_path):
+    (tmp_path / "hall.csv").write_text("left,top\nright,top\ngpu1,left\ngpu2,right\n")
+    topology = f"topology={{kind='graph',file='{tmp_path}/hall.csv',endpoint_prefix='gpu'}}"
+    labels = traces(report(run("out", topology, "faults=[]", "traffic.1.to=[0]")), "Heat map")[0]["text"]
+    assert [[label.split("<br>")[0] for label in row] for row in labels] == [["left", "right"], ["top", ""]]

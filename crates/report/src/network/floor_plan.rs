@@ -6,6 +6,8 @@ use super::heat_map::Layout;
 
 /// Beyond this many routers, a dragonfly's from–to map is of groups.
 const FEW: usize = 96;
+/// So many routers in a row leave room for their names.
+const NAMED_IN_A_ROW: usize = 8;
 
 pub enum FloorPlan {
     /// A column for each group.
@@ -16,6 +18,8 @@ pub enum FloorPlan {
     Lattice { plane: [usize; 2], planes: usize },
     /// By number, like the words of a text.
     Rows { width: usize },
+    /// Likewise, but with the routers that have no endpoints above the others, from the row `upper` on.
+    Tiers { places: Vec<[usize; 2]>, upper: usize },
 }
 
 impl FloorPlan {
@@ -23,6 +27,17 @@ impl FloorPlan {
     pub fn new(topology: Option<&Value>, routers: usize) -> Self {
         let rows = Self::Rows { width: if routers <= 16 { routers } else { (4 * routers).isqrt() } };
         topology.and_then(|topology| Self::shaped(topology, routers)).unwrap_or(rows)
+    }
+
+    /// For a topology file, given whether each router `is_leaf`. It is `None` if all are alike in that.
+    pub fn of_file(is_leaf: &[bool]) -> Option<Self> {
+        let leaves = is_leaf.iter().filter(|&&is_leaf| is_leaf).count();
+        let width = (2 * is_leaf.len()).isqrt().max(NAMED_IN_A_ROW);
+        let upper = leaves.div_ceil(width);
+        let (mut below, mut above) = (0.., upper * width..);
+        let cells = is_leaf.iter().filter_map(|&is_leaf| if is_leaf { below.next() } else { above.next() });
+        let places = cells.map(|cell| [cell % width, cell / width]).collect();
+        (1..is_leaf.len()).contains(&leaves).then_some(Self::Tiers { places, upper })
     }
 
     fn shaped(topology: &Value, routers: usize) -> Option<Self> {
@@ -65,6 +80,7 @@ impl FloorPlan {
                 [corner[0] + router % width, corner[1] + router / width % height]
             }
             Self::Rows { width } => [router % width, router / width],
+            Self::Tiers { ref places, .. } => places[router],
         }
     }
 
@@ -82,6 +98,11 @@ impl FloorPlan {
             Self::Lattice { .. } => Layout {
                 tiled: true,
                 ..Layout::plain("dimension 0, in each plane", "dimension 1, in each plane")
+            },
+            Self::Tiers { upper, .. } => Layout {
+                tiled: true,
+                bands: vec![("leaf", 0), ("upper", upper)],
+                ..Layout::plain("routers by number", "")
             },
             Self::Rows { width } => {
                 Layout { tiled: true, ..Layout::plain(&format!("routers by number, {width} to a row"), "") }

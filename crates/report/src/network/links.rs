@@ -53,8 +53,12 @@ impl Charts {
         let numbers = Vec::from_iter(BTreeSet::from_iter(links.iter().map(|link| link.router)));
         let place = |router| numbers.partition_point(|&number| number < router);
         let tiled = numbers.last().is_some_and(|&last| last >= numbers.len());
-        let plan = FloorPlan::new(topology, numbers.len().max(1));
         let (edge, fabric): (Vec<_>, Vec<_>) = links.iter().partition(|link| link.kind == "endpoint");
+        let leaves = BTreeSet::from_iter(edge.iter().map(|link| link.router));
+        let plan = topology
+            .and_then(|topology| topology.get("file"))
+            .and_then(|_| FloorPlan::of_file(&Vec::from_iter(numbers.iter().map(|it| leaves.contains(it)))))
+            .unwrap_or_else(|| FloorPlan::new(topology, numbers.len().max(1)));
         let (unit, size) = plan.unit();
         let (from, to) = (format!("from {unit}"), format!("to {unit}"));
         let (floor, ports) = (plan.layout(), Layout { tiled, ..Layout::plain("router", "port") });

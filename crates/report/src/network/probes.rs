@@ -24,6 +24,7 @@ pub struct Probe {
 struct Line {
     quantity: &'static str,
     channel: Option<u8>,
+    samples_per_point: usize,
     /// Times and values.
     points: Vec<[f64; 2]>,
 }
@@ -45,9 +46,9 @@ pub fn read(table: &Table, scenario: &Value, end_ps: f64, points: usize) -> Resu
     }
     for ((probe, quantity, channel), samples) in lines {
         let (quantity, Some(probe)) = (QUANTITIES[quantity], probes.get_mut(probe)) else { continue };
-        let points =
-            samples.chunks(samples.len().div_ceil(points)).map(|some| merge(some, quantity)).collect();
-        probe.lines.push(Line { quantity, channel, points });
+        let samples_per_point = samples.len().div_ceil(points);
+        let points = samples.chunks(samples_per_point).map(|some| merge(some, quantity)).collect();
+        probe.lines.push(Line { quantity, channel, samples_per_point, points });
     }
     Ok(probes)
 }

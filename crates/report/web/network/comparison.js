@@ -104,7 +104,7 @@ function overlayCards(ranked) {
     const end = greatest(runs.map(seriesEnd));
     const { unit, axis: xaxis } = clock(end);
     const lines = runs.map((run) => loadLine(run.label, run.colour, run.network, unit, dashed(run)));
-    draw(throughputs, lines, { xaxis, yaxis: loadAxis(lines), ...faultMarks(runs, end, unit) });
+    draw(throughputs, lines, { xaxis, ...loadLayout(lines, faultMarks(runs, end, unit), 320) });
   });
   return [
     all.some(hasLatency) && card({ title: "Tails", caption, controls: tailControls }, tails),
@@ -118,16 +118,18 @@ function inventoriesCard(runs) {
   const groups = groupBy(runs.filter(inventoryOf), (run) => [run.name, run.values.design, inventoryOf(run)]);
   if (groupBy(groups, ([run]) => inventoryOf(run)).length < 2) return null;
   const valuesOf = (key, some) => [...new Set(some.map((run) => new Map(run.varied).get(key)))];
+  const costs = COSTS.filter(([, cost]) => groups.some(([run]) => inventoryOf(run)[cost] > 0)).map(([, cost]) => cost);
   const row = (group) => {
     const [first] = group;
     const own = first.varied.filter(([key]) => valuesOf(key, group).length < valuesOf(key, runs).length);
     const { routers, max_radix, links, buffer_bytes_per_router, bisection_bandwidth_bps } = inventoryOf(first);
     const counts = [first.result.network.endpoints, routers, max_radix, links.local, links.global].map(count);
     const label = labelOf(first.name, own.map(([key]) => [key, valuesOf(key, group).join(" or ")]));
-    return [label, ...counts, bytes(buffer_bytes_per_router), rate(bisection_bandwidth_bps)];
+    const amounts = costs.map((cost) => count(inventoryOf(first)[cost]));
+    return [label, ...counts, bytes(buffer_bytes_per_router), rate(bisection_bandwidth_bps), ...amounts];
   };
   const parts = ["endpoints", "routers", "radix", "local links", "global links", "a router's buffers"];
-  return card({ title: "Inventories", wide: true }, table(["design", ...parts, "bisection"], groups.map(row)));
+  return card({ title: "Inventories", wide: true }, table(["design", ...parts, "bisection", ...costs], groups.map(row)));
 }
 
 /** A failed run shows no load or latency: it would look fast, because its slowest messages never arrived. */

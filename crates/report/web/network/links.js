@@ -61,7 +61,7 @@ function mapAxis(map, along) {
   if (along === 0 || !map.bands.length) return axis(map.titles[along], bare);
   const ends = [...map.bands.slice(1).map(([, first]) => first), map.extent[1]];
   const tickvals = map.bands.map(([, first], place) => (first + ends[place] - 1) / 2);
-  return axis("", { ...bare, tickvals, ticktext: map.bands.map(([name]) => `${name} `) });
+  return axis("", { ...bare, showticklabels: true, tickvals, ticktext: map.bands.map(([name]) => `${name} `) });
 }
 
 /**
@@ -95,6 +95,10 @@ function drawMap(box, map, metric, names) {
   const [across, down] = [cells[0].length, cells.length];
   const gap = across <= 64 && down <= 32 ? 2 : 0;
   const isLabelled = across <= 16 && down <= 16;
+  // Where the axes don't tell which router a cell is, the cell does.
+  const isNamed = map.tiled && ["fabric", "edge"].includes(map.name) && map.step.every((step) => step === 1);
+  const name = ({ busiest }) => plain(names.router[busiest] ?? `router ${busiest}`);
+  const label = (cell) => (isNamed ? `${name(cell)}<br>` : "") + metric.format(cell[metric.key]);
   const heat = {
     type: "heatmap",
     x: cells[0].map((_, place) => middle(map, 0, place)),
@@ -105,7 +109,7 @@ function drawMap(box, map, metric, names) {
     hoverongaps: false,
     xgap: gap,
     ygap: gap,
-    ...(isLabelled && { texttemplate: "%{text}", text: each((cell) => metric.format(cell[metric.key]), "") }),
+    ...(isLabelled && { texttemplate: "%{text}", text: each(label, "") }),
     ...colourScale(z.flat().filter(Number.isFinite), metric),
   };
   const failed = each((cell, x, y) => cell.failed && [x, y])

@@ -33,7 +33,11 @@ function costCard(runs) {
       const look = lineStyle(place, points.length);
       return meansLine(label, look, [[costOf(first, cost), samples]], scaled, format, { mode: "markers" });
     });
-    const xaxis = axis(cost === "price" ? "price" : "power", { ticksuffix: cost === "watts" ? " W" : "" });
+    // Left to itself, an axis of equal costs would span only a unit or two.
+    const amounts = costed.map((run) => costOf(run, cost));
+    const margin = 0.05 * greatest(amounts);
+    const scale = { range: [least(amounts) - margin, greatest(amounts) + margin], tickformat: ",~f" };
+    const xaxis = axis(cost === "price" ? "price" : "power", { ...scale, ticksuffix: cost === "watts" ? " W" : "" });
     draw(box, dots, { xaxis, yaxis: axis(plain(name), { ticksuffix }) });
   };
   const controls = [menu("result", names, merit, pick("name")), choice(costs, pick("cost"))];

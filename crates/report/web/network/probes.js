@@ -9,9 +9,20 @@ const PROBE_CHARTS = [
   ["round trip", { round_trip_ps: "class" }, time, TIME_UNITS],
 ];
 
-function probeCard(run, probe, [name, labels, format, units, base]) {
+/** Says so if a chart has fewer points than the table has samples. */
+function mergingNote(lines) {
+  const samples = greatest(lines.map((line) => line.samples_per_point));
+  if (samples < 2) return null;
+  return lines[0].quantity === "queue_bytes"
+    ? `Each point is the highest of up to ${count(samples)} samples.`
+    : `Each point is the mean of up to ${count(samples)} samples, so the probes table may have higher peaks.`;
+}
+
+function probeCard(run, probe, [usualName, labels, format, units, base]) {
   const drawn = probe.lines.filter(({ quantity }) => quantity in labels);
   if (!drawn.length) return null;
+  // Not every congestion control reports a window.
+  const name = drawn.every(({ quantity }) => quantity === "in_flight_bytes") ? "bytes in flight" : usualName;
   const end = seriesEnd(run);
   const { unit, axis: xaxis } = clock(end);
   const largest = greatest(drawn.flatMap(({ points }) => points.map(([, value]) => value)));
@@ -26,7 +37,8 @@ function probeCard(run, probe, [name, labels, format, units, base]) {
   );
   const yaxis = units ? axis(name, { ticksuffix: ` ${scale.name}`, rangemode: "tozero" }) : shareAxis(name);
   const { shapes } = faultMarks([run], end, unit);
-  return card({ title: `${probe.title}: ${name}` }, chart(lines, { height: 250, xaxis, yaxis, shapes }));
+  const heading = { title: `${probe.title}: ${name}`, caption: mergingNote(drawn) };
+  return card(heading, chart(lines, { height: 250, xaxis, yaxis, shapes }));
 }
 
 function probesSection(run) {

@@ -9,12 +9,23 @@ function rankingCard(heading, rankings, headings, describe) {
   return card({ ...heading, controls }, box);
 }
 
+const OUTAGES_SHOWN = 4;
+
+/** A dead link's outages, or any other's worst episode. */
+function describeWhen({ reason, from_ps, to_ps, outages = [] }) {
+  const [from, to] = [from_ps, to_ps].map(time);
+  if (!outages.length) return reason === "down" ? `first loss at ${from}, last at ${to}` : `${from} to ${to}`;
+  const span = ({ down_ps, up_ps }) => (up_ps === null ? `from ${time(down_ps)} on` : `${time(down_ps)} to ${time(up_ps)}`);
+  const more = outages.length > OUTAGES_SHOWN && `and ${count(outages.length - OUTAGES_SHOWN)} more`;
+  return [outages.slice(0, OUTAGES_SHOWN).map((outage) => element("div.unbroken", span(outage))), more];
+}
+
 function causesSection({ explanation }) {
   if (!explanation?.causes?.length) return null;
   const describe = (cause) => [
     cause.link,
     cause.reason,
-    `${time(cause.from_ps)} to ${time(cause.to_ps)}`,
+    describeWhen(cause),
     cause.shares.map(({ name, share }) => `${name} (${percent(share)})`).join(", "),
     count(cause.messages),
     time(cause.delay_ps),

@@ -2,6 +2,8 @@
 
 /** More labels than this would hide each other. All faults still get a line. */
 const LABELLED_FAULTS = 6;
+/** In pixels: the height of a label, and about what a chart's margins and time axis take. */
+const [LABEL_HEIGHT, CHART_FRAME] = [17, 80];
 
 const seriesEnd = ({ network: { series } }) => series.interval_ps * series.accepted_load.length;
 
@@ -48,7 +50,7 @@ function faultMarks(runs, end, unit) {
     y: 1,
     yanchor: "top",
     xshift: at > 0.8 * end ? -3 : 3,
-    yshift: -17 * place,
+    yshift: -LABEL_HEIGHT * place,
     showarrow: false,
     font: { color: shade },
     bgcolor: "#ffffffcc",
@@ -64,9 +66,12 @@ function measuringWindow({ measure_from_ps: from, measure_to_ps: to }, end, unit
   return [{ type: "rect", ...span, label, layer: "below", fillcolor: "#1b24300d", line: { width: 0 } }];
 }
 
-/** An axis of load that leaves room above the lines for the faults' labels. */
-function loadAxis(lines) {
-  return shareAxis("accepted load", { range: [0, 1.2 * greatest(lines.flatMap((trace) => trace.y)) || 1] });
+/** The layout of a chart of load with its faults' `marks`. It grows by a strip above the lines for their labels. */
+function loadLayout(lines, marks, height) {
+  const strip = LABEL_HEIGHT * marks.annotations.length;
+  const range = [0, 1.1 * greatest(lines.flatMap((trace) => trace.y)) || 1];
+  const domain = [0, 1 - strip / (height + strip - CHART_FRAME)];
+  return { ...marks, height: height + strip, yaxis: shareAxis("accepted load", { range, domain }) };
 }
 
 function throughputSection(run) {
@@ -94,7 +99,7 @@ function throughputSection(run) {
     "Throughput",
     card(
       { title: "Accepted load over time", caption, wide: true },
-      chart(load, { height: 280, xaxis: timeAxis, yaxis: loadAxis(load), ...marks, shapes }),
+      chart(load, { ...loadLayout(load, marks, 280), xaxis: timeAxis, shapes }),
     ),
     card(
       { title: "Packet latency over time", wide: !hasLosses },

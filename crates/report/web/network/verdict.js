@@ -4,6 +4,39 @@ const expectationsOf = (run) => run.result.network.expectations ?? [];
 
 const unmetOf = (run) => expectationsOf(run).filter(({ met }) => !met);
 
+/** The units of a figure, with their base, by the word in its name that tells them. */
+const FIGURE_UNITS = new Map([
+  ["ps", [TIME_UNITS]],
+  ["bps", [RATE_UNITS]],
+  ["bytes", [BYTE_UNITS, 1024]],
+]);
+
+/** Its value and its bounds in one unit, to four significant digits or as many more as tell them apart. */
+function describeExpectation(expectation) {
+  const { figure: name, value, text } = expectation;
+  const units = name.split(/[._]/).map((word) => FIGURE_UNITS.get(word)).find(Boolean);
+  const keys = ["at_least", "at_most", "equals"].filter((key) => key in expectation);
+  const bounds = keys.map((key) => expectation[key]);
+  if (!units || !Number.isFinite(value)) return text;
+  const unit = unitFor(greatest(bounds) || value, ...units);
+  const show = (number, digits) =>
+    `${(number / unit.size).toLocaleString("en", { maximumSignificantDigits: digits })} ${unit.name}`;
+  let digits = 4;
+  while (digits < 17 && bounds.some((bound) => bound !== value && show(bound, digits) === show(value, digits))) digits++;
+  const term = (key) => (key === "equals" ? "" : `${key.replace("_", " ")} `) + show(expectation[key], digits);
+  return `${name} is ${show(value, digits)}, and must be ${keys.map(term).join(" and ")}`;
+}
+
+/** With how many virtual channels a verdict on deadlock holds. Ethernet has none. */
+function channelsNote({ settings }) {
+  if (settings["router.kind"] === "ethernet") return "";
+  const given = settings["router.virtual_channels"];
+  return given
+    ? ` That is with ${plural(Number(given), "virtual channel")} for each link and priority class.`
+    : " That is with no limit on virtual channels: the routing has those that `warpsim check` counts, and detours take more." +
+        " Set `router.virtual_channels` for a verdict on the number that your routers have.";
+}
+
 /** A severity and a few words. The results of 0.1.0 have no proof. */
 function deadlockVerdict({ result: { network } }) {
   if (network.deadlocked) return ["bad", "Deadlocked"];
@@ -21,12 +54,13 @@ function deadlockNotice(run) {
   const story = deadlock_free
     ? "No traffic can make its buffers wait for each other in a cycle."
     : "This run met no deadlock, but other traffic may. `warpsim check` says more.";
-  return notice(...deadlockVerdict(run), element("p", withCode(story)));
+  return notice(...deadlockVerdict(run), element("p", withCode(story + channelsNote(run))));
 }
 
 function expectationsNotice(run) {
   const [all, unmet] = [expectationsOf(run), unmetOf(run).length];
-  const row = ({ met, text }) => [element(met ? "span.flag.good" : "span.flag", met ? "met" : "not met"), text];
+  const flag = ({ met }) => element(met ? "span.flag.good" : "span.flag", met ? "met" : "not met");
+  const row = (expectation) => [flag(expectation), describeExpectation(expectation)];
   const title = `Expectations met: ${all.length - unmet} of ${all.length}`;
   return all.length > 0 && notice(unmet ? "bad" : "good", title, table(null, all.map(row), { words: true }));
 }
@@ -41,7 +75,7 @@ function verdictsSection(runs) {
   });
   const judged = runs.filter((run) => expectationsOf(run).length);
   const [passed, missed] = [false, true].map((misses) => judged.filter((run) => unmetOf(run).length > 0 === misses));
-  const misses = list(missed, (run) => `${run.label}: ${unmetOf(run).map(({ text }) => text).join("; ")}`);
+  const misses = list(missed, (run) => `${run.label}: ${unmetOf(run).map(describeExpectation).join("; ")}`);
   const title = `All expectations met: ${share(passed)}`;
   return section("Verdicts", proofs, judged.length > 0 && notice(missed.length ? "bad" : "good", title, misses));
 }

@@ -53,6 +53,7 @@ function overviewSection(run) {
         ? tail("response time", rpcs[0].response_time_ps)
         : tail("message latency", network.message_latency_ps),
       ["last delivery", time(network.completion_time_ps), `${plural(packets.dropped, "packet")} dropped`],
+      ...(network.link_replays ? [["link replays", roughly(network.link_replays), "of corrupted packets"]] : []),
       ...(price === undefined ? [] : [["price", roughly(price), `and ${count(watts)} W`]]),
     ),
   );
@@ -75,7 +76,7 @@ const networkView = {
       congestionSection(run),
       probesSection(run),
       section("Link use", hasLinks && [heatMapCard(links.maps, names), spreadCard(run)]),
-      section("Hot spots", congestedLinksCard(links, names), slowestEndpointsCard(endpoints, names)),
+      section("Hot spots", congestedLinksCard(links, names), slowestEndpointsCard(endpoints, names), linkErrorsCard(run)),
     ];
   },
 
