@@ -18,7 +18,7 @@ only some files are gone still passes if some hosts' folders are not there, sinc
 `a_lone_hosts_last_checkpoint_must_be_whole`.
 A second check, on live runs, what-ifs and folders that had had a store or more hosts, found no false objection.
 
-With several hosts it noticed only the loss of all files. Now the last commit must be whole wherever all hosts have their folders: `so_must_that_of_several_hosts_in_one_folder`,
+With several hosts it noticed only the loss of all files. Now the last commit must be whole wherever all hosts have their folders: `the_last_checkpoint_of_several_hosts_in_one_folder_must_be_whole`,
 and `rot::verify_objects_to_lost_files_where_all_hosts_have_their_folders` in the cluster suite.
 
 A third check found no false objection with several hosts: running, stopped, finished, resized, relaunched, with one folder wiped, or finished with `hosts` removed.

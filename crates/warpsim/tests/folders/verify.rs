@@ -64,14 +64,17 @@ fn a_lone_hosts_last_checkpoint_must_be_whole() {
 }
 
 #[test]
-fn so_must_that_of_several_hosts_in_one_folder() {
+fn the_last_checkpoint_of_several_hosts_in_one_folder_must_be_whole() {
     // A checkpoint file is named TIME-EPOCH-RANK-RANKS-FIRST-END, and a piece EPOCH-RANK-INDEX.
     for lost in ["*/*/checkpoints/*-*-0-*-*-*", "*/*/rows/*-0-0", "0/*/checkpoints/*-*-0-*-*-* out/hosts/1"] {
         let desk = Desk::new();
         desk.run("--hosts 2 --workers 2 --out out --until 20us --set output.records=['messages']");
         desk.call("verify out").ends_with(0, "");
         desk.shell(&format!("rm -r out/hosts/{lost}"));
-        desk.call("verify out").ends_with(1, "lacks files");
+        // On a busy machine one host may have done all the work, and then no file is left.
+        desk.shell("find out/hosts -path '*/checkpoints/*' > left");
+        let objection = if desk.read("left").is_empty() { "none of their files" } else { "lacks files" };
+        desk.call("verify out").ends_with(1, objection);
     }
 }
 

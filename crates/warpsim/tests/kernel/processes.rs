@@ -72,10 +72,10 @@ fn the_others_keep_to_their_memory_while_one_worker_is_paused() {
     kill_process(paused, Signal::STOP).unwrap();
     drop(pause_file);
     sleep(Duration::from_secs(10));
-    kill_process(paused, Signal::CONT).unwrap();
+    let resumed = kill_process(paused, Signal::CONT);
     let run = run.finish();
     // A recovery would have ended the pause early.
-    assert_eq!(run.count("recoveries"), 0);
+    assert_eq!((resumed, run.count("recoveries")), (Ok(()), 0), "{}", run.stderr);
     let peak = peak_of(&run);
     assert!(peak <= 96 << 20, "{peak}");
 }
