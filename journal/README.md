@@ -143,6 +143,7 @@ Some things that the entries take for granted:
 - [The model's version 27](version-27.md): lasting connections, a ring through each NIC, and the defaults of real systems.
 - [The model's version 28](version-28.md): algorithms by an estimate of time, and Ethernet's new random numbers.
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
+- [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
 
 ## Designs that were replaced

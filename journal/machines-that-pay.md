@@ -6,7 +6,7 @@ set drifts by half within minutes, so most single figures show only large differ
 
 ## The outcome on 100 VMs
 
-[The figures](../docs/performance.md#eight-core-vms) are those of `3f578bc`. Against `8592cfd` the main job gained 1.29 times with 800 workers and 1.14 by default, `corvane-wide` 2.24, and the large
+[The figures](timings-of-version-29.md#eight-core-vms) are those of `3f578bc`. Against `8592cfd` the main job gained 1.29 times with 800 workers and 1.14 by default, `corvane-wide` 2.24, and the large
 workloads 1.32, 1.35 and 1.65. Of the aims for speed, only the last is met. The recovery and the launcher were mended after this trial, and those mends have not run on VMs.
 
 | where the time went | to 205 µs, s | its median round, ms | the rest, s | rounds from 250 µs | workers idle |

@@ -34,7 +34,7 @@ At the last row a hop was 340 instructions, counting a credit 69, sorting about 
 
 ## What it gained
 
-With [a shorter hop](narrow-hop.md), [slimmer endpoints](slim-endpoints.md) and [cheaper quanta](narrow-engine.md), the main job is [1.24 to 1.33 times as fast](../docs/performance.md#against-010) as 0.1.0. The aim was 2, and is **missed**.
+With [a shorter hop](narrow-hop.md), [slimmer endpoints](slim-endpoints.md) and [cheaper quanta](narrow-engine.md), the main job is [1.24 to 1.33 times as fast](timings-of-version-29.md#the-figures-of-version-28) as 0.1.0. The aim was 2, and is **missed**.
 Those three were timed apart only on a crowded machine. Speculation and PHOLD gained nothing, and on-chip-mesh was slower in three turns of six.
 
 On one worker, three runs in turn, by medians: a sprayed two-tier tree of 256 endpoints with no acknowledgements takes 1.26 s where it took 1.50, a permutation under `uet` 2.14 for 2.39, and RoCE rings 1.78 for 2.01.

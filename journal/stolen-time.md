@@ -100,7 +100,7 @@ Medians of three runs, with the flags at the top of each file, on six to eight c
 
 ## The last trial
 
-On 100 eight-core VMs, with the choice of hosts and with [zones](locality.md), the main job took 7.4 s with 800 workers against 10.7 s for `8592cfd`, and `corvane-wide` 18 s against 86. [Performance](../docs/performance.md#the-figures-of-010) has every run.
+On 100 eight-core VMs, with the choice of hosts and with [zones](locality.md), the main job took 7.4 s with 800 workers against 10.7 s for `8592cfd`, and `corvane-wide` 18 s against 86. [The table of 0.1.0](timings-of-version-29.md#the-figures-of-010) has every run.
 A dense round took 9.5 to 10.9 ms, and a bare exchange of its bytes 6.8. The median host was not waiting for 28 to 34% of the time, and the worst for about 42%. So the exchange is now most of a round.
 With default flags the tail took 452, 144 and 101 rounds, at no cost in time that we could see. In the first the window stayed all but shut.
 

@@ -16,7 +16,7 @@ All four were run again with `--sequential`, side by side on a busy machine, in 
 
 ## Timings
 
-[The manual's table](../docs/performance.md#against-010) is of `8f7fd42c`, where the main job took 7.4, 6.4 and 6.4 s against 11.6, 8.2 and 7.9. Each run of it and of the three benchmarks gave the kept result.
+[The main table](timings-of-version-29.md#the-figures-of-version-28) is of `8f7fd42c`, where the main job took 7.4, 6.4 and 6.4 s against 11.6, 8.2 and 7.9. Each run of it and of the three benchmarks gave the kept result.
 In the same turns, three of the peers' scenarios ran on one worker:
 
 | | every run, s | 0.1.0's, s | times as fast |

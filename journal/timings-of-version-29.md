@@ -1,0 +1,123 @@
+# The timings of version 29, and of the builds before it
+
+[The manual's table](../docs/performance.md#against-010) is of `080f8c6d`, in turn with 0.1.0 (`75b50a6a`). The main job took 6.0, 5.5 and 5.5 s against 11.3, 8.2 and 8.6, which is 1.55 times as fast. The aim was 2, and is **missed**.
+
+The SHA-256 of its `result.json` began with `0a3de499657c` in all six runs, on one host and on four, as does that of the sequential result of version 29. The three benchmarks that have a kept result gave it too.
+0.1.0 exited at once with status 1 under `--hosts 4`, and its message was not kept. `aurora-day`, `step-16k`, the other uneven scenarios and clusters were not timed.
+The build lacks `f63295c6`, which shortens the start of `llama-24k`.
+
+## How far to trust them
+
+The machine's processors waited for their host's for this long, in seconds summed over all 32:
+
+| turn | 0.1.0, which ran first | version 29 |
+| --- | --- | --- |
+| 1 | 202 | 100 |
+| 2 | 33 | 30 |
+| 3 | 12 | 2 |
+
+So only the very last turn was quiet, and 0.1.0 had none like it. In that turn `step-256` took 21.6 s where it had taken 36.2, and `torus-short-links` 8.1 where it had taken 13.4.
+Both builds' medians are therefore slower than a quiet machine's, and can't be compared with version 28's below.
+
+- The main job's ratio is the firmest: 0.1.0's median was 8.6 s here and 8.2 below.
+- 0.1.0 took 8.8 s for `ai-131k` below and 2.57 for `hot-groups`. Against those, the ratios would be 1.25 and 1.32, not 1.76 and 1.62.
+- An earlier run of 0.1.0 took 62 s for `step-256`. Against that, the median gains 1.9 times and the quiet turn 2.9, not 3.08.
+- Even the quiet turn's `on-chip-mesh` and `phold-remote`, 8.6 and 1.20 s, are slower than 0.1.0's medians below, 7.7 and 1.13. So version 28's loss on them may remain. Its loss on `rpc-chains` is gone.
+
+## The figures of version 28
+
+`8f7fd42c` and 0.1.0 ran in turn, three times each, on a 32-core virtual machine that ran nothing else. Times run from launch to published result, and the ratios are of medians.
+
+| | every run, s | 0.1.0's, s | times as fast |
+| --- | --- | --- | --- |
+| the main job | 7.4, 6.4, 6.4 | 11.6, 8.2, 7.9 | 1.28 |
+| … with `--set seed=6029` | 7.5, 6.2, 6.2 | 11.4, 8.2, 8.0 | 1.31 |
+| `bench/torus-short-links` | 10.0, 9.6, 9.2 | 20.0, 12.7, 13.1 | 1.36 |
+| `bench/fat-tree-collectives` | 11.5, 10.3, 11.2 | 17.6, 12.9, 12.6 | 1.15 |
+| `bench/hyperx-hot-spots` | 17.3, 15.7, 17.2 | 38.4, 17.8, 17.4 | 1.03 |
+| `bench/ai-131k`, an Ethernet fabric | 6.4, 6.1, 6.9 | 13.9, 8.8, 8.5 | 1.36 |
+| `uneven/hot-groups` | 2.22, 1.95, 2.22 | 6.35, 2.27, 2.57 | 1.16 |
+| `phold-local` | 1.07, 1.06, 1.12 | 3.91, 1.14, 1.10 | 1.06 |
+| `phold-remote` | 1.20, 1.19, 1.21 | 3.83, 1.13, 1.11 | 0.94 |
+| `optimism/on-chip-mesh` | 8.2, 8.3, 8.5 | 21.1, 7.7, 7.4 | 0.92 |
+| `optimism/rpc-chains` | 0.47, 0.46, 0.47 | 0.50, 0.35, 0.37 | 0.79 |
+| `optimism/shared-cluster` | 1.61, 1.48, 1.82 | 2.41, 1.57, 1.55 | 0.98 |
+| `steps/step-256`, a whole training step | 46, 34, 36 | | |
+
+Other machines took processor time from the first turn, above all from 0.1.0's. The small speculative runs are slower than in 0.1.0.
+[Its entry](version-28.md#timings) has a second set of runs, with memory and `--hosts 4`.
+
+## The figures of 0.1.0
+
+Times run from launch to published result, with checkpoints on. Each row ran in turn with *the baseline*, commit `8592cfd`, and *the aim* is the ratio to it that we set ourselves.
+Ratios are of medians. All machines are virtual and share their processors with others, so repeats differ by a tenth or more, and one set of VMs from another by far more.
+
+| | every run, s | the baseline's, s | times as fast | the aim |
+| --- | --- | --- | --- | --- |
+| **One 32-core machine** | | | | |
+| the main job | 8.6, 8.8, 8.7, 8.3, 8.7 | 11.2, 11.0, 11.0, 10.5, 10.5 | 1.27 | 1.7: **missed** |
+| … with 800 workers | 9.5, 8.5, 8.1 | | | |
+| … on 8 cores | 23.9, 21.0, 20.6 | 27.5, 29.7, 26.9 | 1.31 | 1.7: **missed** |
+| … against the first version, `09e5b04` | 9.6, 9.3, 9.0 | 27.1, 26.6, 24.9 | 2.9 | |
+| `large/aurora-day` | 35.4, 36.2, 28.5 | 63.7, 60.5, 51.0 | 1.71 | 2: **missed** |
+| `large/fugaku-faults` | 22.0, 20.2, 17.7 | 34.1, 36.3, 31.6 | 1.69 | 2: **missed** |
+| `large/llama-24k`, against `47b31c8`, which was quicker than the baseline | 6.3, 5.8, 5.2 | 20.1, 21.5, 19.1 | 3.5 | 2: met |
+| `bench/fat-tree-collectives` | 15.8, 14.6, 14.7 | 20.4, 18.4, 18.4 | 1.26 | 1.5: **missed** |
+| `bench/hyperx-hot-spots` | 25.5, 22.8, 20.8 | 26.1, 25.6, 25.2 | 1.12 | 1.5: **missed** |
+| `bench/torus-short-links` | 16.8, 16.5, 16.7 | 21.9, 21.3, 20.7 | 1.28 | 1.5: **missed** |
+| `bench/ai-131k`, an Ethernet fabric | 10.7, 10.8, 9.9 | | | twice the baseline's main job, in 12 GiB: met, in 3.4 |
+| **The same, small and speculative runs** | median (worst) of five | | | at least 0.91 |
+| `phold-local` | 1.13 (1.17) | 1.07 (1.14) | 0.95 | met |
+| … to 200 µs, with 1 ns of lookahead | 0.71 (0.75) | 0.55 (0.57) | 0.77 | **missed** |
+| `phold-remote` | 1.14 (1.21) | 1.04 (1.30) | 0.91 | just met |
+| … to 100 µs, with no lookahead | 0.45 (0.47) | 0.41 (0.42) | 0.91 | just met |
+| `corvane-19k` at a load of 0.004 | 0.48 (0.51) | 0.52 (0.54) | 1.08 | met |
+| `corvane-1k` with links of 5 ns | 0.47 (0.52) | 0.49 (0.51) | 1.04 | met |
+| … of 0 ns, to 100 µs | 0.46 (0.49) | 0.33 (0.35) | 0.72 | **missed** |
+| the quiet torus of `scripts/bench-optimism` | 0.62 (0.78) | 0.64 (0.65) | 1.03 | met |
+| its busy torus | 0.40 (0.41) | 0.48 (0.53) | 1.20 | met |
+| `optimism/on-chip-mesh` | 7.9 (9.0) | 6.3 (6.9) | 0.80 | **missed** |
+| **100 eight-core VMs** | | | | |
+| the main job, `--workers 800` | 7.4, 7.9, 7.0 | 12.1, 10.7, 10.6 | 1.44 | 1.3: met |
+| the main job, default flags | 6.2, 6.4, 6.1 | 9.2, 8.2, 8.4 | 1.35 | 1.5: **missed** |
+| `corvane-wide` | 18.4 | 85.7 | 4.7 | 4: met |
+| **25 of them, `--workers 200`** | | | | |
+| `corvane-wide` | 39.8 | | | twice the time on 100: met |
+| `large/aurora-day` | 22.4 | 73.2 | 3.3 | 1.5: met |
+| `large/fugaku-faults` | 28.3 | 50.2 | 1.8 | 1.5: met |
+| `large/llama-24k` | 18.0 | 66.3 | 3.7 | 1.5: met |
+| **The main job with 800 workers, and faults** | | | | |
+| no fault, before and after the next four | 6.9, 6.9 | | | |
+| 24 busy loops on one VM | 8.1 | | | a fifth more: met |
+| `--optimism unbounded` | 12.6 | | | ten times as long: met |
+| a rack of ten VMs frozen | 9.9 | | | |
+| one VM destroyed, in a run after those | 9.6 | | | 3 s more: met |
+
+Clusters have not been timed since. The large workloads run only to the `--until` of `scripts/bench`. The VMs ran commit `723dea2`. The one machine ran `3a4e0c3`, which differs from it only in how runs keep checkpoints, branch and stop.
+
+### On one machine
+
+It is an AMD EPYC, and every scenario but `llama-24k` ran with `--set seed=9127`. All runs of one build gave the same digest. Where a network ran to its end, its latencies and its packets sent, delivered and dropped were exactly the baseline's.
+
+The main job takes 257 core-seconds, where the baseline takes 329. Its workers are idle for 6% of the time, and those of the large workloads for 5 to 17%.
+**Memory misses its aim** of 1.6 GiB: the main job takes 1.69, against the baseline's 1.55, and `aurora-day` takes 4.6 against 3.3. That is the price of [keeping each block's memory together](locality.md),
+and that entry says what bounds the speed now. [The comparison](../docs/comparison.md) has the figures of other simulators.
+
+### Eight-core VMs
+
+Each VM ran `warpsim host SCENARIO --out DIR --hosts FILE --index I`. All twelve runs of the main job, with faults and without, published the sequential run's `result.json`, and each large workload had the digest of a run on one machine.
+
+- **Not every VM works.** With default flags the main job chose 24 to 26. With `--workers 800` it kept 2 to 17 as spares, because they lost much time to other VMs, and the rest ran all 800 workers [in turns](seats.md). `corvane-wide` used 86.
+- **A dense round** of the main job takes 10 ms among all of them, where the baseline's takes 16. A bare exchange of the same bytes takes 7 ms, and a skeleton that also computes takes 4.2 s for the dense phase.
+- **The tail** from 250 µs took 75, 173 and 87 rounds with 800 workers, and 101 to 452 by default. The aim was 100, and is **missed** in four runs of six. The baseline took 229 to 339.
+- **Balance.** The busiest host of the three large workloads spent 1.23, 1.17 and 1.68 times the mean on safe events, so `llama-24k` **misses** the aim of 1.5. No host was evicted, but for the one with the busy loops.
+- **With unbounded optimism** the run undid 205 million events and had 291 suspensions, and its largest worker took 78 MiB.
+
+`--hosts 4` on one machine took the main job 16.4 s against 9.9 s on one host, in a slightly earlier build. The aim was a quarter more, and is [**missed**](stolen-time.md#four-hosts-on-one-machine).
+
+## Long runs of earlier builds
+
+`corvane-long`, 219 billion events, took `47b31c8` 29 minutes, and its memory grew from 3.1 to 4.1 GiB. A build from shortly before `8592cfd` ran its first 170 billion events in under 9 minutes on 32 workers, and was then stopped.
+That build **missed the target of being flat** within 10%. All processes together held 2,747 MiB after one minute and 3,056 at the end, which is 11% more, and 3,198 at moments.
+[One cause](memory.md#creep) and then [three more](bugs/memory-grows-with-the-time-series.md) have been mended since. The run has not been repeated.
+On 4 workers, `corvane-19k` with 900 messages an endpoint now grows by 7% between its second and its seventh eighth, where it grew by 14%.
