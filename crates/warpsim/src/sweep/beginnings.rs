@@ -62,7 +62,10 @@ impl<'a> Beginnings<'a> {
     pub fn find(plan: &'a Plan, open: &[usize], models: &[ModelKind]) -> Self {
         // The runs may need the places of these threads, so they are not kept. With too few, nothing is shared.
         let pool = rayon::ThreadPoolBuilder::new().build();
-        pool.map_or_else(|_| Self::none(plan), |pool| pool.install(|| Self::search(plan, open, models)))
+        let found = pool.map(|pool| pool.install(|| Self::search(plan, open, models)));
+        // Each of them has compiled the scenario's files.
+        warpsim_runtime::release_free_memory();
+        found.unwrap_or_else(|_| Self::none(plan))
     }
 
     fn search(plan: &'a Plan, open: &[usize], models: &[ModelKind]) -> Self {
