@@ -28,7 +28,11 @@ def change_build_hash(program):
         command = [program, "run", scenario, "--sequential", "--until=1ps", f"--out={out}"]
         subprocess.run(command, check=True, capture_output=True)
         build = json.loads(Path(out, "job.json").read_text())["build"].encode()
-    program.write_bytes(program.read_bytes().replace(build, build[::-1]))
+    # The kernel may refuse to write to a program that has only just exited, so a new file takes its place.
+    changed = program.with_suffix(".changed")
+    changed.write_bytes(program.read_bytes().replace(build, build[::-1]))
+    shutil.copymode(program, changed)
+    changed.replace(program)
 
 
 @dataclass(frozen=True)
