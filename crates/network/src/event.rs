@@ -309,9 +309,9 @@ mod tests {
     use warpsim_model::{Event as _, mix};
 
     use super::*;
+    use crate::credits::signal::Signal;
     use crate::ids::{Channel, RouterId};
     use crate::packet::Leg;
-    use crate::signal::Signal;
 
     #[test]
     fn whatever_is_packed_comes_back_and_only_large_numbers_are_not() {

@@ -4,18 +4,19 @@ use std::ops::Range;
 
 use warpsim_model::{Bandwidth, LpId, Time};
 
+use crate::credits::priority::Priorities;
+use crate::endpoint::host_costs::HostCosts;
 use crate::endpoint::transport::Transport;
 use crate::ethernet::design::Fabric;
 use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::parts::Parts;
 use crate::ethernet::transit::Transits;
-use crate::faults::Faults;
-use crate::host_costs::HostCosts;
 use crate::ids::{EntryId, PortId};
-use crate::link::Links;
+use crate::layout::placement::Placement;
+use crate::layout::servers::Servers;
 use crate::link_layer::circuits::Circuits;
-use crate::placement::Placement;
-use crate::priority::Priorities;
+use crate::link_layer::faults::Faults;
+use crate::link_layer::link::Links;
 use crate::probe::design::Probe;
 use crate::reduction::Forest;
 use crate::report::Recording;
@@ -26,7 +27,6 @@ use crate::router::marking::RouterMarking;
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Routing};
 use crate::scale_up::Contention;
-use crate::servers::Servers;
 use crate::topology::Topology;
 use crate::traffic::{AnyPattern, Scope};
 

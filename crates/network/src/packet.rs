@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
+use crate::credits::signal::Signal;
 use crate::fabric::AnyPacket;
 use crate::ids::{Channel, EndpointId, PortId, RouterId};
-use crate::signal::Signal;
 
 /// A data packet or an acknowledgement, at one of a device's ports.
 #[derive(Clone, Copy, Serialize, Deserialize, Portable, IntoBytes, TryFromBytes, Immutable)]
@@ -46,7 +46,7 @@ pub struct Header {
     pub channel: Channel,
 }
 
-/// The source of the data is to be [told](crate::loss) if this packet is dropped.
+/// The source of the data is to be [told](crate::link_layer::loss) if this packet is dropped.
 const WATCHED: u32 = 1 << 31;
 /// It has met [congestion](crate::router::marking).
 const MARKED: u32 = 1 << 30;

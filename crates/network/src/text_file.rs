@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use warpsim_model::{Inputs, Invalid};
 
-use crate::keys::Keys;
+use crate::scenario::keys::Keys;
 
 /// The text of the file that `key` names.
 pub fn read<'a>(

@@ -2,8 +2,8 @@
 
 use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
 
-use crate::keys::Keys;
-use crate::link::BIT_PICOSECONDS_PER_BYTE;
+use crate::link_layer::link::BIT_PICOSECONDS_PER_BYTE;
+use crate::scenario::keys::Keys;
 
 /// For checking the values of a congestion control's keys.
 pub const KEYS: Keys = Keys("transport.congestion_control");

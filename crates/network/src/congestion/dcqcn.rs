@@ -8,7 +8,7 @@ use warpsim_model::{Bandwidth, Bytes, Invalid, Portable, Time};
 
 use super::blueprint::{Blueprint, KEYS, Protocol};
 use super::control::{Ack, Control, Flow, Needs, Window};
-use crate::link::BANDWIDTHS;
+use crate::link_layer::link::BANDWIDTHS;
 
 pub const ABOUT: &str = "For `roce`: a rate that marks cut, and that recovers by the clock.";
 

@@ -4,7 +4,7 @@ use warpsim_model::{Invalid, Time};
 
 use super::blueprint::{Blueprint, Protocol};
 use super::control::{Control, Window};
-use crate::key_set::NoKeys;
+use crate::scenario::key_set::NoKeys;
 
 pub const ABOUT: &str =
     "Nothing reacts to congestion. Under `uet` a flow's window is fixed, and under `roce` it has none.";

@@ -6,7 +6,7 @@ use warpsim_model::{Bandwidth, Bytes, Invalid, Portable, Time};
 
 use super::blueprint::{Blueprint, KEYS, Protocol};
 use super::control::{Ack, Control, Flow, Telemetry};
-use crate::link::{BANDWIDTHS, BIT_PICOSECONDS_PER_BYTE};
+use crate::link_layer::link::{BANDWIDTHS, BIT_PICOSECONDS_PER_BYTE};
 
 pub const ABOUT: &str = "For `roce` on Ethernet: a rate that keeps the path's busiest link just below full, by its switches' telemetry.";
 

@@ -13,7 +13,7 @@ use warpsim_model::{Invalid, Portable, Time};
 
 use super::blueprint::{Blueprint, KEYS, Protocol};
 use super::control::{self, Ack, Control, Flow, Needs};
-use crate::keys::LONGEST_DELAY;
+use crate::scenario::keys::LONGEST_DELAY;
 
 pub const ABOUT: &str = "For `uet`: a window that follows marks, trims and queueing delay.";
 

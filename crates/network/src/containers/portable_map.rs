@@ -51,7 +51,7 @@ impl<K: Hash + Ord + Copy, V> PortableMap<K, V> {
         self.0.entry(key).or_insert_with(make)
     }
 
-    /// Like a [queue](crate::capacity), it gives back the room that it took at its largest.
+    /// Like a [queue](crate::containers::capacity), it gives back the room that it took at its largest.
     #[inline]
     pub fn remove(&mut self, key: K) -> Option<V> {
         let value = self.0.remove(&key);

@@ -16,11 +16,11 @@ pub enum Signal {
     Credit { port: PortId, channel: Channel, bytes: u32 } = 1,
     /// An endpoint's oldest unacknowledged packet may be overdue.
     Timeout = 5,
-    /// A transmission of a data packet to this endpoint has been [dropped](crate::loss).
+    /// A transmission of a data packet to this endpoint has been [dropped](crate::link_layer::loss).
     Loss { source: EndpointId, sequence: u32 } = 9,
     /// A source has given up a message to this endpoint, and will not send this packet of it, or any later one.
     Abandonment { source: EndpointId, sequence: u32 } = 17,
-    /// A watched transmission of this endpoint's has been [dropped](crate::loss), or the answer to it has.
+    /// A watched transmission of this endpoint's has been [dropped](crate::link_layer::loss), or the answer to it has.
     OwnLoss { destination: EndpointId, sequence: u32 } = 18,
     /// Under wormhole switching, a flit behind a packet's head has come through a router's delay.
     Flit { port: PortId, channel: Channel } = 29,
@@ -28,7 +28,7 @@ pub enum Signal {
     Nic(NicSignal) = 40,
     /// What a packet that is on its way to such a NIC has to say.
     Header(Departure, TransportHeader) = 41,
-    /// That packet has been [dropped](crate::loss).
+    /// That packet has been [dropped](crate::link_layer::loss).
     HeaderLoss { source: EndpointId, departure: Departure } = 42,
 }
 

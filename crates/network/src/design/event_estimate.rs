@@ -5,10 +5,10 @@
 
 use warpsim_model::Random;
 
-use crate::link::BIT_PICOSECONDS_PER_BYTE;
+use crate::link_layer::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::scenario::Queueing;
 use crate::traffic::Workload;
-use crate::{Network, round_trip};
+use crate::{Network, design::round_trip};
 
 /// How many flows are followed through the network, for all traffic entries together.
 const SAMPLES: usize = 32;

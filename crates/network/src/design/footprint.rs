@@ -5,7 +5,7 @@
 use warpsim_model::{Bytes, Time};
 
 use crate::traffic::Volume;
-use crate::{Network, event_estimate, round_trip};
+use crate::{Network, design::event_estimate, design::round_trip};
 
 /// A port and a node with nothing to do, with their rows in the tables.
 const PORT_BYTES: f64 = 270.0;

@@ -4,8 +4,8 @@ use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::congestion::Protocol;
 use crate::ids::EndpointId;
-use crate::link::LinkKind;
-use crate::{Network, shortest_path};
+use crate::link_layer::link::LinkKind;
+use crate::{Network, design::shortest_path};
 
 /// One link of a packet's path.
 #[derive(Clone, Copy)]

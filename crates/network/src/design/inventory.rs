@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use crate::Network;
 use crate::ids::RouterId;
-use crate::link::Tier;
+use crate::link_layer::link::Tier;
 use crate::report::cost::TotalCost;
 use crate::topology::wires;
 

@@ -1,5 +1,13 @@
 //! From a scenario to a [`Network`], and how large that is.
 
+pub(crate) mod event_estimate;
+pub(crate) mod footprint;
+pub(crate) mod idle_latency;
+pub(crate) mod inventory;
+pub(crate) mod round_trip;
+pub(crate) mod shortest_path;
+pub(crate) mod time_scales;
+
 use std::cell::RefCell;
 
 use schemars::Schema;
@@ -8,22 +16,21 @@ use warpsim_model::{
     Bandwidth, Bytes, FromScenario, Inputs, Invalid, Malformed, Summary, Warning, schema_of,
 };
 
+use crate::credits::priority::Priorities;
+use crate::design::footprint::Footprint;
+use crate::design::inventory::{Inventory, describe_cost};
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::slices;
 use crate::ethernet::transit::Transits;
-use crate::faults::Faults;
-use crate::footprint::Footprint;
 use crate::ids::EntryId;
-use crate::inventory::{Inventory, describe_cost};
-use crate::keys::Keys;
-use crate::kinds::Kinds;
-use crate::link::{BANDWIDTHS, Links, Tier};
+use crate::layout::names::Names;
+use crate::layout::placement::Placement;
+use crate::layout::servers::Servers;
 use crate::link_layer::circuits::Circuits;
-use crate::names::Names;
-use crate::placement::Placement;
-use crate::priority::Priorities;
+use crate::link_layer::faults::Faults;
+use crate::link_layer::link::{BANDWIDTHS, Links, Tier};
 use crate::probe::design::Probe;
 use crate::reduction::{Forest, Group};
 use crate::report::{Recording, summary};
@@ -32,14 +39,15 @@ use crate::router::marking::RouterMarking;
 use crate::router::timings::Timings;
 use crate::routing::{Deadlock, Detours, Routing};
 use crate::scale_up::Contention;
+use crate::scenario::keys::Keys;
+use crate::scenario::kinds::Kinds;
 use crate::scenario::{FaultKind, Queueing, RouterKind};
-use crate::servers::Servers;
 use crate::topology::lattice::LatticeKeys;
 use crate::topology::slicing::Slicing;
 use crate::topology::{PlaneKeys, Planes};
 use crate::traffic::{EntryKeys, Fabric, Volume};
 use crate::transports::TransportProtocol;
-use crate::{Network, Scenario, congestion, ethernet, round_trip, routing, topology, traffic, transports};
+use crate::{Network, Scenario, congestion, ethernet, routing, topology, traffic, transports};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";

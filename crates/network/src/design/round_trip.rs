@@ -2,10 +2,10 @@
 
 use warpsim_model::{Inputs, Time};
 
-use crate::idle_latency::{Stage, there_and_back};
+use crate::design::idle_latency::{Stage, there_and_back};
 use crate::ids::EndpointId;
-use crate::keys::Keys;
-use crate::{Network, shortest_path};
+use crate::scenario::keys::Keys;
+use crate::{Network, design::shortest_path};
 
 /// About the longest round trip, and its two ends. It tries two destinations only: the last is far in a mesh or a tree,
 /// and the middle one in a torus.

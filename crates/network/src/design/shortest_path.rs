@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use crate::ids::{EndpointId, RouterId};
-use crate::link::LinkKind;
-use crate::placement::Placement;
+use crate::layout::placement::Placement;
+use crate::link_layer::link::LinkKind;
 use crate::topology::{Topology, Trip, wires};
 
 /// A graph works out a table at each router that it is asked about, so the rest of a longer path is searched for.

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use warpsim_model::{Bytes, Time};
 
-use crate::link::BIT_PICOSECONDS_PER_BYTE;
+use crate::link_layer::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::traffic::OfferedLoad;
-use crate::{Network, round_trip};
+use crate::{Network, design::round_trip};
 
 impl Network {
     /// What the first traffic entry offers, if it is a stream with a `load`.

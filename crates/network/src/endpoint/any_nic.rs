@@ -7,8 +7,8 @@ use super::nic::Nic;
 use super::outgoing::Outgoing;
 use super::submission::Submission;
 use crate::ids::{Channel, EndpointId, PortId};
+use crate::link_layer::port::{Port, PortCounters};
 use crate::packet::Packet;
-use crate::port::{Port, PortCounters};
 use crate::report::SenderStalls;
 use crate::{Context, Network};
 

@@ -2,9 +2,9 @@
 
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Time};
 
-use crate::keys::{Keys, LONGEST_DELAY};
-use crate::link::BANDWIDTHS;
-pub use crate::server_keys::HostCosts;
+use crate::link_layer::link::BANDWIDTHS;
+use crate::scenario::keys::{Keys, LONGEST_DELAY};
+pub use crate::scenario::server_keys::HostCosts;
 
 impl HostCosts {
     pub fn checked(self) -> Result<Self, Invalid> {

@@ -10,8 +10,8 @@ use warpsim_model::{Impossible, Portable, Time, impossible, prefetch_at, prefetc
 use super::outgoing::Piece;
 use super::transport::{Transport, WATCHED_TRANSMISSIONS};
 use super::unanswered::{Answer, Unanswered};
-use crate::capacity::ReleaseSpare;
-use crate::keys::HORIZON;
+use crate::containers::capacity::ReleaseSpare;
+use crate::scenario::keys::HORIZON;
 
 /// A list of so many attempts is searched from its start. A longer one gets a few guesses, and is then bisected.
 const SHORT: usize = 32;

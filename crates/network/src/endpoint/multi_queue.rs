@@ -15,14 +15,14 @@ use super::send_queue::{Next, SendQueue};
 use super::submission::Submission;
 use super::timer::next_check;
 use super::uplinks::Uplinks;
+use crate::credits::priority::Priority;
+use crate::credits::signal::Signal;
 use crate::event::Event;
 use crate::ids::{Channel, EndpointId, PortId};
+use crate::link_layer::port::{Port, PortCounters};
 use crate::packet::Packet;
-use crate::port::{Port, PortCounters};
-use crate::priority::Priority;
 use crate::report::{Observation, SenderStalls, WindowStall};
 use crate::router::Ports;
-use crate::signal::Signal;
 use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]

@@ -8,12 +8,12 @@ use warpsim_model::{Impossible, Portable, Time};
 use super::send_queue::{Next, SendQueue};
 use super::submission::Submission;
 use super::timer::next_check;
+use crate::credits::signal::Signal;
 use crate::event::Event;
 use crate::ids::{Channel, EndpointId, PortId};
+use crate::link_layer::port::{Far, Hop, Port, PortCounters, excess_credit};
 use crate::packet::Packet;
-use crate::port::{Far, Hop, Port, PortCounters, excess_credit};
 use crate::report::{Observation, SenderStalls, WindowStall};
-use crate::signal::Signal;
 use crate::{Context, Network};
 
 /// An endpoint has one port, with one channel.

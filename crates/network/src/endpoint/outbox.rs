@@ -13,12 +13,12 @@ use super::out_of_band::send_ahead;
 use super::outgoing::{Outgoing, Piece};
 use super::transport::Transport;
 use super::windows::Windows;
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
+use crate::containers::portable_map::PortableMap;
+use crate::credits::signal::Signal;
 use crate::event::{Event, Manifest};
 use crate::ids::EndpointId;
-use crate::portable_map::PortableMap;
 use crate::report::{Message, Observation};
-use crate::signal::Signal;
 use crate::{Context, Network};
 
 /// A destination is unreachable once the packets that were given up with no acknowledgement in between would fill its

@@ -2,8 +2,8 @@
 
 use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
 
-use crate::keys::{Keys, LONGEST_DELAY};
 use crate::packet::Packet;
+use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::{self, TransportKind};
 
 const DEFAULT_MTU: Bytes = Bytes(4096);
@@ -16,7 +16,7 @@ const WINDOW_SECONDS: f64 = 15e-6;
 /// The timeout of transports that expect no loss from congestion, and so must outlast any queue.
 pub const LOSSLESS_TIMEOUT: Time = Time::from_ns(4_000_000);
 pub const DEFAULT_RETRIES: u64 = 8;
-/// A sender is [told](crate::loss) what is dropped of so many of a packet's last transmissions. Most packets never get
+/// A sender is [told](crate::link_layer::loss) what is dropped of so many of a packet's last transmissions. Most packets never get
 /// that far, and a lossy link seldom drops them all by chance.
 pub const WATCHED_TRANSMISSIONS: u32 = 4;
 
@@ -103,7 +103,7 @@ impl Transport {
         }
     }
 
-    /// Whether so many messages may fail that their destinations must be [told](crate::loss). With more retries,
+    /// Whether so many messages may fail that their destinations must be [told](crate::link_layer::loss). With more retries,
     /// a packet holds its part of the window for a long time before it is given up.
     pub fn has_few_retries(&self) -> bool {
         u64::from(self.max_retries) < DEFAULT_RETRIES

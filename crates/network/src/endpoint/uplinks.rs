@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time};
 
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
+use crate::credits::priority::Priority;
 use crate::ids::{Channel, EndpointId, PortId};
+use crate::link_layer::port::{Far, Hop, Port};
 use crate::packet::Packet;
-use crate::port::{Far, Hop, Port};
-use crate::priority::Priority;
 use crate::router::Ports;
 use crate::router::wormhole::worm::{Worm, choose_channel};
 use crate::{Context, Network};

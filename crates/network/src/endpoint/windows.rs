@@ -6,9 +6,9 @@ use warpsim_model::{Portable, mix, prefetch_one};
 use super::in_flight::InFlight;
 use super::outgoing::Piece;
 use super::transport::Transport;
+use crate::containers::port_set::share_of;
+use crate::containers::portable_map::PortableMap;
 use crate::ids::EndpointId;
-use crate::port_set::share_of;
-use crate::portable_map::PortableMap;
 
 /// Destinations fall into so many groups, whose sums fill a cache line.
 const GROUPS: usize = 13;

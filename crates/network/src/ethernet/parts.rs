@@ -1,8 +1,8 @@
 //! What the design of an Ethernet fabric is worked out from.
 
 use crate::endpoint::transport::Transport;
-use crate::link::Links;
-use crate::placement::Placement;
+use crate::layout::placement::Placement;
+use crate::link_layer::link::Links;
 use crate::router::design::RouterDesign;
 use crate::routing::Routing;
 use crate::topology::Topology;

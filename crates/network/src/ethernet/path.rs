@@ -9,8 +9,8 @@ use super::longest_path;
 use super::parts::Parts;
 use super::path_cost::{Cost, Costs};
 use crate::ids::EndpointId;
-use crate::keys::{Keys, LONGEST_DELAY};
-use crate::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind};
+use crate::link_layer::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind};
+use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::{Forwarding, RouterKind, Scenario};
 use crate::topology::Trip;
 

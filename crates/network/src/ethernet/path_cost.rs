@@ -3,7 +3,7 @@
 use warpsim_model::{Bytes, Time};
 
 use super::parts::Parts;
-use crate::link::{Link, LinkKind, Tier};
+use crate::link_layer::link::{Link, LinkKind, Tier};
 
 /// The round trip of some links, each with a router; and the part of that which is spent in transmitting.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -17,12 +17,12 @@ use super::{Context, Event};
 use crate::congestion::Telemetry;
 use crate::fabric::AnyPacket;
 use crate::ids::PortId;
-use crate::link::LinkKind;
-use crate::link_end::{Far, LinkEnd, Loan, extends_link_end};
 use crate::link_layer::errors;
-use crate::meter::Meter;
+use crate::link_layer::link::LinkKind;
+use crate::link_layer::link_end::{Far, LinkEnd, Loan, extends_link_end};
+use crate::link_layer::meter::Meter;
 use crate::report::{DropSite, Observation, Transmission};
-use crate::{AnyNetwork, Network, loss};
+use crate::{AnyNetwork, Network, link_layer::loss};
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
 #[derive(Default, Serialize, Deserialize, IntoBytes, TryFromBytes, Immutable, Portable)]
@@ -385,7 +385,7 @@ pub fn drop_frame(frame: &Frame, time: Time, site: DropSite, network: &Network, 
     }
 }
 
-/// [Tells](crate::loss) a sender that a frame will not arrive, if that is the one that it watches or the answer to it.
+/// [Tells](crate::link_layer::loss) a sender that a frame will not arrive, if that is the one that it watches or the answer to it.
 pub fn report_loss(frame: &Frame, cause: Loss, network: &Network, cx: &mut Context) {
     if frame.has(Flag::Watched) {
         let ends = [frame.source(), frame.destination()];

@@ -3,9 +3,9 @@
 use warpsim_model::mix;
 
 use super::frame::Frame;
+use crate::containers::port_set::share_of;
 use crate::ids::{PortId, RouterId};
 use crate::packet::Packet;
-use crate::port_set::share_of;
 use crate::state::AnyState;
 use crate::topology::Trip;
 use crate::topology::fork::Fork;

@@ -4,7 +4,7 @@ use warpsim_model::Time;
 
 use super::frame::Frame;
 use super::parts::Parts;
-use crate::link::{Link, LinkKind};
+use crate::link_layer::link::{Link, LinkKind};
 
 /// A frame's way over a link.
 #[derive(Clone, Copy)]

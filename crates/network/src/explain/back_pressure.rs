@@ -14,8 +14,8 @@ use super::crossing::{Crossing, LinkId, MessageId, Wiring, departure};
 use crate::Network;
 use crate::fabric::Cargo;
 use crate::ids::PortId;
-use crate::link::LinkKind;
-use crate::placement::Node;
+use crate::layout::placement::Node;
+use crate::link_layer::link::LinkKind;
 use crate::scenario::Queueing;
 
 /// A link still counts as full if it idles for one part in so many of the time, and never for longer than so many

@@ -6,8 +6,8 @@ use crate::Network;
 use crate::event::Event;
 use crate::fabric::{Cargo, Carrier};
 use crate::ids::{EndpointId, PortId};
-use crate::link::LinkKind;
-use crate::placement::Node;
+use crate::layout::placement::Node;
+use crate::link_layer::link::LinkKind;
 use crate::report::bottleneck::LinkName;
 
 /// One direction of a link, by the LP and the port that send on it.

@@ -10,8 +10,8 @@ use super::crossing::{LinkId, Wiring};
 use super::flight::{Held, Journey};
 use super::tracer::Tracer;
 use crate::ids::EndpointId;
-use crate::link::Tier;
-use crate::placement::Node;
+use crate::layout::placement::Node;
+use crate::link_layer::link::Tier;
 
 /// So many causes are listed at most, and none that is so many times smaller than the worst.
 const MOST_CAUSES: usize = 10;

@@ -9,7 +9,7 @@ use super::blame::Evidence;
 use super::crossing::LinkId;
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId};
-use crate::link::LinkKind;
+use crate::link_layer::link::LinkKind;
 use crate::report::Transmission;
 
 pub struct Flight {

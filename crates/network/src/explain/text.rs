@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use warpsim_model::{Bytes, Time};
 
 use super::findings::{Cause, Culprit, Findings, Hop, Message, Outage};
-use crate::rounding::roughly;
+use crate::report::rounding::roughly;
 
 /// The JSON has more.
 const CAUSES_SHOWN: usize = 5;

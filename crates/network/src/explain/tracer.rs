@@ -14,11 +14,11 @@ use super::back_pressure::{Blocker, Links, Reason, Root};
 use super::blame::{Accounts, Charge, Evidence};
 use super::crossing::{LinkId, MessageId};
 use super::flight::{Fate, Flight, Held, Hop, Journey, OpenMessage};
+use crate::design::idle_latency::{self, Stage};
 use crate::event::{Announcement, Event};
 use crate::fabric::{AnySignal, Cargo, Carrier};
-use crate::idle_latency::{self, Stage};
 use crate::ids::EndpointId;
-use crate::placement::Node;
+use crate::layout::placement::Node;
 use crate::report::{DropSite, Observation, Transmission};
 use crate::{Network, with_model};
 

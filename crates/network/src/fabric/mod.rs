@@ -1,6 +1,6 @@
 //! What a kind of fabric brings to the model: its devices, its packets, and the other events that only it has.
 //!
-//! There are two: [routers with credits](crate::device), and [Ethernet](crate::ethernet). Each is a model of its own to the
+//! There are two: [routers with credits](crate::credits::device), and [Ethernet](crate::ethernet). Each is a model of its own to the
 //! engines. Topologies, routing, links, faults, hellos, hosts and traffic are common to them.
 
 mod any_network;

@@ -9,8 +9,8 @@ use std::sync::OnceLock;
 use warpsim_model::Invalid;
 
 use crate::ids::{EndpointId, RouterId};
-use crate::keys::Keys;
-use crate::number_or_text::NumberOrText;
+use crate::scenario::keys::Keys;
+use crate::scenario::number_or_text::NumberOrText;
 
 #[derive(Default)]
 pub struct Names {

@@ -6,9 +6,9 @@
 use foldhash::HashMap;
 use warpsim_model::Invalid;
 
-use crate::divisor::SmallDivisor;
 use crate::ids::{EndpointId, RouterId};
-use crate::keys::Keys;
+use crate::layout::divisor::SmallDivisor;
+use crate::scenario::keys::Keys;
 use crate::topology::Topology;
 
 pub enum Numbering {

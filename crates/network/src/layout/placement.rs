@@ -5,14 +5,14 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Invalid, LpId, Segment, Time};
 
-use crate::divisor::Divisor;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::keys::Keys;
-use crate::link::{LinkKind, Links, Tier};
-use crate::names::Names;
-use crate::number_or_text::NumberOrText;
-use crate::numbering::Numbering;
-use crate::servers::Servers;
+use crate::layout::divisor::Divisor;
+use crate::layout::names::Names;
+use crate::layout::numbering::Numbering;
+use crate::layout::servers::Servers;
+use crate::link_layer::link::{LinkKind, Links, Tier};
+use crate::scenario::keys::Keys;
+use crate::scenario::number_or_text::NumberOrText;
 use crate::topology::Topology;
 use crate::topology::slicing::{Slice, Slicing};
 

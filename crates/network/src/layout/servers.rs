@@ -4,11 +4,11 @@ use foldhash::HashSet;
 use warpsim_model::{Inputs, Invalid};
 
 use crate::ids::{EndpointId, RouterId};
-use crate::keys::Keys;
-use crate::link::BANDWIDTHS;
-use crate::numbering::Numbering;
+use crate::layout::numbering::Numbering;
+use crate::link_layer::link::BANDWIDTHS;
 use crate::scale_up::Islands;
-use crate::server_keys::{ScaleUp, ServerKeys};
+use crate::scenario::keys::Keys;
+use crate::scenario::server_keys::{ScaleUp, ServerKeys};
 use crate::topology::Topology;
 
 const KEYS: Keys = Keys("servers");

@@ -11,9 +11,9 @@ use super::spans::is_within;
 use crate::event::{Event, Fault};
 use crate::fabric::AnyPacket;
 use crate::ids::{PortId, RouterId};
-use crate::keys::{HORIZON, Keys};
-use crate::placement::Placement;
+use crate::layout::placement::Placement;
 use crate::scenario::Circuit;
+use crate::scenario::keys::{HORIZON, Keys};
 use crate::topology::{Topology, cables};
 
 type End = (LpId, PortId);

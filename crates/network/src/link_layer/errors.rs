@@ -6,8 +6,8 @@
 
 use warpsim_model::{Bytes, Random, Time};
 
-use crate::link_end::LinkEnd;
-use crate::meter::Meter;
+use crate::link_layer::link_end::LinkEnd;
+use crate::link_layer::meter::Meter;
 use crate::report::Observation;
 use crate::{AnyNetwork, Context, Network};
 

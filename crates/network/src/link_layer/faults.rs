@@ -9,9 +9,9 @@ use warpsim_model::{Context, Inputs, Invalid, LpId, Model, Random, Time};
 use crate::event::{Event, Fault};
 use crate::fabric::AnyPacket;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::keys::{HORIZON, Keys};
+use crate::layout::placement::Placement;
 use crate::link_layer::spans::{coalesce, is_within};
-use crate::placement::Placement;
+use crate::scenario::keys::{HORIZON, Keys};
 use crate::scenario::{self, FaultKind, RouterKind, Scenario, TransportKind};
 use crate::topology::{Topology, cables, far_end, wires};
 

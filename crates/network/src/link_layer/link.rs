@@ -6,9 +6,9 @@ use std::ops::Index;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Time};
 
-use crate::by_tier::ByTier;
-use crate::keys::Keys;
 use crate::scenario;
+use crate::scenario::by_tier::ByTier;
+use crate::scenario::keys::Keys;
 
 /// A byte takes so many picoseconds at one bit a second.
 pub const BIT_PICOSECONDS_PER_BYTE: u64 = 8_000_000_000_000;

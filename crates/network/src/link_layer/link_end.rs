@@ -7,7 +7,7 @@ use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use crate::Network;
 use crate::ids::PortId;
-use crate::link::LinkKind;
+use crate::link_layer::link::LinkKind;
 use crate::report::DropSite;
 
 /// What is at the other end of a link.
@@ -52,7 +52,7 @@ pub struct LinkEnd {
     pub fragile: bool,
     /// Whether the hello protocol has given up on it, or its circuit is dark or about to be.
     pub dead: bool,
-    /// At how many edges of the measuring window its [meter](crate::meter) has been read.
+    /// At how many edges of the measuring window its [meter](crate::link_layer::meter) has been read.
     pub edges_passed: u8,
 }
 
@@ -106,7 +106,7 @@ impl LinkEnd {
 macro_rules! extends_link_end {
     ($port:ty) => {
         impl std::ops::Deref for $port {
-            type Target = $crate::link_end::LinkEnd;
+            type Target = $crate::link_layer::link_end::LinkEnd;
 
             #[inline(always)]
             fn deref(&self) -> &Self::Target {

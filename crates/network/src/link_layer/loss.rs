@@ -9,15 +9,15 @@
 
 use warpsim_model::Time;
 
+use crate::credits::signal::Signal;
 use crate::endpoint::out_of_band::delay_ahead;
 use crate::ethernet::signal::{self, Loss};
 use crate::ethernet::transport_header::Departure;
 use crate::event::Event;
 use crate::ids::EndpointId;
+use crate::layout::placement::Node;
 use crate::packet::{Header, Packet};
-use crate::placement::Node;
 use crate::report::{DropSite, Observation, Transmission};
-use crate::signal::Signal;
 use crate::{AnyNetwork, Context, Network};
 
 impl Network {

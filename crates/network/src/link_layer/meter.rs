@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
 use crate::Network;
-use crate::link_end::LinkEnd;
+use crate::link_layer::link_end::LinkEnd;
 
 /// A port's count at the window's end, less that at its start. Each is zero until the link is booked that far,
 /// so the difference wraps round while the window is open.

@@ -2,4 +2,10 @@
 
 pub mod circuits;
 pub mod errors;
+pub(crate) mod faults;
+pub(crate) mod link;
+pub(crate) mod link_end;
+pub(crate) mod loss;
+pub(crate) mod meter;
+pub(crate) mod port;
 pub mod spans;

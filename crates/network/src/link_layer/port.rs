@@ -9,16 +9,16 @@ use std::hint::select_unpredictable;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Credit, Credits, Impossible, Link, Moment, PORTS, Portable, Time, impossible};
 
+use crate::credits::signal::Signal;
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
-use crate::link::{self, LinkKind, Rate, Tier};
-pub use crate::link_end::Far;
-use crate::link_end::{LinkEnd, Loan, extends_link_end};
 use crate::link_layer::errors;
-use crate::loss::drop_packet;
-use crate::meter::Meter;
+use crate::link_layer::link::{self, LinkKind, Rate, Tier};
+pub use crate::link_layer::link_end::Far;
+use crate::link_layer::link_end::{LinkEnd, Loan, extends_link_end};
+use crate::link_layer::loss::drop_packet;
+use crate::link_layer::meter::Meter;
 use crate::packet::{Header, Packet};
-use crate::signal::Signal;
 use crate::{Context, Network, Wires};
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).

@@ -4,8 +4,8 @@ use warpsim_model::{Invalid, LpId, Time};
 
 use super::keys::ProbeKeys;
 use crate::ids::{EndpointId, PortId};
-use crate::keys::{Keys, LONGEST_DELAY};
-use crate::placement::Placement;
+use crate::layout::placement::Placement;
+use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::topology::{Topology, cables};
 
 const DEFAULT_EVERY: Time = Time::from_ns(1000);

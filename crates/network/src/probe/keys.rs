@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use warpsim_model::Time;
 
-use crate::number_or_text::NumberOrText;
+use crate::scenario::number_or_text::NumberOrText;
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use warpsim_model::{Portable, Time};
 
-use crate::link::LinkKind;
+use crate::link_layer::link::LinkKind;
 
 #[derive(Clone, Copy, Debug, Portable)]
 pub enum Quantity {

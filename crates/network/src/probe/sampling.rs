@@ -9,8 +9,8 @@ use super::readings::{ConnectionReading, OutputReading, Quantity, Sample};
 use crate::AnyNetwork;
 use crate::event::Event;
 use crate::fabric::AnyDevice;
-use crate::keys::HORIZON;
 use crate::report::Observation;
+use crate::scenario::keys::HORIZON;
 use crate::{Context, Network};
 
 /// Sets the timers of the LP that is starting.

@@ -9,7 +9,7 @@ use super::signal::Signal;
 use super::sums::Sums;
 use crate::Network;
 use crate::event::Event;
-use crate::placement::Node;
+use crate::layout::placement::Node;
 
 /// A device has one once it has had a part in a reduction.
 #[derive(Debug, Serialize, Deserialize, Portable)]

@@ -10,9 +10,9 @@ use super::tree::{Branch, Planner};
 use crate::endpoint::transport::DEFAULT_RETRIES;
 use crate::ethernet::parts::Parts;
 use crate::ids::{EndpointId, EntryId, RouterId};
-use crate::keys::Keys;
-use crate::link::LinkKind;
+use crate::link_layer::link::LinkKind;
 use crate::scenario::Scenario;
+use crate::scenario::keys::Keys;
 
 /// The default buffer holds what an endpoint sends in so many of the tree's idle round trips.
 const ROUND_TRIPS: u64 = 2;

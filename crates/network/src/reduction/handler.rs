@@ -7,7 +7,7 @@ use super::lanes::{Lender, Outlet};
 use super::signal::Signal;
 use crate::fabric::AnyDevice;
 use crate::ids::PortId;
-use crate::link_end::Loan;
+use crate::link_layer::link_end::Loan;
 use crate::{AnyNetwork, Context, Network};
 
 #[inline(never)]

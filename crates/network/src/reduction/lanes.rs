@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
 use super::signal::{Piece, Signal};
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
+use crate::containers::portable_map::PortableMap;
 use crate::event::Event;
 use crate::ids::PortId;
-use crate::link_end::{Far, Loan};
-use crate::portable_map::PortableMap;
+use crate::link_layer::link_end::{Far, Loan};
 use crate::report::Observation;
 use crate::{AnyNetwork, Context, Network};
 

@@ -7,10 +7,10 @@ use warpsim_model::{Bytes, Impossible, Portable, Time, impossible};
 
 use super::lanes::{Lanes, Lender, Outlet};
 use super::signal::{Contribution, Piece, Portion};
+use crate::containers::portable_map::PortableMap;
 use crate::event::Manifest;
 use crate::ids::PortId;
 use crate::packet::Leg;
-use crate::portable_map::PortableMap;
 use crate::report::{Delivery, Observation};
 use crate::{AnyNetwork, Context, Network};
 

@@ -5,8 +5,8 @@ use warpsim_model::{Impossible, Portable, impossible};
 
 use super::signal::Piece;
 use super::{Forest, TreeId};
+use crate::containers::portable_map::PortableMap;
 use crate::ids::RouterId;
-use crate::portable_map::PortableMap;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Sums {

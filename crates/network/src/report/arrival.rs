@@ -7,7 +7,7 @@ use warpsim_model::Time;
 
 use super::Delivery;
 use crate::Network;
-use crate::link::BIT_PICOSECONDS_PER_BYTE;
+use crate::link_layer::link::BIT_PICOSECONDS_PER_BYTE;
 
 /// A packet on its last link. Amounts are in bits a second times picoseconds, so that its parts add up exactly.
 #[derive(Clone, Copy)]

@@ -9,10 +9,10 @@ use warpsim_model::{Bandwidth, Bytes, Max, Time, Warning, statistics};
 use super::window::Window;
 use crate::Network;
 use crate::ids::PortId;
-use crate::link::{BIT_PICOSECONDS_PER_BYTE, Link};
-use crate::placement::Node;
-use crate::port::{Far, Port};
-use crate::rounding::roughly;
+use crate::layout::placement::Node;
+use crate::link_layer::link::{BIT_PICOSECONDS_PER_BYTE, Link};
+use crate::link_layer::port::{Far, Port};
+use crate::report::rounding::roughly;
 
 /// A link is full if it sends for this share of the measuring window.
 pub const FULL: f64 = 0.99;

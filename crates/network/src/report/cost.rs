@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Invalid;
 
-use crate::keys::Keys;
+use crate::scenario::keys::Keys;
 
 /// It keeps every total finite.
 const MOST: f64 = 1e15;

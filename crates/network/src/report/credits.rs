@@ -6,8 +6,8 @@ use warpsim_model::{Keyed, LpId, Sum, statistics};
 
 use crate::Network;
 use crate::ids::PortId;
-use crate::placement::Node;
-use crate::port::Port;
+use crate::layout::placement::Node;
+use crate::link_layer::port::Port;
 use crate::router::Router;
 
 statistics! {

@@ -15,7 +15,7 @@ use crate::ethernet::nic::endpoint::Endpoint;
 use crate::ethernet::port::Port;
 use crate::ethernet::switch::Switch;
 use crate::ids::{Channel, PortId};
-use crate::placement::Node;
+use crate::layout::placement::Node;
 use crate::probe::occupancy::Side;
 use crate::topology::far_end;
 

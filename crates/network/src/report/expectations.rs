@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
 
-use crate::keys::Keys;
+use crate::scenario::keys::Keys;
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -3,7 +3,7 @@
 use warpsim_model::{Time, Warning};
 
 use crate::Network;
-use crate::rounding::roughly;
+use crate::report::rounding::roughly;
 
 /// Nothing was sent or delivered after the `end`.
 pub fn warning(end: Time, network: &Network) -> Option<Warning> {

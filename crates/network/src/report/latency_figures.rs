@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use warpsim_model::Histogram;
 
-use crate::rounding::roughly;
+use crate::report::rounding::roughly;
 
 pub fn distribution(latency: &Histogram) -> Value {
     let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| latency.quantile(share));

@@ -4,10 +4,10 @@ use warpsim_model::{Cell, LpId, Output, Statistics, TableId, Time};
 
 use super::{Message, Observation};
 use crate::ids::{EntryId, PortId, RouterId};
-use crate::placement::Node;
+use crate::layout::placement::Node;
 use crate::probe::occupancy::{Occupancy, Side};
 use crate::probe::readings::Sample;
-use crate::{Network, idle_latency};
+use crate::{Network, design::idle_latency};
 
 /// It follows the tables that every run has.
 const MESSAGES: TableId = TableId(5);

@@ -5,7 +5,7 @@ use warpsim_model::{Time, Warning};
 use super::series::Sample;
 use super::totals::Totals;
 use crate::Network;
-use crate::rounding::roughly;
+use crate::report::rounding::roughly;
 
 /// Where packets are lost too, the warning is given if this share of the packets, or more, arrived again.
 const LEAST_SHARE: f64 = 0.01;

@@ -16,7 +16,7 @@ use super::quarters::{FEWEST_MESSAGES, Quarter};
 use super::totals::{Messages, Totals};
 use crate::Network;
 use crate::ids::EntryId;
-use crate::rounding::roughly;
+use crate::report::rounding::roughly;
 use crate::traffic::OfferedLoad;
 
 /// Queues count as growing if this share more is offered than carried. Latency then grows by the same share of

@@ -10,7 +10,7 @@ use super::totals::{Messages, Totals};
 use super::window::Window;
 use crate::Network;
 use crate::ids::EntryId;
-use crate::rounding::roughly;
+use crate::report::rounding::roughly;
 use crate::traffic::OfferedLoad;
 
 /// The queues were still filling if every later quarter's latency is above the first's by this factor.

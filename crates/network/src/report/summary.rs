@@ -11,11 +11,11 @@ use super::warnings::{self, Ending};
 use super::window::Window;
 use super::{arrival, tables};
 use crate::Network;
+use crate::design::inventory::{Inventory, describe_cost};
 use crate::ids::EntryId;
-use crate::inventory::{Inventory, describe_cost};
-use crate::keys::Keys;
-use crate::latency_figures::{distribution, spread};
-use crate::rounding::roughly;
+use crate::report::latency_figures::{distribution, spread};
+use crate::report::rounding::roughly;
+use crate::scenario::keys::Keys;
 use crate::traffic::Conclusion;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {

@@ -7,7 +7,7 @@ use warpsim_model::{Bandwidth, Cell, Output, Table, TableId, Time};
 
 use super::totals::{Tally, Totals};
 use crate::Network;
-use crate::link::utilisation;
+use crate::link_layer::link::utilisation;
 
 /// What is recorded for links of this bandwidth that sent so many bytes in the window.
 pub fn cell(bandwidth: Bandwidth, bytes: u64, network: &Network, output: &Output<Tally>) -> Cell {

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use warpsim_model::{Invalid, Time};
 
-use crate::keys::Keys;
 use crate::scenario::Between;
+use crate::scenario::keys::Keys;
 use crate::traffic::{AnyPattern, OfferedLoad};
 
 /// A stream that sends less than this share of what the largest does has no say in where the steady state is.

@@ -17,8 +17,8 @@ use warpsim_model::{Bytes, Keyed, Max, Sum, Time, Warning, statistics};
 use super::bottleneck::Bottleneck;
 use super::stall::{SenderStalls, WindowStall};
 use crate::ids::EndpointId;
-use crate::rounding::roughly;
-use crate::{Network, round_trip, shortest_path};
+use crate::report::rounding::roughly;
+use crate::{Network, design::round_trip, design::shortest_path};
 
 /// A round trip counts as free of congestion up to this multiple of the same in an empty network.
 const UNCONGESTED: f64 = 1.2;

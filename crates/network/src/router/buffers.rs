@@ -5,10 +5,10 @@
 
 use warpsim_model::{Bytes, Invalid};
 
-use crate::by_tier::ByTier;
-use crate::keys::Keys;
-use crate::link::{Links, Tier};
-use crate::priority::Priorities;
+use crate::credits::priority::Priorities;
+use crate::link_layer::link::{Links, Tier};
+use crate::scenario::by_tier::ByTier;
+use crate::scenario::keys::Keys;
 use crate::scenario::{self, RouterKind};
 
 const KEYS: Keys = Keys("router");

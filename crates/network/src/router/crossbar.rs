@@ -14,11 +14,11 @@ use warpsim_model::{Impossible, Portable, Time};
 
 use super::per_channel::PerChannel;
 use super::ports::Ports;
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
+use crate::credits::priority::Priority;
 use crate::event::Event;
 use crate::ids::PortId;
-use crate::port::Buffered;
-use crate::priority::Priority;
+use crate::link_layer::port::Buffered;
 use crate::scenario::Queueing;
 use crate::{Context, Network};
 

@@ -6,10 +6,10 @@ use warpsim_model::{Inputs, Invalid, Time};
 
 use super::buffers::{self, Buffers};
 use super::overrides::Overrides;
-use crate::keys::Keys;
-use crate::link::{Link, Links, Receiver, Tier, VariantId};
-use crate::names::Names;
-use crate::priority::Priorities;
+use crate::credits::priority::Priorities;
+use crate::layout::names::Names;
+use crate::link_layer::link::{Link, Links, Receiver, Tier, VariantId};
+use crate::scenario::keys::Keys;
 use crate::scenario::{self, Queueing, RouterKind};
 use crate::topology::Topology;
 

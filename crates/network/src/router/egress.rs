@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
 use crate::Network;
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
 use crate::ids::PortId;
-use crate::port::Buffered;
+use crate::link_layer::port::Buffered;
 
 /// The packets that have their credit, and wait only for their links.
 #[derive(Serialize, Deserialize, Portable)]

@@ -6,11 +6,11 @@ use std::hint::select_unpredictable as select;
 use warpsim_model::{Credits, Hops, PORTS, Time};
 
 use super::{Exit, Ports, Queues, Router};
-use crate::device::Device;
+use crate::credits::device::Device;
 use crate::ids::{Channel, PortId, RouterId};
-use crate::numbering::Numbering;
+use crate::layout::numbering::Numbering;
+use crate::link_layer::port::Slot;
 use crate::packet::Header;
-use crate::port::Slot;
 use crate::routing::LoadCache;
 use crate::{CreditModel, Network, Wires};
 

@@ -14,10 +14,10 @@ use warpsim_model::{Impossible, Portable, Time, ensure, prefetch_one};
 use super::design::Hello;
 use crate::event::{Event, Greeting};
 use crate::ids::{PortId, RouterId};
-use crate::keys::HORIZON;
-use crate::link_end::{Far, LinkEnd};
+use crate::layout::placement::Node;
+use crate::link_layer::link_end::{Far, LinkEnd};
 use crate::link_layer::spans::coalesce;
-use crate::placement::Node;
+use crate::scenario::keys::HORIZON;
 use crate::topology::far_end;
 use crate::{AnyNetwork, Context, Network};
 

@@ -8,7 +8,7 @@ use warpsim_model::{Invalid, Random, Time};
 use crate::ethernet::parts::Parts;
 use crate::ethernet::switch::design::Marking;
 use crate::ethernet::switch::features::Features;
-use crate::link::{LinkKind, Links, Tier};
+use crate::link_layer::link::{LinkKind, Links, Tier};
 
 /// By kind of link.
 pub struct RouterMarking(Vec<Marking>);

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use warpsim_model::{Inputs, Invalid};
 
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::keys::Keys;
-use crate::link::{LinkKind, Links, Tier, VariantId};
-use crate::names::Names;
+use crate::layout::names::Names;
+use crate::link_layer::link::{LinkKind, Links, Tier, VariantId};
+use crate::scenario::keys::Keys;
 use crate::scenario::{Ecn, EcnChoice, Override, Router, RouterKind};
 use crate::topology::relinked::{Relink, Relinked};
 use crate::topology::{Topology, Wire, wires};

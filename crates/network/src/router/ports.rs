@@ -8,14 +8,14 @@ use warpsim_model::{Credit, Credits, Impossible, PORTS, Portable, Random, Time, 
 
 use super::egress::EgressQueues;
 use super::per_channel::PerChannel;
+use crate::credits::signal::Signal;
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
-use crate::link_end::LinkEnd;
-use crate::link_end::Loan;
+use crate::link_layer::link_end::LinkEnd;
+use crate::link_layer::link_end::Loan;
+use crate::link_layer::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
 use crate::packet::Packet;
-use crate::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
 use crate::probe::occupancy::{Lane, Occupancy};
-use crate::signal::Signal;
 use crate::{Context, Network, Wires};
 
 #[derive(Serialize, Deserialize, Portable)]

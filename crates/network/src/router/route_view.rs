@@ -3,7 +3,7 @@
 use warpsim_model::{Random, Time};
 
 use crate::ids::PortId;
-use crate::port::Port;
+use crate::link_layer::port::Port;
 use crate::routing::Switch;
 use crate::{Context, Network};
 

@@ -3,7 +3,7 @@
 use warpsim_model::{Bandwidth, Time};
 
 use super::design::RouterDesign;
-use crate::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind, Links, Rate};
+use crate::link_layer::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind, Links, Rate};
 
 /// So many kinds of link are listed.
 const KINDS: usize = 256;
@@ -74,7 +74,7 @@ impl Timings {
 }
 
 impl Timing<'_> {
-    /// [`Link::time_for`](crate::link::Link::time_for) in half the instructions.
+    /// [`Link::time_for`](crate::link_layer::link::Link::time_for) in half the instructions.
     #[inline(always)]
     pub fn time_for(self, bytes: u32) -> Time {
         time_for(self.0.byte_time[self.1], bytes)

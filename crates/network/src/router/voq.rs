@@ -11,10 +11,10 @@ use warpsim_model::{Impossible, Portable, Time, prefetch_one, touch};
 
 use super::per_channel::PerChannel;
 use super::ports::Ports;
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
 use crate::ids::{Channel, EndpointId, PortId};
+use crate::link_layer::port::{Buffered, Hop};
 use crate::packet::{Header, Packet};
-use crate::port::{Buffered, Hop};
 use crate::{Context, Network};
 
 /// A queue that has no packets keeps its allocation for its next use, if that holds no more than so many.

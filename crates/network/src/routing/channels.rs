@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use warpsim_model::{Invalid, Warning, mix};
 
+use crate::credits::priority::Priorities;
 use crate::ids::Channel;
-use crate::keys::Keys;
 use crate::packet::Header;
-use crate::priority::Priorities;
 use crate::scenario::Scenario;
+use crate::scenario::keys::Keys;
 
 /// The channels that are set aside for detours when a scenario with `[hello]` or circuits says how many there
 /// are. That is enough for any detour of five links, and for most longer ones.

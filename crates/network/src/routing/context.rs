@@ -3,8 +3,8 @@
 use warpsim_model::{Random, Time};
 
 use super::tie_break;
+use crate::containers::port_set::PortSet;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::port_set::PortSet;
 use crate::topology::{Topology, Trip};
 
 /// A router as routing sees it. Every reading of a port goes through here.

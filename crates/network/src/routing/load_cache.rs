@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 use warpsim_model::Time;
 
 use super::tie_break::{self, best_in_word, best_of_words, holder, lowest_in_word, rank};
+use crate::containers::port_set::{PortSet, bits};
 use crate::ids::{PortId, RouterId};
-use crate::port_set::{PortSet, bits};
 
 /// So few ports are read afresh for each choice.
 const FEW: u32 = 8;

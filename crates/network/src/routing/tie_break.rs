@@ -11,8 +11,8 @@ use std::hint::select_unpredictable as select;
 
 use warpsim_model::mix;
 
+use crate::containers::port_set::{PortSet, bits};
 use crate::ids::{PortId, RouterId};
-use crate::port_set::{PortSet, bits};
 
 /// With no more ports than this, it is quickest to find the cost and the lot of each.
 pub(super) const FEW: u32 = 3;

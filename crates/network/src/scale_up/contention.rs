@@ -8,7 +8,7 @@ use warpsim_model::Time;
 
 use super::Flow;
 use crate::ids::EndpointId;
-use crate::servers::Servers;
+use crate::layout::servers::Servers;
 use crate::traffic::{AnyPattern, Partners, Scope};
 
 #[derive(Default)]

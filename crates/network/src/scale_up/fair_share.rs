@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Portable, Time};
 
 use super::{Flow, Side, Transfer};
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
 use crate::event::Event;
 use crate::ids::EndpointId;
 use crate::{AnyNetwork, Context};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 
 use crate::ids::{EndpointId, RouterId};
-use crate::numbering::Numbering;
+use crate::layout::numbering::Numbering;
 use crate::topology::{Topology, wires};
 
 /// Each endpoint's part, which is named after its first router.

@@ -7,10 +7,10 @@ use warpsim_model::{Portable, Time};
 
 use super::fair_share::{Ended, FairShare};
 use super::{Flow, Side, Transfer};
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
 use crate::event::Event;
 use crate::ids::EndpointId;
-use crate::server_keys::ScaleUp;
+use crate::scenario::server_keys::ScaleUp;
 use crate::{AnyNetwork, Context, Network};
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer};
 
-use crate::text_or_table::text_or_table;
+use crate::scenario::text_or_table::text_or_table;
 
 #[derive(Clone, Copy, Debug, JsonSchema)]
 #[schemars(untagged)]

@@ -10,7 +10,7 @@ use warpsim_model::{Change, Divergence, LpId, Time};
 use crate::Network;
 use crate::fabric::AnyDevice;
 use crate::ids::EntryId;
-use crate::link_end::Booking;
+use crate::link_layer::link_end::Booking;
 use crate::state::AnyState;
 
 /// The differences between an old network and a new one.

@@ -6,11 +6,11 @@ use serde_json::Value;
 use warpsim_model::{Invalid, Malformed};
 
 use crate::congestion::{self, AnyControl, Control, dcqcn, dctcp, fixed, hpcc, nscc, rccc, swift};
-use crate::key_set::{Both, KeySet};
-use crate::registry::{Given, Registry};
 use crate::routing::rules::{adaptive, minimal, progressive, spray, two_choices, ugal, valiant};
 use crate::routing::{self, AnyRule, Rule};
 use crate::scenario::Scenario;
+use crate::scenario::key_set::{Both, KeySet};
+use crate::scenario::registry::{Given, Registry};
 use crate::state::{self, StateType};
 use crate::topology::{
     self, PlaneKeys, Topology, clos, dragonfly, dragonfly_plus, fat_tree, graph, grid, hyperx,

@@ -4,18 +4,29 @@
 //! The doc comments are what editors show and what `docs/scenario-reference.md` says, in the form that
 //! [`warpsim_model::schema_of`] describes. After a change, run `scripts/schema`.
 
+pub(crate) mod by_tier;
+pub(crate) mod change;
+pub(crate) mod key_set;
+pub(crate) mod keys;
+pub(crate) mod kinds;
+pub(crate) mod number_or_text;
+pub(crate) mod registry;
+pub(crate) mod server_keys;
+pub(crate) mod shared_key;
+pub(crate) mod text_or_table;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bandwidth, Bytes, Time};
 
-use crate::by_tier::ByTier;
-use crate::number_or_text::NumberOrText;
 use crate::probe::keys::ProbeKeys;
-use crate::registry::{KindChoice, KindTable};
 use crate::report::cost::Costs;
 use crate::report::expectations::ExpectKeys;
-use crate::server_keys::{HostCosts, ServerKeys};
-use crate::text_or_table::text_or_table;
+use crate::scenario::by_tier::ByTier;
+use crate::scenario::number_or_text::NumberOrText;
+use crate::scenario::registry::{KindChoice, KindTable};
+use crate::scenario::server_keys::{HostCosts, ServerKeys};
+use crate::scenario::text_or_table::text_or_table;
 
 /// An interconnect and its workload, simulated packet by packet.
 #[derive(Clone, Debug, Deserialize, JsonSchema)]

@@ -9,10 +9,10 @@ use serde_json::{Map, Value, json};
 use toml::Table;
 use warpsim_model::{Invalid, Malformed};
 
-use crate::key_set::{KeySet, missing_key};
-use crate::keys::Keys;
-use crate::shared_key;
-use crate::text_or_table::text_or_table;
+use crate::scenario::key_set::{KeySet, missing_key};
+use crate::scenario::keys::Keys;
+use crate::scenario::shared_key;
+use crate::scenario::text_or_table::text_or_table;
 
 /// A table with a `kind`, as it is written.
 #[derive(Clone, Debug, Default, Deserialize)]

@@ -2,10 +2,10 @@
 
 use warpsim_model::{Bandwidth, Inputs, Invalid, Time};
 
-use crate::keys::Keys;
-use crate::link::{LinkKind, Links, Tier};
-use crate::names::Names;
-use crate::server_keys::ServerKeys;
+use crate::layout::names::Names;
+use crate::link_layer::link::{LinkKind, Links, Tier};
+use crate::scenario::keys::Keys;
+use crate::scenario::server_keys::ServerKeys;
 
 /// For checking the values of `[topology]`.
 pub const KEYS: Keys = Keys("topology");

@@ -4,9 +4,9 @@ use warpsim_model::Invalid;
 
 use super::wiring::{Topology, wires};
 use crate::ids::{PortId, RouterId};
-use crate::keys::Keys;
-use crate::names::Names;
-use crate::number_or_text::NumberOrText;
+use crate::layout::names::Names;
+use crate::scenario::keys::Keys;
+use crate::scenario::number_or_text::NumberOrText;
 
 /// The first router, and its ports that lead to the second: all of them, or that of one `cable`.
 pub fn between(

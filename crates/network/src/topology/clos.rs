@@ -15,10 +15,10 @@ use super::blueprint::{Blueprint, KEYS};
 use super::fork::Fork;
 use super::shape::{Shape, Size, largest};
 use super::wiring::{Previous, Topology, Trip, Wire};
-use crate::divisor::Divisor;
+use crate::containers::port_set::PortSet;
 use crate::ids::{PortId, RouterId};
-use crate::link::{LinkKind, Tier};
-use crate::port_set::PortSet;
+use crate::layout::divisor::Divisor;
+use crate::link_layer::link::{LinkKind, Tier};
 
 pub const ABOUT: &str = "Any folded Clos network, tier by tier. Its leaves are numbered first.";
 

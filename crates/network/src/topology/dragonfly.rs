@@ -13,10 +13,10 @@ use super::compass::{Bundle, Compass};
 use super::global_links::{End, GlobalLinks};
 use super::shape::{Shape, Size, largest, links_between_halves};
 use super::wiring::{Previous, Topology, Trip, Wire};
-use crate::divisor::SmallDivisor;
+use crate::containers::port_set::PortSet;
 use crate::ids::{PortId, RouterId};
-use crate::link::{LinkKind, Tier};
-use crate::port_set::PortSet;
+use crate::layout::divisor::SmallDivisor;
+use crate::link_layer::link::{LinkKind, Tier};
 
 pub const ABOUT: &str =
     "Fully connected groups of routers, with equally many global links between each pair of groups.";

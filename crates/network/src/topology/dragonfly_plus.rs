@@ -12,10 +12,10 @@ use super::blueprint::{Blueprint, KEYS};
 use super::global_links::{End, GlobalLinks};
 use super::shape::{Shape, Size, largest};
 use super::wiring::{Previous, Topology, Trip, Wire};
-use crate::divisor::Divisor;
+use crate::containers::port_set::PortSet;
 use crate::ids::{PortId, RouterId};
-use crate::link::{LinkKind, Tier};
-use crate::port_set::PortSet;
+use crate::layout::divisor::Divisor;
+use crate::link_layer::link::{LinkKind, Tier};
 
 pub const ABOUT: &str = "Groups that are two-tier fat trees, whose spines have equally many global links to each other \
                          group. Its leaves are numbered first.";

@@ -1,5 +1,5 @@
 //! Any wiring, read from a file. A router's ports are in the order in which the file names its links,
-//! followed by those for its endpoints. Endpoints keep the file's numbers, and [`Names`](crate::names::Names) has those of the routers.
+//! followed by those for its endpoints. Endpoints keep the file's numbers, and [`Names`](crate::layout::names::Names) has those of the routers.
 
 mod classes;
 
@@ -16,9 +16,9 @@ use super::import::{Format, Rating, Wiring};
 use super::path_table::PathTable;
 use super::shape::{Shape, Size};
 use super::wiring::{Previous, Topology, Trip, Wire};
+use crate::containers::port_set::PortSet;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::link::{LinkKind, Tier};
-use crate::port_set::PortSet;
+use crate::link_layer::link::{LinkKind, Tier};
 use crate::text_file;
 
 /// The graph is searched from many routers before the run if those times links is no more than this: a few core-seconds' work.

@@ -8,9 +8,9 @@ use super::blueprint::{Blueprint, Paths};
 use super::lattice::{Axis, Lattice, LatticeKeys, Offset};
 use super::shape::Shape;
 use super::wiring::{Previous, Topology, Trip, Wire, classes_by_valleys};
+use crate::containers::port_set::PortSet;
 use crate::ids::{PortId, RouterId};
-use crate::link::Tier;
-use crate::port_set::PortSet;
+use crate::link_layer::link::Tier;
 
 pub const ABOUT_TORUS: &str = "A grid whose rows close into rings.";
 pub const ABOUT_MESH: &str = "A grid. One of `[1]` is a single switch.";

@@ -6,9 +6,9 @@ use super::blueprint::{Blueprint, Paths};
 use super::lattice::{Lattice, LatticeKeys, Offset};
 use super::shape::{Shape, links_between_halves};
 use super::wiring::{Previous, Topology, Trip, Wire, classes_by_valleys};
+use crate::containers::port_set::PortSet;
 use crate::ids::{PortId, RouterId};
-use crate::link::Tier;
-use crate::port_set::PortSet;
+use crate::link_layer::link::Tier;
 
 pub const ABOUT: &str = "A grid whose rows are fully connected.";
 

@@ -33,4 +33,4 @@ pub(crate) use self::planes::{PlaneKeys, Planes};
 pub use self::shape::{Shape, Size};
 pub use self::wiring::{Previous, Topology, Trip, Wire, class_after_valleys, classes_by_valleys};
 pub(crate) use self::wiring::{far_end, wires};
-pub use crate::link::{LinkKind, Tier};
+pub use crate::link_layer::link::{LinkKind, Tier};

@@ -1,7 +1,7 @@
 //! One router's table of shortest paths: for each destination, a bit for each port that begins one.
 
+use crate::containers::port_set::{PAGE, PortSet};
 use crate::ids::{PortId, RouterId};
-use crate::port_set::{PAGE, PortSet};
 
 const PAGE_BYTES: usize = PAGE as usize / 8;
 

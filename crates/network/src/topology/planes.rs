@@ -10,10 +10,10 @@ use super::blueprint::KEYS;
 use super::fork::Fork;
 use super::shape::{Shape, Size};
 use super::wiring::{Previous, Topology, Trip, Wire};
-use crate::divisor::Divisor;
+use crate::containers::port_set::PortSet;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::link::{LinkKind, Tier};
-use crate::port_set::PortSet;
+use crate::layout::divisor::Divisor;
+use crate::link_layer::link::{LinkKind, Tier};
 
 /// The keys that every kind of topology has.
 #[derive(Deserialize, JsonSchema)]

@@ -5,9 +5,9 @@ use warpsim_model::{Random, Warning};
 use super::fork::Fork;
 use super::shape::Shape;
 use super::wiring::{Previous, Topology, Trip, Wire};
+use crate::containers::port_set::PortSet;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::link::{LinkKind, Tier};
-use crate::port_set::PortSet;
+use crate::link_layer::link::{LinkKind, Tier};
 
 /// Says which kind each link has in place of the topology's own.
 pub trait Relink: Send + Sync {

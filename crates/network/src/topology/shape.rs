@@ -2,7 +2,7 @@
 
 use warpsim_model::{Invalid, LpId, Time};
 
-use crate::link::LinkKind;
+use crate::link_layer::link::LinkKind;
 
 /// What is the same all over a topology.
 ///

@@ -8,10 +8,10 @@ use super::cables;
 use super::relinked::{Relink, Relinked};
 use super::wiring::{Topology, Wire, wires};
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::keys::Keys;
-use crate::link::{Condition, LinkKind, Links};
-use crate::names::Names;
+use crate::layout::names::Names;
+use crate::link_layer::link::{Condition, LinkKind, Links};
 use crate::scenario::Slow;
+use crate::scenario::keys::Keys;
 
 /// What one or more entries do to a link.
 #[derive(Clone, Copy, Default)]

@@ -5,9 +5,9 @@ use warpsim_model::{Random, Warning};
 use super::compass::Compass;
 use super::fork::Fork;
 use super::shape::Shape;
+use crate::containers::port_set::PortSet;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::link::{LinkKind, Tier};
-use crate::port_set::PortSet;
+use crate::link_layer::link::{LinkKind, Tier};
 
 /// A wiring of routers. It answers from formulas where it can, since every worker has a copy.
 pub trait Topology: Send + Sync {

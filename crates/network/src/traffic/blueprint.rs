@@ -9,15 +9,15 @@ use super::members::Members;
 use super::selection::{Pool, Selection};
 use super::volume::{Cost, LONGEST};
 use super::workload::Sequencing;
-use crate::host_costs::HostCosts;
+use crate::design::shortest_path;
+use crate::endpoint::host_costs::HostCosts;
 use crate::ids::{EndpointId, EntryId};
-use crate::keys::Keys;
-use crate::link::{BIT_PICOSECONDS_PER_BYTE, Links};
-use crate::numbering::Numbering;
-use crate::placement::Placement;
+use crate::layout::numbering::Numbering;
+use crate::layout::placement::Placement;
+use crate::layout::servers::Servers;
+use crate::link_layer::link::{BIT_PICOSECONDS_PER_BYTE, Links};
 use crate::reduction::{Group, TreeId};
-use crate::servers::Servers;
-use crate::shortest_path;
+use crate::scenario::keys::Keys;
 use crate::topology::Topology;
 
 /// What traffic needs to know of the network that carries it.

@@ -9,8 +9,8 @@ use warpsim_model::{Inputs, Invalid, LpId, Random, Time};
 use super::members::Members;
 use super::selection::{Pool, Selection};
 use super::slots::Slots;
-use crate::keys::Keys;
-use crate::numbering::Numbering;
+use crate::layout::numbering::Numbering;
+use crate::scenario::keys::Keys;
 
 /// The first of the seed's streams from which endpoints, rankings and partners are drawn.
 const STREAMS: u64 = 2 << 32;

@@ -7,7 +7,7 @@ use super::job::chakra::{self, ChakraKeys, Replay};
 use super::job::{Job, simai};
 use super::pattern::{AnyPattern, Pattern};
 use super::trace::{Format, Trace, TraceKeys, read};
-use crate::key_set::Both;
+use crate::scenario::key_set::Both;
 use crate::state::StateType;
 
 pub const ABOUT: &str = "The messages of a `file`, with their dependencies.";

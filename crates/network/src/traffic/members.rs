@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use super::slots::Slots;
-use crate::divisor::Divisor;
 use crate::ids::EndpointId;
+use crate::layout::divisor::Divisor;
 
 /// Some endpoints, each with a *rank* among them, from 0. Only built-in kinds let an endpoint have several.
 #[derive(Clone, Debug)]

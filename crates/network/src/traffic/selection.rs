@@ -11,9 +11,9 @@ use super::members::Members;
 use super::shuffle::Shuffle;
 use super::slots::Slots;
 use crate::ids::EndpointId;
-use crate::keys::Keys;
-use crate::number_or_text::NumberOrText;
-use crate::numbering::Numbering;
+use crate::layout::numbering::Numbering;
+use crate::scenario::keys::Keys;
+use crate::scenario::number_or_text::NumberOrText;
 use crate::text_file;
 
 /// Evenly spaced endpoints, or those of one of `list`, `file` and `random`.

@@ -7,8 +7,8 @@ use warpsim_model::{Bytes, Invalid, Random, Warning};
 use super::blueprint::Blueprint;
 use super::size_file::{self, FORM, Point, Points};
 use super::volume::Cost;
+use crate::scenario::text_or_table::text_or_table;
 use crate::text_file::{self, Flaw, at};
-use crate::text_or_table::text_or_table;
 
 /// How far rounding may leave the last share from the whole.
 const ROUNDING: f64 = 1e-3;

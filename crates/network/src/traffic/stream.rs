@@ -14,7 +14,7 @@ use super::sizes::{Size, Sizes};
 use super::volume::{LONGEST, OfferedLoad, Volume};
 use super::workload::{Drawn, Length, Sequencing, Workload};
 use crate::ids::EndpointId;
-use crate::key_set::{Both, KeySet};
+use crate::scenario::key_set::{Both, KeySet};
 
 /// With fewer messages from each endpoint, a stream is a burst, and never settles at its load.
 const FEWEST_FOR_A_LOAD: u32 = 10;

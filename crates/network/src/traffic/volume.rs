@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
-use crate::keys::HORIZON;
+use crate::scenario::keys::HORIZON;
 
 /// The longest that a pattern may last in a network that holds nothing up: about 20 hours.
 pub const LONGEST: Time = Time(HORIZON.0 / 64);

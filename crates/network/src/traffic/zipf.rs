@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use warpsim_model::{Inputs, Invalid, Random, prefetch_at};
 
-use crate::keys::Keys;
+use crate::scenario::keys::Keys;
 
 /// So few bands stay in the cache.
 const BANDS: u32 = 256;

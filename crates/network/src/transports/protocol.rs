@@ -3,7 +3,7 @@
 use warpsim_model::Bytes;
 
 use crate::congestion::Protocol;
-use crate::registry::{KindChoice, KindTable};
+use crate::scenario::registry::{KindChoice, KindTable};
 use crate::scenario::{self, LoadBalancing};
 
 /// Which of the NIC's mechanisms a transport uses. It is asked only while a network is built, so it costs a packet nothing.

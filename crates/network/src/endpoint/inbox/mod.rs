@@ -11,9 +11,9 @@ pub use self::incoming::PacketId;
 use self::incoming::{Incoming, position};
 use self::overflow::Overflow;
 use super::transport::Transport;
+use crate::containers::portable_map::PortableMap;
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId};
-use crate::portable_map::PortableMap;
 
 /// So many open messages are kept in the endpoint's own cache lines. Few endpoints have more.
 const SLOTS: usize = 3;

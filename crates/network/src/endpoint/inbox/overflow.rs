@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, prefetch_at};
 
 use super::incoming::{Incoming, PacketId, position};
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
+use crate::containers::portable_map::PortableMap;
 use crate::ids::EndpointId;
-use crate::portable_map::PortableMap;
 
 type Bucket = [Incoming; 4];
 

@@ -17,8 +17,8 @@ use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind, Loss, serial_difference};
 use crate::ethernet::telemetry::held::HeldTelemetry;
 use crate::ids::EndpointId;
-use crate::keys::LONGEST_DELAY;
 use crate::probe::readings::ConnectionReading;
+use crate::scenario::keys::LONGEST_DELAY;
 
 /// As in uet-htsim, a connection that has stopped asking relies on grants that nobody has asked for. But those come last, and
 /// may never come, so after so many requests it asks for what it needs.

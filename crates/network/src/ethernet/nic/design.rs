@@ -13,9 +13,9 @@ use crate::ethernet::parts::Parts;
 use crate::ethernet::path::{Paths, bytes_in};
 use crate::ethernet::switch::features::Features;
 use crate::ids::EndpointId;
-use crate::keys::{Keys, LONGEST_DELAY};
-use crate::kinds::Kinds;
-use crate::link::{LinkKind, Tier};
+use crate::link_layer::link::{LinkKind, Tier};
+use crate::scenario::keys::{Keys, LONGEST_DELAY};
+use crate::scenario::kinds::Kinds;
 use crate::scenario::{Connections, LoadBalancing, RouterKind, Scenario};
 use crate::transports::{Retransmission, TransportProtocol};
 

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
 use super::span::{Span, SpanCache};
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
+use crate::containers::portable_map::PortableMap;
 use crate::ethernet::frame::{Frame, Handle};
 use crate::ids::EndpointId;
-use crate::portable_map::PortableMap;
 
 /// A part, with whatever else one end notes of it.
 #[derive(Debug, Serialize, Deserialize, Portable)]

@@ -6,7 +6,7 @@ use warpsim_model::{Impossible, Portable, Time, ensure};
 use super::feedback::{Feedback, Overdue, Progress};
 use super::send_queue::SendQueue;
 use crate::ethernet::frame::Frame;
-use crate::keys::LONGEST_DELAY;
+use crate::scenario::keys::LONGEST_DELAY;
 
 const MOST_DOUBLINGS: u8 = 10;
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
 use super::part::Lane;
+use crate::containers::portable_map::PortableMap;
 use crate::ids::EndpointId;
-use crate::portable_map::PortableMap;
 
 /// The state of a connection that has been idle for longer expires.
 const LONGEST_IDLE: Time = Time::from_ns(10_000_000);

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Time};
 
-use crate::capacity::ReleaseSpare;
 use crate::congestion::Grants;
+use crate::containers::capacity::ReleaseSpare;
+use crate::containers::portable_map::PortableMap;
 use crate::ethernet::frame::{Frame, Kind, serial_difference};
 use crate::ids::{EndpointId, PortId};
-use crate::portable_map::PortableMap;
 
 /// A flow's grants go round so many entropies.
 const ENTROPIES: u16 = 128;

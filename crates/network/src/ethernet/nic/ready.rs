@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
 use crate::ethernet::frame::Handle;
 
 /// What a NIC has queues for.

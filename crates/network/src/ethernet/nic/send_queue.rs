@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
 use super::part::Part;
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
 
 /// Only the first packet of a part needs more than the connection's own record.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]

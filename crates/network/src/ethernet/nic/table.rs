@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, prefetch_one};
 
 use super::part::Lane;
+use crate::containers::portable_map::PortableMap;
 use crate::ethernet::frame::Handle;
 use crate::ids::EndpointId;
-use crate::portable_map::PortableMap;
 
 /// An empty table keeps room for so many.
 const SPARE_SLOTS: usize = 4;

@@ -9,7 +9,7 @@ use crate::ethernet::Context;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::routes;
 use crate::ids::{PortId, RouterId};
-use crate::link_end::LinkEnd;
+use crate::link_layer::link_end::LinkEnd;
 use crate::packet::Leg;
 use crate::topology::slicing::Parent;
 use crate::{Network, routing};

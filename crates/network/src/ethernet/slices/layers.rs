@@ -13,7 +13,7 @@ use warpsim_model::{Layers, LpId, Passage, Time};
 use crate::Network;
 use crate::endpoint::out_of_band;
 use crate::ids::{PortId, RouterId};
-use crate::link::Links;
+use crate::link_layer::link::Links;
 use crate::topology::{Topology, wires};
 
 /// A what-if must start before the greetings that it changes are sent, so they are sent no earlier than this.

@@ -7,8 +7,8 @@ use super::features::Features;
 use crate::ethernet::parts::Parts;
 use crate::ethernet::path::{Paths, bytes_in};
 use crate::ids::{PortId, RouterId};
-use crate::keys::Keys;
-use crate::link::{Link, LinkKind, Tier, VariantId};
+use crate::link_layer::link::{Link, LinkKind, Tier, VariantId};
+use crate::scenario::keys::Keys;
 use crate::scenario::{self, Forwarding};
 use crate::topology::wires;
 

@@ -40,7 +40,7 @@ use super::{Context, Event};
 use crate::Network;
 use crate::event::{Fault, Greeting};
 use crate::ids::{PortId, RouterId};
-use crate::port::Far;
+use crate::link_layer::port::Far;
 use crate::probe::occupancy::Occupancy;
 use crate::reduction::Aggregator;
 use crate::report::DropSite;

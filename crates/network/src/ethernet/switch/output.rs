@@ -15,7 +15,7 @@ use crate::ethernet::frame::{Flag, Frame, Kind, Loss};
 use crate::ethernet::port::{Draw, Port, report_loss};
 use crate::ethernet::transit::UsualTransits;
 use crate::ids::PortId;
-use crate::link_end::Far;
+use crate::link_layer::link_end::Far;
 use crate::topology::slicing::Slicing;
 
 /// Its parts of the switch and of the design, which are looked up once.

@@ -14,7 +14,7 @@ use crate::ethernet::port::Port;
 use crate::ethernet::transit::Transit;
 use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
-use crate::link_end::Far;
+use crate::link_layer::link_end::Far;
 
 /// A switch is busy if it gets so many frames in a period.
 const BUSY_FRAMES: u64 = 4;

@@ -5,7 +5,7 @@ use warpsim_model::{Portable, Time};
 
 use crate::congestion::Telemetry;
 use crate::ids::EndpointId;
-use crate::link::{LinkKind, Links};
+use crate::link_layer::link::{LinkKind, Links};
 
 /// A [`Telemetry`], in the room that an event has.
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]

@@ -7,9 +7,9 @@ use warpsim_model::Time;
 
 use super::worm::choose_channel;
 use super::{FlitQueue, FlitQueues};
+use crate::credits::priority::Priority;
 use crate::event::Event;
 use crate::ids::PortId;
-use crate::priority::Priority;
 use crate::probe::occupancy::Lane;
 use crate::router::ports::Ports;
 use crate::{Context, Network};

@@ -14,7 +14,7 @@ use warpsim_model::{Impossible, Portable, Time, impossible};
 use self::worm::Worm;
 use super::per_channel::PerChannel;
 use super::ports::Ports;
-use crate::port::{Buffered, Hop};
+use crate::link_layer::port::{Buffered, Hop};
 use crate::probe::occupancy::Lane;
 use crate::{Context, Network};
 

@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
+use crate::credits::signal::Signal;
 use crate::event::Event;
 use crate::ids::Channel;
-use crate::link::{Link, Tier};
-use crate::loss::drop_packet;
+use crate::link_layer::link::{Link, Tier};
+use crate::link_layer::loss::drop_packet;
+use crate::link_layer::port::{Buffered, Far, Hop};
 use crate::packet::Packet;
-use crate::port::{Buffered, Far, Hop};
 use crate::router::ports::Ports;
-use crate::signal::Signal;
 use crate::{Context, Network};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::ports::Ports;
+use crate::containers::port_set::{PortSet, bits};
 use crate::ids::{Channel, PortId, RouterId};
-use crate::port_set::{PortSet, bits};
 use crate::report::Buffer;
 use crate::topology::Previous;
 

@@ -23,8 +23,8 @@ use self::search::{Finding, MOST_STEPS, Search};
 pub use self::verdict::Deadlock;
 use self::verdict::Verdict;
 use crate::Network;
+use crate::credits::priority::Priority;
 use crate::ids::Channel;
-use crate::priority::Priority;
 use crate::report::Buffer;
 
 const MAY_DEADLOCK: &str = "may_deadlock";

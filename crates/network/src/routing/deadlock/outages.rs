@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use super::dependencies::Holder;
 use super::ports::Ports;
+use crate::containers::port_set::PortSet;
 use crate::ids::{PortId, RouterId};
-use crate::port_set::PortSet;
 use crate::routing::Detours;
 use crate::topology::classes_by_valleys;
 

@@ -5,8 +5,8 @@
 use super::dependencies::Holder;
 use super::outages::{Origin, Stranded};
 use super::search::{Search, Walker};
+use crate::containers::port_set::PortSet;
 use crate::ids::RouterId;
-use crate::port_set::PortSet;
 use crate::routing::Routing;
 use crate::topology::Trip;
 

@@ -11,8 +11,8 @@ use super::dependencies::{Dependencies, Holder};
 use super::outages::{Outages, Stranded};
 use super::ports::{Ports, Visits};
 use crate::Network;
+use crate::containers::port_set::bits;
 use crate::ids::RouterId;
-use crate::port_set::bits;
 use crate::report::Buffer;
 
 /// A step is one packet at one router, and takes from 20 to 200 ns.

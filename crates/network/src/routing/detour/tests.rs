@@ -8,8 +8,8 @@ use warpsim_model::{FromScenario, Inputs, Invalid, Random, Time};
 
 use super::Detours;
 use crate::Network;
+use crate::containers::port_set::PortSet;
 use crate::ids::{PortId, RouterId};
-use crate::port_set::PortSet;
 use crate::topology::{Shape, Topology, Trip, Wire, far_end, wires};
 
 type Dead = BTreeMap<(RouterId, PortId), Vec<Range<Time>>>;

@@ -3,9 +3,9 @@
 use warpsim_model::Invalid;
 
 use crate::ids::PortId;
-use crate::key_set::NoKeys;
 use crate::routing::context::RouteContext;
 use crate::routing::rule::{Blueprint, Choice, Rule};
+use crate::scenario::key_set::NoKeys;
 use crate::topology::{Paths, Trip};
 
 pub const ABOUT: &str = "The least loaded next hop on a shortest path.";

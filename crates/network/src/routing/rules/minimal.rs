@@ -2,8 +2,8 @@
 
 use warpsim_model::Invalid;
 
-use crate::key_set::NoKeys;
 use crate::routing::rule::{Blueprint, Choice, Rule};
+use crate::scenario::key_set::NoKeys;
 
 pub const ABOUT: &str =
     "One shortest path for each flow, picked by a hash; dimension order on a torus, mesh or HyperX.";

@@ -5,9 +5,9 @@ use warpsim_model::Invalid;
 use super::ugal::{Ugal, UgalKeys};
 use super::valiant::ValiantKeys;
 use crate::ids::PortId;
-use crate::key_set::Both;
 use crate::routing::context::RouteContext;
 use crate::routing::rule::{Blueprint, Departure, Rule};
+use crate::scenario::key_set::Both;
 use crate::topology::Trip;
 
 pub const ABOUT: &str = "As `ugal`, but a packet may leave the shortest path at any router of its first group. Only on a dragonfly.";

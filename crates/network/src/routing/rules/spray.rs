@@ -2,8 +2,8 @@
 
 use warpsim_model::Invalid;
 
-use crate::key_set::NoKeys;
 use crate::routing::rule::{Blueprint, Choice, Rule};
+use crate::scenario::key_set::NoKeys;
 use crate::topology::Paths;
 
 pub const ABOUT: &str = "A random shortest path for each packet.";

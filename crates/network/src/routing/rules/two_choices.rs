@@ -3,9 +3,9 @@
 use warpsim_model::Invalid;
 
 use crate::ids::PortId;
-use crate::key_set::NoKeys;
 use crate::routing::context::RouteContext;
 use crate::routing::rule::{Blueprint, Rule};
+use crate::scenario::key_set::NoKeys;
 use crate::topology::{Paths, Trip};
 
 pub const ABOUT: &str = "The less loaded of two random next hops on a shortest path.";

@@ -6,9 +6,9 @@ use warpsim_model::{Bytes, Invalid};
 
 use super::valiant::{ValiantKeys, Via, random_waypoint};
 use crate::ids::PortId;
-use crate::key_set::Both;
 use crate::routing::context::RouteContext;
 use crate::routing::rule::{Blueprint, Choice, Departure, Rule};
+use crate::scenario::key_set::Both;
 use crate::topology::Trip;
 
 pub const ABOUT: &str = "Direct, or by way of a random router when that looks quicker.";

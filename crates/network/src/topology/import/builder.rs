@@ -7,7 +7,7 @@ use warpsim_model::LpId;
 
 use super::rating::Rating;
 use super::wiring::{Cable, Wiring};
-use crate::names::Names;
+use crate::layout::names::Names;
 use crate::table_file::cell;
 
 /// A router or an endpoint, as a file calls it.

@@ -9,7 +9,7 @@ use warpsim_model::Bandwidth;
 
 use super::builder::{Builder, Node, number};
 use super::rating::Rating;
-use crate::server_keys::{ScaleUp, ServerKeys};
+use crate::scenario::server_keys::{ScaleUp, ServerKeys};
 use crate::text_file::{self, Flaw, at};
 
 const HEAD: &str =

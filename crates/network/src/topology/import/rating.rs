@@ -2,8 +2,8 @@
 
 use warpsim_model::{Bandwidth, Time};
 
-use crate::keys::LONGEST_DELAY;
-use crate::link::BANDWIDTHS;
+use crate::link_layer::link::BANDWIDTHS;
+use crate::scenario::keys::LONGEST_DELAY;
 use crate::table_file::{Column, cell};
 
 const OF_LINKS: &[&str] = &["link", "cable", "wire", "one", "way", "oneway", "propagation", "in"];

@@ -6,8 +6,8 @@ use warpsim_model::Time;
 
 use super::rating::Rating;
 use crate::ids::RouterId;
-use crate::names::Names;
-use crate::server_keys::ServerKeys;
+use crate::layout::names::Names;
+use crate::scenario::server_keys::ServerKeys;
 use crate::text_file::Flaw;
 
 /// Whatever it leaves open comes from the scenario's `[links]`. Routers are counted from 0, in the order of their numbers.

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use warpsim_model::{Invalid, Random};
 
 use crate::ids::EndpointId;
-use crate::key_set::{KeySet, NoKeys};
+use crate::scenario::key_set::{KeySet, NoKeys};
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::members::Members;
 use crate::traffic::rank_grid;

@@ -3,7 +3,7 @@
 use warpsim_model::{Invalid, Random};
 
 use crate::ids::EndpointId;
-use crate::key_set::NoKeys;
+use crate::scenario::key_set::NoKeys;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::members::Members;
 use crate::traffic::shuffle::Shuffle;

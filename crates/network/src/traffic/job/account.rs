@@ -5,7 +5,7 @@ use serde_json::json;
 use warpsim_model::{Portable, Summary, Time};
 
 use super::program::Task;
-use crate::rounding::roughly;
+use crate::report::rounding::roughly;
 use crate::traffic::tally::{Tally, Totals};
 
 /// One rank's finished tasks.

@@ -13,7 +13,7 @@ use super::phase::Direction::{FromRoot, ToRoot};
 use super::phase::Order::{FurthestFirst, NearestFirst};
 use super::phase::Share::{MostToFurthest, MostToNearest, Whole};
 use super::phase::{Exchange, Phase};
-use crate::host_costs::HostCosts;
+use crate::endpoint::host_costs::HostCosts;
 use crate::reduction::Portion;
 
 /// A vector is shared among no more rings than leave each with blocks of this size. Smaller ones only add messages.

@@ -7,7 +7,7 @@ use super::account::{self, Extent};
 use super::groups::Groups;
 use super::program::{News, Program};
 use super::rank::{NOTICE_TAGS, Rank, Turn};
-use crate::host_costs::HostCosts;
+use crate::endpoint::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::host::Host;

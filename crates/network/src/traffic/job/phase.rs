@@ -5,7 +5,7 @@ use warpsim_model::{Bytes, Time};
 use super::double_tree::DoubleTree;
 use super::in_network::InNetwork;
 use super::part::Part;
-use crate::host_costs::HostCosts;
+use crate::endpoint::host_costs::HostCosts;
 
 /// A chain has so many chunks for each rank, so that filling it takes little of its time, unless they would be too small.
 const CHUNKS_PER_RANK: u64 = 8;

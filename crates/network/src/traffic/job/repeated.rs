@@ -10,7 +10,7 @@ use super::estimate::Estimate;
 use super::layout::Layout;
 use super::pattern::Job;
 use super::program::{Group, Planned, Program, Task};
-use crate::key_set::Both;
+use crate::scenario::key_set::Both;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::sizes::{Size, Sizes};
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
 use crate::ids::EndpointId;
-use crate::servers::Servers;
+use crate::layout::servers::Servers;
 
 pub struct Rings {
     /// How many there can be: the fewest ranks in any of the servers.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
-use crate::portable_map::PortableMap;
+use crate::containers::portable_map::PortableMap;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct SmallMap<V> {

@@ -7,7 +7,7 @@ use warpsim_model::{Bytes, Invalid, Portable, Random, Time};
 use super::estimate::Estimate;
 use super::pattern::Job;
 use super::program::{Program, Task};
-use crate::key_set::Both;
+use crate::scenario::key_set::Both;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::rank_grid::{self, Dimension};
 

@@ -6,7 +6,7 @@ use super::operation::{Action, Milestone, OpId, Selector};
 use super::outcome::{Outcome, StallReason};
 use super::remains::Remains;
 use super::schedule::Schedule;
-use crate::rounding::roughly;
+use crate::report::rounding::roughly;
 
 /// How many waits `result.json` lists, and the terminal.
 const LISTED: usize = 100;

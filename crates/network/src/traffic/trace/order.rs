@@ -15,7 +15,7 @@ use super::replay::{Notice, Replay};
 use super::resources::{Needs, Precedence, Resource, Resources, Ticket};
 use super::schedule::Schedule;
 use super::starts::Starts;
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
 use crate::traffic::host::Host;
 use crate::traffic::job::{News, Task};
 use crate::traffic::tally::Tally;

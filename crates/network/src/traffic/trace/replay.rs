@@ -4,8 +4,8 @@ use warpsim_model::{Bandwidth, Bytes, Time};
 
 use super::operation::OpId;
 use super::schedule::Schedule;
-use crate::host_costs::HostCosts;
-use crate::servers::Servers;
+use crate::endpoint::host_costs::HostCosts;
+use crate::layout::servers::Servers;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::members::Members;
 use crate::traffic::volume::LONGEST;

@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable};
 
-use crate::capacity::ReleaseSpare;
+use crate::containers::capacity::ReleaseSpare;
+use crate::credits::priority::Priority;
+use crate::credits::signal::Signal;
 use crate::endpoint::out_of_band;
 use crate::endpoint::uplinks::Uplinks;
 use crate::ethernet::frame::{Flag, Frame, Kind};
@@ -14,8 +16,6 @@ use crate::ethernet::transport_header::Departure;
 use crate::event::Event;
 use crate::ids::{Channel, EndpointId, PortId};
 use crate::packet::Packet;
-use crate::priority::Priority;
-use crate::signal::Signal;
 use crate::{Context, CreditModel, Network, ethernet};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]

@@ -13,13 +13,13 @@ use warpsim_model::{Impossible, Portable, impossible};
 use self::links::CreditLinks;
 use super::counter::OneByOne;
 use super::endpoint::Endpoint;
+use crate::credits::signal::Signal;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::transport_header::{Departure, TransportHeader};
 use crate::event::Event;
 use crate::ids::{EndpointId, PortId};
-use crate::link_end::Loan;
+use crate::link_layer::link_end::Loan;
 use crate::router::Ports;
-use crate::signal::Signal;
 use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]

@@ -13,7 +13,7 @@ use super::files::Files;
 use super::format::Node;
 use super::keys::Flaw;
 use super::pytorch::ProcessGroup;
-use crate::keys::Keys;
+use crate::scenario::keys::Keys;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::collective::Collective;
 use crate::traffic::job::layout::Layout;

@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use warpsim_model::{Bandwidth, Bytes, Invalid};
 
-use crate::keys::Keys;
+use crate::scenario::keys::Keys;
 use crate::traffic::job::collective::Algorithm;
 
 #[derive(Deserialize, JsonSchema)]

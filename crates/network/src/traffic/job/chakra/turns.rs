@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use warpsim_model::Time;
 
 use super::graph::Graph;
-use crate::keys::LONGEST_DELAY;
+use crate::scenario::keys::LONGEST_DELAY;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::collective::Collective;
 use crate::traffic::job::estimate::Estimate;

@@ -4,9 +4,9 @@ use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
 
 use super::format::{self, Node};
 use super::keys::{ChakraKeys, Flaw};
-use crate::host_costs::HostCosts;
-use crate::keys::{Keys, LONGEST_DELAY};
-use crate::link::{BANDWIDTHS, BIT_PICOSECONDS_PER_BYTE};
+use crate::endpoint::host_costs::HostCosts;
+use crate::link_layer::link::{BANDWIDTHS, BIT_PICOSECONDS_PER_BYTE};
+use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::program::{Resource, Task};
 

@@ -17,7 +17,7 @@ use self::scheduler::{FIRST_TOKEN, LATER_TOKEN, Limits, Notice, Queues, Schedule
 use super::Job;
 use super::pattern::Ranks;
 use crate::ids::EndpointId;
-use crate::latency_figures::{distribution, spread};
+use crate::report::latency_figures::{distribution, spread};
 use crate::traffic::{Conclusion, Host, Pattern, Tally, Totals, Volume, Workload};
 
 pub const ABOUT: &str = "A transformer serves requests, which are batched as they come.";

@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bytes, Invalid, Random, Time};
 
-use crate::text_or_table::text_or_table;
+use crate::scenario::text_or_table::text_or_table;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::sizes::{Size, Sizes};
 

@@ -10,7 +10,7 @@ use warpsim_model::{Portable, Time};
 
 use super::instances::Role;
 use super::passes::{Batch, Member, Passes, State};
-use crate::portable_map::PortableMap;
+use crate::containers::portable_map::PortableMap;
 use crate::traffic::host::Host;
 use crate::traffic::job::rank::TIMER_TAGS;
 use crate::traffic::job::transformer::grid::Kind::Expert;

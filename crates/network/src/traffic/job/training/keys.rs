@@ -6,8 +6,8 @@ use warpsim_model::{Bytes, Invalid};
 
 use super::schedule::Schedule;
 use super::{Sharding, Stragglers, TAGS, Training, Work};
-use crate::key_set::Both;
-use crate::keys::{Keys, LONGEST_DELAY};
+use crate::scenario::key_set::Both;
+use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::collective::Algorithm;
 use crate::traffic::job::collective::Operation::{Allgather, Allreduce, Alltoall, ReduceScatter};

@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Invalid;
 
-use crate::keys::Keys;
+use crate::scenario::keys::Keys;
 use crate::traffic::job::choice::quoted;
 use crate::traffic::job::program::Group;
 use crate::traffic::rank_grid::Dimension;

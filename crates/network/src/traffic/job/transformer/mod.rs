@@ -11,7 +11,7 @@ use warpsim_model::{Bytes, Invalid};
 use self::grid::{Grid, Parallel};
 use self::presets::Preset;
 use super::collective::Algorithm;
-use crate::keys::Keys;
+use crate::scenario::keys::Keys;
 
 #[derive(Default, Deserialize, JsonSchema)]
 pub struct ModelKeys {

@@ -24,7 +24,7 @@ use self::pieces::Text;
 use super::format::Format;
 use super::keys::TraceKeys;
 use super::schedule::Schedule;
-use crate::keys::Keys;
+use crate::scenario::keys::Keys;
 use crate::text_file;
 use crate::traffic::blueprint::Blueprint;
 

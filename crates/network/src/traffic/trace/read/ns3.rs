@@ -7,7 +7,7 @@ use super::fields::{Flaw, Terms, at, whole};
 use super::pieces::{Piece, Text, at_any_line};
 use super::spool::{Flow, Flows};
 use crate::ids::EndpointId;
-use crate::numbering::Numbering;
+use crate::layout::numbering::Numbering;
 use crate::traffic::batches;
 
 const HEAD: &str = "begin with a line that has only the number of flows";

@@ -1,0 +1,5 @@
+//! Sets, maps and queues for an LP's state.
+
+pub(crate) mod capacity;
+pub(crate) mod port_set;
+pub(crate) mod portable_map;
