@@ -34,7 +34,9 @@ pub use publishing::publication::{
     FINAL_FILES, PARTIAL, Publication, REPORT, draft_of, drafted_name, write_atomically, write_once,
 };
 pub use publishing::publication_writer::{PublicationWriter, TableChunks};
-pub use publishing::receipts::{JOB, RECEIPTS, is_written, require_outputs, withdraw_output};
+pub use publishing::receipts::{
+    JOB, RECEIPTS, is_written, prepare_receipts, require_outputs, withdraw_output,
+};
 pub use publishing::transfer::cannot_hand_on;
 pub use run_folder::folder::{Folder, lock};
 pub use run_folder::folder_lock::FolderLock;

@@ -26,7 +26,7 @@ const MOST_IN_MEMORY: usize = 64 << 20;
 #[derive(Clone, Debug, Default)]
 pub struct CompiledFiles(Arc<Mutex<BTreeMap<String, Entry>>>);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Entry {
     /// This process compiled the file at `source`. The memory is freed when the model is.
     Own { source: String, memory: Weak<SealedMemory> },
@@ -84,6 +84,15 @@ impl CompiledFiles {
         let entries =
             locations.into_iter().map(|location| (location.key.clone(), Entry::Elsewhere(location)));
         Self(Arc::new(Mutex::new(entries.collect())))
+    }
+
+    /// A new list, of those whose keys quote their file. The others are known only by their place in one scenario.
+    pub fn for_another_scenario(&self) -> Self {
+        let mut entries = self.entries().clone();
+        entries.retain(
+            |key, it| matches!(it, Entry::Own { source, .. } if key.contains(&format!("{source:?}"))),
+        );
+        Self(Arc::new(Mutex::new(entries)))
     }
 
     fn entries(&self) -> MutexGuard<'_, BTreeMap<String, Entry>> {

@@ -1,7 +1,7 @@
 //! A scenario, complete in itself but for very large files.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use serde::{Deserialize, Serialize};
 
@@ -32,9 +32,21 @@ pub struct Job {
 impl Job {
     /// A hash that two jobs share only if they are the same.
     pub fn fingerprint(&self) -> String {
+        /// A job's identity, with its files by their address. They can't change at that address while it is held.
+        type Known = ((String, u32, String), Weak<BTreeMap<String, String>>);
+        /// A run asks many times, and may have a large trace.
+        static LAST: Mutex<Option<(Known, String)>> = Mutex::new(None);
+        let last = || LAST.lock().unwrap_or_else(PoisonError::into_inner);
+        let own = ((self.model.clone(), self.version, self.scenario.clone()), Arc::downgrade(&self.files));
+        if let Some((known, fingerprint)) = &*last()
+            && known.0 == own.0
+            && known.1.ptr_eq(&own.1)
+        {
+            return fingerprint.clone();
+        }
         let hasher =
             postcard::to_io(&self.identity(), blake3::Hasher::new()).expect("strings can be serialised");
-        hasher.finalize().to_hex()[..32].to_owned()
+        last().insert((own, hasher.finalize().to_hex()[..32].to_owned())).1.clone()
     }
 
     /// The rest follows from these.
@@ -67,5 +79,28 @@ pub(crate) mod for_workers {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Job, D::Error> {
         let (job, locations): (Job, _) = Deserialize::deserialize(deserializer)?;
         Ok(Job { compiled: CompiledFiles::at(locations), ..job })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fingerprint_follows_each_change_of_its_job() {
+        let (model, scenario, files, large_files, compiled, warnings) = Default::default();
+        let mut job = Job { model, version: 0, scenario, files, large_files, compiled, warnings };
+        let changes: [fn(&mut Job); 4] = [
+            |job| job.model.push('a'),
+            |job| job.version += 1,
+            |job| job.scenario.push('a'),
+            |job| _ = Arc::make_mut(&mut job.files).insert("a".into(), "b".into()),
+        ];
+        for change in changes {
+            let before = job.fingerprint();
+            assert_eq!(job.clone().fingerprint(), before);
+            change(&mut job);
+            assert_ne!(job.fingerprint(), before);
+        }
     }
 }

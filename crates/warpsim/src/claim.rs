@@ -6,7 +6,7 @@
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -14,7 +14,7 @@ use miette::miette;
 use serde::{Deserialize, Serialize};
 use warpsim_cluster::{
     Error, Folder, FolderLock, LOCK, Publication, RECEIPTS, Settings, build_hash, job_file, note_removal,
-    note_unmarked_removal, saved_name,
+    note_unmarked_removal, prepare_receipts, saved_name,
 };
 use warpsim_runtime::Job;
 use warpsim_store::{Lock, held, is_absent, own, unless_absent};
@@ -40,6 +40,41 @@ struct JobFile {
     /// 0.1.0 left it out.
     #[serde(default)]
     release: String,
+}
+
+impl JobFile {
+    fn of(build: &str, job: &Job) -> Self {
+        Self { job: job.clone(), build: build.to_owned(), release: RELEASE.to_owned() }
+    }
+
+    fn print(&self, to: impl Write) -> io::Result<()> {
+        let mut to = BufWriter::with_capacity(1 << 16, to);
+        serde_json::to_writer_pretty(&mut to, self)?;
+        writeln!(to).and_then(|()| to.flush())
+    }
+
+    fn is_in(&self, file: fs::File) -> io::Result<bool> {
+        Ok(blake3::Hasher::new().update_reader(file)?.finalize() == self.hash_of_text()?)
+    }
+
+    fn hash_of_text(&self) -> io::Result<blake3::Hash> {
+        /// A run asks many times, and may have a large trace.
+        static LAST: Mutex<Option<(String, blake3::Hash)>> = Mutex::new(None);
+        let last = || LAST.lock().unwrap_or_else(PoisonError::into_inner);
+        let without_files = Self::of(&self.build, &Job { files: Arc::default(), ..self.job.clone() });
+        let key = self.job.fingerprint() + &serde_json::to_string(&without_files)?;
+        if let Some((_, hash)) = last().as_ref().filter(|(known, _)| *known == key) {
+            return Ok(*hash);
+        }
+        let mut text = blake3::Hasher::new();
+        self.print(&mut text)?;
+        Ok(last().insert((key, text.finalize())).1)
+    }
+
+    fn values_if_in(&self, file: fs::File) -> Option<serde_json::Map<String, serde_json::Value>> {
+        let mut values = self.is_in(file).ok()?.then(|| serde_json::to_value(self).ok())??;
+        values.as_object_mut().map(std::mem::take)
+    }
 }
 
 /// A folder that has been made a job's.
@@ -102,6 +137,9 @@ impl Claim {
         let out = directory::hold(name)?;
         let claim = Self::new(&out, job)?;
         claim.update_job_file()?;
+        if let (Ok(file), Ok(build)) = (own::open(&out.join(JOB)), build_hash()) {
+            prepare_receipts(file, |file| JobFile::of(build, job).values_if_in(file));
+        }
         note_unmarked_removal(&out, &saved_name(job), directory::secret(&out))
             .while_(format_args!("writing in {}", out.display()))?;
         Ok(claim)
@@ -291,16 +329,7 @@ pub(crate) fn holds_another_run(out: &Path, job: &Job) -> Result<bool, Failure> 
 
 /// Writes the text of `job.json` a piece at a time, since it may hold a trace of many megabytes.
 fn print_job(job: &Job, to: impl Write) -> io::Result<()> {
-    print_job_of(build_hash()?, job, to)
-}
-
-fn print_job_of(build: &str, job: &Job, to: impl Write) -> io::Result<()> {
-    let mut to = BufWriter::with_capacity(1 << 16, to);
-    serde_json::to_writer_pretty(
-        &mut to,
-        &JobFile { job: job.clone(), build: build.to_owned(), release: RELEASE.to_owned() },
-    )?;
-    writeln!(to).and_then(|()| to.flush())
+    JobFile::of(build_hash()?, job).print(to)
 }
 
 /// Whether `job.json` is just what this build would write for this job. It takes far less memory than reading the file
@@ -311,12 +340,7 @@ pub(crate) fn has_job(out: &Path, job: &Job) -> bool {
 
 /// Likewise for any build.
 pub(crate) fn has_job_of(build: &str, out: &Path, job: &Job) -> bool {
-    let is_same = || {
-        let mut ours = blake3::Hasher::new();
-        let theirs = blake3::Hasher::new().update_reader(own::open(&out.join(JOB))?)?.finalize();
-        print_job_of(build, job, &mut ours).map(|()| ours.finalize() == theirs)
-    };
-    is_same().unwrap_or(false)
+    own::open(&out.join(JOB)).and_then(|file| JobFile::of(build, job).is_in(file)).unwrap_or(false)
 }
 
 /// The first few keys in which the folder's job differs, a line each.

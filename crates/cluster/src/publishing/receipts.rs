@@ -40,6 +40,18 @@ pub(crate) fn name_of(out: &Path, name: &Path, mut contents: impl Read + Seek) -
 
 /// A hash of the values in a `job.json`, however it is laid out. It is part of stored receipts, so it must never change.
 pub(crate) fn hash_job(job: File) -> io::Result<Hash> {
+    hash_job_by(job, |job| match serde_json::from_reader(BufReader::new(job)) {
+        Err(error) if error.is_io() => Err(error.into()),
+        object => Ok(object.unwrap_or_default()),
+    })
+}
+
+/// Spares this process the parsing of a `job.json` for its receipts, if there is a quicker way to the `values` in it.
+pub fn prepare_receipts(job: File, values: impl FnOnce(File) -> Option<Map<String, Value>>) {
+    _ = hash_job_by(job, |job| values(job).ok_or(io::ErrorKind::Other.into()));
+}
+
+fn hash_job_by(job: File, values: impl FnOnce(File) -> io::Result<Map<String, Value>>) -> io::Result<Hash> {
     /// By the file's device, inode, size and time of change, since it may hold a large trace.
     static KNOWN: Mutex<BTreeMap<[u64; 5], Hash>> = Mutex::new(BTreeMap::new());
     let known = || KNOWN.lock().unwrap_or_else(PoisonError::into_inner);
@@ -48,10 +60,7 @@ pub(crate) fn hash_job(job: File) -> io::Result<Hash> {
     if let Some(&hash) = known().get(&version) {
         return Ok(hash);
     }
-    let mut members = match serde_json::from_reader(BufReader::new(job)) {
-        Err(error) if error.is_io() => return Err(error.into()),
-        object => hash_members(&object.unwrap_or_default(), 1),
-    };
+    let mut members = hash_members(&values(job)?, 1);
     members.sort_unstable();
     Ok(*known().entry(version).or_insert(blake3::hash(members.as_flattened())))
 }

@@ -251,6 +251,47 @@ fn the_order_of_a_schedules_lines_changes_nothing() {
     }
 }
 
+#[test]
+fn a_schedule_has_the_same_warnings_beside_a_wildcard_that_forces_a_dry_run() {
+    let mut warned = 0;
+    for seed in 0..2000 {
+        let ranks = schedule_of_ties(&mut Random::new(seed, 0));
+        let blocks = Vec::from_iter(ranks.iter().map(|lines| lines.join(";")));
+        if blocks.iter().any(|block| block.contains("from -1")) {
+            continue;
+        }
+        let [proved, played] = ["3", "-1"].map(|source| {
+            let apart = format!("send 1b to 3; recv 1b from {source}");
+            warnings(goal_with(&[&blocks[0], &blocks[1], &blocks[2], &apart], "eager_limit = '1200B'"))
+        });
+        assert_eq!(proved, played, "seed {seed}");
+        warned += u32::from(played.contains("never finish"));
+    }
+    assert!(warned > 10, "{warned}");
+}
+
+#[test]
+fn a_deadlock_that_depends_on_which_receive_starts_first_is_found_before_the_run() {
+    let is_stuck = |a: u32, b: u32| {
+        let racing = format!(
+            "c: calc {a}; d: calc {b} cpu 1; a: recv 1b from 1; b: recv 1b from 1; a requires c; b requires d; \
+             s: send 1b to 1; s requires a"
+        );
+        let partner = "send 1b to 0; r: recv 1b from 0; s: send 1b to 0; s requires r";
+        warnings(goal(&[&racing, partner])).contains("never finish")
+    };
+    assert_eq!([is_stuck(1, 2), is_stuck(2, 1)], [false, true]);
+}
+
+#[test]
+fn ranks_that_take_turns_for_over_twenty_hours_are_refused() {
+    let first = "c: calc 15; s: send 1b to 1; s requires c";
+    let build = |second| goal_with(&[first, second], "time_unit = '3600s'").build().map(drop);
+    assert!(build("r: recv 1b from 0; c: calc 15").is_ok());
+    let refusal = build("r: recv 1b from 0; c: calc 15; c requires r").unwrap_err();
+    assert!(refusal.to_string().contains("would last over 20 hours"));
+}
+
 /// At 1000 ns rank 1 takes the message of `b`. Word of that comes just after `c` has become ready.
 #[test]
 fn a_notification_over_links_of_no_latency_takes_a_picosecond() {

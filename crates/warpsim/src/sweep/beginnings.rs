@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, thread};
 
 use rayon::prelude::*;
 use warpsim_model::Time;
+use warpsim_runtime::{Job, Simulation};
 use warpsim_store::Lock;
 
 use super::child::{ChildRun, Run, TICK};
@@ -63,12 +65,15 @@ impl<'a> Beginnings<'a> {
         // The runs may need the places of these threads, so they are not kept. With too few, nothing is shared.
         let pool = rayon::ThreadPoolBuilder::new().build();
         let found = pool.map(|pool| pool.install(|| Self::search(plan, open, models)));
-        // Each of them has compiled the scenario's files.
+        // Each of them has built models.
         warpsim_runtime::release_free_memory();
         found.unwrap_or_else(|_| Self::none(plan))
     }
 
     fn search(plan: &'a Plan, open: &[usize], models: &[ModelKind]) -> Self {
+        let Some(models) = &plan.points.first().and_then(|first| Models::new(&first.job, models)) else {
+            return Self::none(plan);
+        };
         let classes = Vec::from_iter((0..plan.keys.len()).map(|axis| classify_values(plan, axis, models)));
         let mut families = BTreeMap::<Vec<usize>, Vec<usize>>::new();
         for (index, point) in plan.points.iter().enumerate() {
@@ -154,7 +159,7 @@ impl<'a> Beginnings<'a> {
 
 impl Beginning {
     /// The shared beginning of some runs which are alike in all that acts from time zero.
-    fn of(family: &[usize], plan: &Plan, models: &[ModelKind]) -> Option<Self> {
+    fn of(family: &[usize], plan: &Plan, models: &Models) -> Option<Self> {
         let common = |one: usize, other: usize| in_common(&plan.points[one], &plan.points[other], models);
         // The trunk is one of the two that stay alike the longest, such as the run with the latest fault.
         let pairs = family.par_windows(2).filter_map(|pair| Some((common(pair[0], pair[1])?, pair[1])));
@@ -192,9 +197,31 @@ impl Beginning {
     }
 }
 
+/// Builds runs' models in order to compare them. They borrow the traces that the first run's has compiled, and with those its
+/// estimates of their durations.
+struct Models<'a> {
+    kinds: &'a [ModelKind],
+    first: &'a Job,
+    _owner_of_traces: Arc<dyn Simulation>,
+}
+
+impl<'a> Models<'a> {
+    fn new(first: &'a Job, kinds: &'a [ModelKind]) -> Option<Self> {
+        Some(Self { kinds, first, _owner_of_traces: scenario::rebuild(first, kinds).ok()? })
+    }
+
+    fn build(&self, job: &Job) -> Option<Arc<dyn Simulation>> {
+        let mut job = job.clone();
+        if Arc::ptr_eq(&job.files, &self.first.files) {
+            job.compiled = self.first.compiled.for_another_scenario();
+        }
+        scenario::rebuild(&job, self.kinds).ok()
+    }
+}
+
 /// Numbers the values of an axis. A value has the number of the one before it if their runs begin alike, while the other
 /// axes have their first values.
-fn classify_values<'a>(plan: &'a Plan, axis: usize, models: &[ModelKind]) -> HashMap<&'a str, usize> {
+fn classify_values<'a>(plan: &'a Plan, axis: usize, models: &Models) -> HashMap<&'a str, usize> {
     let others = |point: &'a Point| point.values[..axis].iter().chain(&point.values[axis + 1..]);
     let line = Vec::from_iter(plan.points.iter().filter(|point| others(point).eq(others(&plan.points[0]))));
     let differ =
@@ -207,8 +234,8 @@ fn classify_values<'a>(plan: &'a Plan, axis: usize, models: &[ModelKind]) -> Has
 }
 
 /// The beginning that two runs have in common, if it is long enough to be worth sharing.
-fn in_common(one: &Point, other: &Point, models: &[ModelKind]) -> Option<Common> {
-    let (old, new) = (scenario::rebuild(&one.job, models).ok()?, scenario::rebuild(&other.job, models).ok()?);
+fn in_common(one: &Point, other: &Point, models: &Models) -> Option<Common> {
+    let (old, new) = (models.build(&one.job)?, models.build(&other.job)?);
     let time = what_if::converter((&one.job, &*old), (&other.job, &*new)).ok()?.divergence().time;
     let [shorter, longer] =
         [Time::min, Time::max].map(|pick| Some(pick(old.busy_until()?, new.busy_until()?)));

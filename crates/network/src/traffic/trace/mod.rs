@@ -5,6 +5,8 @@
 //!  read ─▶ schedule ─▶ replay ─▶ order ─▶ program ─▶ job                           ├─▶ outcome ─▶ account
 //!                                                   └─▶ in a dry run, before it ───┘
 //! ```
+//!
+//! The dry run is left out if there is a [proof] that it would find nothing.
 
 mod account;
 mod dry_run;
@@ -17,6 +19,7 @@ mod order;
 mod outcome;
 mod packed;
 mod program;
+mod proof;
 pub(super) mod read;
 mod remains;
 mod replay;
@@ -44,7 +47,7 @@ use super::volume::{LONGEST, Volume};
 use super::workload::{Conclusion, Sequencing, Workload};
 use crate::ids::EndpointId;
 
-/// A trace of more operations has no dry run, which takes about a second for each million.
+/// A trace of more operations has no dry run, which takes up to three seconds for each million.
 const MOST_PLAYED: u64 = 8_000_000;
 
 /// A job whose result tells of its operations, and not of iterations.
@@ -83,6 +86,9 @@ impl Trace {
 
     /// What can't finish is still run as far as it goes, since a trace that was cut short has its uses.
     fn warn_of_what_cannot_finish(&self, entry: &mut Blueprint) -> Result<(), Invalid> {
+        if proof::always_finishes(&self.job.program, entry) {
+            return Ok(());
+        }
         let (path, keys) = (&self.path, entry.keys);
         let totals = dry_run::play(self, entry).ok_or_else(|| {
             let problem =

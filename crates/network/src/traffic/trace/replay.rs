@@ -70,6 +70,13 @@ impl Replay {
         Some(self.servers.switch_between(from, to)?.bandwidth.time_for(size).min(LONGEST))
     }
 
+    /// At least the picoseconds by which a message can lengthen a dry run: it holds a port, travels, and has a notice back.
+    pub fn longest_ideal_time(&self, from: u32, to: u32, size: Bytes, link: Bandwidth) -> f64 {
+        let on_wire = self.wire_time(size, link) + Time(1);
+        let at_port = self.time_within_server(from, to, size).unwrap_or(on_wire);
+        (at_port + on_wire.max(self.costs.between_ranks(size)) + Time(1)).0 as f64
+    }
+
     /// Whether what two ranks send each other is acknowledged.
     pub fn acknowledges(&self, rank: u32, peer: u32) -> bool {
         let [own, other] = [rank, peer].map(|rank| self.members.at(rank));

@@ -47,6 +47,10 @@ impl Schedule {
         (0..self.first_operation(self.header.ranks)).map(OpId)
     }
 
+    pub fn operations_of(&self, rank: u32) -> impl ExactSizeIterator<Item = OpId> + use<> {
+        (self.first_operation(rank)..self.first_operation(rank + 1)).map(OpId)
+    }
+
     fn first_operation(&self, rank: u32) -> u32 {
         self.extents[rank as usize].first_operation
     }
@@ -137,7 +141,7 @@ impl Schedule {
     }
 
     #[inline]
-    fn all_waiters(&self, op: OpId) -> impl Iterator<Item = (Milestone, OpId)> {
+    pub fn all_waiters(&self, op: OpId) -> impl Iterator<Item = (Milestone, OpId)> {
         let (rank, places) = self.places_of_waiters(op);
         places.map(move |index| self.waiter(rank, index))
     }
