@@ -96,7 +96,11 @@ impl Visitor<EthernetModel> for Endpoints<'_> {
     #[inline(always)]
     fn fetch_late<'h>(&self, device: &Device, packets: impl Iterator<Item = &'h Header>) {
         if let Device::Endpoint(endpoint) = device {
-            endpoint.sender.prefetch_records(packets.filter_map(|header| Frame::from_header(0, header)));
+            let frames = packets.filter_map(|header| Frame::from_header(0, header));
+            match endpoint.has_many_short_parts() {
+                true => endpoint.prefetch_short_parts(frames),
+                false => endpoint.sender.prefetch_records(frames),
+            }
         }
     }
 

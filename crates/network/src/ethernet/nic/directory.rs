@@ -1,13 +1,14 @@
 //! From a frame's peer and sequence number to its connection, and its packet number there.
 
 use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
 use super::span::{Span, SpanCache};
 use crate::containers::capacity::ReleaseSpare;
-use crate::containers::portable_map::PortableMap;
+use crate::containers::flat_map::FlatMap;
 use crate::ethernet::frame::{Frame, Handle};
 use crate::ids::EndpointId;
 
@@ -21,7 +22,79 @@ pub struct Entry<T> {
 }
 
 /// A peer's entries, in the order of their sequence numbers.
-pub type Entries<T> = VecDeque<Entry<T>>;
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub enum Entries<T> {
+    /// In an all-to-all a peer has no more, and then needs no allocation.
+    One(Entry<T>),
+    Any(VecDeque<Entry<T>>),
+}
+
+impl<T> Entries<T> {
+    const NONE: Self = Self::Any(VecDeque::new());
+
+    #[inline(always)]
+    fn len(&self) -> usize {
+        if let Self::Any(all) = self { all.len() } else { 1 }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Entry<T>> {
+        (0..self.len()).map(|place| &self[place])
+    }
+
+    /// The place of the one that has a packet.
+    #[inline(always)]
+    fn place_of(&self, sequence: u32) -> Option<usize> {
+        match self {
+            Self::One(only) => only.span.has(sequence).then_some(0),
+            Self::Any(all) if all.front()?.span.has(sequence) => Some(0),
+            Self::Any(all) => {
+                let place = all.partition_point(|entry| entry.span.first <= sequence).checked_sub(1)?;
+                all[place].span.has(sequence).then_some(place)
+            }
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, entry: Entry<T>) {
+        if let Self::Any(all) = self {
+            if all.capacity() == 0 {
+                all.reserve_exact(1);
+            }
+            all.push_back(entry);
+        } else if let Self::One(first) = std::mem::replace(self, Self::NONE) {
+            *self = Self::Any([first, entry].into());
+        }
+    }
+
+    #[inline]
+    fn remove(&mut self, place: usize) {
+        let Self::Any(all) = self else { return *self = Self::NONE };
+        _ = if place == 0 { all.pop_front() } else { all.remove(place) };
+        all.release_spare();
+    }
+}
+
+impl<T> Index<usize> for Entries<T> {
+    type Output = Entry<T>;
+
+    #[inline(always)]
+    fn index(&self, place: usize) -> &Entry<T> {
+        match self {
+            Self::One(only) => only,
+            Self::Any(all) => &all[place],
+        }
+    }
+}
+
+impl<T> IndexMut<usize> for Entries<T> {
+    #[inline(always)]
+    fn index_mut(&mut self, place: usize) -> &mut Entry<T> {
+        match self {
+            Self::One(only) => only,
+            Self::Any(all) => &mut all[place],
+        }
+    }
+}
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
@@ -33,16 +106,16 @@ pub struct Directory<T> {
     cache: SpanCache,
     /// Most endpoints talk to one peer at a time, and that one's entries are found without hashing.
     nearest: (EndpointId, Entries<T>),
-    /// None of these is empty.
-    others: Box<PortableMap<EndpointId, Entries<T>>>,
+    /// By the peer's number. None of these is empty.
+    others: FlatMap<Entries<T>>,
 }
 
 impl<T> Default for Directory<T> {
     fn default() -> Self {
         Self {
             recent: (EndpointId(0), Span::default()),
-            nearest: (EndpointId(0), VecDeque::new()),
-            others: Box::default(),
+            nearest: (EndpointId(0), Entries::NONE),
+            others: FlatMap::default(),
             cache: SpanCache::default(),
         }
     }
@@ -54,15 +127,17 @@ impl<T> Directory<T> {
         if self.recent.1.packets == 0 {
             self.recent = (peer, span);
         }
-        if self.nearest.1.is_empty() && self.others.get(peer).is_none() {
+        if self.nearest.1.len() == 0 && self.others.get(peer.0.into()).is_none() {
             self.nearest.0 = peer;
         }
-        let entries =
-            if self.nearest.0 == peer { &mut self.nearest.1 } else { self.others.entry(peer, VecDeque::new) };
-        if entries.capacity() == 0 {
-            entries.reserve_exact(1);
+        let entry = Entry { span, is_open: true, notes };
+        if self.nearest.0 == peer {
+            return self.nearest.1.push(entry);
         }
-        entries.push_back(Entry { span, is_open: true, notes });
+        match self.others.entry(peer.0.into(), || Entries::NONE) {
+            new if new.len() == 0 => *new = Entries::One(entry),
+            entries => entries.push(entry),
+        }
     }
 
     /// The open part that has a packet.
@@ -88,12 +163,9 @@ impl<T> Directory<T> {
     /// The peer's entries, and the place among them of the one that has a packet.
     #[inline(always)]
     pub fn find(&mut self, peer: EndpointId, sequence: u32) -> Option<(&mut Entries<T>, usize)> {
-        let entries = if self.nearest.0 == peer { &mut self.nearest.1 } else { self.others.get_mut(peer)? };
-        if entries.front()?.span.has(sequence) {
-            return Some((entries, 0));
-        }
-        let place = entries.partition_point(|entry| entry.span.first <= sequence).checked_sub(1)?;
-        entries[place].span.has(sequence).then_some((entries, place))
+        let entries =
+            if self.nearest.0 == peer { &mut self.nearest.1 } else { self.others.get_mut(peer.0.into())? };
+        entries.place_of(sequence).map(|place| (entries, place))
     }
 
     /// As [`Self::find`], for a part whose packets are no longer wanted.
@@ -110,22 +182,15 @@ impl<T> Directory<T> {
     /// Removes so many entries, from the one that has a packet on.
     pub fn remove(&mut self, peer: EndpointId, sequence: u32, count: usize) {
         let Some((entries, place)) = self.close(peer, sequence) else { return };
-        for _ in 0..count {
-            if place == 0 {
-                entries.pop_front()
-            } else {
-                entries.remove(place)
-            };
-        }
-        entries.release_spare();
-        if entries.is_empty() && self.nearest.0 != peer {
-            self.others.remove(peer);
+        (0..count).for_each(|_| entries.remove(place));
+        if entries.len() == 0 && self.nearest.0 != peer {
+            self.others.remove(peer.0.into());
             self.cache.shrink_for(self.others.len());
         }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (EndpointId, &Entries<T>)> {
-        let others = self.others.iter().map(|(&peer, entries)| (peer, entries));
+        let others = self.others.iter().map(|(peer, entries)| (EndpointId(peer as u32), entries));
         std::iter::once((self.nearest.0, &self.nearest.1)).chain(others)
     }
 
@@ -134,6 +199,27 @@ impl<T> Directory<T> {
     pub fn recent_packet_number(&self, frame: &Frame) -> Option<u32> {
         let (peer, span) = &self.recent;
         (*peer == frame.source() && span.has(frame.sequence)).then(|| span.packet_number(frame.sequence))
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, peer: EndpointId) {
+        self.others.prefetch(peer.0.into());
+    }
+
+    /// The connection of one of many peers, if it has a single part. That reads only what has been [prefetched](Self::prefetch).
+    #[inline(always)]
+    pub fn sole_connection(&self, peer: EndpointId) -> Option<Handle> {
+        if let Entries::One(only) = self.others.get(peer.0.into())? {
+            Some(only.span.connection)
+        } else {
+            None
+        }
+    }
+
+    /// Whether it has many peers, and their parts are too short for its cache.
+    #[inline(always)]
+    pub fn has_many_short_parts(&self) -> bool {
+        self.cache.is_empty() && self.others.len() > 0
     }
 
     /// The connection that a frame is probably for, or the next frame if none is given.

@@ -333,12 +333,49 @@ impl<L: LinkLayer> Endpoint<L> {
     /// Prefetches what an event will probably use.
     #[inline]
     pub fn anticipate(&self, event: &Event<Frame>) {
-        self.sender.ports.first().inspect(|&port| prefetch_one(port));
+        let Self { sender, receiver, .. } = self;
+        sender.ports.first().inspect(|&port| prefetch_one(port));
         match event {
-            Event::Arrival(frame) if !frame.is_answer() => self.receiver.prefetch(Some(frame)),
-            Event::Arrival(answer) => self.sender.prefetch_answered(Some(answer)),
-            _ => self.sender.prefetch_next(),
+            Event::Arrival(frame) if !frame.is_answer() => match receiver.parts.has_many_short_parts() {
+                true => receiver.parts.prefetch(frame.source()),
+                false => receiver.prefetch(Some(frame)),
+            },
+            Event::Arrival(answer) if sender.parts.has_many_short_parts() => {
+                sender.parts.prefetch(answer.source());
+                sender.connections.prefetch_lane(answer.source());
+            }
+            Event::Arrival(answer) => sender.prefetch_answered(Some(answer)),
+            &(Event::Manifest(Announcement { source, .. }) | Event::Signal(Signal::Close { source, .. })) => {
+                receiver.parts.prefetch(source);
+                receiver.connections.prefetch_lane(source);
+                receiver.connections.prefetch_vacancy();
+            }
+            Event::Signal(Signal::Timeout(handle)) => sender.connections.prefetch_serial(*handle),
+            _ => sender.prefetch_next(),
         }
+    }
+
+    /// Prefetches the connections of short parts, whose `frames` have been [anticipated](Self::anticipate).
+    #[inline(always)]
+    pub fn prefetch_short_parts(&self, frames: impl Iterator<Item = Frame>) {
+        let Self { sender, receiver, .. } = self;
+        for frame in frames {
+            _ = match frame.is_answer() {
+                true => sender
+                    .parts
+                    .sole_connection(frame.source())
+                    .inspect(|&it| sender.connections.prefetch(it)),
+                false => receiver
+                    .parts
+                    .sole_connection(frame.source())
+                    .inspect(|&it| receiver.connections.prefetch(it)),
+            };
+        }
+    }
+
+    #[inline(always)]
+    pub fn has_many_short_parts(&self) -> bool {
+        self.sender.parts.has_many_short_parts() || self.receiver.parts.has_many_short_parts()
     }
 
     /// Prefetches its port and its latest connections, and says whether it has no others.

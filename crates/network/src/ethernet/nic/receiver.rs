@@ -24,12 +24,12 @@ use crate::report::Message;
 #[repr(C)]
 pub struct Receiver {
     pub connections: Table<Incoming>,
-    parts: Directory<Progress>,
+    pub(super) parts: Directory<Progress>,
 }
 
 /// How far a part of a message has got.
 #[derive(Debug, Serialize, Deserialize, Portable)]
-struct Progress {
+pub(super) struct Progress {
     manifest: Manifest,
     /// Which of how many parts it is.
     nth: u16,

@@ -37,13 +37,18 @@ impl Span {
 }
 
 /// For an endpoint with many peers: the part that each last sent a frame about. A peer's place follows from its number,
-/// so a frame finds its connection with one read of memory, where the directory's own tables take three in a row.
+/// so a frame finds its connection with one read of memory, where the directory's own tables may take several in a row.
 ///
 /// It changes no result, so it is neither saved nor shown.
 #[derive(Default, Portable)]
 pub struct SpanCache(Box<[(EndpointId, Span)]>);
 
 impl SpanCache {
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     #[inline(always)]
     fn place(&self, peer: EndpointId) -> usize {
         ((u64::from(peer.0.wrapping_mul(0x9e37_79b1)) * self.0.len() as u64) >> u32::BITS) as usize

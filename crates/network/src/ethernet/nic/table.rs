@@ -1,10 +1,10 @@
 //! The busy connections at one half of a NIC, side by side in a list. There are nearly always a few, but may be millions.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, prefetch_one};
+use warpsim_model::{Portable, prefetch_at, prefetch_one};
 
 use super::part::Lane;
-use crate::containers::portable_map::PortableMap;
+use crate::containers::flat_map::FlatMap;
 use crate::ethernet::frame::Handle;
 use crate::ids::EndpointId;
 
@@ -25,13 +25,18 @@ pub struct Table<C> {
     free: u32,
     used: u32,
     next_serial: u32,
-    /// Those that further messages may join, by their peers. No packet needs this.
-    lasting: Box<PortableMap<(EndpointId, Lane), Handle>>,
+    /// Those that further messages may join, by their [keys](key). No packet needs this.
+    lasting: FlatMap<Handle>,
+}
+
+#[inline(always)]
+fn key(peer: EndpointId, Lane { class, number }: Lane) -> u64 {
+    u64::from(class) << 40 | u64::from(number) << 32 | u64::from(peer.0)
 }
 
 impl<C> Default for Table<C> {
     fn default() -> Self {
-        Self { slots: Vec::new(), free: 0, used: 0, next_serial: 0, lasting: Box::default() }
+        Self { slots: Vec::new(), free: 0, used: 0, next_serial: 0, lasting: FlatMap::default() }
     }
 }
 
@@ -58,7 +63,7 @@ impl<C> Table<C> {
         make: impl FnOnce() -> C,
     ) -> (Handle, &mut C) {
         let vacancy = Handle { slot: self.free, serial: self.next_serial };
-        let handle = lane.map_or(vacancy, |lane| *self.lasting.entry((peer, lane), || vacancy));
+        let handle = lane.map_or(vacancy, |lane| *self.lasting.entry(key(peer, lane), || vacancy));
         if handle == vacancy {
             self.insert(make());
         }
@@ -90,7 +95,7 @@ impl<C> Table<C> {
             unreachable!("a connection is removed twice")
         };
         if let Some(lane) = lane {
-            self.lasting.remove((peer, lane));
+            self.lasting.remove(key(peer, lane));
         }
         self.used -= 1;
         if self.is_empty() && self.slots.len() > SPARE_SLOTS {
@@ -111,6 +116,23 @@ impl<C> Table<C> {
 
     pub fn is_empty(&self) -> bool {
         self.used == 0
+    }
+
+    /// Prefetches what it takes to open or to remove a peer's first lane.
+    #[inline(always)]
+    pub fn prefetch_lane(&self, peer: EndpointId) {
+        self.lasting.prefetch(key(peer, Lane { class: 0, number: 0 }));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_vacancy(&self) {
+        self.prefetch(Handle { slot: self.free, serial: 0 });
+    }
+
+    /// Prefetches enough to tell whether a connection is still here.
+    #[inline(always)]
+    pub fn prefetch_serial(&self, handle: Handle) {
+        self.slots.get(handle.slot as usize).inspect(|&slot| prefetch_at(slot));
     }
 
     /// Prefetches the slot that a connection is in, or was.
