@@ -65,10 +65,11 @@ impl Contention {
             let in_server = in_server.get(&servers.server_of(sender)).map_or(anywhere, |&start| start);
             (sender, in_server.min(port.shared_from).min(receiving[&port.flow.peer].shared_from))
         };
-        let begins: HashMap<_, _> =
-            sending.iter().map(begins).filter(|&(_, time)| time > Time::ZERO).collect();
+        let mut begins: HashMap<_, _> = sending.iter().map(begins).collect();
         let is_impossible =
             in_server.is_empty() && begins.values().chain([&anywhere]).all(|&it| it == Time::MAX);
+        begins.retain(|_, time| *time > Time::ZERO);
+        begins.shrink_to_fit();
         Self { begins, is_impossible }
     }
 
