@@ -108,7 +108,7 @@ Some things that the entries take for granted:
 - [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
 - [Sharing a scale-up port](scale-up-switch.md): exact fair shares, one event a message in a ring, forwarding, and slower manifests.
 - [Replaying traces](traces.md): one graph for all formats, and an account of any schedule that can't finish.
-- [A trace of 2 GB](large-traces.md): pieces, packed tables and a hash in place of the text; and SimAI's and ns-3's files.
+- [A trace of 2 GB](large-traces.md): pieces, packed tables and a hash in place of the text; a proof in place of the dry run; and SimAI's and ns-3's files.
 - [Reading Chakra traces](chakra.md): every field of the schema, and one order for a group's collectives.
 - [Ties in GOAL](goal-ties.md): why the order of lines no longer matters.
 - [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.

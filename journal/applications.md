@@ -69,4 +69,30 @@ the least of three runs at 256 ranks and one run at 16,384. They move by a fifth
 | a waiting task in its mailbox, and no look-up for a port that is always shared | 4 to 6% of DeepSeek, in three pairs of runs that shared a core. Kept. |
 | keeping the room of a NIC's tables between bursts | Nothing, or 2% worse, in three such pairs of inference. We had guessed that growing them again was the cost. Dropped. |
 
-What is left needs a path for a message of one packet that opens no connection. That was not tried.
+### Finding a short message's connection
+
+A profile of inference in the release build gave the executor about 3%, and the NIC's directory of parts 16%. Each frame, manifest and close read a hash table's control bytes, its bucket and the peer's queue, one after another, and none could be prefetched.
+A peer's only part now lies in its slot of a linearly probed map. That slot is prefetched two visits ahead, and a frame's connection one visit ahead. These were timed together, in pairs of runs that shared a core, with their starts. No digest changed.
+
+| seconds of user time | before | after |
+| --- | --- | --- |
+| inference, 256 ranks | 5.89, 6.28, 5.47 | 4.86, 5.34, 4.76 |
+| inference, 16,384 | 23.5 | 21.2 |
+| a halo, 16,384 | 6.69, 7.33 | 6.45, 7.05 |
+| a ring, 16,384 | 3.61, 3.65, 3.42 | 3.60, 3.65, 3.42 |
+
+`scripts/compare-jobs --repeats 2` then gave these for the release build, on a crowded machine. **The aim is still missed in ten of the twelve cases,** and the other two met it before this change too.
+
+| | 256 ranks | over a ring's | 16,384 ranks | over a ring's |
+| --- | --- | --- | --- | --- |
+| ring | 0.11 | | 0.19 | |
+| Llama | 0.27 | 2.4 | 0.33 | 1.8 |
+| halo | 0.28 | 2.5 | 0.87 | 4.7 |
+| sweep | 0.33 | 3.0 | 0.75 | 4.0 |
+| shared halo | 0.41 | 3.7 | 0.98 | 5.2 |
+| DeepSeek | 0.15 | 1.4 | 1.28 | 6.9 |
+| inference | 2.97 | 27 | 4.14 | 22 |
+
+Inference's profile is now flat: no function has over 8%. A message's manifest, close and timer are wide events that go through a visit's heap, and each end builds a connection and walks the path for its round trip.
+The next step is a path for a message of one packet that opens no connection, and carries its manifest in the packet. That would change every digest, and was not tried.
+At 16,384 ranks, DeepSeek's costliest functions after the endpoints' loop are its scale-up ports' queues (7%) and its mailboxes (6%), which nothing prefetches. A halo's is the switch's batch (15%).

@@ -26,7 +26,42 @@ In blocks of 128 rows, a column keeps its least value and the bytes in which its
 - **Chakra's** files are decoded side by side, and only the nodes that communicate are linked in turn. A node has 24 bytes, since a rank's tasks that differ only in a time or a tag are kept once. Cycles are looked for
   only if the play that orders the collectives gets stuck. These were not timed one by one. A first version kept an empty slice of the shared bytes when nothing had a dependency, which freed them. A random scenario found that.
 
+The next step is to compile a GOAL or Chakra rank when a worker first asks for it. That needs each rank's place in the file and its count of operations in the job, and a send's tag in its notice.
+It would save hosts' processor time and little waiting, since the launcher reads the whole trace first in any case.
+
+## A proof in place of the dry run
+
+`llama-24k` ran 0.94 times as fast as in 0.1.0. Its dry run took 3.2 s for 1.2 million operations, since it goes from rank to rank in the order of time, and its job of 58 MB was printed five times and parsed once.
+
+| option | |
+| --- | --- |
+| play it beside the run's start | Not built. Its warnings are part of `job.json`, and it can refuse a trace. |
+| play it on all cores | Not built. Its lookahead is a picosecond. This trace has eight independent parts, but most have one. |
+| let each rank run as far as it can | Not built. Two receives of one source and tag may race, so it would miss some deadlocks that are found now. |
+| **prove that it finishes in any order, and otherwise play it** | Each receive gets the latest turn that it can have. The walk takes about 0.25 s of processor time, and every warning and refusal still comes from the dry run. |
+
+There is no proof for wildcards, for a connection matrix, or where all ranks together work for over 20 hours. Those take as long as before.
+
+The job's fingerprint and the hash of its text are now remembered, and its receipts come from the values in memory. By the profile, that saves about 0.4 s and the proof 2 s:
+on two cores, the first microsecond took 2.2 s in place of 4.7, and 4.4 in 0.1.0. A sweep now compiles a trace once to compare its runs, where it did so about six times for each, unless it is Chakra's. That was not timed.
+
+On 32 idle cores, in turn, the run to 738 µs took 5.0, 5.2 and 4.6 s, and 9.9, 8.3 and 8.4 in 0.1.0. That is 1.69 times, and the aim was 1.6. Most of what is left of the start is fresh pages, routing tables and parsing.
+
 ## Measured
+
+`scripts/time-large-traces` gave these on 32 idle cores, in one run each, from the launch to the end of a run of 12 µs. Memory is that of all of a host's processes, with mapped pages, sampled up to ten times a second.
+
+| 2 GB of | ranks | seconds | peak, MiB |
+| --- | --- | --- | --- |
+| GOAL | 4,096 | 7.5 | 933 |
+| CSV, skewed, in the order of time | 16,384 | 14.7 | 2,023 |
+| ns-3's flows | 16,384 | 9.7 | 1,785 |
+| a connection matrix, with no triggers | 16,384 | 10.4 | 1,831 |
+| Chakra | 2,048 | 18.5 | 1,230 |
+
+So one host meets both aims. With `--hosts 4` on that machine, GOAL took 5.8 s, and the largest of the launcher's children had 129 MiB with its own descendants. Separate machines were not timed. Each compiles the trace after the launcher has, so they would take about twice as long.
+
+### Earlier, on a crowded machine
 
 One run each of the development build, to the first microseconds, on 16,384 endpoints. The 16 cores had a load of 50 to 180, so **the wall times say little, and none was taken on idle cores.** The first thread does all that is sequential and its share
 of the rest, so its time is about what 32 idle cores would take. Memory is that of all processes together, with mapped pages.
@@ -40,7 +75,7 @@ of the rest, so its time is about what 32 idle cores would take. Memory is that 
 | a connection matrix, with no triggers | 16,384 | 1,736 | 31 | 10 | 44 |
 | Chakra, 18 million nodes | 2,048 | 1,135 | 70 | 27 | 143, and 36 in another run |
 
-Chakra is at the limit. With the first file, the largest worker held 26 MiB on one host and 12 MiB on four, at 20 µs.
+Chakra seemed to be at the limit. With the first file, the largest worker held 26 MiB on one host and 12 MiB on four, at 20 µs.
 
 ## SimAI's and ns-3's files
 
