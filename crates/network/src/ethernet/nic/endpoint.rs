@@ -355,6 +355,15 @@ impl<L: LinkLayer> Endpoint<L> {
         }
     }
 
+    /// Prefetches its port and its latest connections, and says whether it has no others.
+    #[inline(always)]
+    pub fn prefetch_connections(&self) -> bool {
+        self.sender.ports.first().inspect(|&port| prefetch_one(port));
+        self.sender.prefetch_answered(None);
+        self.receiver.prefetch(None);
+        self.sender.connections.len() <= 1 && self.receiver.connections.len() <= 1
+    }
+
     /// Prefetches the connections of short parts, whose `frames` have been [anticipated](Self::anticipate).
     #[inline(always)]
     pub fn prefetch_short_parts(&self, frames: impl Iterator<Item = Frame>) {
@@ -376,15 +385,6 @@ impl<L: LinkLayer> Endpoint<L> {
     #[inline(always)]
     pub fn has_many_short_parts(&self) -> bool {
         self.sender.parts.has_many_short_parts() || self.receiver.parts.has_many_short_parts()
-    }
-
-    /// Prefetches its port and its latest connections, and says whether it has no others.
-    #[inline(always)]
-    pub fn prefetch_connections(&self) -> bool {
-        self.sender.ports.first().inspect(|&port| prefetch_one(port));
-        self.sender.prefetch_answered(None);
-        self.receiver.prefetch(None);
-        self.sender.connections.len() <= 1 && self.receiver.connections.len() <= 1
     }
 }
 
