@@ -28,13 +28,22 @@ impl<M: Model> Turn<'_, M> {
             if self.block.has_history() && self.block.calendar.is_crowded(self.block.quota.memory) {
                 self.give_way_to_crowd();
             }
-            let has_more = self.block.bug.is_none()
-                && self.run_next_before(horizon)?.is_some_and(|reached| reached < horizon);
+            let has_more = match self.block.bug {
+                None => self.run_next_before(horizon)?.is_some_and(|reached| reached < horizon),
+                Some((trigger, _)) => self.run_next_before_failure(horizon.min(trigger))?,
+            };
             if !has_more {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// A quantum in which a switch has failed may have put its endpoints' earlier events back. The run can't halt until
+    /// they have run, since one may fail too. Returns whether there was one.
+    #[cold]
+    fn run_next_before_failure(&mut self, limit: Key) -> Result<bool, Malformed> {
+        Ok(self.block.calendar.earliest() < limit && self.run_next_safe_event(limit)?.is_some())
     }
 
     /// Runs the next quantum or event before `horizon`, if there is one. All that it ran is before the key that it returns.
