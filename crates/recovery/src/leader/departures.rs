@@ -7,7 +7,8 @@ use super::epoch::Migration;
 use super::{Leader, Phase};
 use crate::context::Context;
 use crate::message::Body;
-use crate::{Announcement, Config, Ending, Move};
+use crate::sickness::eviction::Penalty;
+use crate::{Announcement, Config, Ending, HostId, Move};
 
 impl Leader {
     /// Whether no host would be left to lead.
@@ -24,6 +25,8 @@ impl Leader {
             return;
         } else if !are_all {
             leaving.iter().for_each(|&host| self.evictions.note_leaving(host, cx.out.age));
+        } else {
+            self.recall_leaving_hosts(cx);
         }
         let Phase::Epoch(epoch) = &mut self.phase else { return };
         let (needed, others): (Vec<_>, Vec<_>) =
@@ -44,6 +47,16 @@ impl Leader {
         };
         if is_review && !are_all && epoch.recorded.is_some() && !epoch.is_recomputing() && has_all_copies() {
             others.into_iter().for_each(|host| cx.out.send(host, Body::Finished(Ending::Left(true))));
+        }
+    }
+
+    /// Signals to all hosts never come at one instant. Those that got theirs first may be needed for the last commit.
+    fn recall_leaving_hosts(&mut self, cx: &mut Context) {
+        let is_out = |host: &HostId| self.evictions.penalty(*host) == Some(Penalty::Leaving);
+        let recalled = Vec::from_iter(self.followers.keys().copied().filter(is_out));
+        recalled.iter().for_each(|&host| self.evictions.forgive(host));
+        if !recalled.is_empty() && matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable()) {
+            self.change_view(true, cx);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use warpsim_model::Time;
 use warpsim_recovery::{Ending, HostId, Input};
@@ -112,11 +113,20 @@ fn a_host_that_is_told_to_leave_hands_over_first_even_if_it_leads() {
 
 #[test]
 fn a_run_whose_hosts_are_all_told_to_leave_stops_at_a_new_commit() {
+    tell_all_to_leave(STEP);
+}
+
+#[test]
+fn hosts_that_have_begun_to_hand_over_take_part_in_the_last_commit_once_the_rest_are_told_to_leave_too() {
+    (2..=15).for_each(|hundredths| tell_all_to_leave(SECOND / 100 * hundredths));
+}
+
+fn tell_all_to_leave(gap: Duration) {
     let mut world = under_way(endless(Starter::Hand, 5));
     let before = world.promises.announced;
     for host in world.hosts() {
         world.tell(host, Input::Leave);
-        world.run_for(STEP);
+        world.run_for(gap);
     }
     assert!(
         world.run_until(5 * SECOND, |world| world.departures.len() == 5) && world.promises.announced > before
@@ -125,7 +135,9 @@ fn a_run_whose_hosts_are_all_told_to_leave_stops_at_a_new_commit() {
         world
             .departures
             .iter()
-            .all(|(_, ending)| *ending == Ending::Preempted(Some(world.promises.announced)))
+            .all(|(_, ending)| *ending == Ending::Preempted(Some(world.promises.announced))),
+        "{gap:?} apart: {:?}",
+        world.departures
     );
 }
 
