@@ -18,9 +18,11 @@ impl Launcher<'_> {
         let Some(notice) = file.follow(config) else { return };
         self.display.warn(&notice);
         self.fleet.hosts = config.hosts.clone();
-        let added = (self.supervisors.len() as u32..config.hosts.0.len() as u32).map(HostId);
-        self.supervisors
-            .extend(added.map(|host| Supervisor::new(host, self.claim, self.event_sender.clone())));
+        for host in (self.supervisors.len() as u32..config.hosts.0.len() as u32).map(HostId) {
+            let mut added = Supervisor::new(host, self.claim, self.event_sender.clone());
+            added.is_added = true;
+            self.supervisors.push(added);
+        }
         for supervisor in &mut self.supervisors {
             supervisor.is_removed = config.removed.contains(&supervisor.host);
             supervisor.send(&file.line);

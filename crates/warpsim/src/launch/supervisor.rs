@@ -59,6 +59,8 @@ pub(super) struct Supervisor {
     pub gave_up: Option<String>,
     /// Whether its line has been removed from the hosts file. It is then not started again.
     pub is_removed: bool,
+    /// Whether its line was added after the launch. Its machine may still be booting, which is no reason to end the run.
+    pub is_added: bool,
 }
 
 /// What has been heard from the current process.
@@ -94,6 +96,7 @@ impl Supervisor {
             failures: None,
             gave_up: None,
             is_removed: false,
+            is_added: false,
         }
     }
 
@@ -201,7 +204,7 @@ impl Supervisor {
             self.count_crash(format!("{warning}. {MEMORY_ADVICE}"));
         } else if status.code() == Some(OUT_OF_THREADS_STATUS.into()) {
             self.count_crash(format!("{host} can't start a thread. {PROCESS_ADVICE}"));
-        } else if !self.has_ever_run || status.code() == Some(PANIC_STATUS) {
+        } else if !(self.has_ever_run || self.is_added) || status.code() == Some(PANIC_STATUS) {
             // A machine that has run the host before may be rebooting, so only a panic is counted there.
             self.count_crash(format!("most hosts can't be started; {host}: {status}"));
         }

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::launcher::{launch_on_own_disks, launched};
+use crate::launcher::{launch, launch_on_own_disks, launched};
 use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::Wiring;
 
@@ -47,6 +47,27 @@ fn at_sighup_a_launched_run_moves_to_the_machines_that_are_now_listed_and_comput
     site.survive(3, |site| site.kill_worker(0));
     site.finish();
     assert!(!site.has_recomputed());
+}
+
+#[test]
+fn machines_that_are_added_at_sighup_before_they_are_up_do_not_end_the_run_and_join_later() {
+    let mut site = Site::new(Wiring::loopback(5));
+    // A commit makes up for earlier failures, and a real run's are far apart.
+    site.checkpoint_every = "4s";
+    let down = site.path("down");
+    fs::write(&down, String::from_iter((2..5).map(|it| site.wiring.address(it) + "\n"))).unwrap();
+    list(&site, 0..2);
+    launch(&mut site, "2", &format!("grep -qsxF $machine {down:?} && exit 255;"));
+    site.await_commit();
+    list(&site, 0..5);
+    signal(&site.pid(0), Signal::HUP);
+    site.wait_until("each has been tried more often than at a launch", |site| {
+        let said = site.stderr();
+        assert!(!said.contains("can't be started"), "{said}");
+        (2..5).all(|host| said.matches(&format!("host {host} has ended")).count() > 3).then_some(())
+    });
+    site.survive(5, |_| fs::remove_file(down).unwrap());
+    site.finish();
 }
 
 #[test]
