@@ -216,6 +216,11 @@ pub(crate) fn secret(out: &Path) -> PathBuf {
     warpsim_cluster::Folder::launchers_secret(out)
 }
 
+/// The file that is there from the launch of such hosts until their launcher has stopped them.
+pub(crate) fn sign_of_launched_hosts(out: &Path) -> PathBuf {
+    of_launcher(out).join("launched")
+}
+
 /// Writes a file that appears whole or not at all.
 pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
     let _slow = warn_if_file_is_slow(out.join(name).display().to_string());

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Instant;
 
+use miette::miette;
 use warpsim_cluster::{FINAL_FILES, Folder, LOCK, Publication, RECEIPTS, REPORT, drafted_name};
 use warpsim_runtime::Job;
 use warpsim_store::{Lock, entries_of};
@@ -20,6 +21,7 @@ const KEPT_BY_HOSTS: &[&str] = &[
     "control",
     "first-until",
     "inode",
+    "launched",
     "log",
     "machine",
     "peers",
@@ -46,6 +48,14 @@ pub(crate) fn remove_other_run(out: &Path, job: &Job) -> Result<(), Failure> {
         return Ok(());
     }
     let _locks = locks?;
+    // Hosts that have disks of their own hold no lock here.
+    if hosts.is_empty() && directory::sign_of_launched_hosts(out).exists() && !Publication::is_in(out) {
+        return Err(Failure::BadInput(miette!(
+            help = "give that run's command again and stop it with Ctrl-C, or give --out another folder",
+            "{} holds a run whose launcher was lost, and whose hosts may still be at work",
+            out.display()
+        )));
+    }
 
     // The verdict goes first and the job last, so a crash leaves an unfinished run, which the same command removes.
     let mut outputs = [&FINAL_FILES, VERDICT, BY_PRODUCTS, ADDITIONS].concat();

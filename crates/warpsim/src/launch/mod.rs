@@ -36,6 +36,7 @@ mod supervisor;
 mod tests;
 mod waits;
 
+use std::fs;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -58,6 +59,7 @@ use warpsim_cluster::{Error, Launch, LauncherId, Settings, Status, admit_start, 
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{Simulation, Usage};
+use warpsim_store::own;
 use warpsim_transport::Secret;
 
 use crate::claim::Claim;
@@ -157,6 +159,10 @@ pub(crate) fn run(
         ..Launcher::new(fleet, claim, display, signals)
     };
     launcher.is_relaunch = is_relaunch && !config.is_local;
+    if !config.is_local {
+        let _slow = warn_if_disk_is_slow(out);
+        _ = own::overwrite(&directory::sign_of_launched_hosts(out));
+    }
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
@@ -165,6 +171,10 @@ pub(crate) fn run(
             launcher.supervisors.iter_mut().for_each(Supervisor::allow_for_earlier_launch);
         }
         launcher.stop_stragglers(config);
+    }
+    if !launcher.fleet.is_local() && !launcher.is_taken_over {
+        let _slow = warn_if_disk_is_slow(out);
+        _ = fs::remove_file(directory::sign_of_launched_hosts(out));
     }
     ending
 }

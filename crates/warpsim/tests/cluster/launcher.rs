@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::files::files_in;
 use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::Wiring;
 
@@ -204,4 +205,33 @@ fn overwriting_also_clears_the_disks_of_launched_hosts() {
     let mut disks =
         disks.filter(|disk| disk.file_name().to_string_lossy().starts_with("disk-of-")).peekable();
     assert!(disks.peek().is_some() && disks.all(|disk| job(disk.path()) == job(site.disk(0))));
+}
+
+#[test]
+fn overwriting_spares_a_run_whose_hosts_have_outlived_their_launcher_until_it_is_stopped() {
+    const OTHER_RUN: &str = "--set seed=77 --overwrite";
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    let launch_with = |site: &mut Site, flags: &str| {
+        site.flags = flags.into();
+        launch_on_own_disks(site);
+    };
+    launch_with(&mut site, "");
+    site.await_commit();
+    site.kill(0);
+    let before = files_in(&site.disk(0));
+    launch_with(&mut site, OTHER_RUN);
+    assert_eq!(site.await_exit(0), Some(2));
+    assert_eq!(files_in(&site.disk(0)), before);
+
+    launch_with(&mut site, "");
+    site.await_commit();
+    signal(&site.pid(0), Signal::INT);
+    assert_eq!(site.await_exit(0), Some(1));
+    site.assert_no_process_is_left();
+    site.remove_pause_file();
+    launch_with(&mut site, OTHER_RUN);
+    assert_eq!(site.await_exit(0), Some(0));
 }
