@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde_json::Value;
@@ -174,6 +175,22 @@ fn a_killed_sweep_keeps_its_finished_runs() {
     assert_eq!(status, Some(0));
     assert!(of_type(&lines, "run_started").iter().all(|line| !finished.contains(&line["folder"])));
     assert_is_one_machines(&workdir, "--seeds 40");
+}
+
+/// The agents of a killed sweep keep their folders until their runs have taken checkpoints.
+#[test]
+fn a_sweep_waits_for_a_host_on_which_an_earlier_sweep_is_still_stopping() {
+    let workdir = workdir(1);
+    fs::create_dir_all(workdir.path("out/dealt/0")).unwrap();
+    let earlier = warpsim_cluster::lock(&workdir.path("out/dealt/0"), true).unwrap();
+    let mut command = on_hosts(&workdir, "sweep", "--seeds 2");
+    command.stderr(Stdio::piped());
+    let mut sweep = Session::start(command);
+    let mut said = BufReader::new(sweep.child.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("waiting for host 0")));
+    drop(earlier);
+    assert_eq!(sweep.finish().0, Some(0));
+    assert_is_one_machines(&workdir, "--seeds 2");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use serde_bytes::ByteBuf;
-use warpsim_cluster::{LOCK, Publication, build_hash, write_atomically};
+use warpsim_cluster::{Error, LOCK, Publication, build_hash, write_atomically};
 use warpsim_runtime::{Job, start_thread};
 use warpsim_store::{entries_of, own};
 
@@ -44,8 +44,13 @@ pub(crate) fn serve() -> Result<(), Failure> {
         return Err("the command in --launch must pass standard input on").while_("waiting for a sweep");
     };
     let folder = directory::hold(folder.as_ref())?;
-    // An agent that was cut off may still be at work here.
-    let _lock = warpsim_cluster::lock(&folder, true)?;
+    // An earlier agent may still be stopping its runs here. It is waited for as long as the study waits for this one.
+    let _lock = loop {
+        match warpsim_cluster::lock(&folder, true) {
+            Err(Error::Busy(_)) if matches!(orders.recv(), Ok(Order::Heartbeat)) => {}
+            lock => break lock?,
+        }
+    };
     let mut agent = Agent { folder, files: Vec::new(), running: BTreeMap::new(), is_leaving: false };
     let resources = Resources { cores: scheduler::cores(), memory: scheduler::free_memory() };
     let build = build_hash().while_("reading this program")?.to_owned();
