@@ -62,7 +62,7 @@ impl<'a> Service<'a> {
         }
         let [rate, low, high] = [limit, low.min(limit), low.max(limit)].map(rounded);
         let answer = json!({ "rate": rate, "low": low, "high": high, "notes": notes, "curve": curve });
-        study.conclude(answer, &format!("It can serve about {rate} requests a second."), &notes)
+        study.conclude(answer, &format!("It can serve about {rate} requests a second."))
     }
 
     /// The rate of the longest run, and that of its further requests.

@@ -4,12 +4,12 @@
 
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread;
 
 use clap::Args;
 use miette::miette;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::capacity::{RATE, Service};
 use super::plan::{Plan, SATURATE};
@@ -18,10 +18,14 @@ use super::probe::{LOAD, Probe, Stream};
 use super::remote::{Dealer, HostFlags, Limits};
 use super::scheduler::{self, Resources, Scheduler};
 use super::status;
-use super::study::{FILE, Study, rounded};
+use super::study::{FILE, Study, rounded, show_answer};
+use crate::claim::{RELEASE, finished_by_another_release};
+use crate::directory::{self, SWEEP};
+use crate::display;
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
 use crate::scenario::{ModelKind, Source};
+use crate::upgrade::MODELS_MAY_DIFFER;
 
 /// The search ends when its bounds are this close, and within this share of the upper one too.
 const PRECISION: (f64, f64) = (0.01, 0.05);
@@ -71,6 +75,12 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     let stream = service.is_none().then(|| Stream::new(source, flags.messages, models)).transpose()?;
     let (key, fleet) = (if service.is_some() { RATE } else { LOAD }, flags.hosts.fleet()?);
     let out = flags.out.clone().unwrap_or_else(|| format!("{}-saturation", source.name()).into());
+    if let Some(answer) = stored_answer(&out, stream.as_ref())? {
+        display::warn(&format!("Another release of warpsim made this search. {MODELS_MAY_DIFFER}"));
+        let [load, low, high] = ["load", "low", "high"].map(|key| answer[key].as_f64().unwrap_or_default());
+        show_answer(&out, *json, answer, &finding(load, low, high));
+        return Ok(());
+    }
     let plan = Plan { command: SATURATE, ..Plan::empty(source, out, vec![key.into()]) }.claim()?;
     let claim = status::try_lock(&plan.out).while_(format_args!("writing in {}", plan.out.display()))?;
     let _claim =
@@ -102,6 +112,33 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
             bounds if bounds == (low, high) => return search.conclude(low, high),
             bounds => (low, high) = bounds,
         }
+    }
+}
+
+/// The answer that another release has left in the folder. It is never written over, so one to another search is refused.
+fn stored_answer(out: &Path, stream: Option<&Stream>) -> Result<Option<Value>, Failure> {
+    let [Ok(manifest), Ok(answer)] = [SWEEP, FILE].map(|name| directory::read_json::<Value>(&out.join(name)))
+    else {
+        return Ok(None);
+    };
+    let is_of_this_search = |probe: &Value| {
+        let job = stream?.at(probe["load"].as_f64()?).ok()?.job;
+        Some(finished_by_another_release(&out.join(probe["folder"].as_str()?), job.version)? == job)
+    };
+    if manifest["release"] == RELEASE {
+        Ok(None)
+    } else if answer["curve"].as_array().into_iter().flatten().any(|it| is_of_this_search(it) == Some(true)) {
+        Ok(Some(answer))
+    } else {
+        Err(directory::occupied(out, "another search, which another release of warpsim has finished"))
+    }
+}
+
+fn finding(load: f64, low: f64, high: f64) -> String {
+    match (low, high) {
+        (0.0, _) => format!("It is saturated even at a load of {high}."),
+        (_, 1.0) => format!("It carries every load that was tried, up to {low}."),
+        _ => format!("It saturates at a load of about {load}: {low} was carried, and {high} was not."),
     }
 }
 
@@ -190,12 +227,7 @@ impl Search<'_> {
             .plan
             .points
             .extend(self.tried.into_iter().filter(|(probe, _)| !probe.saturated).map(|(_, point)| point));
-        let finding = match (low, high) {
-            (0.0, _) => format!("It is saturated even at a load of {high}."),
-            (_, 1.0) => format!("It carries every load that was tried, up to {low}."),
-            _ => format!("It saturates at a load of about {load}: {low} was carried, and {high} was not."),
-        };
-        self.study.conclude(answer, &finding, &notes)
+        self.study.conclude(answer, &finding(load, low, high))
     }
 }
 

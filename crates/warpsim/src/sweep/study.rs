@@ -1,5 +1,7 @@
 //! What the searches of `warpsim saturate` have in common: their folder, and how they answer.
 
+use std::path::Path;
+
 use miette::miette;
 use serde_json::Value;
 
@@ -30,22 +32,27 @@ impl Study {
         print(&if self.json { json.to_string() } else { text.into() });
     }
 
-    pub fn conclude(&self, mut answer: Value, finding: &str, notes: &[String]) -> Result<(), Failure> {
+    pub fn conclude(&self, answer: Value, finding: &str) -> Result<(), Failure> {
         self.plan.publish()?;
         if Table::publish(&self.plan)?.count("failed") > 0 {
             return Err(Failure::Other(miette!("some runs' files can't be read; run again to retry")));
         }
         directory::publish(&self.plan.out, FILE, directory::pretty(&answer))?;
-
-        answer["type"] = "saturation".into();
-        let notes = String::from_iter(notes.iter().map(|note| format!("note: {note}\n")));
-        let text = format!(
-            "\n{finding}\n{notes}The curve is in {}",
-            warpsim_store::held::name_of(&self.plan.out.join(FILE)).display()
-        );
-        self.say(&answer, &text);
+        show_answer(&self.plan.out, self.json, answer, finding);
         Ok(())
     }
+}
+
+pub(super) fn show_answer(out: &Path, json: bool, mut answer: Value, finding: &str) {
+    answer["type"] = "saturation".into();
+    let notes = answer["notes"].as_array().into_iter().flatten().filter_map(Value::as_str);
+    let notes = String::from_iter(notes.map(|note| format!("note: {note}\n")));
+    let file = warpsim_store::held::name_of(&out.join(FILE));
+    print(&if json {
+        answer.to_string()
+    } else {
+        format!("\n{finding}\n{notes}The curve is in {}", file.display())
+    });
 }
 
 /// To three significant digits, since people read loads and copy them.

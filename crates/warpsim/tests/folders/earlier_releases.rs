@@ -61,6 +61,22 @@ fn a_sweep_of_an_earlier_release_keeps_every_cell_of_its_tables() {
     assert!(desk.files("sweep/runs") == runs);
 }
 
+/// Of the search's runs, the fixture has only one.
+#[test]
+fn a_search_of_an_earlier_release_gives_its_stored_answer_and_stays_untouched() {
+    const SEARCH: &str = "saturate design.toml --messages 16 --workers 1 --out search";
+    let desk = desk();
+    let before = desk.files("search");
+    let again = desk.call(SEARCH).ends_with(0, "Another release");
+    assert!(again.stdout.contains("about 0.668: 0.664 was carried, and 0.672 was not"), "{}", again.stdout);
+    let again = desk.call(&format!("{SEARCH} --json")).ends_with(0, "Another release");
+    let answer: Value = serde_json::from_str(&again.stdout).unwrap();
+    assert_eq!(answer["type"], "saturation");
+    assert_eq!(answer["curve"], desk.json("search/saturation.json")["curve"]);
+    desk.call(&format!("{SEARCH} --set seed=2")).ends_with(2, "another folder");
+    assert!(desk.files("search") == before);
+}
+
 #[test]
 fn runs_that_are_added_to_a_sweep_of_an_earlier_release_are_marked_and_not_pooled_with_it() {
     let desk = desk();
