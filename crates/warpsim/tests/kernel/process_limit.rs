@@ -6,8 +6,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::thread;
+use std::time::Duration;
 
 use rustix::process::geteuid;
+use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::program::{Finished, Program, Running};
@@ -55,6 +57,17 @@ impl User {
         Running::new((command, out))
     }
 
+    /// One that never ends meets the test's deadline.
+    fn await_end_of_all_processes(&self) {
+        let is_alive = |process: fs::DirEntry| {
+            let status = fs::read_to_string(process.path().join("status")).unwrap_or_default();
+            status.contains(&format!("\nUid:\t{}\t", self.id)) && !status.contains("\nState:\tZ")
+        };
+        while fs::read_dir("/proc").unwrap().flatten().any(is_alive) {
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+
     fn command(&self, limit: usize) -> Command {
         let mut command = Command::new("prlimit");
         command.arg(format!("--nproc={limit}")).arg(self.home.path().join("warpsim"));
@@ -78,6 +91,8 @@ fn a_limit_that_is_too_low_ends_the_run_with_advice() {
         ("--check-handlers", 4),
         (lone, 3),
         (lone, 25),
+        // With more workers than cores, helpers fork them.
+        ("--workers 70", 50),
         (launched, 3),
         (launched, 12),
         (launched, 13),
@@ -86,9 +101,12 @@ fn a_limit_that_is_too_low_ends_the_run_with_advice() {
     thread::scope(|scope| {
         for (flags, limit) in cases.into_iter().filter(|_| has_root()) {
             scope.spawn(move || {
-                let run = User::new().start(limit, flags).finish();
+                let user = User::new();
+                let run = user.start(limit, flags).finish();
                 assert_eq!(run.status, Some(1), "{flags} under {limit}: {}", run.stderr);
                 assert!(run.stderr.contains("ulimit"), "{}", run.stderr);
+                assert_eq!([run.file("result.json"), run.file("diagnostic.json")], [None, None]);
+                user.await_end_of_all_processes();
             });
         }
     });
@@ -108,6 +126,8 @@ fn a_run_that_has_failed_for_want_of_processes_resumes_from_its_last_commit() {
             String::from_utf8_lossy(&runs[2].stdout).contains(r#""resumed","time_ps":2000000"#),
             "{runs:?}"
         );
+        let right = Program::phold("lps=1000").run("--sequential --until 4us").file("partial.json");
+        assert!(Some(fs::read(user.home.path().join("out/partial.json")).unwrap()) == right);
     }
 }
 
@@ -120,6 +140,13 @@ fn a_sweep_whose_runs_have_failed_for_want_of_processes_is_finished_by_the_same_
             [20, 10 * LIMIT].map(|limit| user.command(limit).args(words.split(' ')).output().unwrap());
         assert_eq!([short.status.code(), ample.status.code()], [Some(1), Some(0)], "{short:?} {ample:?}");
         assert!(String::from_utf8_lossy(&[short.stdout, short.stderr].concat()).contains("ulimit"));
+        let out = user.home.path().join("out");
+        let sweep: Value = serde_json::from_slice(&fs::read(out.join("sweep.json")).unwrap()).unwrap();
+        for run in [&sweep["runs"][0], &sweep["runs"][1]] {
+            let [folder, seed] = [&run["folder"], &run["values"]["seed"]].map(|text| text.as_str().unwrap());
+            let right = Program::phold(PHOLD).run(&format!("--sequential --set seed={seed}")).result();
+            assert_eq!(fs::read_to_string(out.join(folder).join("result.json")).unwrap(), right);
+        }
     }
 }
 
