@@ -1,6 +1,8 @@
 //! Promises 3 and 4: real bugs halt a run, speculative ones are silent, and keep-alives don't prolong it.
 
-use crate::program::Program;
+use std::process::Command;
+
+use crate::program::{Program, Running};
 
 #[test]
 fn a_real_bug_halts_the_run_with_the_sequential_diagnostic() {
@@ -48,4 +50,25 @@ fn the_check_mode_names_a_handler_that_is_not_deterministic() {
         "{}",
         run.stderr
     );
+}
+
+/// Each checkpoint undoes speculation. So now and then the router fails in a quantum whose endpoints must first go back,
+/// and still have earlier events to run.
+#[test]
+fn a_run_halts_at_a_routers_bug_however_checkpoints_cut_its_speculation() {
+    let program = Program::warpsim("../../faults/loads/uneven.toml".as_ref());
+    let bug = r#"--set seed=0 --set faults.0={kind="duplicate-credit",at="200us",router=5}"#;
+    let expected = program.run(&format!("{bug} --sequential")).json("diagnostic.json");
+    let flags = format!("{bug} --hosts 5 --workers 6");
+    let shortly_before = expected["time_ps"].as_u64().unwrap() / 1_000_000 - 14;
+    let beginning = program.run(&format!("{flags} --until {shortly_before}us"));
+    assert_eq!(beginning.status, Some(0), "{}", beginning.stderr);
+    for _ in 0..40 {
+        let (command, out) =
+            program.command(&format!("{flags} --optimism 10us --delay-messages 2ms --checkpoint-every 20ms"));
+        let copied = Command::new("cp").arg("-aT").args([beginning.folder(), out.path()]).status();
+        assert!(copied.unwrap().success());
+        let run = Running::new((command, out)).finish();
+        assert_eq!((run.status, &run.json("diagnostic.json")), (Some(3), &expected));
+    }
 }
