@@ -13,4 +13,5 @@
     promises    checks a record against the sequential reference
     campaign    many trials side by side
     sweeps      stops and resumes `warpsim sweep`, and checks its table
+    dealt       sweeps and searches on hosts that fail
 """

@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import campaign, gathered, plan, sites, sweeps, test_checker, what_ifs
+from . import campaign, dealt, gathered, plan, sites, sweeps, test_checker, what_ifs
 from .reference import Reference
 
 CORES = len(os.sched_getaffinity(0))
@@ -20,6 +20,8 @@ CAMPAIGNS = {
     "rows": (plan.losing_rows, "damage or lose the stored rows of tables"),
     "racks": (plan.with_racks, "lose one rack of three, with its disks"),
     "churn": (plan.churning, "have machines join and leave, and take runs over"),
+    "hand-over": (sites.handing_over, "have machines leave, and lose their disks once they have"),
+    "jobs": (plan.with_jobs, "any faults, under inference, MPI applications and a sharded training step"),
     "sick": (plan.with_a_sick_host, "keep one host, mostly the leader, from doing its part"),
     "sick-late": (plan.sick_among_many_pieces, "likewise, once it holds many pieces of rows"),
     "old-disks": (plan.with_old_disks, "bring old disks back after a power cut"),
@@ -68,6 +70,9 @@ def parse():
     swept = commands.add_parser("sweeps", parents=[shared], help="stop a sweep three times, and let it finish")
     swept.add_argument("seeds", type=seeds)
 
+    on_hosts = commands.add_parser("dealt", parents=[shared], help="deal sweeps and searches out to hosts that fail")
+    on_hosts.add_argument("seeds", type=seeds)
+
     check = commands.add_parser("check", parents=[shared], help="check real machines' output", epilog=gathered.__doc__)
     check.add_argument("scenario", type=Path)
     check.add_argument("folder", type=Path)
@@ -87,8 +92,8 @@ def main():
         plans = [plan.draw(seed, options.load) for span in options.seeds for seed in span]
         return campaign.run(campaign.Tools.prepare(program, folder, options.other_build), plans, options.jobs)
     tools = campaign.Tools.prepare(program, folder)
-    if options.command == "sweeps":
-        return sweeps.run(tools, options.seeds, options.jobs)
+    if judge := {"sweeps": sweeps.judge, "dealt": dealt.judge}.get(options.command):
+        return sweeps.run(tools, options.seeds, options.jobs, judge)
     if options.command == "amnesia":
         plans = [plan.amnesia(seed, options.fault) for span in options.seeds for seed in span]
         return campaign.run(tools, plans, options.jobs)
@@ -99,7 +104,7 @@ def main():
     return (
         test_checker.run(tools)
         and campaign.run(tools, plans, options.jobs)
-        and sweeps.run(tools, [SHORT_SWEEP], options.jobs)
+        and sweeps.run(tools, [SHORT_SWEEP], options.jobs, sweeps.judge)
     )
 
 

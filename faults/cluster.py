@@ -200,7 +200,7 @@ class Cluster:
                 yield stream
 
     def list_machines(self, machines):
-        """Changes the hosts file, while nothing runs."""
+        """Changes the hosts file. Hosts have these numbers from the next launch on."""
         self.machines, self.hosts = machines, len(machines)
         self._write_hosts_file()
 

@@ -12,6 +12,8 @@ from .injections import FAULTS, LAUNCHED, MODES, NETWORKED, SEVERAL, SICKNESSES
 LOADS = Path(__file__).parent / "loads"
 BUG = 'faults.0={{kind="{}", at="{}us", {}=5}}'
 ON_UET = ['router={kind="ethernet", delay="300ns", ecn={}, trimming=true}', 'transport={kind="uet"}']
+ON_HPCC = ["transport.congestion_control=hpcc", "transport.recovery=selective", "transport.connections=2"]
+QUICK_TIMEOUT = "transport.retransmit_after=100us"
 IN_CLASSES = ["traffic.1.class=1", "traffic.2.class=5"]
 
 # Each load is a scenario, its settings, a delay in ms, and options. Delayed messages stretch a small run over seconds.
@@ -43,6 +45,14 @@ LOAD = {
     "classes-shared": ("uneven.toml", [*IN_CLASSES, "router.buffer=16KiB", "router.shared_buffer=256KiB"], 4, []),
     "classes-bug": ("uneven.toml", [*IN_CLASSES, BUG.format("duplicate-credit", 200, "router")], 10, []),
     "classes-training": ("training.toml", ["traffic.1.class=1"], 4, []),
+    "jobs": ("jobs.toml", [], 4, []),
+    "jobs-storm": ("jobs.toml", [], 2, ["--optimism=unbounded", "--memory=1MiB"]),
+    "jobs-on-uet": ("jobs.toml", ['transport={kind="uet"}'], 4, []),
+    "jobs-wormhole": ("training.toml", ["router.flit=1KiB"], 4, []),
+    "jobs-step": ("step.toml", [], 4, []),
+    "jobs-step-storm": ("step.toml", [], 2, ["--optimism=unbounded", "--memory=1MiB"]),
+    "jobs-step-on-swift": ("step.toml", ["transport.congestion_control=swift", "routing.kind=spray"], 4, []),
+    "jobs-on-hpcc": ("roce.toml", [*ON_HPCC, QUICK_TIMEOUT], 4, []),
     "many-pieces": ("uneven.toml", [], 30, []),
     "long": ("uneven.toml", ["traffic.0.load=0.008"], 0, []),
     "thin": ("keep-alives.toml", ["traffic.0.messages=1500", "faults.1.at=1s"], 0, []),
@@ -52,9 +62,10 @@ LATER_LOADS = ["traces", "confined", "confined-bug"]
 ETHERNET_LOADS = [load for load in LOAD if load.startswith(("uet", "roce"))]
 AI_LOADS = ETHERNET_LOADS + [load for load in LOAD if load.startswith("training")]
 CLASS_LOADS = [load for load in LOAD if load.startswith("classes")]
+JOB_LOADS = [load for load in LOAD if load.startswith("jobs")]
 # The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
 AIMED_LOADS = ["corvane-1k", "every-event", "many-pieces", "long", "thin"]
-DRAWN_LOADS = [load for load in LOAD if load not in AIMED_LOADS + LATER_LOADS + AI_LOADS + CLASS_LOADS]
+DRAWN_LOADS = [load for load in LOAD if load not in AIMED_LOADS + LATER_LOADS + AI_LOADS + CLASS_LOADS + JOB_LOADS]
 FIRST_MOMENTS = ["start-up", "under-way", "under-way", "mid-checkpoint", "mid-checkpoint", "last-stretch", "publishing"]
 LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way", "last-stretch", "publishing"]
 # A seed's plan never changes. So moves of work, pre-emption and the later loads are drawn only from this seed on.
@@ -270,6 +281,17 @@ def on_ai_fabrics(seed):
 def with_classes(seed):
     """Any faults, under priority classes on credit routers."""
     return draw(seed, Random(f"classes/{seed}").choice(CLASS_LOADS))
+
+
+def with_jobs(seed: int) -> Plan:
+    """Any faults, under inference, MPI applications, reducing switches and a sharded training step.
+
+    Some runs keep their checkpoints, for `verify --windows`.
+    """
+    random = Random(f"jobs/{seed}")
+    drawn = draw(seed, random.choice(JOB_LOADS))
+    workers = max(drawn.workers, drawn.hosts * random.choice([1, 1, 2]))
+    return replace(drawn, workers=workers, keeps_checkpoints=random.random() < 0.3)
 
 
 def crowded(seed):

@@ -491,7 +491,7 @@ def verify_agrees(record, _):
 
 
 @check
-def another_scenario_is_refused_untouched(record, _):
-    for entry in record.of("offered-another-scenario"):
+def another_scenario_or_build_is_refused_untouched(record, _):
+    for entry in record.of("offered-another-scenario", "offered-another-build"):
         if entry["status"] != 2 or entry["touched"]:
-            yield f"exit {entry['status']}, and touched {entry['touched']}"
+            yield f"{entry['kind']}: exit {entry['status']}, and touched {entry['touched']}"

@@ -39,6 +39,14 @@ def rehosting(seed):
     return draw_on_machines(seed, "change-the-hosts-file")
 
 
+def handing_over(seed: int) -> Plan:
+    """Machines leave, and lose their disks once they have handed over. A power cut then shows what the others have."""
+    random, mode = Random(f"hand-over/{seed}"), NETWORKED[seed % 2]
+    if mode == "launch":
+        return on_machines(seed, mode, random.choice(["012", "0123", "001122", "01234"]), "move-out under-way")
+    return owing(seed, mode, random.choice([6, 7]), "three-leave under-way")
+
+
 def sharing_a_store(seed):
     random = Random(f"neighbours/{seed}")
     mode, hosts = random.choice(SEVERAL), random.choice([2, 3, 5])

@@ -32,7 +32,7 @@ STOPS = [(SIGINT, None), (SIGKILL, None), (SIGUSR1, None), (SIGTERM, None), (SIG
 STOPS += [(SIGKILL, "sweep"), (SIGKILL, "run"), (SIGKILL, "worker")]
 
 
-def run(tools, seeds, jobs):
+def run(tools, seeds, jobs, judge):
     """Returns whether every promise was kept."""
     failed = 0
     with multiprocessing.Pool(jobs, maxtasksperchild=1) as pool:

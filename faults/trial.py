@@ -13,6 +13,7 @@ from . import network
 from .cluster import Cluster
 from .injections import FAULTS, Strike
 from .moments import Moments
+from .plan import JOB_LOADS
 from .promises import FRESH_COMMITS, fresh_commits
 from .record import Record, fingerprints
 
@@ -132,15 +133,24 @@ class Trial:
 
     def _try_the_folder(self):
         for out in [out for out, files in self.cluster.seen_in.items() if files and any(out.iterdir())][:1]:
-            run = self._call("verify", out)
-            self.record.add("verified", status=run.returncode, said=run.stdout + run.stderr)
+            # A host's own folder has only a part of each checkpoint.
+            has_windows = self.plan.keeps_checkpoints and self.plan.mode != "by-hand" and not self.plan.store
+            has_windows &= self.plan.load in JOB_LOADS and not self.record.of("disk-replaced", "damaged")
+            for flags in [[]] + [["--windows=4", "--jobs=2"]] * has_windows:
+                run = self._call("verify", out, *flags)
+                self.record.add("verified", status=run.returncode, said=run.stdout + run.stderr)
             before = fingerprints(out, out.rglob("*"))
-            run = self._call("run", *self.plan.arguments, "--set=seed=99", "--workers=1", "--out", out)
-            touched = {name for name, _ in before.items() ^ fingerprints(out, out.rglob("*")).items()}
-            self.record.add("offered-another-scenario", status=run.returncode, touched=sorted(touched))
+            for what, program, change in [
+                ("scenario", self.tools.program, ["--set=seed=99"]),
+                ("build", self.tools.other_build, []),
+            ]:
+                run = self._call("run", *self.plan.arguments, *change, "--workers=1", "--out", out, program=program)
+                touched = {name for name, _ in before.items() ^ fingerprints(out, out.rglob("*")).items()}
+                self.record.add(f"offered-another-{what}", status=run.returncode, touched=sorted(touched))
 
-    def _call(self, *arguments):
-        return subprocess.run([self.tools.program, *arguments], capture_output=True, text=True, timeout=HANG_LIMIT_S)
+    def _call(self, *arguments, program=None):
+        command = [program or self.tools.program, *arguments]
+        return subprocess.run(command, capture_output=True, text=True, timeout=HANG_LIMIT_S)
 
 
 def count_lps(program, plan):

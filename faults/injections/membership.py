@@ -1,9 +1,12 @@
-"""Machines join and leave a running run, and a run is taken over. These are aimed by hand (`plan.churning`)."""
+"""Machines join and leave a running run, and a run is taken over: see `plan.churning` and `sites.handing_over`."""
 
 import asyncio
+from dataclasses import replace
 from signal import SIGHUP, SIGTERM
 
 from .. import disks
+from ..cluster import Cluster
+from ..promises import COPIES
 from .power import blackout
 from .strike import Strike, fault
 
@@ -38,8 +41,48 @@ async def shrink_and_grow(strike: Strike) -> None:
     for change, listed in ("lines-removed", strike.random.sample(lines, KEPT_LINES)), ("lines-restored", lines):
         cluster.record.add(change, hosts=len(listed))
         file.write_text("".join(listed))
-        cluster.processes.signal([process for process in cluster.processes.alive() if process.role == "run"], SIGHUP)
+        tell_launcher(cluster)
         await asyncio.sleep(1 + strike.seconds)
+
+
+def tell_launcher(cluster: Cluster) -> None:
+    cluster.processes.signal([process for process in cluster.processes.alive() if process.role == "run"], SIGHUP)
+
+
+async def hand_overs(cluster: Cluster, count: int) -> bool:
+    """Waits until so many hosts have handed over. Returns whether they have, before the run's end."""
+    while not cluster.finished and sum("has handed over" in line["text"] for line in cluster.record.of("said")) < count:
+        await asyncio.sleep(0.02)
+    return not cluster.finished
+
+
+@fault(modes=())
+async def three_leave(strike: Strike) -> None:
+    """As many hosts get SIGTERM as a file has copies. They are a third of the list apart, as those copies are."""
+    cluster = strike.cluster
+    hosts = [(strike.host + (turn * cluster.hosts + 1) // COPIES) % cluster.hosts for turn in range(COPIES)]
+    with strike.keeping_down(strike.everyone):
+        for host in hosts:
+            await leave(replace(strike, host=host))
+            await asyncio.sleep(strike.random.choice([0, 0.3]))
+        if await hand_overs(cluster, len(hosts)):
+            await blackout(strike)
+            for host in hosts:
+                strike.empty_disk(host)
+
+
+@fault(modes=())
+async def move_out(strike: Strike) -> None:
+    """The launcher is told of a hosts file that lists only new machines."""
+    cluster, old = strike.cluster, strike.cluster.machines
+    unused = [machine for machine in range(cluster.plan.site_size) if machine not in old]
+    new = strike.random.sample(unused, strike.random.randint(COPIES, len(set(old))))
+    cluster.record.add("lines-removed", hosts=len(new))
+    cluster.list_machines(new)
+    tell_launcher(cluster)
+    with strike.keeping_down(list(cluster.seats)):
+        if await hand_overs(cluster, len(old)):
+            await blackout(strike)
 
 
 @fault(modes=())
