@@ -374,3 +374,19 @@ The two faults of the check each inferred a fact from a nearby event: the signal
 Tests: `hosts_that_die_while_the_run_is_stopping_are_started_again_for_its_last_commit`, `a_launcher_does_without_its_last_commit_only_if_the_signal_has_ended_every_host`,
 `a_resumed_line_that_waited_for_etcd_does_not_set_the_run_back`, `a_minority_that_lags_does_not_decide_where_the_run_stops`, `a_run_that_stops_waiting_does_not_name_a_commit_that_falls_short`,
 `a_signal_to_a_minority_does_not_stop_the_run_while_the_others_are_down`, `a_new_launcher_hears_where_an_epoch_stands_only_while_it_lasts`. All failed first.
+
+## The review of hand-over, sweeps on hosts and `--overwrite`
+
+These were checked independently. Some 190 runs of new seeds found nothing. One bug came from repeating the short set on a busy machine, and the rest from reading the code and aiming at it.
+
+| bug | how it was found | why the tests had missed it |
+| --- | --- | --- |
+| A run hung just before a real bug. A switch had failed in a staged quantum, its endpoints' earlier events were put back because they had speculated, and a block that has failed ran nothing more. | The short set's plan 8, once. Resuming 15 µs before the bug, with `--optimism 10us` and a checkpoint every 20 ms, hung in 4 runs of 43, and after the fix in none of 184. | It takes a safe quantum in a block that has history, and earlier events of endpoints in the same bucket. Three other settings gave no hang in 678 runs. |
+| SIGHUP with mostly new machines that were not up ended a healthy run in 1.5 s. | By accident: a test script had left its new machines switched off. | A commit resets the count of failed starts, and tests commit every 200 ms. |
+| Hosts that got SIGTERM 0.1 s apart stopped without a commit. | Asking what would make the test of SIGTERM flake. | Tests signalled all hosts within a millisecond. |
+| `--overwrite` removed the secret and the record of a run whose hosts had outlived their launcher, and was refused only then. | Reading the order of checks and removals. | Only hosts with disks of their own hold no lock in the launcher's folder. |
+| A sweep gave up on hosts whose earlier agents were still taking checkpoints. | Asking what would make the test of a killed sweep flake. | Its runs stop in milliseconds. |
+| `saturate` wrote over the answer and the tables of 0.1.0. | Giving each command a folder of 0.1.0. | The fixtures had a run and a sweep, and no search. |
+
+For `--overwrite`, asking the hosts first would not be enough, since the new run may list other machines or none. So a launcher leaves a file until it has stopped its hosts.
+The price is that after a power cut the old run must be started and stopped once before it can be overwritten.
