@@ -47,6 +47,8 @@ pub(super) struct Coordinator {
     safe: Key,
     /// The same for each layer, if that saves exchanges.
     pub fronts: Option<Fronts>,
+    /// Whether its own blocks use those. Other hosts' may all the same, so it tells them that it lags, and cuts where they do.
+    pub runs_to_fronts: bool,
     /// The host reports when its own GVT reaches the `goal`, or makes no progress past what it had `reached` in the
     /// round before.
     goal: Key,
@@ -140,6 +142,7 @@ impl Coordinator {
             exchange: host.has_peers().then(|| Exchange::new(grid, host.rank)),
             safe: Key::ZERO,
             fronts: None,
+            runs_to_fronts: false,
             goal: Key::ZERO,
             reached: Key::ZERO,
             work: 0,
@@ -182,7 +185,7 @@ impl Coordinator {
             (self.goal, host.last_real) = (window.end(), window.last_real);
         }
         if let Some(fronts) = &mut self.fronts {
-            if self.plan.long_window.is_none() {
+            if self.runs_to_fronts && self.plan.long_window.is_none() {
                 fronts.note_round(&self.plan.fronts, round.lag, host.gvt().time());
             }
             host.lag = fronts.lag();
@@ -257,7 +260,7 @@ impl Coordinator {
         }
         self.plan.fronts.clear();
         let has_reported = self.exchange.as_ref().is_some_and(Exchange::is_waiting);
-        if !has_reported && self.plan.long_window.is_none() {
+        if !has_reported && self.runs_to_fronts && self.plan.long_window.is_none() {
             self.plan.fronts.extend(fronts.next());
         }
         !self.plan.fronts.is_empty()

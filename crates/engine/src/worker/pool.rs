@@ -53,9 +53,8 @@ impl<M: Model> Pool<M> {
         options: &Options,
         start: Time,
     ) -> Self {
-        let layers = layers.filter(|_| plan.has_peers() && options.optimism == Optimism::Auto);
-        let (fronts, layers) =
-            layers.and_then(|it| Some((Fronts::new(it, plan.host_lookahead)?, it))).unzip();
+        let fronts = layers.filter(|_| plan.has_peers()).and_then(|it| Fronts::new(it, plan.host_lookahead));
+        let layers = layers.filter(|_| fronts.is_some() && options.optimism == Optimism::Auto);
         let by_layers = layers.map(|layers| plan.cut_by(layers));
         let plan = by_layers.as_ref().unwrap_or(plan);
         // Links go to the workers with the fewest blocks first.
@@ -67,7 +66,7 @@ impl<M: Model> Pool<M> {
             tasks.push((worker, Task::Link(tasks.len(), Link::new(&grid, plan.rank, channel))));
         }
         let mut balancer = Balancer::new(layout, plan, tasks.len(), options.tuning, start);
-        balancer.may_recut = fronts.is_none();
+        balancer.may_recut = layers.is_none();
         let mut routes = Routes::new(plan, &grid);
         routes.set_blocks(balancer.parts.iter().map(|part| part.lps.end).zip(tasks.len()..));
         for (worker, blocks) in plan.blocks.iter().enumerate() {
@@ -86,7 +85,7 @@ impl<M: Model> Pool<M> {
         }
         let mut coordinator =
             Coordinator::new(layout, plan, &grid, options, start, balancer, (routes, tasks.len()));
-        coordinator.fronts = fronts;
+        (coordinator.fronts, coordinator.runs_to_fronts) = (fronts, layers.is_some());
         Self {
             scheduler: Scheduler::new(coordinator, plan.workers(), tasks),
             setup: Setup {

@@ -41,8 +41,13 @@ impl Deployment {
         let layers = partition.owners().layers(model);
         let host = |rank| {
             let plan = partition.plan(rank, setup.options.tuning.block_weight);
-            let pool =
-                Pool::with_layers((&layout, layers.as_ref()), &plan, setup.grid, &setup.options, start);
+            let pool = Pool::with_layers(
+                (&layout, layers.as_ref()),
+                &plan,
+                setup.grid,
+                &setup.options_of(rank),
+                start,
+            );
             (plan, pool)
         };
         Self { hosts: (0..setup.shape.hosts()).map(host).collect(), partition }

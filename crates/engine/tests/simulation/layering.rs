@@ -9,6 +9,8 @@ use crate::dice::{Dice, LAYERS_STREAM};
 
 /// The seeds whose designs have layers.
 pub const SEEDS: Range<u64> = 1 << 39..1 << 40;
+/// Those of them whose hosts differ in their optimism.
+pub const MIXED_SEEDS: Range<u64> = 3 << 38..1 << 40;
 const MOST_LAYERS: usize = 4;
 
 #[derive(Debug)]

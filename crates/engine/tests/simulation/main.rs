@@ -59,7 +59,17 @@ fn no_credit_is_lost_or_counted_twice() {
 
 #[test]
 fn skewed_fronts_commit_exactly_what_the_sequential_reference_does() {
-    let (first, seeds) = (layering::SEEDS.start, number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS) / 5);
+    try_seeds_with_layers(layering::SEEDS.start, 5);
+}
+
+#[test]
+fn hosts_may_differ_in_their_optimism() {
+    try_seeds_with_layers(layering::MIXED_SEEDS.start, 15);
+}
+
+/// Takes one seed for `every` so many of the main test's, from the `first` on.
+fn try_seeds_with_layers(first: u64, every: u64) {
+    let seeds = number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS) / every;
     if number_in("WARPSIM_SEED").is_none() {
         let (coverage, failures) = try_seeds(first..first + seeds);
         assert_eq!(failures, [0; 0], "replay one with WARPSIM_SEED");

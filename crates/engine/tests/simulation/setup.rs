@@ -19,6 +19,8 @@ pub struct Setup {
     /// Whether its segments then go to hosts at random.
     pub is_dealt: bool,
     pub options: Options,
+    /// That of every second host, if it differs. Hosts that are started by hand each have flags of their own.
+    pub other_optimism: Option<Optimism>,
     pub timing: Timing,
 }
 
@@ -69,7 +71,21 @@ impl Setup {
             longest_turn: random.size(8),
             cut_requests: random.pick(&[0.0, 0.0, 0.001, 0.02]),
         };
-        Self { shape, grid, profile: None, is_dealt: false, options: random_options(end, random), timing }
+        let options = random_options(end, random);
+        Self { shape, grid, profile: None, is_dealt: false, options, other_optimism: None, timing }
+    }
+
+    /// Gives some hosts the default optimism, and the others one that is set.
+    pub fn mix_optimism(&mut self, lookahead: Time, random: &mut Random) {
+        self.options.optimism = Optimism::Auto;
+        let others =
+            [Optimism::None, Optimism::Unbounded, Optimism::Within(Time(random.below(3 * lookahead.0 + 2)))];
+        self.other_optimism = Some(random.pick(&others));
+    }
+
+    pub fn options_of(&self, rank: usize) -> Options {
+        let optimism = self.other_optimism.filter(|_| rank % 2 == 1).unwrap_or(self.options.optimism);
+        Options { optimism, ..self.options.clone() }
     }
 
     /// Makes most events safe ones, since only their credits are counted early.

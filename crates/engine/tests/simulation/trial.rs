@@ -10,6 +10,7 @@ use warpsim_model::{LpId, Model, Random, TableId, Time};
 use crate::cluster::{Cluster, Deployment, Milestone};
 use crate::coverage::{Coverage, Situation};
 use crate::dice::{Dice, LOAD_STREAM, STRIDE_STREAM, TRIAL_STREAM, WINDOW_STREAM};
+use crate::layering::MIXED_SEEDS;
 use crate::setup::Setup;
 use crate::tangle::{EVENTS, Row, STATES, Tangle, Witness};
 
@@ -84,6 +85,9 @@ impl Trial {
         let has_only_long_windows = self.favours_long_windows && setup.favour_long_windows(window_dice);
         if self.favours_merging {
             setup.favour_merging(&mut self.random);
+        }
+        if MIXED_SEEDS.contains(&self.seed) {
+            setup.mix_optimism(lookahead, &mut self.random);
         }
         let load_dice = &mut Random::new(self.seed, LOAD_STREAM + self.checkpoints.len() as u64);
         if from.is_some() && load_dice.chance(0.5) {

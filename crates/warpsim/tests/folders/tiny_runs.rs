@@ -1,5 +1,7 @@
 //! A run that is over in milliseconds starts no host, unless it is asked to.
 
+use serde_json::Value;
+
 use crate::desk::Desk;
 
 const OUTPUTS: [&str; 4] =
@@ -37,10 +39,12 @@ fn a_tiny_run_goes_on_from_a_checkpoint_that_its_folder_has() {
 #[test]
 fn a_run_that_is_far_longer_than_its_forecast_is_left_to_a_host_which_takes_checkpoints() {
     let desk = Desk::new();
-    let run = desk.start(
-        "run design.toml --json --out out --set hello={every='1us',dead_after=3} \
-         --set transport.retransmit_after=100s --set faults=[{kind='link-down',at='0us',endpoint=0}]",
-    );
+    let scenario = "design.toml --json --set hello={every='1us',dead_after=3} \
+         --set transport.retransmit_after=100s --set faults=[{kind='link-down',at='0us',endpoint=0}]";
+    let forecast = desk.call(&format!("check {scenario}")).ends_with(0, "").stdout;
+    let forecast: Value = serde_json::from_str(forecast.lines().last().unwrap()).unwrap();
+    assert!(forecast["expected_events"].as_u64().unwrap() < 100_000, "the run is not forecast to be tiny");
+    let run = desk.start(&format!("run {scenario} --out out"));
     run.await_line("started");
     desk.shell(&format!("kill -USR1 {}", run.child.id()));
     let run = run.finish().ends_with(1, "");
