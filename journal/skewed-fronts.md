@@ -52,3 +52,14 @@ Those hosts were processes on one machine, where an exchange is cheap. No VMs we
 
 A fifth as many seeds again have random layers. Within 2,000 of them, some fail for each of the eight bugs in `scripts/weakened-rules skewed fronts`. The rarest is a host that runs on after its report.
 Two more weakenings failed no seed: letting a block that has speculated run to its front, and letting it count as having got there. That rule may be more careful than it need be.
+
+## Found by an independent review
+
+Each of these let a block run past an event that had yet to come. That block or its link noticed, so no result was wrong, but epochs failed and healthy hosts were blamed.
+All three were found by reading, since the simulation's layers are always right and its hosts all had the same options.
+
+| cause | mend |
+| --- | --- |
+| Scale-up ports that are shared from time zero were left out of the map before it was asked whether any port is ever shared. So the layers promised a whole message's length, where a head takes only the switch's latency. | The question is asked first. |
+| A host whose `--optimism` was not `auto` had no fronts, so its reports said that it had reached them. | It keeps the fronts, in order to cut where the others do, and always reports that it lags. To count its own GVT as reached failed 3 seeds of 6,000, probably because its blocks mix layers and may undo them all to save memory. |
+| Fronts began at the host's own safe time, which ends where one of its buckets does. Hosts whose blocks have different lookaheads then disagreed while the stride was short of the lookahead. | They begin at the end of the stride, which all hosts share. |

@@ -252,7 +252,9 @@ impl Coordinator {
     fn plan_fronts(&mut self, run: Option<Report>) -> bool {
         let Some(fronts) = &mut self.fronts else { return false };
         if let Some(run) = run {
-            let (gvt, safe) = (run.gvt().time(), self.safe.time());
+            // All hosts must get the same fronts. Each one's own `safe` depends on its buckets and its optimism.
+            let safe = horizon(run.gvt(), self.stride.span()).min(self.plan.barrier).time();
+            let gvt = run.gvt().time();
             // A stride that is short has work enough.
             let is_full = self.stride.span() == self.host_lookahead;
             let furthest = if is_full { fronts::furthest(gvt, self.host_lookahead) } else { safe };

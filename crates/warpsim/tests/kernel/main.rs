@@ -18,6 +18,7 @@ mod process_limit;
 mod processes;
 mod program;
 mod shared_flags;
+mod skewed_fronts;
 mod stealing;
 mod storms;
 mod suspension;
