@@ -420,6 +420,8 @@ impl Coordinator {
         let limit = match plan.is_certain {
             // The stride is short, and a sparse run that kept to it would need an exchange for each event.
             true => horizon(gvt, self.host_lookahead).min(plan.barrier),
+            // A replay is proven only of what really happens. A wrong guess could send another host something earlier.
+            false if self.exchange.is_some() && self.long_windows.proven > gvt => Key::ZERO,
             false => self.window.limit(gvt, self.safe).min(plan.barrier),
         };
         plan.limit =
