@@ -47,6 +47,8 @@ pub(super) struct Coordinator {
     safe: Key,
     /// The same for each layer, if that saves exchanges.
     pub fronts: Option<Fronts>,
+    /// Whether its own blocks use those. Other hosts' may all the same, so it tells them that it lags, and cuts where they do.
+    pub runs_to_fronts: bool,
     /// The host reports when its own GVT reaches the `goal`, or makes no progress past what it had `reached` in the
     /// round before.
     goal: Key,
@@ -140,6 +142,7 @@ impl Coordinator {
             exchange: host.has_peers().then(|| Exchange::new(grid, host.rank)),
             safe: Key::ZERO,
             fronts: None,
+            runs_to_fronts: false,
             goal: Key::ZERO,
             reached: Key::ZERO,
             work: 0,
@@ -182,7 +185,7 @@ impl Coordinator {
             (self.goal, host.last_real) = (window.end(), window.last_real);
         }
         if let Some(fronts) = &mut self.fronts {
-            if self.plan.long_window.is_none() {
+            if self.runs_to_fronts && self.plan.long_window.is_none() {
                 fronts.note_round(&self.plan.fronts, round.lag, host.gvt().time());
             }
             host.lag = fronts.lag();
@@ -249,7 +252,9 @@ impl Coordinator {
     fn plan_fronts(&mut self, run: Option<Report>) -> bool {
         let Some(fronts) = &mut self.fronts else { return false };
         if let Some(run) = run {
-            let (gvt, safe) = (run.gvt().time(), self.safe.time());
+            // All hosts must get the same fronts. Each one's own `safe` depends on its buckets and its optimism.
+            let safe = horizon(run.gvt(), self.stride.span()).min(self.plan.barrier).time();
+            let gvt = run.gvt().time();
             // A stride that is short has work enough.
             let is_full = self.stride.span() == self.host_lookahead;
             let furthest = if is_full { fronts::furthest(gvt, self.host_lookahead) } else { safe };
@@ -257,7 +262,7 @@ impl Coordinator {
         }
         self.plan.fronts.clear();
         let has_reported = self.exchange.as_ref().is_some_and(Exchange::is_waiting);
-        if !has_reported && self.plan.long_window.is_none() {
+        if !has_reported && self.runs_to_fronts && self.plan.long_window.is_none() {
             self.plan.fronts.extend(fronts.next());
         }
         !self.plan.fronts.is_empty()
@@ -415,6 +420,8 @@ impl Coordinator {
         let limit = match plan.is_certain {
             // The stride is short, and a sparse run that kept to it would need an exchange for each event.
             true => horizon(gvt, self.host_lookahead).min(plan.barrier),
+            // A replay is proven only of what really happens. A wrong guess could send another host something earlier.
+            false if self.exchange.is_some() && self.long_windows.proven > gvt => Key::ZERO,
             false => self.window.limit(gvt, self.safe).min(plan.barrier),
         };
         plan.limit =
