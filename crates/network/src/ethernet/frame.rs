@@ -108,7 +108,9 @@ impl Frame {
     #[inline(always)]
     pub fn refill(&mut self, (port, header): (u16, &Header)) -> &Self {
         self.as_mut_bytes()[..size_of::<Header>()].copy_from_slice(header.as_bytes());
-        self.input = PortId(port);
+        // A copy reads the port and the extension as one word, and would wait for two writes to reach the cache.
+        let rest: u32 = zerocopy::transmute!([port, 0]);
+        self.as_mut_bytes()[size_of::<Header>()..].copy_from_slice(rest.as_bytes());
         self
     }
 

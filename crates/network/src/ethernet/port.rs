@@ -45,8 +45,25 @@ pub struct Port {
     /// Whether a wake-up of its own is on its way, and whether its switch's sweeps serve it.
     pub is_waking: bool,
     pub is_swept: bool,
-    /// What it adds to a frame's count of switches: one at a switch, and none at a NIC.
-    hops: u8,
+    site: Site,
+}
+
+/// Where a port is. The lowest bit is what it adds to a frame's count of switches.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize, IntoBytes, TryFromBytes, Immutable, Portable)]
+#[repr(u8)]
+enum Site {
+    #[default]
+    Nic = 0,
+    Switch = 1,
+    /// At a switch, and leading to a [parent](crate::topology::slicing::Parent).
+    BeforeSlices = 3,
+}
+
+impl Site {
+    #[inline(always)]
+    fn hops(self) -> u8 {
+        self as u8 & 1
+    }
 }
 
 extends_link_end!(Port);
@@ -82,8 +99,9 @@ impl Port {
         Self { end: LinkEnd::new(network, far, peer, peer_port, link), ..Self::default() }
     }
 
-    pub fn at_switch(self) -> Self {
-        Self { hops: 1, ..self }
+    pub fn at_switch(self, network: &Network) -> Self {
+        let parent = network.placement.slicing.as_ref().and_then(|slicing| slicing.parent(self.peer.lp()));
+        Self { site: if parent.is_some() { Site::BeforeSlices } else { Site::Switch }, ..self }
     }
 
     /// Whether all that it sends arrives, and can take the engine's narrow lane.
@@ -169,7 +187,7 @@ impl Port {
     ) {
         let delay = start + transit.flight - cx.now();
         self.book(start, transit, network);
-        match frame.header_on_link::<IS_PLAIN>(self.hops) {
+        match frame.header_on_link::<IS_PLAIN>(self.site.hops()) {
             Some((header, amend))
                 if (IS_PLAIN || !self.fragile)
                     && let Some((to, port)) = self.address(frame, network, cx) =>
@@ -191,7 +209,7 @@ impl Port {
     /// Where a frame's event goes, unless that takes care.
     #[inline(always)]
     fn address(&self, frame: &Frame, network: &Network, cx: &Context) -> Option<(Link, PortId)> {
-        match self.far == Far::Router && self.hops > 0 {
+        match self.site == Site::BeforeSlices {
             true => foresight::address(self, frame, network, cx),
             false => Some((self.peer, self.peer_port)),
         }
@@ -213,7 +231,7 @@ impl Port {
         let Some(delay) = late.map(|late| delay + late) else {
             return drop_frame(&frame, start, self.drop_site(), network, cx);
         };
-        let mut onward = frame.on_link(self.peer_port, self.hops);
+        let mut onward = frame.on_link(self.peer_port, self.site.hops());
         let to;
         (to, onward.input) = foresight::address_with_care(self, &mut onward, cx.now() + delay, network, cx);
         if let Some((port, header)) = onward.to_header() {
@@ -226,7 +244,7 @@ impl Port {
     /// Adds a switch's [record](super::telemetry) to a packet that has just been booked from `start` on.
     fn add_telemetry(&self, start: Time, frame: &Frame, network: &Network, cx: &mut Context) {
         if !network.transport.has_telemetry
-            || self.hops == 0
+            || self.site == Site::Nic
             || frame.kind() != Kind::Data
             || frame.has(Flag::Retransmitted)
         {

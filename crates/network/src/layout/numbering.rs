@@ -1,7 +1,7 @@
 //! Which numbers the endpoints have, and which router each hangs on.
 //!
-//! Built-in topologies number them router by router, so a division finds an endpoint's router. A graph keeps the
-//! numbers of its file, which may come in any order and may have gaps.
+//! Built-in topologies number them router by router, so a division finds an endpoint's router, or two with rails. A graph
+//! keeps the numbers of its file, which may come in any order and may have gaps.
 
 use foldhash::HashMap;
 use warpsim_model::Invalid;
@@ -17,7 +17,37 @@ pub enum Numbering {
         per_router: SmallDivisor,
         count: u32,
     },
+    Rails {
+        rails: Rails,
+        count: u32,
+    },
     Listed(Box<Listing>),
+}
+
+/// Server by server, where each of a server's endpoints hangs on another of a group of routers.
+pub struct Rails {
+    per_server: SmallDivisor,
+    per_router: SmallDivisor,
+}
+
+impl Rails {
+    /// Those that give these numbers to the endpoints of routers that have so many `each`, if any do.
+    fn matching(given: &[EndpointId], each: u32) -> Option<Self> {
+        let per_server = given.get(1).map(|second| second.0).filter(|step| (1..=1 << 16).contains(step))?;
+        let rails = Self { per_server: SmallDivisor::new(per_server), per_router: SmallDivisor::new(each) };
+        let matches = |(position, &endpoint): (u32, &EndpointId)| {
+            endpoint.index() < given.len().min(1 << 24)
+                && rails.home(endpoint) == (RouterId(position / each), position % each)
+        };
+        (0..).zip(given).all(matches).then_some(rails)
+    }
+
+    #[inline(always)]
+    fn home(&self, endpoint: EndpointId) -> Home {
+        let (server, rail) = self.per_server.split(endpoint.0);
+        let (group, place) = self.per_router.split(server);
+        (RouterId(group * self.per_server.get() + rail), place)
+    }
 }
 
 /// An endpoint's router, and its place among that router's endpoints.
@@ -44,6 +74,9 @@ impl Numbering {
         if is_even && given.is_none_or(|given| given.iter().copied().eq((0..count).map(EndpointId))) {
             return Self::Regular { per_router: SmallDivisor::new(each), count };
         }
+        if is_even && let Some(rails) = given.and_then(|given| Rails::matching(given, each)) {
+            return Self::Rails { rails, count };
+        }
         let places =
             routers().flat_map(|router| (0..topology.endpoints_at(router)).map(move |place| (router, place)));
         let number = |position: u32| given.map_or(EndpointId(position), |given| given[position as usize]);
@@ -69,6 +102,7 @@ impl Numbering {
                 let (router, place) = per_router.split(endpoint.0);
                 (RouterId(router), place)
             }
+            Self::Rails { rails, .. } => rails.home(endpoint),
             Self::Listed(listing) => {
                 listing.homes.get(endpoint.index()).copied().unwrap_or_else(|| listing.outlier(endpoint))
             }
@@ -77,7 +111,7 @@ impl Numbering {
 
     pub fn count(&self) -> u32 {
         match self {
-            Self::Regular { count, .. } => *count,
+            Self::Regular { count, .. } | Self::Rails { count, .. } => *count,
             Self::Listed(listing) => listing.ascending.len() as u32,
         }
     }
@@ -85,7 +119,7 @@ impl Numbering {
     /// The endpoint that has so many with lower numbers.
     pub fn nth(&self, position: u32) -> EndpointId {
         match self {
-            Self::Regular { .. } => EndpointId(position),
+            Self::Regular { .. } | Self::Rails { .. } => EndpointId(position),
             Self::Listed(listing) => listing.ascending[position as usize],
         }
     }
@@ -93,7 +127,7 @@ impl Numbering {
     /// How many endpoints have lower numbers, if this one exists.
     pub fn position(&self, endpoint: EndpointId) -> Option<u32> {
         match self {
-            Self::Regular { count, .. } => Some(endpoint.0).filter(|number| number < count),
+            Self::Regular { count, .. } | Self::Rails { count, .. } => Some(endpoint.0).filter(|number| number < count),
             Self::Listed(listing) => {
                 listing.ascending.binary_search(&endpoint).ok().map(|place| place as u32)
             }

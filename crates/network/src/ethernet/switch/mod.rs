@@ -91,7 +91,7 @@ impl Switch {
         let plane = placement.plane_of(id);
         let to_endpoints = placement.endpoints_at(id).map(|endpoint| {
             let (lp, link) = (placement.endpoint_lp(endpoint), topology.endpoint_link_at(id, endpoint));
-            Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link).at_switch()
+            Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link).at_switch(network)
         });
         let switch = Self::new(id, to_routers.chain(to_endpoints).collect(), network);
         Self { hello: HelloState::start(switch.first_endpoint_port, network, cx), ..switch }
@@ -334,6 +334,6 @@ impl Switch {
 fn port_to_router(router: RouterId, port: PortId, network: &Network, cx: &Context) -> Port {
     network.topology.wire(router, port).map_or_else(Port::default, |wire| {
         let peer = cx.link_to(network.placement.router_lp(wire.router));
-        Port::new(network, Far::Router, peer, wire.port, wire.link).at_switch()
+        Port::new(network, Far::Router, peer, wire.port, wire.link).at_switch(network)
     })
 }
