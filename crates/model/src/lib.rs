@@ -163,14 +163,3 @@ pub use warpsim_derive::Portable;
 pub use wires::batch::{Batch, Lanes};
 pub use wires::visit::{Visitor, Visits};
 pub use wires::{Header, Hops, PORTS, Wires};
-
-//KNOBS
-static KNOBS: [std::sync::atomic::AtomicUsize; 12] = [const { std::sync::atomic::AtomicUsize::new(0) }; 12];
-/// k
-#[inline(always)]
-pub fn knob(n: usize) -> usize { KNOBS[n].load(std::sync::atomic::Ordering::Relaxed) }
-/// k
-pub fn init_knobs() {
-    static O: std::sync::Once = std::sync::Once::new();
-    O.call_once(|| for (k, v) in KNOBS.iter().zip(std::env::var("K").unwrap_or_default().split(',')) { k.store(v.parse().unwrap_or(0), std::sync::atomic::Ordering::Relaxed) });
-}

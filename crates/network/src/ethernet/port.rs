@@ -49,7 +49,9 @@ pub struct Port {
 }
 
 /// Where a port is. The lowest bit is what it adds to a frame's count of switches.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize, IntoBytes, TryFromBytes, Immutable, Portable)]
+#[derive(
+    Clone, Copy, Default, PartialEq, Serialize, Deserialize, IntoBytes, TryFromBytes, Immutable, Portable,
+)]
 #[repr(u8)]
 enum Site {
     #[default]

@@ -127,7 +127,9 @@ impl Numbering {
     /// How many endpoints have lower numbers, if this one exists.
     pub fn position(&self, endpoint: EndpointId) -> Option<u32> {
         match self {
-            Self::Regular { count, .. } | Self::Rails { count, .. } => Some(endpoint.0).filter(|number| number < count),
+            Self::Regular { count, .. } | Self::Rails { count, .. } => {
+                Some(endpoint.0).filter(|number| number < count)
+            }
             Self::Listed(listing) => {
                 listing.ascending.binary_search(&endpoint).ok().map(|place| place as u32)
             }

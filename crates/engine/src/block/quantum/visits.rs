@@ -80,8 +80,9 @@ impl<M: Model> Run<'_, M> {
 
     /// Fetches the LP of the `furthest` visit, and what those of nearer ones point to.
     #[inline(always)]
-    fn fetch_for_visits(&self, visitor: &impl Visitor<M>, itinerary: &Itinerary, furthest: [usize; 3]) {
-        let [far, early, late] = furthest.map(|visit| itinerary.lps().get(visit));
+    fn fetch_for_visits(&self, visitor: &impl Visitor<M>, itinerary: &Itinerary, furthest: usize) {
+        let [far, early, late] =
+            AHEAD.map(|ahead| itinerary.lps().get((furthest + ahead).wrapping_sub(AHEAD[0])));
         let state = |lp: u32| &self.lps[lp as usize].process.state;
         far.inspect(|&&lp| fetch_lp(LpId(lp), self.lps, 0));
         if let Some(&lp) = early
@@ -146,20 +147,11 @@ impl<M: Model> Visits<M> for Tour<'_, '_, M> {
     fn each(self, mut visitor: impl Visitor<M>) {
         let Self { run, itinerary, bucket_length, verdict } = self;
         let (visits, current_event) = (itinerary.lps().len(), CurrentEvent::installed());
-        warpsim_model::init_knobs();
-        let group = warpsim_model::knob(3);
-        let lead = if warpsim_model::knob(5) == 0 && (run.is_cold || visits > FEW_LPS) { if group > 0 { warpsim_model::knob(4) * group + 1 } else { AHEAD[0] } } else { 0 };
+        let lead = if run.is_cold || visits > FEW_LPS { AHEAD[0] } else { 0 };
         *verdict = Some(Ok(()));
         for furthest in 0..visits + lead {
-            if lead > 0 && group > 0 {
-                if furthest & (group - 1) == 0 {
-                    let (n, m) = (usize::MAX, warpsim_model::knob(4));
-                    for v in furthest..furthest + group { run.fetch_for_visits(&visitor, itinerary, [v, n, n]); }
-                    for v in furthest..furthest + group { run.fetch_for_visits(&visitor, itinerary, [n, v.wrapping_sub(m / 2 * group), n]); }
-                    for v in furthest..furthest + group { run.fetch_for_visits(&visitor, itinerary, [n, n, v.wrapping_sub(m * group)]); }
-                }
-            } else if lead > 0 {
-                run.fetch_for_visits(&visitor, itinerary, AHEAD.map(|ahead| (furthest + ahead).wrapping_sub(AHEAD[0])));
+            if lead > 0 {
+                run.fetch_for_visits(&visitor, itinerary, furthest);
             }
             let Some(&index) = itinerary.lps().get(furthest.wrapping_sub(lead)) else { continue };
             if let failure @ Err(_) =

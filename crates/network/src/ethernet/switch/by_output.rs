@@ -4,7 +4,7 @@
 //! That is exact while the switch is [steady](super::sweeps) and all is plain, since an output then sends nothing but
 //! frames, and sets no timer. The visit's sweeps run afterwards, and find their work done.
 
-use warpsim_model::{Batch, Lanes, knob};
+use warpsim_model::{Batch, Lanes};
 use zerocopy::FromZeros;
 
 use super::Switch;
@@ -24,9 +24,6 @@ impl Switch {
     /// Prefetches the ends of the queues that it will serve first: all that wait, unless it is steady.
     #[inline(always)]
     pub fn prefetch_waiting(&self) {
-        if knob(0) > 0 && self.sweeps.is_steady() {
-            return self.queues.prefetch_ends(0..knob(0), knob(1) as u32);
-        }
         let outputs = self.sweeps.ports.iter().take(if self.sweeps.is_steady() { AHEAD } else { usize::MAX });
         let queues = outputs.map(|&output| self.queues.get(output, 0));
         queues.filter(|queue| queue.bytes() > 0).for_each(|queue| queue.prefetch(FETCHED));
@@ -54,11 +51,7 @@ impl Switch {
         let fetches =
             self.queues.totals.bytes > self.ports.len() as u64 * u64::from(network.transport.mtu) / 4;
         for lane in 0..self.ports.len() {
-            if knob(0) > 0 {
-                if fetches && lane & (knob(0) - 1) == 0 {
-                    self.queues.prefetch_ends(lane + knob(0)..lane + 2 * knob(0), knob(1) as u32);
-                }
-            } else if fetches && self.ports.get(lane + AHEAD).is_some_and(|port| port.waiting > 0) {
+            if fetches && self.ports.get(lane + AHEAD).is_some_and(|port| port.waiting > 0) {
                 self.queues.get(PortId((lane + AHEAD) as u16), 0).prefetch(FETCHED);
             }
             if lanes.is_empty(lane) && self.ports[lane].waiting == 0 {

@@ -1,7 +1,6 @@
 //! The data that waits for one output of a switch, in one class.
 
 use std::fmt;
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, prefetch_at};
@@ -66,16 +65,6 @@ impl Queues {
     #[inline(always)]
     pub fn prefetch(&self) {
         self.queues.iter().step_by(64 / size_of::<Queue>()).for_each(|queue| prefetch_at(queue));
-    }
-
-    /// Prefetches about so many `packets` at each end of some queues. The processor stops at a prefetch until it has found
-    /// the page, so the first pass has it look for all their pages at once.
-    #[inline(never)]
-    pub fn prefetch_ends(&self, places: Range<usize>, packets: u32) {
-        let queues = self.queues.get(places.start..places.end.min(self.queues.len())).unwrap_or_default();
-        let used = queues.iter().filter(|queue| queue.frames.has_room());
-        used.clone().for_each(|queue| queue.frames.prefetch_first());
-        used.for_each(|queue| queue.prefetch(if packets == 6 { 6 } else { 4 }));
     }
 
     /// Each packet, with the output that it waits for.

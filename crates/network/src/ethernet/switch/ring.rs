@@ -72,10 +72,6 @@ impl Ring {
         if self.room.len() > SPARE_ROOM + 8 * self.len() as usize {
             self.refit();
         }
-        if warpsim_model::knob(2) > 0 {
-            let ends = std::hint::select_unpredictable(self.len() == 0, [0; 2], [self.head, self.tail]);
-            [self.head, self.tail] = ends;
-        }
     }
 
     #[cold]
@@ -89,16 +85,6 @@ impl Ring {
         let (count, room) = (frames.len(), LEAST_ROOM.max((frames.len() + 1).next_power_of_two()));
         let room = frames.chain(std::iter::repeat_n(Frame::new_zeroed(), room - count)).collect();
         Self { room, head: 0, tail: count as u32 }
-    }
-
-    #[inline(always)]
-    pub fn has_room(&self) -> bool {
-        !self.room.is_empty()
-    }
-
-    #[inline(always)]
-    pub fn prefetch_first(&self) {
-        prefetch_at(self.room.as_ptr().wrapping_add(self.place(self.head)));
     }
 
     /// Prefetches about so many `frames` from each of its ends on.
