@@ -341,10 +341,13 @@ impl<L: LinkLayer> Endpoint<L> {
         }
     }
 
-    /// Prefetches its port and its latest connections, and says whether it has no others.
+    /// Prefetches its ports and its latest connections, and says whether it has no others.
     #[inline(always)]
     pub fn prefetch_connections(&self) -> bool {
-        self.sender.ports.first().inspect(|&port| prefetch_one(port));
+        match &self.sender.ports[..] {
+            [port] => prefetch_one(port),
+            ports => ports.iter().for_each(prefetch_one),
+        }
         self.sender.prefetch_answered(None);
         self.receiver.prefetch(None);
         self.sender.connections.len() <= 1 && self.receiver.connections.len() <= 1

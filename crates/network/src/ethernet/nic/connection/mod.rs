@@ -3,7 +3,7 @@
 mod timeouts;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Random, Time, mix};
+use warpsim_model::{Impossible, Portable, Random, Time, mix, prefetch};
 
 pub use self::timeouts::{Expiry, Insistence};
 use super::design::{NicDesign, ProfileId};
@@ -229,11 +229,14 @@ impl Connection {
         congestion::Flow { now, in_flight, backlog, has_new_data, waiting_flows }
     }
 
-    /// Prefetches the records of the packets that it will next send and hear of.
+    /// Prefetches the records of the packets that it will next send and hear of, and its entropies in other planes.
     #[inline(always)]
     pub fn prefetch_records(&self, answered: impl Iterator<Item = u32>) {
         if let Recovery::Selective(board) = &self.recovery {
             board.prefetch(&self.progress, answered);
+        }
+        if !self.congestion.other_planes.is_empty() {
+            prefetch(&self.congestion.other_planes);
         }
     }
 
