@@ -180,7 +180,7 @@ impl FromScenario for Network {
         network.routing.detours = Detours::new(dead);
         if let Some(slicing) = &mut network.placement.slicing {
             slicing.expect_dead_ports(
-                &network.routing.detours.dead_periods().map(|(router, ..)| router).collect(),
+                network.routing.detours.dead_periods().map(|(router, port, _)| (router, port)),
             );
         }
         network.routing.detours.is_forgetful = inputs.is_for_witness();

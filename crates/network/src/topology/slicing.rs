@@ -13,7 +13,7 @@
 
 use std::ops::Range;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use warpsim_model::{LpId, PORTS};
 
 use super::fork::Fork;
@@ -38,8 +38,21 @@ pub struct Parent {
     /// Where its children's slices begin in [`Slicing::targets`], and which of their outputs is its first.
     first_target: u32,
     first_output: u16,
-    /// Whether any of its ports is ever held to be dead.
-    pub may_reroute: bool,
+    /// A bit for each of its ports that is ever held to be dead. Ports that are 64 apart share one.
+    mortal_ports: u64,
+}
+
+impl Parent {
+    /// It is false if a `port` is never held to be dead. Most parents need not ask which port that is.
+    #[inline(always)]
+    pub fn may_lose(&self, port: impl FnOnce() -> PortId) -> bool {
+        self.mortal_ports != 0 && self.mortal_ports & bit_of(port()) != 0
+    }
+}
+
+#[inline(always)]
+fn bit_of(port: PortId) -> u64 {
+    1_u64.rotate_left(port.0.into())
 }
 
 pub struct Slicing {
@@ -117,14 +130,18 @@ impl Slicing {
                 fork,
                 first_target,
                 first_output: outputs[0].0,
-                may_reroute: false,
+                mortal_ports: 0,
             });
         }
     }
 
-    /// Takes the `routers` that will ever have a dead port.
-    pub fn expect_dead_ports(&mut self, routers: &HashSet<RouterId>) {
-        self.parents.iter_mut().for_each(|parent| parent.may_reroute = routers.contains(&parent.router));
+    /// Takes the `ports` that will ever be held to be dead.
+    pub fn expect_dead_ports(&mut self, ports: impl Iterator<Item = (RouterId, PortId)>) {
+        let mut by_router = HashMap::<_, u64>::default();
+        ports.for_each(|(router, port)| *by_router.entry(router).or_default() |= bit_of(port));
+        for parent in &mut self.parents {
+            parent.mortal_ports = by_router.get(&parent.router).copied().unwrap_or(0);
+        }
     }
 
     /// The slice and its output that send to a child's port, which must lead up. The child has this `lp`.

@@ -20,10 +20,11 @@ pub fn address(end: &LinkEnd, frame: &Frame, network: &Network, cx: &Context) ->
     if let Some(slicing) = &network.placement.slicing
         && let Some(parent) = slicing.parent(end.peer.lp())
     {
-        if parent.may_reroute || frame.leg() != Leg::Direct {
+        let (leaf, _) = network.placement.home(frame.destination());
+        if parent.may_lose(|| usual_output(parent, frame, network)) || frame.leg() != Leg::Direct {
             return None;
         }
-        if let Some(child) = parent.fork.child_towards(network.placement.home(frame.destination()).0) {
+        if let Some(child) = parent.fork.child_towards(leaf) {
             let cable = routes::choose(parent.fork.cables(), parent.router, frame, network);
             let (slice, port) = slicing.address(parent, end.peer_port, (child, cable));
             return Some((cx.link_to(slice), port));
@@ -50,13 +51,19 @@ pub fn address_with_care(
 
 /// The port by which a frame that comes to a parent at this `time` goes on, if there is any path.
 pub fn output_at(parent: &Parent, frame: &mut Frame, time: Time, network: &Network) -> Option<PortId> {
-    let (leaf, _) = network.placement.home(frame.destination());
-    let usual = routes::in_tree(&parent.fork, parent.router, leaf, frame, network);
+    let usual = usual_output(parent, frame, network);
     if frame.leg() == Leg::Direct && network.routing.detours.is_live(parent.router, usual, time) {
         return Some(usual);
     }
     let view = &mut Foreseen { router: parent.router, time, network, random: Random::new(0, 0) };
     routes::ask_rule((parent.router, view), &mut network.routing.start(), frame, true, network)
+}
+
+/// The port that a hash picks for a frame at a parent, live or not.
+#[inline(never)]
+fn usual_output(parent: &Parent, frame: &Frame, network: &Network) -> PortId {
+    let (leaf, _) = network.placement.home(frame.destination());
+    routes::in_tree(&parent.fork, parent.router, leaf, frame, network)
 }
 
 /// A switch as it will be. A hashed rule has no state, and reads neither loads nor random numbers.
