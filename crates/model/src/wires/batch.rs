@@ -22,6 +22,8 @@ pub(crate) struct LaneRoom {
     counts: Vec<u32>,
     stubs: Vec<Stub>,
     sorted: Vec<Stub>,
+    /// The lanes that have been [selected](Lanes::select).
+    selected: Vec<u32>,
 }
 
 /// A batch that has been [dealt out](Batch::deal).
@@ -79,16 +81,29 @@ impl Lanes<'_> {
         self.last.time(self.base)
     }
 
-    /// Whether a lane has no packet.
+    /// Lists the lanes that have work, with no branch for each. `has_work` is given each lane, and whether it has a packet.
     #[inline(always)]
-    pub fn is_empty(&self, lane: usize) -> bool {
-        self.room.counts[lane] == 0
+    pub fn select(&mut self, mut has_work: impl FnMut(usize, bool) -> bool) {
+        let LaneRoom { counts, selected, .. } = &mut *self.room;
+        selected.resize(counts.len(), 0);
+        let (list, mut length) = (&mut selected[..], 0);
+        for (lane, &count) in counts.iter().enumerate() {
+            list[length] = lane as u32;
+            length += usize::from(has_work(lane, count > 0));
+        }
+        selected.truncate(length);
+    }
+
+    /// The `nth` lane of that list.
+    #[inline(always)]
+    pub fn selected(&self, nth: usize) -> Option<usize> {
+        self.room.selected.get(nth).map(|&lane| lane as usize)
     }
 
     /// A lane's packets in their order, each with its time and its port.
     #[inline(always)]
     pub fn packets(&mut self, lane: usize) -> impl Iterator<Item = (Time, (u16, &Header))> {
-        let (arrivals, base, LaneRoom { counts, stubs, sorted }) =
+        let (arrivals, base, LaneRoom { counts, stubs, sorted, .. }) =
             (self.arrivals, self.base, &mut *self.room);
         sort_few(&stubs[lane * self.width..][..counts[lane] as usize], sorted).iter().map(move |stub| {
             let arrival = &arrivals[stub.place() as usize];

@@ -11,7 +11,6 @@ use super::Switch;
 use crate::Network;
 use crate::ethernet::Context;
 use crate::ethernet::frame::Frame;
-use crate::ethernet::port::Port;
 use crate::ids::PortId;
 
 /// A batch must have a frame for every so many outputs.
@@ -29,10 +28,16 @@ impl Switch {
         queues.filter(|queue| queue.bytes() > 0).for_each(|queue| queue.prefetch(FETCHED));
     }
 
+    /// Whether so many frames are enough for a batch.
+    #[inline(always)]
+    pub(super) fn is_dense(&self, frames: usize) -> bool {
+        frames * SPARSEST >= self.ports.len()
+    }
+
     #[inline(always)]
     pub fn may_take(&self, batch: &Batch, network: &Network) -> bool {
         self.sweeps.is_steady_at(batch.end(), network)
-            && batch.count() * SPARSEST >= self.ports.len()
+            && self.is_dense(batch.count())
             && self.queues.totals.unusual == 0
             && self.control.is_empty()
             && self.records.is_in_interval(batch.end())
@@ -48,14 +53,10 @@ impl Switch {
         // Whatever leaves could have been sent at the next sweep, and still in time.
         let (next_sweep, swept, frame) =
             (self.sweeps.next(), self.sweeps.done_until, &mut Frame::new_zeroed());
-        let fetches =
-            self.queues.totals.bytes > self.ports.len() as u64 * u64::from(network.transport.mtu) / 4;
-        for lane in 0..self.ports.len() {
-            if fetches && self.ports.get(lane + AHEAD).is_some_and(|port| port.waiting > 0) {
-                self.queues.get(PortId((lane + AHEAD) as u16), 0).prefetch(FETCHED);
-            }
-            if lanes.is_empty(lane) && self.ports[lane].waiting == 0 {
-                continue;
+        for nth in 0.. {
+            let Some(lane) = lanes.selected(nth) else { break };
+            if let Some(ahead) = lanes.selected(nth + AHEAD).filter(|&ahead| self.ports[ahead].waiting > 0) {
+                self.queues.get(PortId(ahead as u16), 0).prefetch(FETCHED);
             }
             let (mut output, mut packets) =
                 (self.output(PortId(lane as u16), network).known_to_be_plain(), lanes.packets(lane));
@@ -77,21 +78,29 @@ impl Switch {
 
     #[inline(never)]
     fn deal<'a>(&self, batch: Batch<'a>, network: &Network) -> Option<Lanes<'a>> {
-        let needs_care = |port: &Port| port.dead || !port.is_plain();
-        let most_waiting = self.ports.iter().filter(|port| needs_care(port)).map(|port| port.waiting).max();
-        if network.ethernet().switch.classes > 1 || most_waiting > Some(0) {
+        if network.ethernet().switch.classes > 1 {
             return None;
         }
-        batch.deal(
-            self.ports.len(),
+        let (ports, mtu) = (&self.ports[..], network.transport.mtu);
+        let mut lanes = batch.deal(
+            ports.len(),
             #[inline(always)]
             |packet| {
                 let frame = &mut Frame::new_zeroed();
-                let frame =
-                    Some(frame.refill(packet)).filter(|frame| frame.is_plain(network.transport.mtu))?;
-                let output = self.plain_output(frame, network)?.index();
-                (most_waiting.is_none() || !needs_care(&self.ports[output])).then_some(output)
+                let frame = Some(frame.refill(packet)).filter(|frame| frame.is_plain(mtu))?;
+                Some(self.plain_output(frame, network)?.index())
             },
-        )
+        )?;
+        let mut needs_care = false;
+        lanes.select(|lane, has_packets| {
+            let port = &ports[lane];
+            let has_work = has_packets | (port.waiting > 0);
+            if port.dead || !port.is_plain() {
+                std::hint::cold_path();
+                needs_care |= has_work;
+            }
+            has_work
+        });
+        (!needs_care).then_some(lanes)
     }
 }

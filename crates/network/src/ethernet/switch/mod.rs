@@ -307,7 +307,7 @@ impl Switch {
     #[inline(always)]
     pub fn prefetch_ports(&self, events: usize) -> bool {
         self.sweeps.prefetch();
-        let is_busy = events >= self.ports.len();
+        let is_busy = events >= self.ports.len() || self.sweeps.is_steady() && self.is_dense(events);
         if is_busy {
             self.ports.iter().for_each(prefetch_one);
             self.queues.prefetch();
