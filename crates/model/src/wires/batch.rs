@@ -105,7 +105,9 @@ impl Lanes<'_> {
     pub fn packets(&mut self, lane: usize) -> impl Iterator<Item = (Time, (u16, &Header))> {
         let (arrivals, base, LaneRoom { counts, stubs, sorted, .. }) =
             (self.arrivals, self.base, &mut *self.room);
-        sort_few(&stubs[lane * self.width..][..counts[lane] as usize], sorted).iter().map(move |stub| {
+        let stubs = &stubs[lane * self.width..][..counts[lane] as usize];
+        let in_order = if stubs.len() > 1 { sort_few(stubs, sorted) } else { stubs };
+        in_order.iter().map(move |stub| {
             let arrival = &arrivals[stub.place() as usize];
             (stub.time(base), (arrival.address().port(), &arrival.header))
         })

@@ -95,7 +95,7 @@ impl Numbering {
     }
 
     /// The router that an endpoint hangs on, and its place among that router's endpoints.
-    #[inline]
+    #[inline(always)]
     pub fn home(&self, endpoint: EndpointId) -> Home {
         match self {
             Self::Regular { per_router, .. } => {
@@ -162,5 +162,20 @@ impl Listing {
     #[inline(never)]
     fn outlier(&self, endpoint: EndpointId) -> Home {
         *self.outliers.get(&endpoint).expect("only endpoints that exist are named")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rails_are_taken_only_if_they_give_every_endpoint_its_home() {
+        let mut given = [0, 2, 4, 1, 3, 5, 6, 8, 10, 7, 9, 11].map(EndpointId);
+        let rails = Rails::matching(&given, 3).expect("two rails match");
+        assert_eq!(rails.home(EndpointId(9)), (RouterId(3), 1));
+        assert!(Rails::matching(&given[..9], 3).is_none(), "those numbers have gaps");
+        given.swap(10, 11);
+        assert!(Rails::matching(&given, 3).is_none());
     }
 }

@@ -23,8 +23,13 @@ impl Switch {
     /// Prefetches the ends of the queues that it will serve first: all that wait, unless it is steady.
     #[inline(always)]
     pub fn prefetch_waiting(&self) {
-        let outputs = self.sweeps.ports.iter().take(if self.sweeps.is_steady() { AHEAD } else { usize::MAX });
-        let queues = outputs.map(|&output| self.queues.get(output, 0));
+        self.prefetch_queues(if self.sweeps.is_steady() { AHEAD } else { usize::MAX });
+    }
+
+    /// The same for so many of the `outputs` that its sweeps serve.
+    #[inline(always)]
+    fn prefetch_queues(&self, outputs: usize) {
+        let queues = self.sweeps.ports.iter().take(outputs).map(|&output| self.queues.get(output, 0));
         queues.filter(|queue| queue.bytes() > 0).for_each(|queue| queue.prefetch(FETCHED));
     }
 
@@ -47,7 +52,10 @@ impl Switch {
     #[inline(never)]
     pub fn take_by_output(&mut self, batch: Batch, network: &Network, cx: &mut Context) -> bool {
         let (count, last_sweep) = (batch.count(), self.sweeps.last_before(batch.end()));
-        let Some(mut lanes) = self.deal(batch, network) else { return false };
+        let Some(mut lanes) = self.deal(batch, network) else {
+            self.prefetch_queues(usize::MAX);
+            return false;
+        };
         self.sweeps.count(count, lanes.last_time());
         self.sweeps.done_until = last_sweep.unwrap_or(self.sweeps.done_until);
         // Whatever leaves could have been sent at the next sweep, and still in time.
@@ -57,6 +65,7 @@ impl Switch {
             let Some(lane) = lanes.selected(nth) else { break };
             if let Some(ahead) = lanes.selected(nth + AHEAD).filter(|&ahead| self.ports[ahead].waiting > 0) {
                 self.queues.get(PortId(ahead as u16), 0).prefetch(FETCHED);
+                self.records.prefetch(PortId(ahead as u16));
             }
             let (mut output, mut packets) =
                 (self.output(PortId(lane as u16), network).known_to_be_plain(), lanes.packets(lane));

@@ -1,7 +1,7 @@
 //! What a switch notes for the results.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time};
+use warpsim_model::{Portable, Time, prefetch_at};
 
 use crate::Network;
 use crate::ethernet::Context;
@@ -31,6 +31,12 @@ impl Records {
             self.counters.resize(port.index() + 1, PortCounters::default());
         }
         &mut self.counters[port.index()]
+    }
+
+    /// Prefetches a port's count of marks.
+    #[inline(always)]
+    pub fn prefetch(&self, port: PortId) {
+        self.counters.get(port.index()).inspect(|counters| prefetch_at(&counters.marked));
     }
 
     #[inline(always)]
