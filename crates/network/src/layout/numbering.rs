@@ -1,7 +1,7 @@
 //! Which numbers the endpoints have, and which router each hangs on.
 //!
-//! Built-in topologies number them router by router, so a division finds an endpoint's router, or two with rails. A graph
-//! keeps the numbers of its file, which may come in any order and may have gaps.
+//! Built-in topologies number them router by router, so a division finds an endpoint's router. A graph keeps the
+//! numbers of its file, which may come in any order and may have gaps.
 
 use foldhash::HashMap;
 use warpsim_model::Invalid;
@@ -17,37 +17,7 @@ pub enum Numbering {
         per_router: SmallDivisor,
         count: u32,
     },
-    Rails {
-        rails: Rails,
-        count: u32,
-    },
     Listed(Box<Listing>),
-}
-
-/// Server by server, where each of a server's endpoints hangs on another of a group of routers.
-pub struct Rails {
-    per_server: SmallDivisor,
-    per_router: SmallDivisor,
-}
-
-impl Rails {
-    /// Those that give these numbers to the endpoints of routers that have so many `each`, if any do.
-    fn matching(given: &[EndpointId], each: u32) -> Option<Self> {
-        let per_server = given.get(1).map(|second| second.0).filter(|step| (1..=1 << 16).contains(step))?;
-        let rails = Self { per_server: SmallDivisor::new(per_server), per_router: SmallDivisor::new(each) };
-        let matches = |(position, &endpoint): (u32, &EndpointId)| {
-            endpoint.index() < given.len().min(1 << 24)
-                && rails.home(endpoint) == (RouterId(position / each), position % each)
-        };
-        (0..).zip(given).all(matches).then_some(rails)
-    }
-
-    #[inline(always)]
-    fn home(&self, endpoint: EndpointId) -> Home {
-        let (server, rail) = self.per_server.split(endpoint.0);
-        let (group, place) = self.per_router.split(server);
-        (RouterId(group * self.per_server.get() + rail), place)
-    }
 }
 
 /// An endpoint's router, and its place among that router's endpoints.
@@ -74,9 +44,6 @@ impl Numbering {
         if is_even && given.is_none_or(|given| given.iter().copied().eq((0..count).map(EndpointId))) {
             return Self::Regular { per_router: SmallDivisor::new(each), count };
         }
-        if is_even && let Some(rails) = given.and_then(|given| Rails::matching(given, each)) {
-            return Self::Rails { rails, count };
-        }
         let places =
             routers().flat_map(|router| (0..topology.endpoints_at(router)).map(move |place| (router, place)));
         let number = |position: u32| given.map_or(EndpointId(position), |given| given[position as usize]);
@@ -95,14 +62,13 @@ impl Numbering {
     }
 
     /// The router that an endpoint hangs on, and its place among that router's endpoints.
-    #[inline(always)]
+    #[inline]
     pub fn home(&self, endpoint: EndpointId) -> Home {
         match self {
             Self::Regular { per_router, .. } => {
                 let (router, place) = per_router.split(endpoint.0);
                 (RouterId(router), place)
             }
-            Self::Rails { rails, .. } => rails.home(endpoint),
             Self::Listed(listing) => {
                 listing.homes.get(endpoint.index()).copied().unwrap_or_else(|| listing.outlier(endpoint))
             }
@@ -111,7 +77,7 @@ impl Numbering {
 
     pub fn count(&self) -> u32 {
         match self {
-            Self::Regular { count, .. } | Self::Rails { count, .. } => *count,
+            Self::Regular { count, .. } => *count,
             Self::Listed(listing) => listing.ascending.len() as u32,
         }
     }
@@ -119,7 +85,7 @@ impl Numbering {
     /// The endpoint that has so many with lower numbers.
     pub fn nth(&self, position: u32) -> EndpointId {
         match self {
-            Self::Regular { .. } | Self::Rails { .. } => EndpointId(position),
+            Self::Regular { .. } => EndpointId(position),
             Self::Listed(listing) => listing.ascending[position as usize],
         }
     }
@@ -127,9 +93,7 @@ impl Numbering {
     /// How many endpoints have lower numbers, if this one exists.
     pub fn position(&self, endpoint: EndpointId) -> Option<u32> {
         match self {
-            Self::Regular { count, .. } | Self::Rails { count, .. } => {
-                Some(endpoint.0).filter(|number| number < count)
-            }
+            Self::Regular { count, .. } => Some(endpoint.0).filter(|number| number < count),
             Self::Listed(listing) => {
                 listing.ascending.binary_search(&endpoint).ok().map(|place| place as u32)
             }
@@ -162,20 +126,5 @@ impl Listing {
     #[inline(never)]
     fn outlier(&self, endpoint: EndpointId) -> Home {
         *self.outliers.get(&endpoint).expect("only endpoints that exist are named")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn rails_are_taken_only_if_they_give_every_endpoint_its_home() {
-        let mut given = [0, 2, 4, 1, 3, 5, 6, 8, 10, 7, 9, 11].map(EndpointId);
-        let rails = Rails::matching(&given, 3).expect("two rails match");
-        assert_eq!(rails.home(EndpointId(9)), (RouterId(3), 1));
-        assert!(Rails::matching(&given[..9], 3).is_none(), "those numbers have gaps");
-        given.swap(10, 11);
-        assert!(Rails::matching(&given, 3).is_none());
     }
 }
