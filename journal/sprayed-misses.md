@@ -22,7 +22,7 @@ Shares of the samples on six cores, by way of inlined functions, after the first
 
 ## Trials
 
-Nanoseconds of events and mail for a packet, on six cores of a busy machine, where repeats differ by a tenth. So only the last row of the first five says much.
+Nanoseconds of events and mail for a packet, on six cores of a busy machine, where repeats differ by a tenth.
 
 | | burst | rings | |
 | --- | --- | --- | --- |
@@ -48,7 +48,8 @@ The median of three runs in turn, and the worst in brackets. All digests were th
 | a RoCE permutation, on one worker | 1,042 (1,073) | 1,077 (1,079) |
 | the main job | 1,488 (1,512) | 1,551 (1,574) |
 
-The divisions were the only change in code that the main job runs, so they were taken out.
+The divisions were the only change in code that the main job runs, so they were taken out. **The build without them was not timed on 32 cores.**
+On six, in one run each, a burst with dead links took 705 against 796, and rings on planes 271.
 
 ## Wrong guesses
 
