@@ -81,28 +81,36 @@ impl Block {
         self.body_start + self.body_length as u64
     }
 
-    /// Reads its cells, row after row.
-    pub fn read(&self, file: &File) -> io::Result<Vec<Cell>> {
+    /// How many cells it has.
+    pub fn cell_count(&self) -> usize {
+        self.rows * self.first_row.len()
+    }
+
+    /// Reads them into `cells`, row after row. It uses `varints` only for its room.
+    pub fn read(&self, file: &File, cells: &mut [Cell], varints: &mut Vec<u8>) -> io::Result<()> {
         let (width, mut body) = (self.first_row.len(), vec![0; self.body_length]);
         file.read_exact_at(&mut body, self.body_start)?;
         let (body, sum) = body.split_last_chunk().ok_or_else(damaged)?;
         if checksum(&[&header(self.rows, self.body_length, &self.first_row), body]) != *sum {
             return Err(damaged());
         }
-        let mut cells = vec![Cell(0); self.rows * width];
-        let varints = lz4_flex::block::decompress(body, longest_body(cells.len())).map_err(|_| damaged())?;
-        let differences: Vec<i64> = postcard::from_bytes(&varints).map_err(|_| damaged())?;
-        if differences.len() != cells.len() {
+        varints.resize(longest_body(cells.len()), 0);
+        let length = lz4_flex::block::decompress_into(body, varints).map_err(|_| damaged())?;
+        let (count, mut rest): (usize, _) =
+            postcard::take_from_bytes(&varints[..length]).map_err(|_| damaged())?;
+        if count != cells.len() {
             return Err(damaged());
         }
-        for (column, differences) in differences.chunks_exact(self.rows).enumerate() {
+        for column in 0..width {
             let mut value = 0u64;
-            for (row, &difference) in cells.chunks_exact_mut(width).zip(differences) {
+            for row in cells.chunks_exact_mut(width) {
+                let difference;
+                (difference, rest) = postcard::take_from_bytes(rest).map_err(|_| damaged())?;
                 value = value.wrapping_add_signed(difference);
                 row[column] = Cell(value);
             }
         }
-        Ok(cells)
+        Ok(())
     }
 }
 

@@ -16,12 +16,10 @@ mod order;
 mod series;
 mod sorter;
 
-use std::slice::ChunksExact;
-
 use rayon::prelude::*;
 use serde_bytes::ByteBuf;
 use warpsim_model::kernel::Rows;
-use warpsim_model::{Cell, SharedBytes, Table, TableId};
+use warpsim_model::{SharedBytes, Table, TableId};
 
 pub use sorter::{SortedTable, Sorter};
 
@@ -40,22 +38,20 @@ pub fn with_tables(piece: &[u8], tables: usize) -> std::io::Result<Vec<u8>> {
 
 /// Sorts and compresses some rows of these tables into a piece.
 pub fn pack(tables: &[Table], rows: &Rows) -> Vec<u8> {
-    let sorted_run = |(id, table)| block::encode_all(&order::sorted(rows_of(rows, id, table))).into();
+    let sorted_run = |(id, table): (_, &Table)| {
+        block::encode_all(&order::sorted(rows.cells(TableId(id)), table.columns.len())).into()
+    };
     piece(tables.par_iter().enumerate().map(sorted_run).collect(), rows)
 }
 
 /// The same on the calling thread alone.
 pub fn pack_alone(tables: &[Table], rows: &Rows) -> Vec<u8> {
-    let sorted_run = |(id, table)| {
-        let mut sorted = Vec::from_iter(rows_of(rows, id, table));
+    let sorted_run = |(id, table): (_, &Table)| {
+        let mut sorted = Vec::from_iter(rows.cells(TableId(id)).chunks_exact(table.columns.len()));
         sorted.sort();
         Vec::from_iter(sorted.chunks(block::ROWS_IN_A_BLOCK).map(block::encode)).concat().into()
     };
     piece(tables.iter().enumerate().map(sorted_run).collect(), rows)
-}
-
-fn rows_of<'r>(rows: &'r Rows, id: usize, table: &Table) -> ChunksExact<'r, Cell> {
-    rows.cells(TableId(id)).chunks_exact(table.columns.len())
 }
 
 fn piece(runs: Vec<ByteBuf>, rows: &Rows) -> Vec<u8> {
@@ -64,7 +60,7 @@ fn piece(runs: Vec<ByteBuf>, rows: &Rows) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use warpsim_model::{Column, Random};
+    use warpsim_model::{Cell, Column, Random};
 
     use super::*;
 

@@ -83,21 +83,34 @@ impl Runs {
     ) -> io::Result<()> {
         let mut unread = Unread { runs: self, heap: BinaryHeap::new() };
         runs.iter().try_for_each(|run| unread.push(run.clone()))?;
-        let mut left_over = Vec::new();
+        let mut cells = Vec::new();
         while unread.first_row().is_some() {
-            let blocks = unread.take(limits.batch_cells)?;
-            let mut cells: Vec<_> =
-                blocks.par_iter().map(|block| block.read(&self.file)).collect::<io::Result<_>>()?;
-            cells.push(left_over);
-            let rows = order::sorted(cells.iter().flat_map(|cells| cells.chunks_exact(self.width)));
+            self.append_blocks(&unread.take(limits.batch_cells)?, &mut cells)?;
+            let rows = order::sorted(&cells, self.width);
             let ready = match unread.first_row() {
                 Some(next) => rows.partition_point(|&row| row <= next) / unit * unit,
                 None => rows.len(),
             };
             emit(&rows[..ready])?;
-            left_over = rows[ready..].concat();
+            let left_over = rows[ready..].concat();
+            cells.clone_from(&left_over);
         }
         Ok(())
+    }
+
+    /// Reads blocks onto the end of `cells`. With a list for each, a host's threads would queue for its one heap.
+    fn append_blocks(&self, blocks: &[Block], cells: &mut Vec<Cell>) -> io::Result<()> {
+        let (start, count) = (cells.len(), blocks.iter().map(Block::cell_count).sum());
+        cells.reserve_exact(count);
+        cells.par_extend(rayon::iter::repeat_n(Cell(0), count).with_min_len(ROWS_IN_A_BLOCK * self.width));
+        let mut room = &mut cells[start..];
+        let parts = blocks
+            .iter()
+            .map(|block| room.split_off_mut(..block.cell_count()).expect("there is room for all"));
+        Vec::from_iter(parts)
+            .into_par_iter()
+            .zip(blocks)
+            .try_for_each_init(Vec::new, |varints, (part, block)| block.read(&self.file, part, varints))
     }
 }
 
@@ -128,7 +141,7 @@ impl Unread<'_> {
             && let Some(Reverse((block, end_of_run))) = self.heap.pop()
         {
             self.push(block.end()..end_of_run)?;
-            cells = cells.saturating_sub(block.rows * self.runs.width);
+            cells = cells.saturating_sub(block.cell_count());
             blocks.push(block);
         }
         Ok(blocks)

@@ -23,6 +23,8 @@ use warpsim_runtime::Conclusion;
 use crate::directory::{TABLES, warn_if_file_is_slow};
 
 const ROWS_IN_A_GROUP: usize = 1 << 17;
+/// A column's writer is given so many cells at a time, which stay in the cache.
+const CELLS_IN_A_BATCH: usize = 1024;
 
 /// Writes a draft of `out/tables`, so that they can appear all at once, unless the model has none. It returns the draft and
 /// the names of its files.
@@ -162,8 +164,14 @@ fn write_column<T: DataType>(
     value: impl Fn(u64) -> T::T,
 ) -> Result<ColumnCloseResult> {
     let mut output = get_typed_column_writer::<T>(output);
-    let (mut values, mut present) = (Vec::new(), Vec::new());
+    let (mut values, mut present) =
+        (Vec::with_capacity(CELLS_IN_A_BATCH), Vec::with_capacity(CELLS_IN_A_BATCH));
     for cell in cells {
+        if present.len() == CELLS_IN_A_BATCH {
+            output.write_batch(&values, Some(&present), None)?;
+            values.clear();
+            present.clear();
+        }
         present.push(i16::from(cell != Cell::NULL));
         values.extend((cell != Cell::NULL).then(|| value(cell.0)));
     }
