@@ -1,7 +1,18 @@
-//! How much of a run is done, by what its model expects of it.
+//! How large a run is and how much of it is done, by what its model expects of it.
 
+use warpsim_engine::count_lps;
 use warpsim_model::Time;
 use warpsim_runtime::Simulation;
+
+/// One process runs about so many events in the time that a host takes to start and to end.
+const MOST_EVENTS: u64 = 200_000;
+const MOST_LPS: u32 = 10_000;
+
+/// Whether the run is too small to gain from more processes or threads.
+pub(crate) fn is_tiny(simulation: &dyn Simulation) -> bool {
+    count_lps(&simulation.layout()) <= MOST_LPS
+        && simulation.expected_events().is_some_and(|events| events <= MOST_EVENTS)
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Forecast {

@@ -23,7 +23,7 @@ use crate::publish::{self, RunMetrics};
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind, Scenario};
 use crate::what_if::Branch;
-use crate::{arguments, partial};
+use crate::{arguments, forecast, partial};
 
 /// How many events a sequential run lets happen between two looks at the progress bar.
 pub(crate) const EVENTS_PER_UPDATE: u64 = 1 << 18;
@@ -55,7 +55,10 @@ pub(crate) fn run(
     let until = arguments.common.until.map_or(Time::MAX, |until| until.max(floor));
     let storing = format!("storing the rows of tables in {}", out.display());
     if !scenario.simulation.tables().is_empty() {
-        warpsim_runtime::start_rayon();
+        match forecast::is_tiny(&*scenario.simulation) && !arguments.check_handlers {
+            true => warpsim_runtime::start_rayon_on_this_thread(),
+            false => warpsim_runtime::start_rayon(),
+        }
     }
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
     let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));

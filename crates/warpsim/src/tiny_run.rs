@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use warpsim_cluster::FolderLock;
-use warpsim_engine::count_lps;
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Optimism;
 use warpsim_model::Time;
@@ -21,11 +20,8 @@ use crate::display::{Display, Process};
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
 use crate::scenario::Scenario;
-use crate::{publish, sequential};
+use crate::{forecast, publish, sequential};
 
-/// One process runs about so many events in the time that a host takes to start and to end.
-const MOST_EVENTS: u64 = 200_000;
-const MOST_LPS: u32 = 10_000;
 /// A forecast may be wrong. A run that has not ended by then starts again in the usual way.
 const PATIENCE: Duration = Duration::from_secs(1);
 const EVENTS_PER_LOOK: u64 = 256;
@@ -41,8 +37,7 @@ pub(crate) fn is_tiny(arguments: &arguments::Run, simulation: &dyn Simulation) -
     let needs_checkpoints =
         until.is_some() || checkpoint_every.is_some() || *keep_checkpoints || arguments.from.is_some();
     !(arguments.is_sequential() || needs_workers || needs_checkpoints || store.is_some() || !etcd.is_empty())
-        && count_lps(&simulation.layout()) <= MOST_LPS
-        && simulation.expected_events().is_some_and(|events| events <= MOST_EVENTS)
+        && forecast::is_tiny(simulation)
 }
 
 /// Returns whether it has published the result. If not, it has left no trace, and a host must make the run.
