@@ -60,6 +60,7 @@ Some things that the entries take for granted:
 - [DCTCP, Swift and selective RoCE](more-transports.md): what was checked against their papers, and what was left out.
 - [Time and memory that do not grow](memory.md): a long backlog is generated again and not stored.
 - [Tiny runs](tiny-runs.md): a run of milliseconds starts no host, and a report of thousands draws a hundred.
+- [A run's start and end](start-and-end.md): the main job's time outside its dense rounds, and what is still slower than in 0.1.0.
 - [Tables larger than memory](rows.md): rows are sorted on disk, and checkpoints only list them.
 
 ## Speed on many machines
