@@ -50,6 +50,7 @@ Some things that the entries take for granted:
 - [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.
 - [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
 - [Skewed fronts](skewed-fronts.md): a safe time for each hop of a path, so that hosts exchange less often across a busy cut.
+- [A whole step on 131,072 GPUs](whole-step.md), with its host killed every five minutes.
 - [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
@@ -109,7 +110,7 @@ Some things that the entries take for granted:
 - [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
 - [Sharing a scale-up port](scale-up-switch.md): exact fair shares, one event a message in a ring, forwarding, and slower manifests.
 - [Replaying traces](traces.md): one graph for all formats, and an account of any schedule that can't finish.
-- [A trace of 2 GB](large-traces.md): pieces, packed tables and a hash in place of the text; and SimAI's and ns-3's files.
+- [A trace of 2 GB](large-traces.md): pieces, packed tables and a hash in place of the text; a proof in place of the dry run; and SimAI's and ns-3's files.
 - [Reading Chakra traces](chakra.md): every field of the schema, and one order for a group's collectives.
 - [Ties in GOAL](goal-ties.md): why the order of lines no longer matters.
 - [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.
