@@ -8,6 +8,8 @@
 mod another_build;
 mod authority;
 mod backups;
+mod bad_folders;
+mod copied_folders;
 mod crashes;
 #[path = "../deadline/mod.rs"]
 mod deadline;
@@ -22,8 +24,10 @@ mod hung_files;
 mod keepers;
 mod launch_commands;
 mod launcher;
+mod launcher_record;
 mod long_records;
 mod membership;
+mod mixed_starts;
 mod moves;
 mod neighbours;
 mod one_machine;

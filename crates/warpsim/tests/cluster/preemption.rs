@@ -53,7 +53,7 @@ fn a_run_that_is_stopped_just_after_it_has_resumed_from_a_store_records_nothing_
     assert_eq!(last_record(&site.path("store")), stop);
 }
 
-fn leashed_run(site: &Site, flags: &[&str], checkpoint_every: &str) -> Command {
+fn run_with_pause_point(site: &Site, flags: &[&str], checkpoint_every: &str) -> Command {
     let mut command = Command::new(WARPSIM);
     command
         .args(["run", SCENARIO, "--checkpoint-every", checkpoint_every, "--pause-file"])
@@ -69,7 +69,7 @@ fn has_room(output: impl AsFd) -> bool {
 /// Starts a run, and fills the pipe of its output once it is at work.
 fn run_with_full_pipe(site: &mut Site, flags: &[&str], checkpoint_every: &str) -> (Child, PipeReader) {
     let (reader, mut writer) = std::io::pipe().unwrap();
-    let run = leashed_run(site, flags, checkpoint_every)
+    let run = run_with_pause_point(site, flags, checkpoint_every)
         .arg("--json")
         .stderr(writer.try_clone().unwrap())
         .stdout(writer.try_clone().unwrap())
@@ -155,7 +155,7 @@ fn a_signal_brings_a_checkpoint_on_a_terminal_that_fills_up_in_the_middle_of_a_w
     let terminal = ioctl_tiocgptpeer(&far_end, flags).unwrap();
     // One bar is then more than the terminal holds.
     tcsetwinsize(&terminal, Winsize { ws_row: 50, ws_col: 60_000, ws_xpixel: 0, ws_ypixel: 0 }).unwrap();
-    let mut run = leashed_run(&site, &["--workers", "1"], "1h")
+    let mut run = run_with_pause_point(&site, &["--workers", "1"], "1h")
         .env("TERM", "xterm")
         .env_remove("NO_COLOR")
         .stdout(terminal.try_clone().unwrap())

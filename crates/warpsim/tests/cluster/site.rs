@@ -23,7 +23,7 @@ const OWN_CORES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/own_
 const PACE: &str = "--json --optimism 1us --delay-messages 6ms";
 /// A third of the run. Until [`Site::finish`], it goes further only by a few rounds for each checkpoint,
 /// so a slow test is not outrun.
-const LEASH: &str = "300us";
+const PAUSE_POINT: &str = "300us";
 /// Only a hang takes this long.
 const DEADLINE: Duration = Duration::from_secs(240);
 
@@ -380,9 +380,9 @@ impl Site {
         processes.collect()
     }
 
-    /// Holds runs back at [`LEASH`], as it does to begin with.
+    /// Holds runs back at [`PAUSE_POINT`], as it does to begin with.
     pub fn write_pause_file(&self) {
-        fs::write(self.path("pause_file"), LEASH).unwrap();
+        fs::write(self.path("pause_file"), PAUSE_POINT).unwrap();
     }
 
     /// Lets the run go on to its end.
