@@ -60,6 +60,8 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Messenger<M> {
             self.runtime.spawn(async move {
                 match this.network.dial(to, Channel::Control, this.idle_timeout).await {
                     Ok(link) => this.run_link(to, link, route, queue).await,
+                    // A search of the peer's ports takes a while, and it has started and been heard meanwhile.
+                    Err(_) if !this.routes()[&to].same_channel(&route) => {}
                     Err(error) => (this.deliver)(to, Delivery::Undeliverable(error)),
                 }
             });

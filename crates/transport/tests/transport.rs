@@ -9,7 +9,8 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use warpsim_engine::HostId;
 use warpsim_transport::{
-    BindError, Channel, Credentials, DialError, Hosts, LinkFailure, Mesh, Mismatch, Network, Secret,
+    BindError, Channel, Credentials, Delivery, DialError, Hosts, LinkFailure, Mesh, Messenger, Mismatch,
+    Network, Secret,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -262,4 +263,35 @@ async fn a_replayed_hello_is_answered_only_at_a_fixed_rate_and_keeps_no_host_out
         "{answers} in {:?}",
         began.elapsed()
     );
+}
+
+#[tokio::test]
+async fn a_peer_that_starts_and_is_heard_during_a_search_of_its_ports_is_not_reported_as_gone() {
+    let mut pair = Pair::new();
+    pair.hosts.0[0] = Pair::new().hosts.0.remove(1);
+    let start = async |me| {
+        let (network, (deliver, deliveries)) = (pair.mesh(me, "a").network, mpsc::unbounded_channel());
+        let messenger = Messenger::new(network.clone(), TIMEOUT, move |_, it| _ = deliver.send(it));
+        let (port, accepting) = (network.bind().await.unwrap(), messenger.clone());
+        tokio::spawn(network.serve(port, move |from, channel, link| {
+            if channel == Channel::Control {
+                accepting.accept(from, link);
+            }
+        }));
+        (messenger, deliveries)
+    };
+    let late = &pair.hosts[HostId(1)];
+    let stranger = tokio::net::TcpListener::bind(late.name.with_port(late.ports[1])).await.unwrap();
+    let (early, mut deliveries) = start(0).await;
+    early.send(HostId(1), 0_u8);
+    let search = stranger.accept().await.unwrap();
+    start(1).await.0.send(HostId(0), 7);
+    assert!(matches!(deliveries.recv().await, Some(Delivery::Message(7))));
+    // The task that dials holds the messenger until its search is over.
+    let holders = Arc::strong_count(&early);
+    drop((stranger, search));
+    while Arc::strong_count(&early) == holders {
+        tokio::task::yield_now().await;
+    }
+    assert!(deliveries.is_empty());
 }
