@@ -4,7 +4,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::floors::{assert_commits_wait, go_on};
+use crate::floors::{assert_commits_wait, go_on, run_on_one_machine};
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::{Wiring, shell};
 
@@ -15,12 +15,6 @@ fn gather_on_the_last_machine(site: &Site, hosts: usize) {
         // A host that runs may rename or prune a file meanwhile.
         shell(&format!("cp -a {:?} {into:?} || true", site.disk(host).join(format!("hosts/{host}"))));
     }
-}
-
-fn run_on_one_machine(site: &mut Site, machine: usize) {
-    let mut command = Command::new(WARPSIM);
-    command.args(["run", SCENARIO, "--workers", "2"]);
-    site.spawn(command, site.disk(machine));
 }
 
 fn assert_old_copies_are_no_witnesses(go_past_them: impl FnOnce(&mut Site)) {

@@ -50,6 +50,12 @@ pub fn kill_launch(site: &mut Site) {
     });
 }
 
+pub fn run_on_one_machine(site: &mut Site, machine: usize) {
+    let mut command = Command::new(WARPSIM);
+    command.args(["run", SCENARIO, "--workers", "2"]);
+    site.spawn(command, site.disk(machine));
+}
+
 #[test]
 fn hosts_started_by_hand_wait_for_the_one_disk_that_knows_the_last_commit() {
     let mut site = Site::under_way(Wiring::loopback(6));

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 
 use crate::files::records_in;
-use crate::floors::{assert_commits_wait, go_on, kill_launch, launch_unless_off};
+use crate::floors::{assert_commits_wait, go_on, kill_launch, launch_unless_off, run_on_one_machine};
 use crate::launcher::{launch, launch_on_own_disks, own_disk};
 use crate::site::{Site, has_root, signal};
 use crate::wiring::{Wiring, shell};
