@@ -66,6 +66,7 @@ Some things that the entries take for granted:
 
 - [Events on the wire](wire.md): how events are compressed, and where a round's time goes.
 - [Parcels](parcels.md): packets and credits between hosts, with no dictionary and no work for relays.
+- [Three trials on VMs](trials-on-vms.md): the main job on 800 cores, slices of the largest step, and machines that come and go.
 - [Direct links, or relaying over a grid](relaying.md): direct links win up to about 64 hosts.
 - [How many machines](large-clusters.md): the runs on 400 and 800 cores.
 - [Half the bytes, and spares](more-machines.md): why fewer bytes did not make clusters faster, and why some hosts are left idle.
