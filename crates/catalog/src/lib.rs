@@ -63,12 +63,18 @@ pub struct CommitDelta {
     pub checkpoint: CheckpointId,
     /// The events that it covers.
     pub totals: Totals,
-    /// How many pieces each host had written in its epoch, by rank.
+    /// How many pieces each host had written in its epoch, by rank. Zeroes at the end may be left out.
     #[serde(default)]
     pub pieces: Vec<u32>,
 }
 
 impl CommitDelta {
+    /// The shortest one for these `pieces`. Every member is sent it, so with no pieces it must not grow with the hosts.
+    pub fn new(checkpoint: CheckpointId, totals: Totals, mut pieces: Vec<u32>) -> Self {
+        while pieces.pop_if(|count| *count == 0).is_some() {}
+        Self { checkpoint, totals, pieces }
+    }
+
     /// It covers the events earlier than this.
     pub fn time(&self) -> Time {
         self.checkpoint.time
@@ -128,5 +134,20 @@ impl Retention {
     /// Whether the checkpoint's files must stay.
     pub fn keeps(&self, checkpoint: CheckpointId) -> bool {
         checkpoint.time >= self.from || self.last_two.contains(&Some(checkpoint))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delta_leaves_out_the_last_hosts_that_have_no_pieces_and_gives_the_same_record() {
+        let (checkpoint, totals) = (CheckpointId { time: Time(5), epoch: EpochId(1) }, Totals::default());
+        for (pieces, length) in [(vec![0; 1000], 0), (vec![0, 2, 0, 1, 0, 0], 4)] {
+            let short = CommitDelta::new(checkpoint, totals, pieces.clone());
+            assert_eq!(short.pieces.len(), length);
+            assert_eq!(short.after(None), CommitDelta { checkpoint, totals, pieces }.after(None));
+        }
     }
 }

@@ -325,7 +325,7 @@ impl Epoch {
         }
         let pieces = parts.iter().map(|part| part.rows.end).collect();
         self.recording =
-            Some(CommitDelta { checkpoint: CheckpointId { time, epoch: self.plan.epoch }, totals, pieces });
+            Some(CommitDelta::new(CheckpointId { time, epoch: self.plan.epoch }, totals, pieces));
         self.slow_hosts.note_checkpoint(&self.measurements(followers));
         parts.sort_by_key(|part| part.cost);
         self.cost = Some(parts[parts.len() / 2].cost);
