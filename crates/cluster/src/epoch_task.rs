@@ -13,7 +13,8 @@ use warpsim_engine::{Diagnostic, Owners, Totals};
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, Input, Pids, Plan, Stored, timeouts};
 use warpsim_runtime::{
-    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult, explain_limit,
+    FrameInbox, OnMachine, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult,
+    explain_limit,
 };
 use warpsim_store::{DataFile, FileId};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
@@ -192,7 +193,8 @@ impl Work {
             (host_plan.block_lookahead, host_plan.host_lookahead) = (Time::ZERO, Time::ZERO);
         }
         let machine = plan.member(*me).map(|me| me.location.machine);
-        let on_machine = plan.working().filter(|member| Some(member.location.machine) == machine);
+        let on_machine = || plan.working().filter(|member| Some(member.location.machine) == machine);
+        let earlier = on_machine().take_while(|member| member.host != *me);
         PoolConfig {
             job: settings.job.clone(),
             workers: settings
@@ -203,7 +205,10 @@ impl Work {
             options,
             delay: settings.delay,
             pause_point: settings.pause_point.clone().filter(|_| plan.leader == *me),
-            workers_on_machine: on_machine.map(|member| member.workers as usize).sum(),
+            workers_on_machine: OnMachine {
+                before: earlier.map(|member| member.workers as usize).sum(),
+                all: on_machine().map(|member| member.workers as usize).sum(),
+            },
             reports_load: config.locations.len() > 1,
             checkpoint: None,
         }

@@ -40,3 +40,4 @@ pub use simulation::{Conclusion, Replay, Simulation, Verdict};
 pub use witness::{WITNESS_COMMAND, Witness, WitnessProcess};
 pub use worker::Template;
 pub use worker::pause_point::PausePoint;
+pub use worker::waiting::OnMachine;

@@ -28,7 +28,7 @@ use crate::pool::fork::WorkerProcess;
 use crate::pool::gateway::Gateway;
 use crate::pool::seat::SeatWorkers;
 use crate::shared::Region;
-use crate::worker::waiting::CorePolicy;
+use crate::worker::waiting::{CorePolicy, OnMachine};
 use crate::{Job, PausePoint, PoolEvent, ProcessFailure, Watchdog, WatchdogLimits, WorkerStats};
 
 /// What a [`WorkerPool`] is started with.
@@ -45,8 +45,8 @@ pub struct PoolConfig {
     pub delay: Duration,
     /// For testing. Only the pool that is asked for checkpoints may have it.
     pub pause_point: Option<PausePoint>,
-    /// How many workers run at once on this machine, those of other hosts on it included.
-    pub workers_on_machine: usize,
+    /// The workers that run at once on this machine, those of other hosts on it included.
+    pub workers_on_machine: OnMachine,
     /// Whether there are other hosts that could take over some of its work, so that it is to report its load.
     pub reports_load: bool,
     /// Where to go on from: at least the shards that overlap this host's LPs.

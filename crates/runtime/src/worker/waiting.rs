@@ -48,26 +48,36 @@ pub(crate) struct CorePolicy {
     spin: Duration,
     /// How many are woken for an ordinary round.
     pub most_awake: usize,
-    /// Whether they are all of the run's workers.
-    is_alone: bool,
+    /// Their place on the machine, if they may keep to cores of their own.
+    pinned: Option<OnMachine>,
+}
+
+/// A host's place among the workers that run at once on its machine.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct OnMachine {
+    /// How many of them belong to earlier hosts.
+    pub before: usize,
+    /// How many there are.
+    pub all: usize,
 }
 
 impl CorePolicy {
-    /// For a machine with this many `cores`, which run this many workers of this host and others.
-    pub fn new(plan: &HostPlan, is_network_slow: bool, workers_on_machine: usize, cores: usize) -> Self {
+    /// For a machine with this many `cores`, which run the `workers` of this host and others.
+    pub fn new(plan: &HostPlan, is_network_slow: bool, workers: OnMachine, cores: usize) -> Self {
         let spin = match plan.has_peers() {
             false => SPIN_ALONE,
             true if is_network_slow => SPIN_ON_A_SLOW_NETWORK,
             true => SPIN_IN_A_CLUSTER,
         };
-        let is_alone = !plan.has_peers();
-        match workers_on_machine > cores {
+        // A host that waits for other machines gains nothing by it (journal/more-machines.md).
+        let pinned = (!plan.has_peers() || workers.all > plan.workers()).then_some(workers);
+        match workers.all > cores {
             true => Self {
                 spin: Duration::ZERO,
-                most_awake: (plan.workers() * cores).div_ceil(workers_on_machine),
-                is_alone,
+                most_awake: (plan.workers() * cores).div_ceil(workers.all),
+                pinned: None,
             },
-            false => Self { spin, most_awake: plan.workers(), is_alone },
+            false => Self { spin, most_awake: plan.workers(), pinned },
         }
     }
 }
@@ -108,8 +118,7 @@ pub(crate) struct Waiter<'r> {
 
 impl<'r> Waiter<'r> {
     pub fn new(region: &'r Region, me: usize, policy: CorePolicy) -> Self {
-        let affinity =
-            Affinity::of(me, region.workers()).filter(|_| policy.is_alone && !policy.spin.is_zero());
+        let affinity = policy.pinned.and_then(|workers| Affinity::of(workers.before + me, workers.all));
         Self {
             region,
             me,
