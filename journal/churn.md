@@ -42,7 +42,10 @@ The leader also scanned all members at every message. It now does so every 19 ms
 | what the leader sends in one recovery: 200 hosts; 800 | | 2.1 MB; 27 MB | 0.8 MB; 6.0 MB |
 
 One of those seconds is the wait for the first checkpoint. **One term still grows with the square of the hosts:** each commit's record has a byte for each working host, and goes to each member once.
-That is 1 MB for each checkpoint with 1,000 hosts. A long list of evictions does likewise when it changes. A leader that freezes before its epoch has begun still costs the whole 6 s.
+That is 1 MB for each checkpoint with 1,000 hosts. The bytes count each host's pieces of rows, so a run with no pieces now leaves them out. A long list of evictions does likewise when it changes. A leader that freezes before its epoch has begun still costs the whole 6 s.
+
+**A false alarm at the start** showed in a rehearsal with ten hosts that were started together: "it does not answer", after 0.1 s. A refused dial goes on to search the peer's other ports, and the peer
+may start and be heard meanwhile. A test shows that it was then reported as gone. That report is now dropped. The alarm was seen once, so this is its likely cause, and not a proven one.
 
 A newcomer's wait was the time in which it would have earned what an epoch costs all the others. That is right for one host of a thousand, but users expect a machine to be used. The wait is now 5 s at most,
 or five times what the epoch took to start, so a large model spends no more than a fifth of its time in starting for newcomers.
@@ -65,7 +68,7 @@ about 0.1 s before the leaving hosts had found it. In the simulation the old hos
 for hosts whose lines were removed. It goes on as soon as the checkpoint is whole, so only a run whose files are really gone pays the 5 s.
 With real processes and 20 ms on each message, 36 swaps printed `recomputing` 18 times before that rule, and 33 swaps never did with it.
 
-A run that is stopped, and launched again on 4 of its 16 machines, still computes again what only the others had. The launcher could log in to the former machines, but their lines were removed for a reason.
+A run that is stopped, and launched again on 4 of its 16 machines, lacks part of its checkpoint, and so computes it again from zero. The launcher could log in to the former machines, but their lines were removed for a reason.
 
 ## Where a recovery's seconds go
 
