@@ -1,11 +1,9 @@
 //! Copies of other hosts' folders may be of any age, so they can't say what the last commit is.
 
-use std::process::Command;
-
 use rustix::process::Signal;
 
 use crate::floors::{assert_commits_wait, go_on, run_on_one_machine};
-use crate::site::{SCENARIO, Site, WARPSIM, signal};
+use crate::site::{Site, signal};
 use crate::wiring::{Wiring, shell};
 
 /// Puts copies of the other hosts' folders beside the last one's, over any earlier copies.

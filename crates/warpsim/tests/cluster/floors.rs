@@ -1,10 +1,11 @@
 //! No commit is taken back by old disks or by another hosts file; and commits resume.
 
 use std::fs;
+use std::process::Command;
 
 use crate::files::{records_in, whole};
 use crate::launcher::launch;
-use crate::site::Site;
+use crate::site::{SCENARIO, Site, WARPSIM};
 use crate::wiring::{Wiring, shell};
 
 /// Waits until the run has said these words and has taken more checkpoints, none of which it may announce.
