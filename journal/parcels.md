@@ -104,3 +104,28 @@ The whole job, on 32 quiet cores. Few runs were made of each, so differences und
 **Wrong guess:** that the two forms are level on one machine. They are in processor time, but workers compress side by side, and the bytes go through one thread. Parcels are now always compressed.
 The last row, which is 1.24 times one host's time, also compressed envelopes and spun for less long, as on a slow network. A fast one still does neither, and that exact setting was not timed. Checkpoints should bring it to about 1.3.
 All rows already copy through the rings in bulk, whose own gain was not measured.
+
+## What is left with four hosts
+
+The whole job on 32 quiet cores again, with settings taken from the environment ("Trial: settings of several hosts on one machine, from the environment"). Every run published the sequential result. Workers' seconds are means.
+
+| | wall time, s | workers' seconds: events | messaging | idle |
+| --- | --- | --- | --- | --- |
+| one host, one checkpoint | 7.79, 6.93 | 157 | 35 | 23 |
+| four hosts, five or six checkpoints | 11.50, 10.96 | 180 | 66 | 81 |
+| … with no checkpoints, as in all rows below | 10.53, 10.54 | 182 | 65 | 65 |
+| each worker pinned to a core: kept | 9.89 | 174 | 64 | 58 |
+| each host's workers pinned to eight cores | 10.13, 10.08 | 177 | 65 | 62 |
+| spinning for 5 ms in place of 0.1 | 10.23, 10.47 | 174 | 65 | 71 |
+| … and pinned to a core | 9.62, 10.04 | 170 | 65 | 60 |
+| … and pinned to eight | 9.87 | 169 | 64 | 62 |
+| spinning for 15 µs | 10.54 | 182 | 65 | 68 |
+| one channel to each peer in place of two; eight | 10.43; 10.89 | 172; 171 | 62; 77 | 76; 79 |
+| early frames of 256 KiB | 10.92 | 165 | 65 | 98 |
+| compressed envelopes | 10.48 | 180 | 68 | 65 |
+
+**The aim of 1.25 is missed, and no one cause is large.** Of the 3.9 s between one host and four, about 1.0 is coding and sorting frames, 0.7 checkpoints, and 0.7 the thin rounds from 250 µs on, which take one host 0.1 s.
+Another 0.8 is slower events, probably because the sockets' threads take the workers' cores, and the rest is waiting. The cipher is about 1% of all samples.
+**Wrong guess:** that hosts wait for each other. A host had nothing to do but wait for 0.4 s in all.
+
+A parcel's coder takes 59 ns for a packet and 26 for a credit, both ends together. Compiled for AVX2 and BMI2 it took 71 and 31, in one run on a crowded machine. Halving it needs another format, and would gain about 4%. That was not built.
