@@ -66,6 +66,7 @@ Some things that the entries take for granted:
 
 - [Events on the wire](wire.md): how events are compressed, and where a round's time goes.
 - [Parcels](parcels.md): packets and credits between hosts, with no dictionary and no work for relays.
+- [A whole step on 131,072 GPUs](whole-step.md): whether it runs to its end while its host is killed.
 - [Three trials on VMs](trials-on-vms.md): the main job on 800 cores, slices of the largest step, and machines that come and go.
 - [Direct links, or relaying over a grid](relaying.md): direct links win up to about 64 hosts.
 - [How many machines](large-clusters.md): the runs on 400 and 800 cores.
