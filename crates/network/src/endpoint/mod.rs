@@ -152,14 +152,7 @@ impl<N: AnyNic> Endpoint<N> {
     #[inline(never)]
     fn on_data(&mut self, packet: &Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let id = PacketId { source: packet.source, sequence: packet.sequence };
-        let progress = loop {
-            let progress = self.inbox.accept(id);
-            if progress.is_some() || !crate::trial(8) {
-                break progress;
-            }
-            let manifest = Manifest { first: id.sequence & !3, size: warpsim_model::Bytes(16384), created: packet.transmission, entry: EntryId(0), tag: 0, origin: 0 };
-            self.inbox.expect(id.source, manifest, &network.transport);
-        };
+        let progress = self.inbox.accept(id);
         if network.traffic_often_reacts
             && let Some(Progress { seems_over: true, entry, .. }) = progress
         {

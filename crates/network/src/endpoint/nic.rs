@@ -199,8 +199,7 @@ impl Nic {
     /// The same, while no wake-up is on its way. Returns what it then waits for.
     #[inline(never)]
     fn serve(&mut self, network: &Network, cx: &mut Context) -> Status {
-        let mut goes = cx.now() >= self.data_gone_at;
-        while goes {
+        if cx.now() >= self.data_gone_at {
             let Some(next) = self.queue.peek(self.id, network) else { return Status::Idle };
             if self.acks.is_some() || !self.has_credit(next.piece.payload, network, cx) {
                 self.counters.port.stalls =
@@ -209,7 +208,6 @@ impl Nic {
                 return Status::Stalled;
             }
             self.send_piece(next, network, cx);
-            goes = crate::trial(4) && next.piece.sequence % 4 < 3;
         }
         if self.queue.peek(self.id, network).is_none() {
             return Status::Idle;
@@ -256,7 +254,7 @@ impl Nic {
             return self.transmit_eventfully(&{ packet }, hop, network, cx);
         }
         let delay = self.port.flight(slot, link.delay) + link.latency;
-        if !(crate::trial(2) || crate::trial(1) && hop.bytes < 100) { self.port.spend_credit(hop); }
+        self.port.spend_credit(hop);
         // An endpoint's longest queue is not reported.
         self.port.book(slot, hop);
         cx.send_packet(self.port.peer, self.port.peer_port.0, delay, &packet.words(), |_| {});
@@ -272,7 +270,7 @@ impl Nic {
         network: &Network,
         cx: &mut Context,
     ) -> Time {
-        if !(crate::trial(2) || crate::trial(1) && hop.bytes < 100) { self.port.spend_credit(hop); }
+        self.port.spend_credit(hop);
         self.port.transmit(packet, hop, &mut self.counters.port, network, cx)
     }
 

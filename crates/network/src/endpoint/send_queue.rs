@@ -74,7 +74,7 @@ impl SendQueue {
         network: &Network,
         cx: &mut Context,
     ) {
-        if let Some(manifest) = self.outbox.take(piece, &self.in_flight, network) && !crate::trial(8) {
+        if let Some(manifest) = self.outbox.take(piece, &self.in_flight, network) {
             let announcement = Event::Manifest(Announcement { source, manifest });
             send_ahead(source, piece.destination, announcement, network, cx);
         }

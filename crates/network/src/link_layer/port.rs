@@ -176,12 +176,6 @@ impl Port {
     /// the packet's output, which tells it from the other credits of its instant.
     #[inline(always)]
     pub fn return_credit(&self, (channel, hop): (Channel, Hop), delay: Time, wires: &mut Wires) {
-        if crate::trial(1) && self.far == Far::Endpoint && hop.bytes < 100 {
-            return;
-        }
-        if crate::trial(2) && self.far == Far::Endpoint {
-            return;
-        }
         let credit = Credit::truncated(self.peer_port.0, channel.0, hop.bytes);
         wires.return_credit(self.peer, delay, credit, hop.output.0 % PORTS);
     }
