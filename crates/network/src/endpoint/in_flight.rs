@@ -251,17 +251,18 @@ impl InFlight {
 
     /// Prefetches where an acknowledgement with this sequence number is likely to find its attempt.
     #[inline(always)]
-    pub fn prefetch_attempt(&self, sequence: u32) {
-        self.prefetch_oldest();
+    pub fn prefetch_attempt(&self, sequence: u32, is_wanted: bool) {
+        self.prefetch_oldest(is_wanted);
         if self.recent.len() > SHORT {
             self.recent.get(self.place_in_sequence(sequence)).inspect(|&attempt| prefetch_one(attempt));
         }
     }
 
-    /// Prefetches where the next acknowledgement is likely to be found.
+    /// Prefetches where the next acknowledgement is likely to be found, if that `is_wanted`, and else what is in the cache.
     #[inline(always)]
-    pub fn prefetch_oldest(&self) {
+    pub fn prefetch_oldest(&self, is_wanted: bool) {
         let oldest = self.recent.as_slices().0.as_ptr();
+        let oldest = select_unpredictable(is_wanted, oldest, std::ptr::from_ref(self).cast());
         [0, LIKELY / 2, LIKELY].into_iter().for_each(|nth| prefetch_at(oldest.wrapping_add(nth)));
     }
 
