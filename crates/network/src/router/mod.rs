@@ -368,7 +368,7 @@ impl Router {
             Event::Signal(Signal::Credit { port, channel, .. }) => {
                 self.fetch_port(port);
                 if let Queues::Voq(queues) = &self.queues {
-                    queues.anticipate_credit(port, channel);
+                    queues.anticipate_credit(port, channel, &self.ports);
                 }
             }
             Event::Greeting(Greeting { port, .. }) => self.hello.anticipate_greeting(port),

@@ -3,7 +3,7 @@
 use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Portable;
+use warpsim_model::{Portable, prefetch_at};
 
 use crate::ids::{Channel, PortId};
 
@@ -32,6 +32,12 @@ impl<T: Default> PerChannel<T> {
     #[inline(always)]
     pub fn get(&self, port: PortId, channel: Channel) -> Option<&T> {
         self.values.get(channel.index() * self.ports + port.index())
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, port: PortId, channel: Channel) {
+        let place = channel.index() * self.ports + port.index();
+        prefetch_at(self.values.as_ptr().wrapping_add(place));
     }
 
     #[cold]

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credit, Credits, Impossible, PORTS, Portable, Random, Time, ensure, touch};
+use warpsim_model::{Credit, Credits, Impossible, PORTS, Portable, Random, Time, ensure, prefetch_at, touch};
 
 use super::egress::EgressQueues;
 use super::per_channel::PerChannel;
@@ -336,6 +336,14 @@ impl Ports {
         if port.waiting == 0 {
             port.credits.stop_awaiting();
         }
+    }
+
+    /// Prefetches what it takes to hold or release one packet.
+    #[inline(always)]
+    pub fn prefetch_for_waiting(&self, (input, channel): Lane, output: PortId) {
+        prefetch_at(self.all.as_ptr().wrapping_add(input.index()));
+        prefetch_at(self.counters.as_ptr().wrapping_add(output.index() + 1).wrapping_byte_sub(1));
+        self.held.prefetch(input, channel);
     }
 
     /// Brings into the cache what only packets that wait need.

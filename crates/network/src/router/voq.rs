@@ -117,8 +117,11 @@ impl OutputQueues {
 
     /// Prefetches the packets that a credit will probably release, or be too small for.
     #[inline]
-    pub fn anticipate_credit(&self, output: PortId, channel: Channel) {
+    pub fn anticipate_credit(&self, output: PortId, channel: Channel, ports: &Ports) {
         let Some(queue) = self.queue(output, channel) else { return };
+        if let Some(Buffered { packet, .. }) = queue.front() {
+            ports.prefetch_for_waiting((packet.input, packet.channel), output);
+        }
         for place in [0, 1] {
             queue.get(place.min(queue.len() - 1)).map_or((), prefetch_one)
         }

@@ -82,13 +82,13 @@ impl<M: Model> Run<'_, M> {
         }
     }
 
-    /// Fetches for the envelopes among some `tickets`. Warming switches up brings in only what their packets need.
+    /// Fetches for all the envelopes, in loops so short that their misses overlap. Warming switches up brings in only what
+    /// their packets need.
     #[inline(never)]
-    pub fn anticipate_envelopes(&self, tickets: Range<usize>) {
-        for ticket in &self.tickets[tickets] {
-            if let Some(near) = self.events.get((ticket.place as usize).wrapping_sub(self.arrivals.len())) {
-                anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
-            }
+    pub fn anticipate_envelopes(&self) {
+        self.events.iter().for_each(|it| fetch_lp(it.to, self.lps, self.block.start));
+        for envelope in self.events.iter() {
+            anticipate(self.call.model, (envelope.to, &envelope.event), self.lps, self.block.start);
         }
     }
 

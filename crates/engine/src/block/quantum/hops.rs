@@ -83,8 +83,8 @@ impl<M: Model> Run<'_, M> {
         if self.is_cold {
             self.fetch_switches(if batch.start == 0 { 0 } else { batch.end }..batch.end + BATCH);
         }
-        if !self.events.is_empty() {
-            self.anticipate_envelopes(batch.clone());
+        if batch.start == 0 && !self.events.is_empty() {
+            self.anticipate_envelopes();
         }
         let (arrivals, lps, first_lp) = (self.arrivals, &*self.lps, self.block.start);
         let batch = self.tickets[batch.clone()].iter().zip(&mut self.notes[batch]);
