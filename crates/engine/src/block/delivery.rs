@@ -189,15 +189,6 @@ impl Firsts {
     }
 }
 
-/// When the first and the last of some sends are due, if there are any and none is for the sender's `own` LPs.
-#[inline(always)]
-fn span_of_foreign(sends: &[impl Narrow], base: Time, own: LpSpan) -> Option<[Time; 2]> {
-    let times = sends.iter().map(Narrow::address).try_fold([Time::MAX, Time::ZERO], |[first, last], sent| {
-        (!own.holds(sent.to())).then(|| [first.min(sent.since(base)), last.max(sent.since(base))])
-    });
-    Some(times.filter(|_| !sends.is_empty())?.map(|since| base + since))
-}
-
 impl<E: Event> Post<'_, E> {
     #[inline(always)]
     fn envelopes(&mut self, sends: &[Envelope<E>], staying: &mut Vec<Envelope<E>>) {
@@ -222,10 +213,6 @@ impl<E: Event> Post<'_, E> {
         let (mailbox_of, links) = (plan.routes.mailboxes(), plan.routes.links());
         // Before this, an event neither prolongs the run nor is out of the mail's reach. None is before the mail's base.
         let usual = self.last_real.time().min(plan.base.saturating_add(REACH));
-        if links == 0 && let Some([first, last]) = span_of_foreign(sends, base, own) && last < usual {
-            self.firsts.note(first, false);
-            return mail[0].extend_in_reach(sends);
-        }
         for sent in sends {
             let (to, time) = (sent.address().to(), sent.address().time(base));
             let mailbox = mailbox_of(to);

@@ -98,14 +98,6 @@ impl<E: Copy> Mailbox<E> {
         push(T::list(&mut self.narrow), item);
     }
 
-    /// The same for many.
-    #[inline(always)]
-    pub fn extend_in_reach<T: Mailed>(&mut self, items: &[T]) {
-        let list = T::list(&mut self.narrow);
-        make_room(list, items.len());
-        list.extend_from_slice(items);
-    }
-
     pub fn push_anti_message(&mut self, anti_message: AntiMessage) {
         self.anti_messages.push((self.events.len(), anti_message));
     }
@@ -199,16 +191,11 @@ impl<'a, E> Bundle<'a, E> {
 
 /// There are workers × links mailboxes, so doubling their room would waste much.
 #[inline(always)]
-fn make_room<T>(list: &mut Vec<T>, items: usize) {
-    if list.capacity() - list.len() < items {
-        std::hint::cold_path();
-        list.reserve_exact(list.len() / 4 + 7 + items);
-    }
-}
-
-#[inline(always)]
 fn push<T: Copy>(list: &mut Vec<T>, item: &T) {
-    make_room(list, 1);
+    if list.len() == list.capacity() {
+        std::hint::cold_path();
+        list.reserve_exact(list.len() / 4 + 8);
+    }
     list.push(*item);
     prefetch_at(list.as_ptr_range().end.wrapping_byte_add(AHEAD));
 }

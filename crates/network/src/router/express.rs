@@ -210,10 +210,7 @@ impl Router {
         let link = network.timings.of(port.link);
         // Such a slot's wait, a packet's time and a scenario's delays are all far too short to overflow.
         let flight = Time(port.flight(slot, link.delay()).0 + link.latency().0);
-        if select(slot.wait() > Time::ZERO, slot.gone_after, 0) > link.least_time_for(port.peak_queue).0 {
-            std::hint::cold_path();
-            port.note_queue(slot.wait(), hop.bytes, link.rate());
-        }
+        port.note_queue(slot.wait(), hop.bytes, link.rate());
         port.spend_credit(hop);
         port.book(slot, hop);
         // Read again so late, the count of hops takes no register until then.

@@ -80,12 +80,6 @@ impl Timing<'_> {
         time_for(self.0.byte_time[self.1], bytes)
     }
 
-    /// No more than the exact time of any number of bytes.
-    #[inline(always)]
-    pub fn least_time_for(self, bytes: u32) -> Time {
-        Time(self.0.byte_time[self.1].wrapping_mul(bytes.into()) >> FRACTION)
-    }
-
     #[inline(always)]
     pub fn latency(self) -> Time {
         self.0.latency[self.1]
