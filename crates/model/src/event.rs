@@ -84,13 +84,6 @@ pub trait Event: Portable + Copy + Debug + Hash + Serialize + DeserializeOwned +
         None
     }
 
-    /// For speed only: a number below [`GROUPS`] that is the same for events which take the same path through the handler.
-    /// The engine runs those of one group together where it can, so that the processor guesses its branches right.
-    #[inline]
-    fn group(&self) -> u8 {
-        0
-    }
-
     /// For speed only: the event as a few numbers, for sending to another worker. Events that have
     /// none go through serde.
     #[inline]
@@ -104,9 +97,6 @@ pub trait Event: Portable + Copy + Debug + Hash + Serialize + DeserializeOwned +
         None
     }
 }
-
-/// How many [groups](Event::group) of events there are.
-pub const GROUPS: usize = 8;
 
 const COUNT_BITS: u32 = 28;
 /// Sends are counted in this many of those bits.

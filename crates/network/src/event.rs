@@ -214,17 +214,6 @@ impl<P: AnyPacket> warpsim_model::Event for Event<P> {
         Some(P::Signal::from_alarm(number).map_or(Self::Wake(PortId(number as u16)), Self::Signal))
     }
 
-    #[inline(always)]
-    fn group(&self) -> u8 {
-        match self {
-            Self::Arrival(packet) => packet.form() % 2,
-            Self::Wake(_) => 2,
-            Self::Manifest(_) => 3,
-            Self::Traffic { .. } => 4,
-            _ => 5,
-        }
-    }
-
     #[inline]
     fn pack(&self) -> Option<Packed> {
         match *self {

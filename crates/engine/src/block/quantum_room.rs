@@ -6,7 +6,6 @@ use std::collections::BinaryHeap;
 use warpsim_model::kernel::{Contents, Envelope, Itinerary, Key};
 
 use super::calendar::sorting::Sorter;
-use super::quantum::leaders::Leaders;
 
 /// In one quantum of so many, no send is filed by its handler, so that the calendar's census sees them all. The gap is
 /// longer after a quantum that has given it a fair sample.
@@ -21,7 +20,6 @@ pub(super) struct QuantumRoom<E> {
     /// What is due in the stage in hand.
     pub due: Contents<E>,
     pub sorter: Sorter,
-    pub leaders: Leaders,
     pub itinerary: Itinerary,
     pub notes: Vec<u32>,
     pub late: BinaryHeap<Late>,
@@ -33,8 +31,8 @@ pub(super) struct QuantumRoom<E> {
 
 impl<E> Default for QuantumRoom<E> {
     fn default() -> Self {
-        let (due, sorter, leaders, itinerary, notes, late, unusual, staying) = Default::default();
-        Self { due, sorter, leaders, itinerary, notes, late, unusual, staying }
+        let (due, sorter, itinerary, notes, late, unusual, staying) = Default::default();
+        Self { due, sorter, itinerary, notes, late, unusual, staying }
     }
 }
 

@@ -30,7 +30,7 @@ pub(crate) use stubs::sort_few;
 
 pub use crate::context::{Call, context, has_tally_panicked, move_to, quantum};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};
-pub use crate::event::{GROUPS, copy_fresh};
+pub use crate::event::copy_fresh;
 pub use crate::event::{Envelope, Key};
 pub use crate::output::Shares;
 pub use crate::prefetch::prefetch_head;

@@ -45,7 +45,7 @@ impl<M: Model> Run<'_, M> {
         }
         let (mut nth_packet, mut nth_envelope) = (0, self.arrivals.len());
         loop {
-            if self.has_late() && self.in_hand >= self.leaders {
+            if self.has_late() {
                 self.run_late(&note_event)?;
             }
             let Some(&Ticket { place, .. }) = self.tickets.get(self.in_hand) else { return Ok(()) };

@@ -16,7 +16,6 @@
 mod credits;
 mod fetching;
 mod hops;
-pub(super) mod leaders;
 mod merge;
 mod order;
 mod run;
@@ -41,8 +40,6 @@ const WARM_BYTES: u64 = 1 << 20;
 const BYTES_AN_EVENT: u64 = 40;
 /// With fewer events than this, most visits would have only one.
 const LEAST_VISITED: usize = 32;
-/// With fewer events than this, groups of [leaders] would be too short to pay.
-const LEAST_GROUPED: usize = 32;
 
 impl<M: Model> Turn<'_, M> {
     /// Begins a turn: warms up the LPs of each stage that was busy in the last.
@@ -145,7 +142,7 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
         let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
-        let QuantumRoom { due, sorter, leaders, itinerary, late, unusual, notes, .. } = quantum_room;
+        let QuantumRoom { due, sorter, itinerary, late, unusual, notes, .. } = quantum_room;
         let (block, calendar) = (&mut *self.block.lps, &mut self.block.calendar);
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
@@ -153,9 +150,6 @@ impl<M: Model> Turn<'_, M> {
         let visited_stage =
             stage.filter(|_| self.model.has_visits() && (LEAST_VISITED..=Stub::PLACES).contains(&events));
         let tickets = if visited_stage.is_some() { &[] } else { order.sort(due, sorter) };
-        let is_sparse = stage == Some(1) && (LEAST_GROUPED..=order.places.count(1)).contains(&tickets.len());
-        let (tickets, leaders) =
-            if is_sparse { leaders.bring_forward(tickets, order.time_bits(), due) } else { (tickets, 0) };
 
         let mut least_delays = *lookaheads;
         match stage {
@@ -185,7 +179,6 @@ impl<M: Model> Turn<'_, M> {
             limit,
             is_cold,
             tickets,
-            leaders,
             notes: &mut notes[..events],
             routed: 0,
             in_hand: 0,

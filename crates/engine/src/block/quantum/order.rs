@@ -43,12 +43,6 @@ impl<'a> Order<'a> {
         rank_among(self.events, self.fractions()(to, time - self.base))
     }
 
-    /// How many of a rank's low bits are for the time.
-    #[inline]
-    pub fn time_bits(&self) -> u32 {
-        rank_among(self.events, !self.position_mask).trailing_ones()
-    }
-
     /// The key of the event at a *place*, which is an index among the quantum's packets followed by its envelopes.
     #[inline(always)]
     pub fn key_at<E>(&self, place: u32, arrivals: &[Arrival], events: &[Envelope<E>]) -> Key {

@@ -45,9 +45,7 @@ pub(super) struct Run<'a, M: Model> {
     pub notes: &'a mut [u32],
     pub routed: usize,
     pub tickets: &'a [Ticket],
-    /// So many of the first are [leaders](super::leaders), which no late event comes before.
-    pub leaders: usize,
-    /// Which ticket is that of the hop that is running. Outside a streak of hops, it is the next.
+    /// Which of those is that of the hop that is running. Outside a streak of hops, it is the next.
     pub in_hand: usize,
     pub running: Running,
     /// How many alarms have run that had no place.
@@ -211,7 +209,7 @@ impl<M: Model> Run<'_, M> {
         effects.quantum.early.recalled.clear();
         effects.quantum.needs_attention = false;
         self.bug = Some((trigger.key, Box::new(Diagnostic::of_event(*model, trigger, state, reason))));
-        (self.limit, self.leaders) = (trigger.key, 0);
+        self.limit = trigger.key;
         self.late.retain(|&Reverse((_, key, _))| key < trigger.key);
         // Those are left to run as late ones.
         for &Ticket { rank, place } in &std::mem::take(&mut self.tickets)[std::mem::take(&mut self.in_hand)..]
