@@ -251,18 +251,17 @@ impl InFlight {
 
     /// Prefetches where an acknowledgement with this sequence number is likely to find its attempt.
     #[inline(always)]
-    pub fn prefetch_attempt(&self, sequence: u32, is_wanted: bool) {
-        self.prefetch_oldest(is_wanted);
+    pub fn prefetch_attempt(&self, sequence: u32) {
+        self.prefetch_oldest();
         if self.recent.len() > SHORT {
             self.recent.get(self.place_in_sequence(sequence)).inspect(|&attempt| prefetch_one(attempt));
         }
     }
 
-    /// Prefetches where the next acknowledgement is likely to be found, if that `is_wanted`, and else what is in the cache.
+    /// Prefetches where the next acknowledgement is likely to be found.
     #[inline(always)]
-    pub fn prefetch_oldest(&self, is_wanted: bool) {
+    pub fn prefetch_oldest(&self) {
         let oldest = self.recent.as_slices().0.as_ptr();
-        let oldest = select_unpredictable(is_wanted, oldest, std::ptr::from_ref(self).cast());
         [0, LIKELY / 2, LIKELY].into_iter().for_each(|nth| prefetch_at(oldest.wrapping_add(nth)));
     }
 

@@ -56,9 +56,9 @@ impl Endpoint {
         let in_flight = &self.nic.queue.in_flight;
         self.nic.queue.outbox.prefetch_windows();
         match *event {
-            // A wrong guess at whether it is an acknowledgement would cost more than working out the addresses for both.
+            // A wrong guess at whether it is an acknowledgement would cost more than fetching for both.
             Event::Arrival(ref packet) => {
-                in_flight.prefetch_attempt(packet.sequence, packet.is_ack());
+                in_flight.prefetch_attempt(packet.sequence);
                 self.inbox.prefetch(packet.source);
                 if network.traffic_often_reacts {
                     prefetch(&self.host.roles);
@@ -84,7 +84,7 @@ impl Endpoint {
     /// The same for many events.
     #[inline]
     pub fn warm_up(&self) {
-        self.nic.queue.in_flight.prefetch_oldest(true);
+        self.nic.queue.in_flight.prefetch_oldest();
         self.nic.queue.in_flight.prefetch_newest();
     }
 }
