@@ -388,7 +388,8 @@ impl<M: Model> Turn<'_, M> {
         }
         if self.setup.outgrows_cache && self.plan.has_advanced {
             if self.block.last_cost >= BUSY_TURN {
-                self.block.calendar.warm_up(self.block.horizon(self.plan));
+                let horizon = self.block.horizon(self.plan);
+                self.block.calendar.warm_up(horizon);
             }
             self.warm_up_stages();
         }

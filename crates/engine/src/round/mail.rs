@@ -71,6 +71,12 @@ impl<E: Copy> Mail<E> {
         self.sorted.bundles(task)
     }
 
+    /// Starts to fetch what says where that is.
+    #[inline]
+    pub fn prefetch_for_block(&self, task: usize) {
+        self.sorted.prefetch(task);
+    }
+
     pub fn for_link(&self, task: usize) -> Option<&Mailbox<E>> {
         self.boxes.get(task).filter(|mailbox| !mailbox.is_empty())
     }

@@ -73,6 +73,7 @@ impl RoundPlan {
         task: usize,
         outputs: &'a Outputs<RoundOutput<M>>,
     ) -> impl Iterator<Item = Bundle<'a, M::Event>> + Clone {
+        self.senders.iter().for_each(|&sender| outputs.of(sender).mail.prefetch_for_block(task));
         self.senders.iter().flat_map(move |&sender| outputs.of(sender).mail.for_block(task))
     }
 

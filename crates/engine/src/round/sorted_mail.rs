@@ -9,7 +9,7 @@ use std::mem::take;
 use crossbeam_utils::CachePadded;
 use fixedbitset::FixedBitSet;
 use warpsim_model::kernel::{Arrival, Envelope, Narrow, Refund};
-use warpsim_model::{LpId, prefetch_at};
+use warpsim_model::{LpId, prefetch_at, prefetch_one};
 
 use super::mailbox::{AntiMessage, Bundle, Mailbox, PATIENCE, SPARE_ROOM};
 use super::routes::Routes;
@@ -95,6 +95,12 @@ impl<E: Copy> SortedMail<E> {
             self.last_labels[task] = place as u32;
         }
         sorter.receivers.clear();
+    }
+
+    /// Starts to fetch a task's first label.
+    #[inline]
+    pub fn prefetch(&self, task: usize) {
+        self.lists.labels.get(task).inspect(|&label| prefetch_one(label));
     }
 
     /// A task's bundles, in the order in which they were sent.

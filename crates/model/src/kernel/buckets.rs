@@ -240,7 +240,15 @@ impl<E: Copy> Buckets<E> {
 
     /// Starts to fetch the room for the next few items of some buckets.
     #[inline(never)]
-    pub fn prefetch_room(&self, buckets: Range<u64>) {
+    pub fn prefetch_room(&mut self, buckets: Range<u64>) {
+        for list in lists_of(buckets.clone()).step_by(2 * STAGES).chain([UNFILED]) {
+            self.events.prefetch_cursor(list);
+            self.arrivals.prefetch_cursor(list);
+            self.refunds.prefetch_cursor(list);
+        }
+        self.events.prefetch_spare();
+        self.arrivals.prefetch_spare();
+        self.refunds.prefetch_spare();
         for list in lists_of(buckets).filter(|&list| self.is_occupied(list)) {
             self.events.prefetch_room(list);
             self.arrivals.prefetch_room(list);

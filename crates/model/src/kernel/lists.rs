@@ -268,6 +268,21 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
         (0..3 * size_of::<T>()).step_by(64).for_each(|offset| prefetch_at(next.wrapping_byte_add(offset)));
     }
 
+    /// Starts to fetch a list's cursor.
+    #[inline(always)]
+    pub(super) fn prefetch_cursor(&self, list: usize) {
+        prefetch_at(self.cursor(list));
+    }
+
+    /// Starts to fetch the beginnings of the empty pages that will be used next.
+    #[inline]
+    pub(super) fn prefetch_spare(&mut self) {
+        const PAGES: usize = 8;
+        for page in self.spare().iter().rev().take(PAGES) {
+            [0, 64, 128].into_iter().for_each(|offset| prefetch_at(page.as_ptr().wrapping_byte_add(offset)));
+        }
+    }
+
     /// Keeps empty pages for so many items at most.
     #[inline]
     pub(super) fn trim(&mut self, items: usize) {

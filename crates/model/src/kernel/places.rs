@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::STAGES;
-use crate::{LpId, Model};
+use crate::{LpId, Model, touch};
 
 /// A position has so many bits.
 const POSITION_BITS: u32 = u16::BITS - 1;
@@ -38,6 +38,12 @@ impl Places {
             (((next[stage] - 1) << POSITION_BITS) / counts[stage].next_power_of_two() * 2 + stage) as u16
         };
         Self { first: lps.start, places: stages.iter().map(place).collect(), counts, bits }
+    }
+
+    /// Brings them into the cache.
+    #[inline]
+    pub fn warm_up(&self) {
+        touch(&self.places);
     }
 
     /// The stage of one of the block's LPs.

@@ -332,7 +332,8 @@ impl<E: Event> Calendar<E> {
     }
 
     /// Brings what is due before `horizon` into the cache.
-    pub fn warm_up(&self, horizon: Key) {
+    pub fn warm_up(&mut self, horizon: Key) {
+        self.places.warm_up();
         let last = self.spacing.bucket_of(horizon.time().saturating_sub(Time(1)));
         let due = self.next_bucket..last.saturating_add(1);
         let filled = due.end.saturating_sub(due.start).saturating_mul(OFTEN_FILLED[0]).min(OFTEN_FILLED[1]);
