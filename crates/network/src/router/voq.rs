@@ -127,6 +127,12 @@ impl OutputQueues {
         }
     }
 
+    /// Prefetches what finds a queue.
+    #[inline(always)]
+    pub fn prefetch(&self, output: PortId, channel: Channel) {
+        self.numbers.prefetch(output, channel);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.spare.len() == self.queues.len()
     }

@@ -36,15 +36,17 @@ struct Word {
 
 impl LoadCache {
     /// As [`tie_break::draw_among_cheapest`], `now` at a `router`, after so many `handlers` have run. A port's `cost`
-    /// comes with a time before which it falls only in a handler.
+    /// comes with a time before which it falls only in a handler, and `fetch` prefetches what it reads.
     #[inline(always)]
     pub fn least_loaded(
         &mut self,
         (router, handlers, now): (RouterId, u64, Time),
         (ports, seed): (&PortSet, u64),
+        fetch: impl Fn(PortId),
         cost: impl Fn(PortId) -> (u64, Time),
     ) -> Option<PortId> {
         if ports.has_at_most(tie_break::FEW) || ports.len() <= FEW {
+            ports.for_each_word(|first, word| bits(word).for_each(|bit| fetch(PortId((first + bit) as u16))));
             return tie_break::draw_among_cheapest(
                 ports,
                 seed,
@@ -55,7 +57,7 @@ impl LoadCache {
         if self.owner.replace((router, handlers)) != Some((router, handlers)) {
             self.words.clear();
         }
-        self.least_of_many((ports, seed), now, cost)
+        self.least_of_many((ports, seed), now, fetch, cost)
     }
 
     #[inline(never)]
@@ -63,6 +65,7 @@ impl LoadCache {
         &mut self,
         (ports, seed): (&PortSet, u64),
         now: Time,
+        fetch: impl Fn(PortId),
         cost: impl Fn(PortId) -> (u64, Time),
     ) -> Option<PortId> {
         if self.words.is_empty()
@@ -72,7 +75,10 @@ impl LoadCache {
         }
         best_of_words(ports, seed, |first, word| {
             let known = self.words.iter().position(|known| known.ports == (first, word));
-            let place = known.unwrap_or_else(|| self.add((first, word), now));
+            let place = known.unwrap_or_else(|| {
+                bits(word).for_each(|bit| fetch(PortId((first + bit) as u16)));
+                self.add((first, word), now)
+            });
             self.words[place].best(if known.is_some() { 0 } else { word }, (seed, now), &cost)
         })
     }
