@@ -14,12 +14,10 @@ use crate::containers::capacity::ReleaseSpare;
 use crate::scenario::keys::HORIZON;
 
 /// A list of so many attempts is searched from its start. A longer one gets a few guesses, and is then bisected.
-const SHORT: usize = 8;
+const SHORT: usize = 32;
 const GUESSES: usize = 6;
 /// Most acknowledgements are for one of so many oldest attempts.
 const LIKELY: usize = 6;
-/// A list that is in use keeps room for so many.
-const KEPT_ROOM: usize = 32;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct InFlight {
@@ -205,7 +203,7 @@ impl InFlight {
             self.recent.pop_front();
         }
         // A busy sender's list would otherwise grow and shrink every few messages.
-        if self.recent.capacity() > KEPT_ROOM || self.recent.is_empty() {
+        if self.recent.capacity() > SHORT || self.recent.is_empty() {
             self.recent.release_spare();
         }
     }
