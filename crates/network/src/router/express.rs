@@ -47,7 +47,7 @@ fn offer_with(
                 std::hint::cold_path();
                 return router.route_indirect(PortId(input), words, network);
             };
-            router.fetch_exit((PortId(input), header), only_exit(router, PortId(input), header))
+            router.fetch_exit(only_exit(router, PortId(input), header))
         },
         #[inline(always)]
         move |device, input, words, exit, wires| {
@@ -105,36 +105,20 @@ fn only_exit_in_dragonfly(network: &Network) -> Option<impl Fn(&Router, PortId, 
 impl Router {
     /// Prefetches the port of an exit, if there is one, and returns its bits.
     #[inline(always)]
-    fn fetch_exit(&self, (input, header): (PortId, &Header), exit: Option<Exit>) -> u32 {
+    fn fetch_exit(&self, exit: Option<Exit>) -> u32 {
         let Some(exit) = exit else {
             std::hint::cold_path();
             prefetch_one(&self.queues);
             return UNDECIDED;
         };
         self.fetch_port(exit.output);
-        if self.ports.is_congested() {
-            std::hint::cold_path();
-            return self.fetch_queue((input, header.channel), exit.to_bits());
-        }
         exit.to_bits()
-    }
-
-    /// The same for a packet that may well have to wait.
-    #[inline(never)]
-    fn fetch_queue(&self, input: (PortId, Channel), exit: u32) -> u32 {
-        let Exit { output, channel, .. } = Exit::from_bits(exit);
-        self.ports.prefetch_for_waiting(input, output);
-        if let Queues::Voq(queues) = &self.queues {
-            queues.prefetch(output, channel);
-        }
-        exit
     }
 
     /// The same for the [only exit](Self::only_exit) of a packet that is not direct.
     #[inline(never)]
     fn route_indirect(&self, input: PortId, words: &warpsim_model::Header, network: &Network) -> u32 {
-        let Some(header) = Header::of(words) else { return UNDECIDED };
-        self.fetch_exit((input, header), self.only_exit(input, header, network))
+        self.fetch_exit(Header::of(words).and_then(|header| self.only_exit(input, header, network)))
     }
 
     /// [Forwards](super::Ports::forward) a packet or queues it, if its exit is [settled](Self::is_settled) and its link can't

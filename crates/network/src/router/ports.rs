@@ -18,9 +18,6 @@ use crate::packet::Packet;
 use crate::probe::occupancy::{Lane, Occupancy};
 use crate::{Context, Network, Wires};
 
-/// So many packets wait in a router that is [congested](Ports::is_congested).
-const CONGESTED: u32 = 16;
-
 #[derive(Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Ports {
@@ -28,8 +25,6 @@ pub struct Ports {
     pub all: Vec<Port>,
     /// A planted bug.
     pub duplicates_next_credit: bool,
-    /// How many packets or flits are [held](Self::hold). It wraps round.
-    held_count: u32,
     /// The credits that are owed to the channels beyond those that a port counts itself.
     more_owed: PerChannel<u32>,
     /// The bytes in each input's buffer that are not yet booked on an output.
@@ -50,7 +45,6 @@ impl Ports {
             held: PerChannel::new(all.len()),
             all,
             duplicates_next_credit: false,
-            held_count: 0,
             head_at: Vec::new(),
             egress: None,
             occupancy: None,
@@ -321,7 +315,6 @@ impl Ports {
             "a packet came for a full buffer: {input_channel:?} of {input:?} already holds {held}B of {buffer}B"
         );
         *held += bytes;
-        self.held_count = self.held_count.wrapping_add(1);
         let (port, counters) = self.add_waiting(output, bytes.into());
         counters.stalls = counters.stalls.saturating_add(is_stalled.into());
         port.credits.await_credit_at(wires);
@@ -339,17 +332,10 @@ impl Ports {
     #[inline(always)]
     pub fn stop_holding(&mut self, packet: &Packet, hop: Hop) {
         *self.held.at(packet.input, packet.channel) -= hop.bytes;
-        self.held_count = self.held_count.wrapping_sub(1);
         let (port, _) = self.add_waiting(hop.output, -i64::from(hop.bytes));
         if port.waiting == 0 {
             port.credits.stop_awaiting();
         }
-    }
-
-    /// For speed only: whether so many packets wait that the next may well have to.
-    #[inline(always)]
-    pub fn is_congested(&self) -> bool {
-        self.held_count >= CONGESTED
     }
 
     /// Prefetches what it takes to hold or release one packet.

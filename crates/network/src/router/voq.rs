@@ -127,12 +127,6 @@ impl OutputQueues {
         }
     }
 
-    /// Prefetches what finds a queue.
-    #[inline(always)]
-    pub fn prefetch(&self, output: PortId, channel: Channel) {
-        self.numbers.prefetch(output, channel);
-    }
-
     pub fn is_empty(&self) -> bool {
         self.spare.len() == self.queues.len()
     }

@@ -57,7 +57,7 @@ impl LoadCache {
         if self.owner.replace((router, handlers)) != Some((router, handlers)) {
             self.words.clear();
         }
-        self.least_of_many((ports, seed), now, fetch, cost)
+        self.least_of_many((ports, seed), now, cost)
     }
 
     #[inline(never)]
@@ -65,7 +65,6 @@ impl LoadCache {
         &mut self,
         (ports, seed): (&PortSet, u64),
         now: Time,
-        fetch: impl Fn(PortId),
         cost: impl Fn(PortId) -> (u64, Time),
     ) -> Option<PortId> {
         if self.words.is_empty()
@@ -75,10 +74,7 @@ impl LoadCache {
         }
         best_of_words(ports, seed, |first, word| {
             let known = self.words.iter().position(|known| known.ports == (first, word));
-            let place = known.unwrap_or_else(|| {
-                bits(word).for_each(|bit| fetch(PortId((first + bit) as u16)));
-                self.add((first, word), now)
-            });
+            let place = known.unwrap_or_else(|| self.add((first, word), now));
             self.words[place].best(if known.is_some() { 0 } else { word }, (seed, now), &cost)
         })
     }
