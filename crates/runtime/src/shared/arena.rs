@@ -8,6 +8,7 @@
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
+use std::num::NonZero;
 use std::ptr::{NonNull, null_mut};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -52,7 +53,8 @@ impl Arena {
     pub fn new(granules: Granules, number: usize) -> Self {
         // The kernel leaves shared memory out of its limit on a process's data, so each arena keeps to that itself.
         let limit = getrlimit(Resource::Data).current.map_or(usize::MAX, |bytes| bytes as usize / GRANULE);
-        Self::with(Source { granules, number, taken: Cell::new(0), limit: limit.into(), parent: None })
+        let (first, taken) = Default::default();
+        Self::with(Source { granules, number, first, taken, limit: limit.into(), parent: None })
     }
 
     /// The zone that has this `number` among all of the heap's.
@@ -60,6 +62,7 @@ impl Arena {
         Self::with(Source {
             granules,
             number,
+            first: Cell::new(None),
             taken: Cell::new(0),
             limit: usize::MAX.into(),
             parent: Some(self),
@@ -159,6 +162,8 @@ impl Arena {
 pub(super) struct Source {
     granules: Granules,
     number: usize,
+    /// Its first granule, until it has outgrown that.
+    first: Cell<Option<NonZero<usize>>>,
     /// How many of those it has, and may have.
     taken: Cell<usize>,
     limit: Cell<usize>,
@@ -173,6 +178,9 @@ impl Source {
         let is_allowed = count <= self.limit.get() - taken;
         let start = is_allowed.then(|| self.granules.take(count, self.number, wants_huge_page))??;
         self.taken.set(taken + count);
+        if let Some(first) = self.first.replace(NonZero::new(start.addr()).filter(|_| taken + count == 1)) {
+            self.granules.make_huge(start.with_addr(first.get()));
+        }
         Some((start, count * GRANULE))
     }
 

@@ -77,14 +77,19 @@ impl Granules {
         self.owners[first..first + count].iter().for_each(|owner| owner.store(arena as u32, Relaxed));
         let start = self.base.wrapping_add(first * GRANULE);
         if wants_huge_page && self.allows_huge_pages {
-            // SAFETY: the granule is this arena's and holds nothing yet. The advice needs one page to be there,
-            // and changes no contents. Where it fails, the pages are only small.
-            unsafe {
-                start.write(0);
-                libc::madvise(start.cast(), GRANULE, COLLAPSE);
-            }
+            // SAFETY: the granule is this arena's and holds nothing yet.
+            unsafe { start.write(0) };
+            self.make_huge(start);
         }
         Some(start)
+    }
+
+    /// Turns a granule that has been written to into a huge page. Where that fails, its pages only stay small.
+    pub fn make_huge(&self, start: *mut u8) {
+        if self.allows_huge_pages {
+            // SAFETY: the advice changes no contents.
+            unsafe { libc::madvise(start.cast(), GRANULE, COLLAPSE) };
+        }
     }
 
     /// The arena that an allocation came from, unless it lies outside the mapping.
