@@ -18,7 +18,6 @@ impl<M: Model> Turn<'_, M> {
         &mut self,
         mail: impl Iterator<Item = Bundle<'m, M::Event>> + Clone,
     ) -> Result<(), Malformed> {
-        mail.clone().for_each(Bundle::prefetch);
         mail.clone().for_each(Bundle::touch);
         for bundle @ Bundle { arrivals, refunds, .. } in mail {
             for (events, anti_message) in bundle.runs() {

@@ -1,7 +1,7 @@
 //! The lists that a worker writes its [mail](super::mail) to, and the bundles in which that is read.
 
 use warpsim_model::kernel::{Arrival, Envelope, Key, REACH, Refund};
-use warpsim_model::{Event, LpId, Time, prefetch, prefetch_at, touch};
+use warpsim_model::{Event, LpId, Time, prefetch_at, touch};
 
 use crate::wire::Parcelled;
 
@@ -171,14 +171,6 @@ pub(crate) struct Bundle<'a, E> {
 }
 
 impl<'a, E> Bundle<'a, E> {
-    /// Starts to fetch the ends and the middle of each lane, with no branch that could hold up the next bundle's.
-    #[inline]
-    pub fn prefetch(self) {
-        prefetch(self.events);
-        prefetch(self.arrivals);
-        prefetch(self.refunds);
-    }
-
     /// Brings it into the cache from wherever its sender left it.
     #[inline]
     pub fn touch(self) {

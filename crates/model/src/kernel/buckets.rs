@@ -233,11 +233,6 @@ impl<E: Copy> Buckets<E> {
     /// Brings some buckets into the cache.
     pub fn warm_up(&self, buckets: Range<u64>) {
         let lists = lists_of(buckets).filter(|&list| self.is_occupied(list));
-        for list in lists.clone() {
-            self.events.prefetch_last_page(list);
-            self.arrivals.prefetch_last_page(list);
-            self.refunds.prefetch_last_page(list);
-        }
         self.events.warm_up(lists.clone());
         self.arrivals.warm_up(lists.clone());
         self.refunds.warm_up(lists);

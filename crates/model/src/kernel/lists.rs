@@ -268,13 +268,6 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
         (0..3 * size_of::<T>()).step_by(64).for_each(|offset| prefetch_at(next.wrapping_byte_add(offset)));
     }
 
-    /// Starts to fetch the beginning of a list's last page.
-    #[inline(always)]
-    pub(super) fn prefetch_last_page(&self, list: usize) {
-        let start = self.last_page(list).map_or(self.landing().cast(), NonNull::as_ptr);
-        prefetch_beginning(start);
-    }
-
     /// Starts to fetch a list's cursor.
     #[inline(always)]
     pub(super) fn prefetch_cursor(&self, list: usize) {
@@ -285,7 +278,9 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
     #[inline]
     pub(super) fn prefetch_spare(&mut self) {
         const PAGES: usize = 8;
-        self.spare().iter().rev().take(PAGES).for_each(|page| prefetch_beginning(page.as_ptr()));
+        for page in self.spare().iter().rev().take(PAGES) {
+            [0, 64, 128].into_iter().for_each(|offset| prefetch_at(page.as_ptr().wrapping_byte_add(offset)));
+        }
     }
 
     /// Keeps empty pages for so many items at most.
@@ -323,11 +318,6 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
             self.spare().push(unsafe { Box::from_raw(last.as_ptr().cast()) });
         }
     }
-}
-
-#[inline(always)]
-fn prefetch_beginning<T, const PAGE: usize>(page: *const Page<T, PAGE>) {
-    [0, 64, 128].into_iter().for_each(|offset| prefetch_at(page.wrapping_byte_add(offset)));
 }
 
 #[cfg(test)]
