@@ -29,6 +29,9 @@ const HOST_SLACK: f64 = 2.0;
 const WORKER_SLACK: f64 = 1.3;
 const WORKER_SLACK_IN_A_CLUSTER: f64 = 2.1;
 
+/// With half as many blocks as this for each worker, stealing still evens out a round.
+const AMPLE_BLOCKS: u64 = 8;
+
 /// The processes of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterShape {
@@ -199,6 +202,9 @@ impl Partition {
     }
 
     /// Divides one host's LPs among its workers, and those into blocks of about `block_weight`.
+    ///
+    /// If all seams are alike, a turn is too short to come back to an LP, so a block need not fit in the cache. A lone
+    /// host with blocks to spare then makes them twice as heavy, which saves turns and mail.
     pub fn plan(&self, rank: usize, block_weight: u64) -> HostPlan {
         let seams = &self.seams_of(rank);
         let mine = 0..seams.lps.len() - 1;
@@ -213,6 +219,9 @@ impl Partition {
         // With infinite lookahead the whole run would be one round, with no checkpoint inside it.
         let finite = |lookahead| if lookahead == Time::MAX { self.seams.longest_finite() } else { lookahead };
         let (near, far) = (finite(near.unwrap_or(far)), finite(far));
+        let is_ample = seams.weight[mine.end] / (workers.len() as u64 - 1) / AMPLE_BLOCKS >= block_weight;
+        let is_flat = interior(&mine).all(|seam| seams.lookahead[seam] == near);
+        let block_weight = block_weight << u8::from(self.shape.hosts() == 1 && is_ample && is_flat);
         let blocks = workers.windows(2).map(|share| {
             let places = seams.blocks(share[0]..share[1], near, block_weight);
             places.windows(2).flat_map(|ends| at_places(&lps, ends[0]..ends[1])).collect()
@@ -323,6 +332,15 @@ mod tests {
         let workers = by_load(ClusterShape::even(1, 32)).plan(0, 8000).blocks;
         assert_eq!(workers.partition_point(|blocks| blocks[blocks.len() - 1].end <= 46 * 32 * 17), 26);
         assert_eq!(by_load(ClusterShape::even(100, 800)).plan(0, 8000).host_lookahead, GLOBAL);
+    }
+
+    #[test]
+    fn blocks_are_twice_as_heavy_only_if_all_seams_are_alike_and_workers_have_many() {
+        let flat = Vec::from_iter(dragonfly().into_iter().map(|it| Segment { lookahead: LOCAL, ..it }));
+        let weight = |layout: &[Segment], workers| {
+            Partition::new(layout, &ClusterShape::even(1, workers)).plan(0, 8000).block_weight
+        };
+        assert_eq!([weight(&flat, 32), weight(&flat, 64), weight(&dragonfly(), 32)], [16_000, 8000, 8000]);
     }
 
     #[test]
