@@ -203,7 +203,7 @@ impl Partition {
 
     /// Divides one host's LPs among its workers, and those into blocks of about `block_weight`.
     ///
-    /// If all seams are alike, a turn is too short to come back to an LP, so a block need not fit in the cache. A lone
+    /// If all seams are alike, a turn seldom comes back to an LP, so a block need not fit in the cache. A lone
     /// host with blocks to spare then makes them twice as heavy, which saves turns and mail.
     pub fn plan(&self, rank: usize, block_weight: u64) -> HostPlan {
         let seams = &self.seams_of(rank);

@@ -152,8 +152,12 @@ mod tests {
                 *port = (draw_load(&mut random), now + Time(1 + random.below(200)));
             }
             let (set, seed) = (&sets[random.below(12) as usize], random.bits());
-            let chosen =
-                cache.least_loaded((RouterId(0), handlers, now), (set, seed), |port| ports[port.index()]);
+            let chosen = cache.least_loaded(
+                (RouterId(0), handlers, now),
+                (set, seed),
+                |_| {},
+                |port| ports[port.index()],
+            );
             assert_eq!(chosen, tie_break::draw_among_cheapest(set, seed, |port| ports[port.index()].0));
             for port in chosen.into_iter().chain([PortId(random.below(200) as u16)]) {
                 ports[port.index()].0 = ports[port.index()].0.saturating_add(draw_load(&mut random));
