@@ -45,7 +45,7 @@ Some things that the entries take for granted:
 - [A hop in fewer instructions](narrow-hop.md): six layouts of a credit router's hop, and why registers are what is left.
 - [Hops that queue, cache misses and the end of a run](hops-that-queue.md): cached loads, and why the main job is not twice as fast.
 - [Sorted mail](sorted-mail.md): one mailbox for all of a host's blocks.
-- [Fewer events, small pages and larger blocks](fewer-events.md): why no event was removed, and what the uneven loads gained.
+- [Fewer events, small pages and larger blocks](fewer-events.md): why no event was removed, and what paid in its place.
 - [Letting the processor overlap events](overlapping-events.md): where the main job's time goes, routing ahead of the hop, and prefetching that gave nothing.
 - [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
 - [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.

@@ -3,7 +3,7 @@
 **The aim** was the main job at twice the speed of 0.1.0, by removing the events that do nothing to a packet.
 
 **It was missed.** Leaving out all of those events, even unfaithfully, saves only 6%, so none was removed. The main job is no faster
-than it was. The uneven loads and the direct networks gained from other changes, none of which alters a result.
+than it was. Large direct networks gained about a tenth, and the uneven loads perhaps a little, from other changes, none of which alters a result.
 
 ## Method
 
@@ -60,6 +60,19 @@ so nothing is used twice, and a small block only adds turns, calendars and mail.
 | … twice as heavy | 49.5, 47.9, 43.2 | 2.00 | 1,601 |
 
 It is no rule for all: at three times the weight, `hot-spines` took 1.086.
+
+**On real processes the gains are smaller.** These are core-seconds of events and mail with all five changes, in turn on six cores of a busy machine. The results are the same byte for byte.
+The gain of the uneven loads can't be told from the noise here, and changes 1 to 4 were not timed on 32 cores.
+
+| | before | after |
+| --- | --- | --- |
+| torus, to 4 µs | 7.6, 4.8 | 6.4, 4.3 |
+| `phold-local`, two workers, to 300 µs | 6.7, 5.1 | 5.9, 4.6 |
+| `phold-remote`, two workers, to 40 µs | 2.0, 1.8, 2.0, 1.7, 2.2, 2.3 | 3.7, 1.4, 1.8, 1.8, 2.0, 1.4 |
+| `hot-spines` | 14.4, 14.2, 14.2, 13.7, 14.9 | 23.9, 13.8, 14.6, 14.6, 13.3 |
+| `hot-groups` | 24.6, 23.4 | 24.7, 22.6 |
+| `ai-131k`, to 10 µs | 4.7, 4.2 | 4.6, 4.8 |
+| the main job, to 45 µs | 26.0 | 21.8 |
 
 ## What failed
 
