@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::hint::select_unpredictable as select;
 
-use warpsim_model::{Credits, Hops, PORTS, Time};
+use warpsim_model::{Credits, Hops, PORTS, Time, prefetch_one};
 
 use super::{Exit, Ports, Queues, Router};
 use crate::credits::device::Device;
@@ -108,6 +108,7 @@ impl Router {
     fn fetch_exit(&self, exit: Option<Exit>) -> u32 {
         let Some(exit) = exit else {
             std::hint::cold_path();
+            prefetch_one(&self.queues);
             return UNDECIDED;
         };
         self.fetch_port(exit.output);
@@ -262,6 +263,7 @@ impl Router {
                 loads.least_loaded(
                     (self.id, wires.handlers_run(), now.time()),
                     (ports, seed),
+                    |port| self.fetch_port(port),
                     #[inline(always)]
                     |port| {
                         let port = &self.ports[port];

@@ -36,15 +36,17 @@ struct Word {
 
 impl LoadCache {
     /// As [`tie_break::draw_among_cheapest`], `now` at a `router`, after so many `handlers` have run. A port's `cost`
-    /// comes with a time before which it falls only in a handler.
+    /// comes with a time before which it falls only in a handler, and `fetch` prefetches what it reads.
     #[inline(always)]
     pub fn least_loaded(
         &mut self,
         (router, handlers, now): (RouterId, u64, Time),
         (ports, seed): (&PortSet, u64),
+        fetch: impl Fn(PortId),
         cost: impl Fn(PortId) -> (u64, Time),
     ) -> Option<PortId> {
         if ports.has_at_most(tie_break::FEW) || ports.len() <= FEW {
+            ports.for_each_word(|first, word| bits(word).for_each(|bit| fetch(PortId((first + bit) as u16))));
             return tie_break::draw_among_cheapest(
                 ports,
                 seed,
@@ -150,8 +152,12 @@ mod tests {
                 *port = (draw_load(&mut random), now + Time(1 + random.below(200)));
             }
             let (set, seed) = (&sets[random.below(12) as usize], random.bits());
-            let chosen =
-                cache.least_loaded((RouterId(0), handlers, now), (set, seed), |port| ports[port.index()]);
+            let chosen = cache.least_loaded(
+                (RouterId(0), handlers, now),
+                (set, seed),
+                |_| {},
+                |port| ports[port.index()],
+            );
             assert_eq!(chosen, tie_break::draw_among_cheapest(set, seed, |port| ports[port.index()].0));
             for port in chosen.into_iter().chain([PortId(random.below(200) as u16)]) {
                 ports[port.index()].0 = ports[port.index()].0.saturating_add(draw_load(&mut random));
