@@ -390,3 +390,12 @@ These were checked independently. Some 190 runs of new seeds found nothing. One 
 
 For `--overwrite`, asking the hosts first would not be enough, since the new run may list other machines or none. So a launcher leaves a file until it has stopped its hosts.
 The price is that after a power cut the old run must be started and stopped once before it can be overwritten.
+
+## The check of `61ab97f5`
+
+It was checked independently, and found no wrong answer and no lost data. Nothing that failed was run again.
+
+- **200 runs of new seeds** had 982 faults and 3,080 commits. One broke the order of lines: a host that was started by hand, and paused just before it printed, gave a true but older commit 1 ms after it woke. That fits [a known limit](../docs/recovery.md#late-lines).
+- **105 scenarios aimed at the engine:** 104 equalled the sequential run. One, with `--hosts 4 --optimism none` on a busy machine, was a third done at its limit of 90 s, in nearly empty rounds.
+- **The main job with 800 workers on 100 hosts,** on one machine and with a host killed, gave the sequential result.
+- **Four runs, a sweep and a search of 0.1.0** opened whole.

@@ -76,7 +76,7 @@ The tests of etcd's members, their ports and their memory went with them. `scrip
 The test of a damaged `authority.json` flips a bit in each of four fields. `scripts/weakened-rules` now counts the directed tests too.
 
 Of the older scripts for fixed bugs, `idle-connections-to-etcd` and `stranger-takes-the-etcd-ports` have lost their subject, and pass. `flipped-bit-in-etcd-json` can't set its case up;
-`floors::a_flipped_bit_in_any_field_of_authority_json_is_named_and_moves_no_stop` is its copy.
+`bad_folders::a_flipped_bit_in_any_field_of_authority_json_is_named_and_moves_no_stop` is its copy.
 
 ## Room for machines that join and leave
 

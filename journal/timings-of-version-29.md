@@ -121,3 +121,24 @@ Each VM ran `warpsim host SCENARIO --out DIR --hosts FILE --index I`. All twelve
 That build **missed the target of being flat** within 10%. All processes together held 2,747 MiB after one minute and 3,056 at the end, which is 11% more, and 3,198 at moments.
 [One cause](memory.md#creep) and then [three more](bugs/memory-grows-with-the-time-series.md) have been mended since. The run has not been repeated.
 On 4 workers, `corvane-19k` with 900 messages an endpoint now grows by 7% between its second and its seventh eighth, where it grew by 14%.
+
+## The last build, on a noisy machine
+
+`61ab97f5` and 0.1.0 ran in turn on a 32-core VM, and took turns to go first. Both builds were far slower than on the quiet machine: `phold-local` took about 6 s where it takes 1.1 there.
+So these ratios are rough. Each build gave one digest for each scenario, and the main job's is the sequential run's. No set was made on a quiet machine.
+
+| | every run, s | 0.1.0's, s | times as fast |
+| --- | --- | --- | --- |
+| `corvane` | 6.87, 8.39, 9.21 | 10.01, 11.79, 13.29 | 1.41 |
+| `corvane --set seed=90417` | 9.94, 9.98, 8.89 | 14.37, 12.32, 11.09 | 1.24 |
+| `margay-256 --workers 1` | 1.14, 1.02, 1.29 | 3.08, 3.97, 3.62 | 3.18 |
+| `margay-256-bare --workers 1` | 1.28, 1.89, 1.03 | 1.70, 1.81, 1.94 | 1.41 |
+| `perm-uet --workers 1` | 1.35, 1.47, 1.98 | 3.30, 3.40, 3.03 | 2.24 |
+| `perm-roce --workers 1` | 1.36, 1.52, 1.64 | 2.08, 1.74, 2.95 | 1.37 |
+| `phold-local` | 6.68, 7.86, 6.30 | 7.41, 4.76, 6.35 | 0.95 |
+| `phold-remote` | 6.79, 7.84, 7.62 | 5.89, 8.45, 9.85 | 1.11 |
+| `hot-groups` | 6.92, 8.14, 9.74 | 11.21, 10.80, 13.01 | 1.38 |
+| `step-16k --until 300ms` | 6.20, 6.42, 6.95 | 15.17, 11.71, 14.79 | 2.30 |
+| `step-131k --until 200ms` | 12.63, 12.36, 10.51 | 19.36, 17.58, 24.02 | 1.57 |
+| `rings131k --until 2ms` | 6.06, 5.85, 7.13 | 19.79, 15.70, 15.06 | 2.59 |
+| `step-256` | 34.92, 30.62, 31.54 | 193.59, 97.57, 94.13 | 3.09 |

@@ -32,3 +32,5 @@ Memory rose by 0.2 to 0.3 GiB a minute after each resume, so this run does not s
 
 With no waiting at all it would take about 60 minutes. Only 128 leaves are busy at once, so each of 32 workers has four turns in a round, and blocks smaller than a leaf are the next thing to try.
 After that comes a NIC that sends in hindsight, since NICs are 45% of the rings' time.
+
+With no kill, six workers on `step-16k` took 333 MiB after one minute, 419 after four, and 406 to 438 from then until the fifteenth, at 6.5 s. So memory levels off in its bursts. Its rings were not watched.
