@@ -238,6 +238,10 @@ impl Network {
                 Ok(stream) => stream,
                 Err(error) => {
                     return match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                        // This release's certificates are always valid, whatever their secret.
+                        Some(rustls::Error::InvalidCertificate(
+                            rustls::CertificateError::NotValidYetContext { .. },
+                        )) => Ok(Err(Mismatch::Protocol)),
                         Some(rustls::Error::InvalidCertificate(_)) => Ok(Err(Mismatch::Secret)),
                         Some(_) => Ok(Err(Mismatch::Protocol)),
                         None => Err(error),

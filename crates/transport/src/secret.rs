@@ -100,14 +100,14 @@ impl Secret {
     pub fn kept_in(file: &Path, fresh: Self) -> io::Result<Self> {
         if !file.exists() {
             file.parent().map_or(Ok(()), fs::create_dir_all)?;
-            // Linking a whole file into place lets hosts that start together agree on one winner.
+            // Hosts that start together must agree on one winner.
             let draft = file.with_extension(format!("{:x}", random()));
             let mut out = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
             let written = writeln!(out, "{}", fresh.0).and(out.sync_all());
             let closed = nix::unistd::close(out).map_err(io::Error::from);
-            let linked = written.and(closed).and_then(|()| fs::hard_link(&draft, file));
-            fs::remove_file(draft)?;
-            linked.or_else(|error| if file.exists() { Ok(()) } else { Err(error) })?;
+            let placed = written.and(closed).and_then(|()| crate::place_once(&draft, file));
+            _ = fs::remove_file(draft);
+            placed.or_else(|error| if file.exists() { Ok(()) } else { Err(error) })?;
         }
         Self::read(file)
     }

@@ -3,8 +3,10 @@
 use std::collections::HashMap;
 use std::env;
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use warpsim_model::Bytes;
+use warpsim_transport::host_ranges::{self, MOST_HOSTS};
 
 use crate::display;
 use crate::failure::{Failure, While};
@@ -14,7 +16,15 @@ const NODE_LIST: &str = "SLURM_JOB_NODELIST";
 const SPECIAL_STEPS: usize = 0xffff_fff0;
 /// Defaults for `srun` that would garble a host's lines, echo its configuration, narrow it to one task's cores, or
 /// contradict its flags.
-const UNWANTED_VARIABLES: [&str; 16] = [
+const UNWANTED_VARIABLES: [&str; 24] = [
+    "SLURM_GPUS",
+    "SLURM_GPUS_PER_NODE",
+    "SLURM_GPUS_PER_SOCKET",
+    "SLURM_GPUS_PER_TASK",
+    "SLURM_CPUS_PER_GPU",
+    "SLURM_MEM_PER_GPU",
+    "SLURM_GPU_BIND",
+    "SLURM_GPU_FREQ",
     "SLURM_EXACT",
     "SLURM_EXCLUSIVE",
     "SLURM_DEBUG",
@@ -32,6 +42,14 @@ const UNWANTED_VARIABLES: [&str; 16] = [
     "SRUN_CPUS_PER_TASK",
     "SLURM_TRES_PER_TASK",
 ];
+/// What `scontrol` says while the controller is restarting or overloaded.
+const OUTAGES: [&str; 4] = [
+    "Unable to contact slurm controller",
+    "Socket timed out",
+    "Zero Bytes were transmitted",
+    "in standby mode",
+];
+const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 
 /// The resources of the job.
 pub(crate) enum Allocation {
@@ -65,13 +83,15 @@ impl Allocation {
         let cores = env::var("SLURM_JOB_CPUS_PER_NODE").ok().and_then(|counts| expand(&counts));
         let cores = cores.filter(|cores| cores.len() == names.lines().count());
         let cores = cores.ok_or("SLURM_JOB_CPUS_PER_NODE does not match them").while_(doing)?;
-        // A site may keep this from its users, and then the names must do.
-        let details = scontrol(&["--oneliner", "show", "node", &list]).unwrap_or_default();
+        let details =
+            ask_controller(&["--oneliner", "show", "node", &list], "nodes are reached by their names");
+        let details = details.while_(doing)?;
         let addresses: HashMap<_, _> = details
             .lines()
             .filter_map(|line| field(line, "NodeName=").zip(field(line, "NodeAddr=")))
             .collect();
-        let racks = racks(&scontrol(&["show", "topology"]).unwrap_or_default());
+        let topology = ask_controller(&["show", "topology"], "copies are placed without regard to racks");
+        let racks = topology.and_then(|topology| racks(&topology)).while_("reading Slurm's topology")?;
         let node = |(name, cores): (&str, usize)| Node {
             name: name.into(),
             address: addresses.get(name).unwrap_or(&name).to_string(),
@@ -103,6 +123,8 @@ impl Node {
             "--whole",
             "--cpu-bind=none",
             "--mpi=none",
+            // Otherwise a step of one node asks for the whole job's GPUs.
+            "--gres=none",
             "--export=ALL",
             "--job-name=warpsim",
         ]);
@@ -147,18 +169,39 @@ pub(crate) fn requeue() {
 
 /// The rack of each node, which is taken to be its leaf switch or its block. There are none if the site has
 /// no topology.
-fn racks(topology: &str) -> HashMap<String, String> {
-    let members = |(rack, nodes): (&str, &str)| {
-        let names = hostlist_parser::parse(nodes).unwrap_or_default();
-        Vec::from_iter(names.into_iter().map(|name| (name, rack.to_owned())))
-    };
-    topology.lines().filter_map(leaf).flat_map(members).collect()
+fn racks(topology: &str) -> Result<HashMap<String, String>, String> {
+    let mut racks = HashMap::new();
+    for (rack, nodes) in topology.lines().filter_map(leaf) {
+        racks.extend(host_ranges::expand(nodes, MOST_HOSTS)?.into_iter().map(|name| (name, rack.to_owned())));
+    }
+    Ok(racks)
 }
 
 /// The name and the node list on a line of `scontrol show topology`, unless it is a higher switch's.
 fn leaf(line: &str) -> Option<(&str, &str)> {
     let switch = field(line, "SwitchName=").filter(|_| field(line, "Level=") == Some("0"));
     switch.or_else(|| field(line, "BlockName=")).zip(field(line, "Nodes="))
+}
+
+/// Asks for what a run can do without. An outage is waited out. A site may keep the answer from its users, who are then told
+/// the `consequence`.
+fn ask_controller(arguments: &[&str], consequence: &str) -> Result<String, String> {
+    let (began, mut has_warned) = (Instant::now(), false);
+    loop {
+        match scontrol(arguments) {
+            Err(why) if !OUTAGES.iter().any(|words| why.contains(words)) => {
+                display::warn(&format!("{why}; {consequence}"));
+                return Ok(String::new());
+            }
+            Err(why) if began.elapsed() < warpsim_recovery::timeouts::GIVE_UP => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    display::warn(&format!("waiting for Slurm's controller: {why}"));
+                }
+                std::thread::sleep(OUTAGE_PAUSE);
+            }
+            answer => return answer,
+        }
+    }
 }
 
 fn scontrol(arguments: &[&str]) -> Result<String, String> {
@@ -199,9 +242,28 @@ mod tests {
             "SwitchName=s1 Level=0 LinkSpeed=1 Nodes=n[1-2,9]\n\
              SwitchName=top Level=1 LinkSpeed=1 Nodes=n[1-3,9] Switches=s[1-2]\n\
              BlockName=b1 BlockIndex=0 Nodes=gpu[01-04] BlockSize=4",
-        );
+        )
+        .unwrap();
         let rack = |node| racks.get(node).map(String::as_str);
         assert_eq!(["n2", "n9", "n3", "gpu03"].map(rack), [Some("s1"), Some("s1"), None, Some("b1")]);
+    }
+
+    #[test]
+    fn nodes_with_underscores_or_padded_numbers_have_their_racks() {
+        let racks = racks("SwitchName=s1 Level=0 Nodes=gpu_a[1,3],node[097-102],nid[000097-000128]").unwrap();
+        assert!(["gpu_a3", "node097", "node102", "nid000100"].iter().all(|node| racks.contains_key(*node)));
+    }
+
+    #[test]
+    fn a_list_of_nodes_that_cannot_be_read_is_an_error() {
+        assert!(racks("SwitchName=s1 Level=0 Nodes=n[1-").is_err());
+    }
+
+    #[test]
+    fn a_step_asks_for_none_of_the_jobs_gpus() {
+        let srun = Node { name: "n1".into(), address: "n1".into(), cores: 1, rack: None }.srun();
+        assert!(srun.get_args().any(|flag| flag == "--gres=none"));
+        assert!(srun.get_envs().any(|setting| setting == ("SLURM_GPUS_PER_NODE".as_ref(), None)));
     }
 
     #[test]

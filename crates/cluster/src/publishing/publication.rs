@@ -4,8 +4,6 @@ use std::fs::{self, File};
 use std::io::{self, Cursor, Write};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{CWD, RenameFlags, renameat_with};
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
@@ -75,17 +73,7 @@ pub fn write_once(
     name: &str,
     fill: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
-    write_and_place(folder, name, fill, |draft, file| {
-        if fs::hard_link(draft, file).is_ok() || file.try_exists()? {
-            _ = fs::remove_file(draft);
-            return Ok(());
-        }
-        // The file system has no hard links.
-        match renameat_with(CWD, draft, CWD, file, RenameFlags::NOREPLACE) {
-            Err(Errno::EXIST) => fs::remove_file(draft),
-            renamed => renamed.or_else(|_| fs::rename(draft, file)),
-        }
-    })
+    write_and_place(folder, name, fill, warpsim_transport::place_once)
 }
 
 pub(crate) fn write_and_place(
