@@ -5,7 +5,7 @@ use std::path::{self, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use clap::builder::{NonEmptyStringValueParser, RangedU64ValueParser};
+use clap::builder::RangedU64ValueParser;
 use clap::{ArgGroup, Args, Parser};
 use warpsim_cluster::Settings;
 use warpsim_engine::worker::{Optimism, Options};
@@ -17,6 +17,7 @@ use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::kept_checkpoints;
 use crate::scenario::{Scenario, Source};
+use crate::service_url::ServiceUrl;
 
 pub(crate) const LAUNCH: &str = "ssh {host}";
 const HANDLER_LIMIT: &str = "10s";
@@ -162,7 +163,7 @@ pub(crate) struct Verify {
     pub jobs: Option<NonZero<usize>>,
 
     /// With --windows: the run's --store, if it had one
-    #[arg(long, value_name = "URL", requires = "windows")]
+    #[arg(long, value_name = "URL", value_parser = ServiceUrl::Store, requires = "windows")]
     pub store: Option<String>,
 
     /// The processor time after which one call of a handler counts as endless, and stops the run
@@ -245,12 +246,12 @@ pub(crate) struct CommonFlags {
 
     /// Keep checkpoints in a folder that all hosts share, or in s3://BUCKET/PATH [default: on three
     /// hosts' own disks]
-    #[arg(long, value_name = "URL", value_parser = NonEmptyStringValueParser::new(), help_heading = "Cluster")]
+    #[arg(long, value_name = "URL", value_parser = ServiceUrl::Store, help_heading = "Cluster")]
     pub store: Option<String>,
 
     /// An etcd to keep the run's last commit, with credentials from ETCDCTL_USER, ETCDCTL_PASSWORD, ETCDCTL_CACERT, ETCDCTL_CERT and
     /// ETCDCTL_KEY
-    #[arg(long, value_name = "URL,...", value_delimiter = ',', help_heading = "Cluster")]
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', value_parser = ServiceUrl::Etcd, help_heading = "Cluster")]
     pub etcd: Vec<String>,
 
     /// Tells this run from others of the same scenario in --store and in the site's etcd [default: the full path of

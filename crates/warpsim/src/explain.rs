@@ -44,7 +44,7 @@ pub(crate) struct Arguments {
     since: Option<Time>,
 
     /// The run's shared store, if its checkpoints are in one
-    #[arg(long, value_name = "URL", requires = "since")]
+    #[arg(long, value_name = "URL", value_parser = crate::service_url::ServiceUrl::Store, requires = "since")]
     store: Option<String>,
 
     // Off, since people read the default; turn it on for a script. No gain was measured, and it has no journal entry.

@@ -29,6 +29,7 @@ mod report;
 mod run;
 mod scenario;
 mod sequential;
+mod service_url;
 mod slurm;
 mod sweep;
 mod tables;
