@@ -12,7 +12,7 @@ use warpsim_runtime::{Simulation, explain_refusal};
 use warpsim_store::held;
 use warpsim_transport::Hosts;
 
-use crate::authority::{Etcd, MemoryFile, note_copied};
+use crate::authority::{Etcd, MemoryFile, note_copied, refuse_latecomer};
 use crate::context::{ConfirmClaim, Context, Event, named};
 use crate::epoch_task::EpochTask;
 use crate::net::peers::{Listener, Peers};
@@ -168,6 +168,7 @@ impl Host {
         let memory = MemoryFile::recall(&settings.out, &job, &mut config, notify)?;
         // A launcher that knows of a later commit has looked at its own folder.
         let until = config.until.filter(|&until| place.launch.is_none_or(|launch| launch.floor <= until));
+        refuse_latecomer(place, &settings.out, until, config.floor)?;
         admit_start(&settings.out, until, config.floor)?;
         let context = Arc::new(Context {
             me,

@@ -80,6 +80,8 @@ pub struct Place {
 pub struct Launch {
     /// The last commit that it, or an earlier run in its folder, may have announced.
     pub floor: Time,
+    /// Whether it has announced a commit since it was started.
+    pub has_committed: bool,
     /// The id in its folder. It keeps no record there if its hosts are its children.
     pub run: Option<RunId>,
     /// The id that the folder came with, if it is a copy.

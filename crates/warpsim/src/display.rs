@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressDrawTarget, ProgressStyle};
@@ -31,6 +32,16 @@ const BAR_DRAWS_PER_SECOND: u8 = 20;
 
 /// Why some of standard output could not be written.
 static LOST_OUTPUT: OnceLock<io::Error> = OnceLock::new();
+/// Whether standard output gets JSON lines.
+static HAS_JSON_LINES: AtomicBool = AtomicBool::new(false);
+
+/// Waits until a JSON line would be written at once, or a signal has come. A line that
+/// must not be late is checked after this wait, and so can't grow old in it.
+pub(crate) fn await_room() {
+    if HAS_JSON_LINES.load(Relaxed) {
+        outlet::await_room();
+    }
+}
 
 /// Prints a line. An error is no reason to lose a run, so it is only [noted](check_output).
 pub(crate) fn print(line: &str) {
@@ -97,6 +108,7 @@ pub(crate) struct Display {
 
 impl Display {
     pub fn new(json: bool, forecast: Forecast) -> Self {
+        HAS_JSON_LINES.store(json, Relaxed);
         let bar = (!json).then(|| ProgressBar::new(BAR_STEPS).with_style(bar_style(None)));
         if let Some(bar) = bar.as_ref().filter(|bar| !bar.is_hidden()) {
             let terminal = Box::<BarTerminal>::default();

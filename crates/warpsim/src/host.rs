@@ -308,8 +308,9 @@ pub(crate) fn serve(
             let (event, deadline) = heard.ok().unzip();
             let status = event.as_ref().map(|event| &event.status);
             let is_commit = matches!(status, Some(Status::Announcement(Announcement::Commit(_))));
+            let deadline = deadline.flatten().inspect(|_| crate::display::await_room());
             // Nothing slow may come between this check and the line.
-            let is_in_time = deadline.flatten().map(|deadline| Instant::now() < deadline);
+            let is_in_time = deadline.map(|deadline| Instant::now() < deadline);
             if is_in_time != Some(false) {
                 on_status(event, stop_handle);
             }

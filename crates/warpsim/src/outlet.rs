@@ -68,6 +68,11 @@ pub(crate) fn print(line: &str) -> io::Result<()> {
     write(io::stdout(), &OUTPUT, &format!("{line}\n"))
 }
 
+/// Waits until a line can be printed without waiting, or a signal has come.
+pub(crate) fn await_room() {
+    while PATIENCE.get().is_none_or(|patience| patience().is_none()) && !has_room(io::stdout(), TICK) {}
+}
+
 pub(crate) fn warn(line: &str) -> io::Result<()> {
     draw(&format!("{line}\n"))
 }

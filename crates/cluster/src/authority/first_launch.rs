@@ -7,7 +7,7 @@ use std::path::Path;
 use warpsim_model::Time;
 use warpsim_store::{own, unless_absent};
 
-use crate::{Error, Folder, note_removal, refuse_removed_run, write_atomically};
+use crate::{Error, Folder, Place, note_removal, refuse_removed_run, write_atomically};
 
 /// In a launcher's folder: the `--until` of a launch that began with no commit.
 const FIRST_UNTIL: &str = "first-until";
@@ -37,4 +37,22 @@ pub fn admit_start(out: &Path, until: Option<Time>, floor: Time) -> Result<(), E
         settle().map_err(|error| Error::Other(format!("can't write in {}: {error}", out.display())))?;
     }
     refuse_removed_run(out, until, floor)
+}
+
+/// Keeps a host out of a run that is under way, if the `floor` of its folder would take that run past `--until`.
+pub(crate) fn refuse_latecomer(
+    place: &Place,
+    out: &Path,
+    until: Option<Time>,
+    floor: Time,
+) -> Result<(), Error> {
+    let is_under_way = place.guest.is_some() || place.launch.is_some_and(|launch| launch.has_committed);
+    if is_under_way && until.is_some_and(|until| until < floor) {
+        return Err(Error::BadInput(format!(
+            "{} on this host's machine holds an earlier run that got to {floor}, past this run's --until. Move that \
+             folder away if the host is to take part",
+            out.display()
+        )));
+    }
+    Ok(())
 }

@@ -7,6 +7,7 @@ mod launcher_id;
 mod memory;
 
 pub(crate) use etcd::Etcd;
+pub(crate) use first_launch::refuse_latecomer;
 pub use first_launch::{admit_start, note_first_launch};
 pub use launcher_id::LauncherId;
 pub(crate) use memory::{FILE, MemoryFile, note_copied};

@@ -122,15 +122,7 @@ pub(crate) async fn mark(
     if !persist(context, || store.has_run_id(run)).await.map_err(|error| context.fail(error))? {
         return Err(Failure::Transient("the run's id has vanished from the shared store".into()));
     }
-    let mut latest = all.last().map_or(time, |&(latest, _)| latest);
-    // All runs that were given no name have the same one, and hosts that pass this one's `--until` had other flags.
-    let is_unnamed = context.settings.etcd_key.ends_with('/');
-    if let Some(until) = context.config.until.filter(|_| is_unnamed && latest > time) {
-        let recorded = store.inventory(|_| {}).await.map_or(latest, |store| store.recorded);
-        if latest.max(recorded) > until {
-            latest = time;
-        }
-    }
+    let latest = all.last().map_or(time, |&(latest, _)| latest);
     Ok(Marks { latest, overtaken: all.range(..(time, 0)).copied().collect() })
 }
 

@@ -256,6 +256,11 @@ impl RequestHandler {
     fn follow(&self, launcher: impl BufRead, is_local: bool) {
         for line in launcher.lines().map_while(Result::ok) {
             match &*(line + "\n") {
+                ping if ping.starts_with(protocol::PING) => {
+                    if let Ok(number) = ping[protocol::PING.len()..].trim_end().parse() {
+                        self.launchers.broadcast(&HostMessage::Pong(number));
+                    }
+                }
                 protocol::WAIT_REQUEST => self.launchers.note_sign_of_life(),
                 protocol::CAUGHT_UP => self.stop_handle.note_launcher(true),
                 protocol::CHECKPOINT_REQUEST => {

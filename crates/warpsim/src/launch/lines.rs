@@ -8,7 +8,6 @@ use warpsim_model::Time;
 use warpsim_recovery::{Announcement, HostId, timeouts};
 
 use super::Launcher;
-use super::backlog::Backlog;
 use super::failures::LeaderFailures;
 use super::recorder::Recorder;
 use super::supervisor::Supervisor;
@@ -67,13 +66,17 @@ impl Launcher<'_> {
         }
     }
 
-    pub(super) fn is_catching_up(&mut self) -> bool {
-        self.backlog.as_mut().is_some_and(Backlog::look)
+    /// Measures the round trips of new links, if their lag matters.
+    pub(super) fn ping_links(&mut self) {
+        if self.can_be_overtaken {
+            self.supervisors.iter_mut().for_each(Supervisor::ping);
+        }
     }
 
     /// Whether what a host has just said may have been held up, here or on its way.
-    pub(super) fn may_be_old(&mut self, host: HostId) -> bool {
-        self.is_catching_up() || self.supervisors[host.index()].is_behind()
+    pub(super) fn may_be_old(&self, host: HostId) -> bool {
+        crate::display::await_room();
+        self.can_be_overtaken && self.supervisors[host.index()].is_behind()
     }
 
     /// Whether a status is behind what has been shown, or comes from a minority while a quorum is at work.
@@ -125,12 +128,12 @@ impl Launcher<'_> {
         )))
     }
 
-    /// Whether a commit is past `--until` though the folder has none, as when its user has removed it to start afresh, but
-    /// not on the hosts' machines.
+    /// Whether a commit is past `--until`, though the folder has none or this launch has made one before that. Its user may
+    /// have removed the folder to start afresh, but not on the hosts' machines.
     fn is_of_another_run(&self, commit: Time) -> bool {
         self.recorder.is_some()
-            && self.floor() == Time::ZERO
-            && self.until.is_some_and(|until| until < commit)
+            && (self.floor() == Time::ZERO || self.last_commit.is_some())
+            && self.until.is_some_and(|until| (self.floor()..commit).contains(&until))
     }
 
     pub(super) fn refuse_another_run(&self, commit: Time) -> Result<(), Error> {

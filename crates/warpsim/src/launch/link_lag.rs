@@ -1,8 +1,13 @@
-//! Hosts go on while a launcher's link to them stalls, so it can bring lines that have outlived their leases. How much later
-//! they come than usual is told by the clock that a host sends with each. A host that was only paused has held nothing back.
+//! Hosts go on while their launcher is stopped or its link to them stalls, so it can read lines that have outlived their leases.
+//!
+//! A ping's round trip shows when a new link has no backlog. From then on, how much later lines come than usual is told by the
+//! clock that a host sends with each. A host that was only paused has held nothing back.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+/// Pings wait in the link until the host reads them. They are so frequent that the last of those is fresh.
+const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// A link has stalled once its lag is this long. It has caught up once that is down to [`JITTER`], or has been shorter for as long.
 const STALLED: Duration = Duration::from_secs(2);
 const JITTER: Duration = Duration::from_millis(300);
@@ -10,22 +15,55 @@ const JITTER: Duration = Duration::from_millis(300);
 /// may drift, or stand with its machine.
 const SETTLED: Duration = Duration::from_secs(5);
 
+#[derive(Default)]
 pub(super) struct LinkLag {
-    hosts_clock: Duration,
-    last_look: Instant,
+    /// When each ping was sent, and the last.
+    pings: BTreeMap<u64, Instant>,
+    last_ping: Option<Instant>,
+    first_heard: Option<Instant>,
+    /// Whether a round trip has shown that what had piled up before the first line is gone.
+    is_measured: bool,
+    least_round_trip: Option<Duration>,
+    /// That of the link before, if its host ended before it could be measured.
+    allowance: Duration,
+    /// The host's last clock, and when it came.
+    last_clock: Option<(Duration, Instant)>,
     lag: Duration,
     /// While it has not caught up: when the first stall ended, or the last that was longer than [`SETTLED`], and when the lag was last that long.
     stall: Option<(Instant, Instant)>,
 }
 
 impl LinkLag {
-    pub fn new(hosts_clock: Duration, now: Instant) -> Self {
-        Self { hosts_clock, last_look: now, lag: Duration::ZERO, stall: None }
+    /// That of the host's next command. A network that is always slow must not keep a short run from ending.
+    pub fn successor(&self) -> Self {
+        let allowance = self.least_round_trip.filter(|_| !self.is_measured).unwrap_or_default();
+        Self { allowance, ..Self::default() }
+    }
+
+    /// The number of a ping that is to be sent now. It is random, since other launchers get the answer too.
+    pub fn next_ping(&mut self, now: Instant) -> Option<u64> {
+        if self.is_measured || self.last_ping.is_some_and(|last| now - last < PING_INTERVAL) {
+            return None;
+        }
+        let number = warpsim_transport::random();
+        self.pings.insert(number, *self.last_ping.insert(now));
+        Some(number)
+    }
+
+    pub fn note_pong(&mut self, number: u64, now: Instant) {
+        let Some(sent) = self.pings.remove(&number) else { return };
+        let round_trip = now - sent;
+        self.least_round_trip = Some(self.least_round_trip.map_or(round_trip, |least| least.min(round_trip)));
+        // Lines keep their order, so a ping that was sent after the first has come behind the whole backlog.
+        if round_trip <= STALLED + self.allowance || self.first_heard.is_some_and(|first| first < sent) {
+            (self.is_measured, self.pings) = (true, BTreeMap::new());
+        }
     }
 
     pub fn note_clock(&mut self, hosts_clock: Duration, now: Instant) {
-        let at_host = hosts_clock.saturating_sub(std::mem::replace(&mut self.hosts_clock, hosts_clock));
-        let here = now - std::mem::replace(&mut self.last_look, now);
+        self.first_heard.get_or_insert(now);
+        let Some((last_clock, came)) = self.last_clock.replace((hosts_clock, now)) else { return };
+        let (at_host, here) = (hosts_clock.saturating_sub(last_clock), now - came);
         self.lag = (self.lag + here).saturating_sub(at_host);
         if self.lag > STALLED {
             let ended = self.stall.filter(|_| here <= at_host + SETTLED).map_or(now, |(ended, _)| ended);
@@ -33,13 +71,15 @@ impl LinkLag {
         }
         self.stall.take_if(|(_, last_long)| self.lag <= JITTER || now - *last_long > STALLED);
         if self.stall.is_some_and(|(ended, _)| now - ended > SETTLED) {
-            *self = Self::new(hosts_clock, now);
+            (self.lag, self.stall) = (Duration::ZERO, None);
         }
     }
 
     /// Whether the message that has come after the last clock may be old.
     pub fn is_behind(&self, now: Instant) -> bool {
-        self.stall.is_some() || self.lag + (now - self.last_look) > STALLED
+        !self.is_measured
+            || self.stall.is_some()
+            || self.last_clock.is_some_and(|(_, came)| self.lag + (now - came) > STALLED)
     }
 }
 
@@ -50,13 +90,38 @@ mod tests {
     /// Which of these messages are taken for old. Each has the seconds at which it was sent and at which it came.
     fn old(messages: &[(u64, u64)]) -> Vec<u64> {
         let began = Instant::now();
-        let mut link = LinkLag::new(Duration::ZERO, began);
+        let mut link = LinkLag { is_measured: true, ..LinkLag::default() };
+        link.note_clock(Duration::ZERO, began);
         let is_old = |&&(sent, came): &&(u64, u64)| {
             let now = began + Duration::from_secs(came);
             link.note_clock(Duration::from_secs(sent), now);
             link.is_behind(now)
         };
         messages.iter().filter(is_old).map(|&(sent, _)| sent).collect()
+    }
+
+    /// Whether the answer to a ping is taken for old. It has the seconds at which that was sent and at which it came.
+    fn is_answer_old(link: &mut LinkLag, began: Instant, seconds: [u64; 2]) -> bool {
+        let [sent, came] = seconds.map(|seconds| began + Duration::from_secs(seconds));
+        let number = link.next_ping(sent).unwrap();
+        link.note_clock(sent - began, came);
+        link.note_pong(number, came);
+        link.is_behind(came)
+    }
+
+    #[test]
+    fn a_links_first_messages_are_old_until_a_ping_comes_back_soon() {
+        let (mut link, began) = (LinkLag::default(), Instant::now());
+        let answers = [[0, 30], [20, 30], [29, 30]].map(|seconds| is_answer_old(&mut link, began, seconds));
+        assert_eq!(answers, [true, true, false]);
+    }
+
+    #[test]
+    fn a_link_that_is_always_slow_is_believed_at_its_second_round_trip_or_its_second_command() {
+        let (mut link, began) = (LinkLag::default(), Instant::now());
+        assert!(is_answer_old(&mut link, began, [0, 3]));
+        assert!(!is_answer_old(&mut link.successor(), began, [4, 7]));
+        assert!(!is_answer_old(&mut link, began, [4, 7]));
     }
 
     #[test]

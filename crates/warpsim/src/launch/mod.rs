@@ -7,12 +7,11 @@
 //! | job | modules |
 //! | --- | --- |
 //! | keeping hosts running | `fleet`, `hosts_file`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
-//! | showing their lines | `lines`, `recorder`, `backlog`, `link_lag`, `waits` |
+//! | showing their lines | `lines`, `recorder`, `link_lag`, `waits` |
 //! | ending the run | `endings`, `download`, `signals`, `shutdown` |
 //! | a host's side | `host_side`, `subscribers`, `control_socket`, `grace_period` |
 //! | both sides | `protocol` |
 
-mod backlog;
 mod control_socket;
 mod download;
 mod endings;
@@ -41,7 +40,6 @@ use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use backlog::Backlog;
 use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
 pub(crate) use host_side::run_host;
@@ -96,8 +94,8 @@ struct Launcher<'a> {
     until: Option<Time>,
     /// A commit that is to be shown once it is recorded.
     held_back: Option<CommitDelta>,
-    /// It is watched only if another start of the run can overtake this one's hosts.
-    backlog: Option<Backlog>,
+    /// Whether another start of the run can overtake this one's hosts.
+    can_be_overtaken: bool,
     partial_result: Parts,
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
@@ -147,13 +145,12 @@ pub(crate) fn run(
     if let Some(until) = until.filter(|_| recorder.is_some() && floor == Time::ZERO) {
         note_first_launch(out, until).while_(format_args!("writing in {}", out.display()))?;
     }
-    let backlog = config.settings.can_be_overtaken().then(Backlog::new);
     let mut launcher = Launcher {
         recorder,
         floor,
         first_floor: floor,
         until,
-        backlog,
+        can_be_overtaken: config.settings.can_be_overtaken(),
         has_caught_up: found.is_none(),
         hosts_file: fleet.file.clone().map(|file| HostsFile::watch(file, &config)).transpose()?,
         ..Launcher::new(fleet, claim, display, signals)
@@ -214,7 +211,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         cpu: Usage::own_cpu(),
         only_stop: false,
         overwrite: false,
-        launch: Launch { name, floor: Time::ZERO, run, copy_of: id.copy_of.filter(|_| !is_local) },
+        launch: Launch { name, run, copy_of: id.copy_of.filter(|_| !is_local), ..Launch::default() },
     })
 }
 
@@ -240,7 +237,7 @@ impl<'a> Launcher<'a> {
             said_behind: Time::ZERO,
             until: None,
             held_back: None,
-            backlog: None,
+            can_be_overtaken: false,
             partial_result: Parts::default(),
             preemption: Preemption::new(signals),
             starts: Vec::new(),
@@ -263,7 +260,8 @@ impl<'a> Launcher<'a> {
     ) -> Result<(), Failure> {
         loop {
             (config.age, config.launch.floor) = (launch.elapsed(), config.launch.floor.max(self.floor()));
-            self.is_catching_up();
+            config.launch.has_committed = self.last_commit.is_some();
+            self.ping_links();
             self.release_commit(Duration::ZERO);
             self.follow_hosts_file(config);
             self.restart_hosts(config);
@@ -326,7 +324,7 @@ impl<'a> Launcher<'a> {
                 ProcessEvent::Message(HostMessage::Status(status)) => {
                     // Hosts that remember another folder would only wait for it.
                     if let Status::Announcement(Announcement::Started { last_commit, .. }) = status.status
-                        && self.backlog.is_none()
+                        && !self.can_be_overtaken
                     {
                         self.refuse_another_run(last_commit)?;
                     }

@@ -28,6 +28,8 @@ pub(super) const WAIT_REQUEST: &str = "wait\n";
 pub(super) const CAUGHT_UP: &str = "caught up\n";
 /// A line may also [encode] a new [`HostConfig::hosts`] and `removed`. Any other line stops the host. The end of input does not, since a remote host outlives its launcher.
 pub(super) const STOP_REQUEST: &str = "stop\n";
+/// Begins a line whose number the host is to send back at once.
+pub(super) const PING: &str = "ping ";
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const MARK: &str = "warpsim>";
 
@@ -78,6 +80,8 @@ pub(super) enum HostMessage {
     Finished(Result<Ending, Error>),
     /// The host's own clock, as it queued the next message. It shows whether the link has held that up.
     Clock(Duration),
+    /// The answer to a [`PING`], with its number.
+    Pong(u64),
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> String {

@@ -74,8 +74,7 @@ struct ProcessState {
     is_killed: bool,
     /// The signal that the host has received, and when it said so.
     stop_signal: Option<(StopSignal, Instant)>,
-    /// Only hosts that another start of the run can overtake send their clocks.
-    link: Option<LinkLag>,
+    link: LinkLag,
 }
 
 impl Supervisor {
@@ -120,7 +119,8 @@ impl Supervisor {
         let (host, events) = (self.host, self.events.clone());
         let process = Process::spawn(command, &self.claim, move |event| drop(events.send((host, event))))?;
         process.send(config);
-        (self.process, self.state) = (Some(process), ProcessState::default());
+        self.state = ProcessState { link: self.state.link.successor(), ..ProcessState::default() };
+        self.process = Some(process);
         Ok(())
     }
 
@@ -143,8 +143,10 @@ impl Supervisor {
             }
             ProcessEvent::Message(HostMessage::Finished(_)) => self.state.has_finished = true,
             ProcessEvent::Message(HostMessage::Clock(clock)) => {
-                let now = Instant::now();
-                self.state.link.get_or_insert_with(|| LinkLag::new(*clock, now)).note_clock(*clock, now)
+                self.state.link.note_clock(*clock, Instant::now())
+            }
+            ProcessEvent::Message(HostMessage::Pong(number)) => {
+                self.state.link.note_pong(*number, Instant::now())
             }
             _ => {}
         }
@@ -156,7 +158,16 @@ impl Supervisor {
 
     /// Whether the message that has just come may have been held up in the link.
     pub fn is_behind(&self) -> bool {
-        self.state.link.as_ref().is_some_and(|link| link.is_behind(Instant::now()))
+        self.state.link.is_behind(Instant::now())
+    }
+
+    /// Sends a ping, if one is due.
+    pub fn ping(&mut self) {
+        if let Some(process) = &self.process
+            && let Some(number) = self.state.link.next_ping(Instant::now())
+        {
+            process.send(format!("{}{number}\n", super::protocol::PING));
+        }
     }
 
     pub fn advance(&mut self, elapsed: Duration) {

@@ -255,9 +255,7 @@ fn a_launcher_whose_link_has_stalled_prints_no_old_lines() {
     assert_eq!(commits_after_a_stall(true), [0; 0]);
 }
 
-/// This is still open. Such a link looks like a slow login.
 #[test]
-#[should_panic(expected = "it printed late lines")]
 fn a_link_that_stalls_before_its_first_line_brings_no_late_commits() {
     assert!(commits_after_a_stall(false).is_empty(), "it printed late lines");
 }
@@ -275,25 +273,21 @@ fn wake_a_launcher(signals: &[Signal]) {
     assert!(woken.iter().filter(|&&time| Some(time * MICROSECOND) <= old).count() <= 1, "{woken:?}");
 }
 
-#[test]
-fn a_run_with_no_name_stops_at_its_own_until_though_another_has_gone_past_that() {
-    let mut site = with_store(1);
-    start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 200us"));
-    run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 250us"));
-    signal(&site.pid(0), Signal::CONT);
-    assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 200));
-}
-
 /// A mark follows its record, and may be far behind it.
 #[test]
-fn a_run_with_no_name_stops_at_its_own_until_though_anothers_record_is_past_that() {
-    let mut site = with_store(1);
-    start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 200us"));
-    run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 250us"));
-    let (store, mark) = (site.path("store"), 200 * MICROSECOND - 1);
-    shell(&format!("cd {store:?}/*/*/*/announced && rm * && touch {mark:020}-7"));
-    signal(&site.pid(0), Signal::CONT);
-    assert_eq!((site.await_exit(0), partial_time(&site, 0)), (Some(0), 200));
+fn a_host_with_no_name_prints_no_lower_commit_once_a_later_start_has_passed_its_until() {
+    for mark in [250 * MICROSECOND, 200 * MICROSECOND - 1] {
+        let mut site = with_store(1);
+        start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 200us"));
+        run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 250us"));
+        shell(&format!("cd {:?}/*/*/*/announced && rm * && touch {mark:020}-7", site.path("store")));
+        let printed = times(&site, 0, "commit").len();
+        signal(&site.pid(0), Signal::CONT);
+        assert_eq!(site.await_exit(0), Some(2));
+        // It may have been paused between its last check and one line.
+        assert!(times(&site, 0, "commit").len() <= printed + 1);
+        assert!(site.stderr().contains("run-name") && !site.disk(0).join("partial.json").exists());
+    }
 }
 
 #[test]
