@@ -27,9 +27,6 @@ pub use parent_death::die_with_parent;
 pub use publishing::completion::Completion;
 pub use publishing::outcome::{Outcome, Publisher, RunStatistics};
 pub use publishing::output::{write_output, write_output_after};
-pub use publishing::partial_tables::{
-    DraftFolder, PARTIAL_TABLES, reveal_partial_tables, shut_out_partial_tables,
-};
 pub use publishing::publication::{
     FINAL_FILES, PARTIAL, Publication, REPORT, draft_of, drafted_name, write_atomically, write_once,
 };
@@ -38,6 +35,7 @@ pub use publishing::receipts::{
     JOB, RECEIPTS, is_written, prepare_receipts, require_outputs, withdraw_output,
 };
 pub use publishing::transfer::cannot_hand_on;
+pub use publishing::turn::{PARTIAL_TABLES, Turn};
 pub use run_folder::folder::{Folder, lock};
 pub use run_folder::folder_lock::FolderLock;
 pub use run_folder::job_file;

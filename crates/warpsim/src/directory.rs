@@ -145,11 +145,6 @@ pub(crate) fn remove_drafts(out: &Path) {
     remove_where(out, is_draft);
 }
 
-/// Removes the folders among the drafts of a file.
-pub(crate) fn remove_draft_folders(out: &Path, file: &str) {
-    remove_where(out, |name| drafted_name(name) == Some(file) && out.join(name).is_dir());
-}
-
 /// Removes the drafts of a run that may yet rename them, if the folder has lost all these `signs` of that run.
 pub(crate) fn revoke_drafts(out: &Path, signs: &[&str]) {
     let is_runs = |name: &str| [VERDICT, BY_PRODUCTS, &[PARTIAL_TABLES]].concat().contains(&name);

@@ -5,21 +5,19 @@
 
 use std::collections::BTreeMap;
 use std::error::Error;
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_catalog::{CheckpointId, Commit, PieceId, PieceRange};
-use warpsim_cluster::{
-    DraftFolder, PARTIAL_TABLES, Publication, Settings, draft_of, is_written, reveal_partial_tables,
-};
+use warpsim_cluster::{Publication, Settings, Turn, withdraw_output};
 use warpsim_model::Time;
 use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Job, Simulation, Verdict};
-use warpsim_store::{DataFile, FileId, is_absent, unless_absent};
+use warpsim_store::{DataFile, FileId};
 
-use crate::directory::{self, JOB, PARTIAL};
+use crate::directory::{self, PARTIAL};
 use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::received_pieces::ReceivedPieces;
@@ -208,75 +206,47 @@ pub(crate) fn publish(
     rows: Option<Sorter>,
     display: &Display,
 ) -> Result<(), Failure> {
-    withdraw_if_earlier(out, until)?;
-    let doing = format!("writing tables in {}", out.display());
-    let draft = DraftFolder::new(out, PARTIAL_TABLES).while_(&doing)?;
-    match (conclusion.as_ref().ok().filter(|conclusion| !conclusion.table_sizes.is_empty()), rows) {
-        (Some(conclusion), Some(rows)) => {
-            drop(tables::write_into(draft.path(), conclusion, rows).while_(&doing)?)
-        }
-        (Some(_), None) => {
-            display.warn("there are no tables so far, since not all rows can be read from this machine")
-        }
-        (None, _) => {}
-    }
-    // If the folder has become another run's meanwhile, writing `partial.json` says so.
-    if claim::has_job(out, job) {
-        reveal_partial_tables(draft, out).while_(&doing)?;
-    }
-    match conclusion {
-        Ok(conclusion) => {
-            write(out, &json(&conclusion, job, until))?;
-            display.partial_result(&publish::summary_text(&conclusion, job), &out.join(PARTIAL));
-        }
+    let doing = format!("writing {PARTIAL} and its tables in {}", out.display());
+    let conclusion = match conclusion {
+        Ok(conclusion) => conclusion,
         Err(why) => {
-            publish::withdraw(out, &[PARTIAL])?;
             display.warn(&format!("there is no {PARTIAL}, because {why}"));
+            return withdraw_if_earlier(out, until);
         }
+    };
+    let turn = Turn::for_partial_result(out, until).while_(&doing)?;
+    match rows {
+        _ if conclusion.table_sizes.is_empty() => {}
+        Some(rows) => {
+            tables::write_into(&turn.draft_tables().while_(&doing)?, &conclusion, rows).while_(&doing)?;
+        }
+        None => display.warn("there are no tables so far, since not all rows can be read from this machine"),
     }
+    if !claim::has_job(out, job) {
+        return Err("job.json has been removed").while_(&doing);
+    }
+    let slow = directory::warn_if_file_is_slow(out.join(PARTIAL).display().to_string());
+    directory::blame_users_file(
+        out,
+        turn.publish_partial_result(json(&conclusion, job, until).as_bytes()),
+        doing,
+    )?;
+    drop(slow);
+    display.partial_result(&publish::summary_text(&conclusion, job), &out.join(PARTIAL));
     Ok(())
 }
 
 /// Removes `partial.json` from a folder to which another machine has sent the verdict.
 pub(crate) fn withdraw_if_over(out: &Path) {
     if Publication::is_in(out) {
-        _ = publish::withdraw(out, &[PARTIAL]);
+        _ = withdraw_output(out, PARTIAL);
     }
 }
 
-/// Writes the file so that no host which has seen an earlier one can still [take it away](withdraw_if_earlier).
-fn write(out: &Path, text: &str) -> Result<(), Failure> {
-    directory::publish_after(&[JOB], out, PARTIAL, text)?;
-    directory::remove_draft_folders(out, PARTIAL);
-    if is_absent(&out.join(PARTIAL)) && !is_absent(&out.join(JOB)) && !Publication::is_in(out) {
-        directory::publish_after(&[JOB], out, PARTIAL, text)?;
-    }
-    Ok(())
-}
-
-/// Removes a `partial.json` that is of a time before `until`, so that it is not taken for that time's.
-///
-/// A host that shares the folder may replace it between the look and the removal. So the file is moved into a bin that was
-/// made before the look, and that host [removes all bins](write) before it makes sure that its file is there.
+/// Removes a partial result that is of a time before `until`.
 pub(crate) fn withdraw_if_earlier(out: &Path, until: Time) -> Result<(), Failure> {
-    let is_earlier = || {
-        let partial: serde_json::Value = directory::read_json(&out.join(PARTIAL)).unwrap_or_default();
-        partial["until_ps"].as_u64().is_some_and(|time| Time(time) < until)
-    };
-    if !is_earlier() {
-        return Ok(());
-    }
-    let (file, bin) = (out.join(PARTIAL), draft_of(out, PARTIAL));
-    let withdraw = || {
-        fs::create_dir(&bin)?;
-        if is_earlier() && is_written(out, PARTIAL)? {
-            unless_absent(fs::rename(&file, bin.join(PARTIAL)))?;
-        }
-        io::Result::Ok(())
-    };
-    let withdrawn = withdraw();
-    _ = fs::remove_dir_all(&bin);
-    withdrawn.while_(format_args!("removing {}", file.display()))
+    Turn::withdraw_partial_result_before(out, until)
+        .while_(format_args!("removing {}", out.join(PARTIAL).display()))
 }
 
 /// The text of `partial.json`.
@@ -284,24 +254,4 @@ pub(crate) fn json(conclusion: &Conclusion, job: &Job, until: Time) -> String {
     let mut result = publish::result_value(conclusion, job);
     result["until_ps"] = until.0.into();
     directory::pretty(&result)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_host_that_was_paused_as_it_withdrew_an_earlier_partial_result_cannot_take_the_new_one() {
-        let out = tempfile::tempdir().unwrap();
-        let (out, job) = (out.path(), r#"{"model": "a", "version": 1, "scenario": "", "files": {}}"#);
-        fs::write(out.join(JOB), job).unwrap();
-        let bin = draft_of(out, PARTIAL);
-        fs::create_dir(&bin).unwrap();
-        write(out, r#"{"until_ps": 2}"#).unwrap();
-        assert!(fs::rename(out.join(PARTIAL), bin.join(PARTIAL)).is_err());
-        for (until, stays) in [(2, true), (3, false)] {
-            withdraw_if_earlier(out, Time(until)).unwrap();
-            assert_eq!(out.join(PARTIAL).exists(), stays);
-        }
-    }
 }

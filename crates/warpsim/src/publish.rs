@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use warpsim_cluster::{Outcome, Publication, RunStatistics, shut_out_partial_tables, withdraw_output};
+use warpsim_cluster::{Outcome, Publication, RunStatistics, Turn, withdraw_output};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::worker::Activity;
 use warpsim_recovery::HostId;
@@ -14,7 +14,7 @@ use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Job, Simulation, Usage};
 
 use crate::claim::Claim;
-use crate::directory::{JOB, PARTIAL, TABLES, pretty, publish_after};
+use crate::directory::{JOB, TABLES, pretty, publish_after};
 use crate::failure::{Failure, While};
 use crate::outcome::{Assessment, add_warnings};
 use crate::tables;
@@ -151,8 +151,7 @@ pub(crate) fn result(
     let tables = Vec::from_iter(tables.into_iter().flatten().map(|name| format!("{TABLES}/{name}")));
     // Large tables take long to write.
     claim.confirm().inspect_err(|_| _ = draft.as_ref().map(fs::remove_dir_all))?;
-    let _sign = shut_out_partial_tables(out).while_(&doing)?;
-    withdraw(out, &["diagnostic.json", PARTIAL])?;
+    let _turn = make_way(out, "result.json", "diagnostic.json")?;
     draft.as_ref().map_or(Ok(()), |draft| Publication::reveal_tables(draft, out)).while_(&doing)?;
     publish_after(&[JOB], out, "summary.txt", summary_text(conclusion, &claim.job))?;
     self::metrics(claim, metrics, launch)?;
@@ -174,15 +173,20 @@ pub(crate) fn diagnostic(
     }
     let out = &claim.out;
     claim.confirm()?;
-    let _sign = shut_out_partial_tables(out).while_(format_args!("writing in {}", out.display()))?;
-    withdraw(out, &["result.json", PARTIAL, "summary.txt", TABLES])?;
+    let _turn = make_way(out, "diagnostic.json", "result.json")?;
     self::metrics(claim, metrics, launch)?;
     Publication::withdraw_report(out);
     publish_after(&[JOB, "run.json"], out, "diagnostic.json", pretty(diagnostic))
 }
 
-/// Removes a partial result, and the files of the opposite verdict so that a folder never holds both. Only a model
-/// that is not deterministic can have left those.
+/// Takes the turn for a verdict. The `opposite` one is removed first, so that a folder never holds both. Only a model that
+/// is not deterministic can have left that.
+fn make_way(out: &Path, verdict: &str, opposite: &str) -> Result<Turn, Failure> {
+    withdraw(out, &[opposite])?;
+    Turn::for_verdict(out, verdict).while_(format_args!("writing in {}", out.display()))
+}
+
+/// Removes outputs, but for what is the user's.
 pub(crate) fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
     let withdraw =
         |name| withdraw_output(out, name).while_(format_args!("removing {}", out.join(name).display()));

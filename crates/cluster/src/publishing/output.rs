@@ -27,6 +27,17 @@ pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
 /// may miss the draft, so they are looked for again once the output has its name. A `job.json` that is not the run's
 /// [job file](job_file) counts as gone. A verdict gets a [manifest] of the tables among them.
 pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    write_output_by(earlier, out, name, contents, |draft, file| fs::rename(draft, file))
+}
+
+/// The same, with another way to `rename` its draft.
+pub(crate) fn write_output_by(
+    earlier: &[&str],
+    out: &Path,
+    name: &str,
+    contents: &[u8],
+    rename: impl FnOnce(&Path, &Path) -> io::Result<()>,
+) -> io::Result<()> {
     let place = |draft: &Path, file: &Path| {
         let open =
             |&name| Ok((name, unless_absent(own::open(&out.join(name)))?.ok_or_else(|| removed(name))?));
@@ -40,7 +51,7 @@ pub fn write_output_after(earlier: &[&str], out: &Path, name: &str, contents: &[
         }
         output.issue_receipt(contents)?;
         receipts::require_outputs(out, &[name])?;
-        unless_absent(fs::rename(draft, file))?.ok_or_else(|| removed("its draft"))?;
+        unless_absent(rename(draft, file))?.ok_or_else(|| removed("its draft"))?;
         // They have just been seen, and a look that fails does not show that they have gone.
         if output.first_missing().is_some() { output.put_back_earlier(contents) } else { Ok(()) }
     };

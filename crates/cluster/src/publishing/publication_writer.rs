@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use warpsim_store::{own, sync_and_close};
 
 use crate::publishing::manifest::{TABLES, Table};
-use crate::{JOB, PARTIAL, Publication, draft_of, withdraw_output, write_output_after};
+use crate::{JOB, Publication, Turn, draft_of, write_output_after};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -54,9 +54,16 @@ pub struct PublicationWriter {
     started: usize,
     /// The last of those.
     open: Option<OpenTable>,
+    /// It keeps the tables that the folder has already from being replaced.
+    turn: Option<Turn>,
 }
 
 impl Publication {
+    /// The verdict is the last of its files.
+    fn take_turn(&self, out: &Path) -> io::Result<Turn> {
+        Turn::for_verdict(out, self.files.last().ok_or(io::ErrorKind::InvalidData)?.0.as_str())
+    }
+
     /// Reads the tables from the folder that this was read from.
     pub fn table_chunks(&self, out: &Path) -> TableChunks {
         TableChunks { out: out.to_owned(), unopened: self.tables.iter().rev().cloned().collect(), open: None }
@@ -89,11 +96,12 @@ impl PublicationWriter {
             true => out.join(table.path()).exists(),
             false => table.require_in(out).is_ok(),
         };
-        let needs_tables = !publication.tables.iter().all(has);
-        let draft = needs_tables.then(|| draft_of(out, TABLES));
+        let has_tables = || publication.tables.iter().all(has);
+        let turn = has_tables().then(|| publication.take_turn(out)).transpose()?.filter(|_| has_tables());
+        let draft = turn.is_none().then(|| draft_of(out, TABLES));
         draft.as_ref().map_or(Ok(()), fs::create_dir)?;
         let mut writer =
-            Self { publication, out: out.to_owned(), draft, chunks_written: 0, started: 0, open: None };
+            Self { publication, out: out.to_owned(), draft, chunks_written: 0, started: 0, open: None, turn };
         writer.open_next_table()?;
         Ok(writer)
     }
@@ -135,9 +143,7 @@ impl PublicationWriter {
         if self.needs_chunk() {
             return Err(io::Error::other("the tables have not all arrived"));
         }
-        let _sign = crate::shut_out_partial_tables(&self.out)?;
-        // Nothing would remove it after a crash, once the verdict is here.
-        withdraw_output(&self.out, PARTIAL)?;
+        let _turn = self.turn.is_none().then(|| self.publication.take_turn(&self.out)).transpose()?;
         if let Some(draft) = &self.draft {
             File::open(draft)?.sync_all()?;
             Publication::reveal_tables(draft, &self.out)?;
@@ -192,7 +198,7 @@ pub(crate) mod tests {
         out
     }
 
-    fn claimed() -> TempDir {
+    pub fn claimed() -> TempDir {
         let out = TempDir::new().unwrap();
         fs::write(out.path().join(JOB), "{}").unwrap();
         out
@@ -235,6 +241,17 @@ pub(crate) mod tests {
         write_output(to.path(), PARTIAL, b"{}").unwrap();
         copy(from.path(), to.path(), usize::MAX).unwrap();
         assert!(Publication::is_in(to.path()) && !to.path().join(PARTIAL).exists());
+    }
+
+    #[test]
+    fn a_diagnostic_that_is_copied_leaves_no_partial_tables() {
+        let (from, to) = (claimed(), published());
+        ["run.json", "diagnostic.json"]
+            .iter()
+            .for_each(|name| write_output(from.path(), name, b"{}").unwrap());
+        fs::remove_file(to.path().join("result.json")).unwrap();
+        copy(from.path(), to.path(), usize::MAX).unwrap();
+        assert!(Publication::is_in(to.path()) && !to.path().join(TABLES).exists());
     }
 
     #[test]

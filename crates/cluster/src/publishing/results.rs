@@ -84,7 +84,11 @@ impl Collector {
             context.raise(Event::Collected(epoch, Outcome::Halted(bug)));
         } else if self.results.values().any(|result| !result.worker_result.ledgers.is_empty()) {
             tracing::info!("all hosts have sent their results");
-            let inherited = plan.inherited_rows().iter().map(|at| (at.pieces, at.holders.clone()));
+            // The host that has a spare may be sick.
+            let inherited = plan
+                .inherited_rows()
+                .iter()
+                .map(|at| (at.pieces, if at.is_in_store { Vec::new() } else { at.holders.clone() }));
             let new = self
                 .results
                 .iter()

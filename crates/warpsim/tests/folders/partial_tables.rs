@@ -42,3 +42,24 @@ fn a_users_own_table_outlives_those_at_until() {
         assert_eq!(desk.read("out/tables/notes.txt"), "mine");
     }
 }
+
+#[test]
+fn a_draft_that_a_crash_has_left_does_not_keep_a_launcher_from_writing_the_tables_at_until() {
+    let (desk, launch) = (Desk::new(), "--workers 1 --hosts hosts --launch env --out out");
+    desk.write("hosts", "127.0.0.2");
+    desk.run(&format!("{launch} --until 10us"));
+    desk.write("out/.tables.0123456789abcdef.draft/links.parquet", "");
+    desk.run(&format!("{launch} --until 20us"));
+    desk.run("--sequential --until 20us --out right");
+    assert!(desk.files("out/tables") == desk.files("right/tables"));
+}
+
+#[test]
+fn a_run_that_knows_of_no_later_commit_leaves_a_later_partial_result_alone() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --until 20us --out out");
+    let later = (desk.read("out/partial.json"), desk.files("out/tables"));
+    desk.shell("rm -r out/hosts");
+    desk.call("run design.toml --workers 1 --until 10us --out out").ends_with(1, "a later time");
+    assert!(later == (desk.read("out/partial.json"), desk.files("out/tables")));
+}
