@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, mpsc};
 
 use futures_util::FutureExt;
@@ -79,6 +79,9 @@ pub(crate) struct StoreHealth {
     pub has_ever_worked: AtomicBool,
     /// Set by any request that fails, and cleared by the disk's probe.
     pub is_failing: AtomicBool,
+    /// The size of the pieces that it has put there, and whether its disk lacks a spare of any.
+    pub spare_bytes: AtomicU64,
+    pub lacks_spares: AtomicBool,
 }
 
 /// What the deadline for one file goes by.

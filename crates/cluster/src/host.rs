@@ -379,7 +379,11 @@ impl Supervisor {
                 let (etcd, context) = (self.etcd.clone(), self.context.clone());
                 self.context.spawn(async move {
                     if let Some(etcd) = etcd {
-                        context.tell(Input::Proposed(request, etcd.propose(&proposal, limit).await));
+                        let answer = etcd.propose(&proposal, limit).await;
+                        match etcd.check_access(&answer) {
+                            Ok(()) => context.tell(Input::Proposed(request, answer)),
+                            Err(refusal) => context.raise(Event::Fatal(refusal)),
+                        }
                     }
                 });
             }

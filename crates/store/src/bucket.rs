@@ -1,6 +1,7 @@
 //! A store in S3. Its client would give a whole request 30 s, in which a large file may never get through a slow link.
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, Result};
 
@@ -15,7 +16,11 @@ const LONGEST: &str = "1h";
 pub(crate) fn open(bucket: &str, path: &str, place: String) -> Result<Store> {
     let or_else = |variable, default: &str| std::env::var(variable).unwrap_or(default.into());
     let silence = or_else("AWS_READ_TIMEOUT", &or_else("AWS_TIMEOUT", SILENCE));
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    // Only an endpoint that its user has named can begin with `http://`.
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_config(
+        AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp),
+        or_else("AWS_ALLOW_HTTP", "true"),
+    );
     open_with(builder, path, place, [&silence, &or_else("AWS_TIMEOUT", LONGEST)])
 }
 
@@ -25,10 +30,15 @@ fn open_with(
     place: String,
     [silence, longest]: [&str; 2],
 ) -> Result<Store> {
-    let uploads = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest);
+    // A path that is given as text would be percent-encoded.
+    let path = Path::parse(Vec::from_iter(path.split('/').filter(|part| !part.is_empty())).join("/"))?;
+    // Not every provider has `DeleteObjects`.
+    let uploads = builder
+        .with_disable_bulk_delete(true)
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest);
     let others =
         uploads.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), silence);
-    let uploads = PrefixStore::new(uploads.build()?, path);
+    let uploads = PrefixStore::new(uploads.build()?, path.clone());
     Ok(Store::new(PrefixStore::new(others.build()?, path), None, place).with_uploads(Some(uploads)))
 }
 

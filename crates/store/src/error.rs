@@ -6,6 +6,17 @@ use std::io;
 const ENFILE: i32 = 23;
 const EMFILE: i32 = 24;
 
+/// S3's codes for them, and its client's words for a request that it won't send. The client gives both only as text.
+const WRONG_SETTINGS: [(&str, &str); 7] = [
+    ("<Code>NoSuchBucket<", "the bucket's name"),
+    ("<Code>InvalidBucketName<", "the bucket's name"),
+    ("<Code>InvalidAccessKeyId<", "AWS_ACCESS_KEY_ID"),
+    ("<Code>SignatureDoesNotMatch<", "AWS_SECRET_ACCESS_KEY"),
+    ("<Code>AuthorizationHeaderMalformed<", "AWS_REGION"),
+    ("incorrectly configured region", "AWS_REGION"),
+    ("HTTP error: builder error", "AWS_ENDPOINT_URL and AWS_ALLOW_HTTP"),
+];
+
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
 /// What a store could not do.
@@ -48,6 +59,19 @@ impl Error {
             }),
             error => matches!(error, Self::Missing(_)),
         }
+    }
+
+    /// Whether S3 or the file system has denied the request.
+    pub fn is_denied(&self) -> bool {
+        matches!(self, Self::Other(_, cause) if is_refusal(cause)
+            || io_cause(cause).is_some_and(|cause| cause.kind() == io::ErrorKind::PermissionDenied))
+    }
+
+    /// What to mend, if a bucket has been wrongly set up. Waiting for that would be in vain.
+    pub fn wrong_setting(&self) -> Option<&'static str> {
+        let Self::Other(_, cause) = self else { return None };
+        let text = cause.to_string();
+        WRONG_SETTINGS.iter().find(|(words, _)| text.contains(words)).map(|&(_, setting)| setting)
     }
 }
 

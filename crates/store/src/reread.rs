@@ -1,6 +1,6 @@
 //! Reading what a folder holds again, to find damage while other copies are still sound.
 
-use std::io;
+use std::io::{self, Read};
 use std::path::Path;
 
 use rustix::fs::{Advice, fadvise};
@@ -16,24 +16,35 @@ impl Store {
         Ok(pieces.chain(records).chain(files).collect())
     }
 
-    /// Whether a file in a folder is found intact at the first try. That takes little memory, however large it is. If it is
+    /// Whether a file is found intact at the first try. In a folder that takes little memory, however large it is. If it is
     /// not, only reading it in the usual way says why.
     pub async fn is_intact(&self, entry: Entry) -> bool {
-        let Some(folder) = &self.folder else { return false };
-        let path = folder.join(name::of_entry(entry).as_ref());
-        matches!(tokio::task::spawn_blocking(move || reread(&path, entry)).await, Ok(Ok(true)))
+        let Some(folder) = &self.folder else { return self.check(entry).await.is_ok() };
+        let (path, trailer) = (folder.join(name::of_entry(entry).as_ref()), self.trailer.clone());
+        matches!(tokio::task::spawn_blocking(move || reread(&path, entry, &trailer)).await, Ok(Ok(true)))
+    }
+
+    /// Reads a file or a record in the usual way.
+    pub async fn check(&self, entry: Entry) -> Result<(), Error> {
+        match entry {
+            Entry::File(id) => self.get(id).await.map(drop),
+            Entry::Record(checkpoint) => self.commit(checkpoint).await.map(drop),
+        }
     }
 }
 
-fn reread(path: &Path, entry: Entry) -> io::Result<bool> {
+fn reread(path: &Path, entry: Entry, trailer: &[u8]) -> io::Result<bool> {
     let file = own::open(path)?;
     // The kernel's copy may be sound where the disk's is not.
     let forget = || _ = fadvise(&file, 0, None, Advice::DontNeed);
     forget();
+    let (contents, mut end) =
+        ((&file).take(file.metadata()?.len().saturating_sub(trailer.len() as u64)), Vec::new());
     let is_intact = match entry {
-        Entry::File(id) => checksum::check_stream(&file, &id),
-        Entry::Record(checkpoint) => checksum::check_stream(&file, &checkpoint),
+        Entry::File(id) => checksum::check_stream(contents, &id),
+        Entry::Record(checkpoint) => checksum::check_stream(contents, &checkpoint),
     };
+    let is_intact = is_intact.and_then(|is| (&file).read_to_end(&mut end).map(|_| is && end == trailer));
     // Or the other way round, after one bad read. That must not condemn what may be the only copy.
     if !matches!(is_intact, Ok(true)) {
         forget();

@@ -134,7 +134,7 @@ async fn a_vanished_checkpoint_file_is_missed_unless_it_is_old_or_removed_on_pur
     }
     store.record(&commit(2)).await.unwrap();
     vanish();
-    store.remove([FileId::Checkpoint(id(3))]).await;
+    store.remove([FileId::Checkpoint(id(3))]).await.unwrap();
     assert!(!store.has_lost_checkpoint().await.unwrap());
     store.inventory(drop).await.unwrap();
     vanish();

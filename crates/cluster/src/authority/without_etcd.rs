@@ -15,6 +15,10 @@ impl Etcd {
         Err(Error::BadInput(advice.into()))
     }
 
+    pub fn check_access(&self, _: &Result<RunState, String>) -> Result<(), Error> {
+        match *self {}
+    }
+
     pub async fn propose(&self, _: &Proposal, _: Duration) -> Result<RunState, String> {
         match *self {}
     }

@@ -25,7 +25,7 @@ pub(crate) async fn serve(
     let (context, mut plan, mut all_runs) = (&context, None, context.all_runs.as_ref());
     let (mut is_complete, mut run, mut renamed) = (false, RunId::default(), BTreeSet::new());
     let notice = |error: Error| context.notice(error);
-    let (mut again, mut tries) = (None, 0);
+    let (mut again, mut tries, mut could_prune) = (None, 0, true);
     while let Some((action, is_shared)) = if again.is_some() { again.take() } else { actions.recv().await } {
         if !context.keeps_folder().await {
             continue;
@@ -87,7 +87,13 @@ pub(crate) async fn serve(
                 )
             }
             (Action::Prune(retention), _) => {
-                prune(context, store, &retention).await.unwrap_or_else(notice);
+                let pruned = prune(context, store, &retention).await;
+                if std::mem::replace(&mut could_prune, pruned.is_ok())
+                    && let Err(error) = pruned
+                {
+                    let how = if context.settings.keeps_checkpoints { "marked as kept" } else { "removed" };
+                    context.notice(format!("old checkpoints can't be {how}: {error}"));
+                }
                 None
             }
             (Action::Remember(note), _) => {

@@ -9,3 +9,4 @@ pub(crate) mod replication;
 pub(crate) mod rows;
 pub(crate) mod scrub;
 pub(crate) mod shared_store;
+pub(crate) mod spare_pieces;

@@ -20,8 +20,8 @@ use warpsim_runtime::RowBatch;
 use warpsim_store::{DataFile, FileId};
 
 use crate::context::{Context, offload};
-use crate::storage::hangs;
 use crate::storage::replication::{self, FETCHES};
+use crate::storage::{hangs, spare_pieces};
 
 /// The leader holds the rows that come with the hosts' results in memory, packed. They have at most this many cells.
 const CELLS_WITH_RESULTS: usize = 64 << 20;
@@ -70,7 +70,8 @@ pub(crate) async fn write_log<M>(
                 let piece = offload(move || DataFile::of_rows(log.next(), packed.into_vec())).await;
                 let holders = replication::holders_for(context, plan, context.me);
                 let what = replication::describe(context, "its rows", &holders);
-                context.say_if_slow(what, replication::replicate(context, &piece, &holders)).await?;
+                let replicate = context.say_if_slow(what, replication::replicate(context, &piece, &holders));
+                tokio::try_join!(replicate, spare_pieces::keep(context, &piece))?;
                 log.end += 1;
             }
             marker.into_iter().for_each(|(marker, last_rows)| pass_on(marker, log, last_rows));

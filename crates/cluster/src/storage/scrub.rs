@@ -1,4 +1,5 @@
-//! Reads this host's files again and again, and replaces those that have been damaged with other hosts' copies.
+//! Reads this host's files again and again, and replaces those that have been damaged with other hosts' copies. The leader does
+//! the same for a shared store's pieces and records.
 //!
 //! A piece is not otherwise read until the tables are merged, so its copies could rot one by one, unnoticed.
 
@@ -9,10 +10,11 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use warpsim_catalog::{CheckpointId, Commit};
 use warpsim_recovery::{Failure, HostId, timeouts};
-use warpsim_store::{DataFile, Entry, Error, FileId};
+use warpsim_store::{DataFile, Entry, Error, FileId, Store};
 
 use crate::context::{Context, offload};
 use crate::net::bulk::{self, Request};
+use crate::storage::shared_store::persist;
 use crate::storage::{hangs, record_transfer, replication};
 
 /// How much is read at most, once the head start is over.
@@ -24,6 +26,8 @@ const HEAD_START: u64 = 64 << 20;
 
 struct Scrubber<'a> {
     context: &'a Context,
+    /// This host's disk, or the shared store.
+    store: &'a Store,
     /// The host that had the last copy that was wanted. It may well have the next.
     donor: Option<HostId>,
     /// The files that no host had a sound copy of.
@@ -44,12 +48,35 @@ pub(crate) async fn await_head_start(context: &Context) {
 
 /// Works for as long as the host does.
 pub(crate) async fn run(context: Arc<Context>) {
-    let Context { disk, scrub, .. } = &*context;
-    let (mut scrubber, mut read) =
-        (Scrubber { context: &context, donor: None, given_up: BTreeSet::new() }, 0);
+    tokio::join!(scrub_disk(&context), scrub_shared_store(&context));
+}
+
+/// Checkpoint files are left out. They have no other copy, and each commit replaces them.
+async fn scrub_shared_store(context: &Context) {
+    let Some(store) = &context.shared else { return };
+    let mut scrubber = Scrubber::new(context, store);
+    let leads = || context.scrub.plan.borrow().as_ref().is_some_and(|plan| plan.leader == context.me);
+    loop {
+        sleep(timeouts::SCRUB).await;
+        let entries = if leads() { store.entries().await.unwrap_or_default() } else { Vec::new() };
+        for entry in entries {
+            if leads() && !matches!(entry, Entry::File(FileId::Checkpoint(_))) {
+                pause_after(scrubber.check(entry).await.max(LEAST_BYTES)).await;
+            }
+        }
+    }
+}
+
+async fn pause_after(bytes: u64) {
+    sleep(Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)).await;
+}
+
+async fn scrub_disk(context: &Context) {
+    let Context { disk, scrub, .. } = context;
+    let (mut scrubber, mut read) = (Scrubber::new(context, disk), 0);
     loop {
         // A disk that can't be listed is found out by the next view change.
-        let entries = hangs::limit(&context, "list its files", 0, disk.entries()).await;
+        let entries = hangs::limit(context, "list its files", 0, disk.entries()).await;
         for entry in entries.into_iter().flatten().flatten() {
             if read >= HEAD_START || matches!(entry, Entry::File(FileId::Checkpoint(_))) {
                 scrub.is_past_head_start.send_replace(true);
@@ -57,7 +84,7 @@ pub(crate) async fn run(context: Arc<Context>) {
             let bytes = scrubber.check(entry).await.max(LEAST_BYTES);
             read += bytes;
             if *scrub.is_past_head_start.borrow() {
-                sleep(Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)).await;
+                pause_after(bytes).await;
             }
         }
         scrub.is_past_head_start.send_replace(true);
@@ -65,25 +92,27 @@ pub(crate) async fn run(context: Arc<Context>) {
     }
 }
 
-impl Scrubber<'_> {
+impl<'a> Scrubber<'a> {
+    fn new(context: &'a Context, store: &'a Store) -> Self {
+        Self { context, store, donor: None, given_up: BTreeSet::new() }
+    }
+
+    fn is_of_disk(&self) -> bool {
+        std::ptr::eq(self.store, &self.context.disk)
+    }
+
     /// Reads a file, and mends it if need be. Returns its size.
     async fn check(&mut self, entry: Entry) -> u64 {
-        let (context, disk) = (self.context, &self.context.disk);
+        let (context, store) = (self.context, self.store);
         if self.given_up.contains(&entry) {
             return 0;
         }
-        let task = format!("read {}", disk.name_of(entry));
-        let size = hangs::limit(context, &task, 0, disk.size_of(entry)).await.unwrap_or(0);
-        let read = async {
-            match entry {
-                _ if disk.is_intact(entry).await => Ok(()),
-                Entry::File(id) => disk.get(id).await.map(drop),
-                Entry::Record(checkpoint) => disk.commit(checkpoint).await.map(drop),
-            }
-        };
+        let task = format!("read {}", store.name_of(entry));
+        let size = hangs::limit(context, &task, 0, store.size_of(entry)).await.unwrap_or(0);
+        let read = async { if store.is_intact(entry).await { Ok(()) } else { store.check(entry).await } };
         match hangs::limit(context, &task, size, read).await {
             Ok(Err(error @ (Error::Damaged(_) | Error::Unreadable(..)))) => self.mend(entry, error).await,
-            Err(hung) => self.mend(entry, Error::Unreadable(disk.name_of(entry), hung.into())).await,
+            Err(hung) => self.mend(entry, Error::Unreadable(store.name_of(entry), hung.into())).await,
             // It is sound, or has been pruned, or is not to blame.
             Ok(_) => {}
         }
@@ -91,30 +120,40 @@ impl Scrubber<'_> {
     }
 
     async fn mend(&mut self, entry: Entry, error: Error) {
-        let (context, disk) = (self.context, &self.context.disk);
+        let (context, store) = (self.context, self.store);
         let copy = self.find_copy(entry).await;
         if !context.keeps_folder().await {
             return;
         }
         let written = match &copy {
             Ok(Some(SoundCopy::File(file))) => {
-                replication::write(context, disk, file, disk.put(file)).await.is_ok()
+                let put = async {
+                    if self.is_of_disk() {
+                        store.put(file).await
+                    } else {
+                        persist(context, || store.put(file)).await
+                    }
+                };
+                replication::write(context, store, file, put).await.is_ok()
             }
             Ok(Some(SoundCopy::Record(commit))) => {
-                let task = format!("write {}", disk.name_of(entry));
-                matches!(hangs::limit(context, &task, 0, disk.record(commit)).await, Ok(Ok(())))
+                let task = format!("write {}", store.name_of(entry));
+                matches!(hangs::limit(context, &task, 0, store.record(commit)).await, Ok(Ok(())))
             }
             Ok(None) | Err(_) => false,
         };
         match (entry, &error, copy) {
-            _ if written => context.notice(format!("{error}; it has been replaced with another host's copy")),
+            _ if written => {
+                let whose = if self.is_of_disk() { "another host's" } else { "a host's" };
+                context.notice(format!("{error}; it has been replaced with {whose} copy"))
+            }
             // It is removed, and the next checkpoint misses it if it is a piece.
-            (Entry::File(id), Error::Damaged(_), _) => _ = replication::get(context, disk, id).await,
+            (Entry::File(id), Error::Damaged(_), _) => _ = replication::get(context, store, id).await,
             (Entry::Record(checkpoint), Error::Damaged(_), Ok(None)) => {
                 context
                     .notice(format!("{error}; no host has a sound copy, so a later record takes its place"));
                 self.given_up.insert(entry);
-                disk.discard_record(checkpoint).await;
+                store.discard_record(checkpoint).await;
             }
             // It may be intact, and the only copy.
             (_, _, Ok(None)) => _ = self.given_up.insert(entry),
@@ -125,6 +164,12 @@ impl Scrubber<'_> {
     /// Asks the other members for a sound copy. It fails if none has sent one, and some could not be asked, or had too little.
     async fn find_copy(&mut self, entry: Entry) -> Result<Option<SoundCopy>, Failure> {
         let (context, mut plans) = (self.context, self.context.scrub.plan.subscribe());
+        if !self.is_of_disk()
+            && let Ok(Some(copy)) =
+                hangs::limit(context, "read its own copy", 0, own_copy(&context.disk, entry)).await
+        {
+            return Ok(Some(copy));
+        }
         let plan = plans.wait_for(Option::is_some).await.ok().and_then(|plan| plan.clone());
         let members = plan.iter().flat_map(|plan| &plan.members).map(|member| member.host);
         let mut others = Vec::from_iter(members.filter(|&host| host != context.me));
@@ -151,12 +196,19 @@ impl Scrubber<'_> {
         outcome
     }
 
-    /// Whether this disk may have files of the checkpoint, which are of no use without its whole record.
+    /// Whether this store may have files of the checkpoint, which are of no use without its whole record.
     async fn may_hold(&self, checkpoint: CheckpointId) -> bool {
-        match hangs::limit(self.context, "list its files", 0, self.context.disk.checkpoint_files()).await {
+        match hangs::limit(self.context, "list its files", 0, self.store.checkpoint_files()).await {
             Ok(Ok(files)) => files.iter().any(|file| file.checkpoint == checkpoint),
             _ => true,
         }
+    }
+}
+
+async fn own_copy(disk: &Store, entry: Entry) -> Option<SoundCopy> {
+    match entry {
+        Entry::File(id) => disk.get(id).await.ok().map(SoundCopy::File),
+        Entry::Record(id) => disk.commit(id).await.ok().filter(|it| !it.is_abridged()).map(SoundCopy::Record),
     }
 }
 

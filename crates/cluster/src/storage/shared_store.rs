@@ -9,11 +9,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, RunId};
 use warpsim_model::Time;
-use warpsim_recovery::{Failure, Input, Mark, Marks, Plan, timeouts};
+use warpsim_recovery::{AuthorityKind, Failure, Input, Mark, Marks, Plan, timeouts};
 use warpsim_runtime::Job;
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
-use crate::context::{Context, offload};
+use crate::context::{Context, Event, offload};
 use crate::storage::hangs;
 use crate::{Settings, build_hash};
 
@@ -60,6 +60,11 @@ where
         // A store that has never worked is more likely to be wrongly named.
         let has_worked = health.has_ever_worked.fetch_or(answer.is_ok(), Relaxed);
         let limit = if has_worked { timeouts::STORE_OUTAGE } else { timeouts::GIVE_UP };
+        let wrong_setting = answer.as_ref().err().and_then(Error::wrong_setting).filter(|_| !has_worked);
+        if let (Err(error), Some(setting)) = (&answer, wrong_setting) {
+            context.raise(Event::Fatal(crate::Error::BadInput(format!("check {setting}: {error}"))));
+            return answer;
+        }
         match answer {
             Err(error @ Error::Other(..)) if began.elapsed() < limit => {
                 if !health.is_failing.swap(true, Relaxed) && pause == least {
@@ -71,6 +76,20 @@ where
         sleep(pause).await;
         pause = most.min(pause * 2);
     }
+}
+
+/// Likewise for the part of another name, if this run `needs` what it had under a former one. Otherwise one try is enough.
+async fn ask_other_part<T, F>(context: &Context, needs: bool, request: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let ask = || async {
+        match request().await {
+            Err(error) if needs && !error.is_denied() => Err(error),
+            answer => Ok(answer),
+        }
+    };
+    persist(context, ask).await?
 }
 
 /// Returns once the store answers. One that fails counts as silent until it can be written to and listed, so that the
@@ -99,11 +118,18 @@ pub(crate) async fn own_ids(context: &Context, store: &Store) -> Result<BTreeSet
 /// The ids in all parts of the store that can be read. A run that has been given another name, as by moving its folder, has
 /// not lost its store, and [adopts](adopt) its checkpoint there.
 pub(crate) async fn ids_under_any_name(context: &Context, all: &SharedStore) -> BTreeSet<RunId> {
-    let mut ids = BTreeSet::new();
-    if !context.config.memory.is_empty() {
+    let (mut ids, mut failed, memory) = (BTreeSet::new(), Vec::new(), &context.config.memory);
+    if !memory.is_empty() {
         for part in persist(context, || all.runs()).await.unwrap_or_default() {
-            ids.extend(part.run_ids().await.unwrap_or_default());
+            match part.run_ids().await {
+                Ok(found) => ids.extend(found),
+                Err(_) => failed.push(part),
+            }
         }
+    }
+    for part in failed {
+        let needs = memory.run_under(AuthorityKind::Store).is_some_and(|id| !ids.contains(&id));
+        ids.extend(ask_other_part(context, needs, || part.run_ids()).await.unwrap_or_default());
     }
     ids
 }
@@ -202,7 +228,11 @@ pub(crate) async fn adopt(context: &Context, all: &SharedStore, own: &Store) -> 
     let others = persist(context, || all.runs()).await?;
     // Another user could have forged theirs.
     for other in offload(move || Vec::from_iter(others.into_iter().filter(Store::is_own))).await {
-        match other.inventory(drop).await {
+        let needs =
+            offers.iter().map(|(_, commit, _): &(_, Commit, _)| commit.time()).fold(recorded, Time::max)
+                < context.config.floor
+                && context.config.memory.has(AuthorityKind::Store);
+        match ask_other_part(context, needs, || other.inventory(drop)).await {
             Ok(Inventory { files, commits, .. }) => {
                 for commit in commits.into_iter().filter(is_of_use) {
                     let its =
@@ -235,7 +265,7 @@ async fn copy(
 ) -> Result<(), Error> {
     // Another user may have put theirs in its place since it was listed.
     let from = &offload(move || from.held()).await?;
-    let commit = &from.commit(checkpoint).await?;
+    let commit = &persist(context, || from.commit(checkpoint)).await?;
     context.disk.claim_copy(commit.checkpoint.epoch).await?;
     let copy = async |id| {
         let file = persist(context, || hangs::get(context, from, id)).await?;

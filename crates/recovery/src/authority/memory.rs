@@ -112,7 +112,7 @@ impl Memory {
     }
 
     /// The id that the run has under this authority, if it has one.
-    pub(super) fn run_under(&self, authority: AuthorityKind) -> Option<RunId> {
+    pub fn run_under(&self, authority: AuthorityKind) -> Option<RunId> {
         let runs = self.runs.iter().filter(|run| run.authority == authority);
         runs.max_by_key(|run| (run.floor, run.id)).map(|run| run.id)
     }

@@ -99,7 +99,7 @@ impl Store {
             (self.checkpoint_files().await?, self.list(name::KEPT, name::to_epoch).await?);
         let goes = |checkpoint: &CheckpointId| is_unwanted(*checkpoint) && !kept.contains(&checkpoint.epoch);
         files.retain(|file| goes(&file.checkpoint));
-        self.remove(files.into_iter().map(FileId::Checkpoint)).await;
+        let removed = self.remove(files.into_iter().map(FileId::Checkpoint)).await;
         let long = Vec::from_iter(lock(&self.records).long.iter().copied().filter(goes));
         for checkpoint in long {
             // One that stays as it is does no harm.
@@ -109,14 +109,18 @@ impl Store {
             }
             lock(&self.records).long.remove(&checkpoint);
         }
-        Ok(())
+        removed
     }
 
-    /// Removes files as far as it can. One that stays does no harm.
-    pub async fn remove(&self, files: impl IntoIterator<Item = FileId>) {
+    /// Removes files as far as it can, and fails if any stays.
+    pub async fn remove(&self, files: impl IntoIterator<Item = FileId>) -> Result<(), Error> {
         let files = BTreeSet::from_iter(files);
         lock(&self.expected_files).retain(|&file| !files.contains(&FileId::Checkpoint(file)));
         let paths: Vec<_> = files.into_iter().map(|id| Ok(name::of_file(id))).collect();
-        self.objects.delete_stream(stream::iter(paths).boxed()).count().await;
+        let outcomes: Vec<_> = self.objects.delete_stream(stream::iter(paths).boxed()).collect().await;
+        outcomes.into_iter().try_for_each(|outcome| match outcome {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(Error::Other(self.place.to_string(), error.into())),
+        })
     }
 }

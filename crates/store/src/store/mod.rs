@@ -36,7 +36,7 @@ pub struct Store {
     /// How users know it.
     place: Arc<str>,
     /// What every file here ends with, after its checksum.
-    trailer: Bytes,
+    pub(crate) trailer: Bytes,
     synced_marks: Arc<Mutex<BTreeSet<Path>>>,
     /// The pieces that others count on this place to have.
     expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,

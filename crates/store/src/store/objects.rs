@@ -28,7 +28,7 @@ const LARGE: usize = 1 << 20;
 
 impl Store {
     pub(super) async fn has(&self, path: &Path) -> Result<bool, Error> {
-        let look = || async { self.objects.head(path).await.map_err(|error| self.failure(path, error)) };
+        let look = || self.look_up(path, self.objects.head(path));
         match self.patiently(look).await {
             Err(Error::Missing(_)) => Ok(false),
             found => found.map(|_| true),
@@ -68,10 +68,7 @@ impl Store {
         path: &Path,
         open: impl FnOnce(Bytes) -> Result<T, Damaged>,
     ) -> Result<T, Error> {
-        let read = || async {
-            let file = async { self.objects.get(path).await?.bytes().await };
-            file.await.map_err(|error| self.failure(path, error))
-        };
+        let read = || self.look_up(path, async { self.objects.get(path).await?.bytes().await });
         let mut file = self.patiently(read).await;
         // The file is not to blame if its whole folder is out of reach, or was until just now.
         if let (Err(Error::Other(_, cause)), Some(part)) = (&file, path.parts().next())
@@ -147,10 +144,27 @@ impl Store {
         read().await
     }
 
+    /// Makes a request for one file. A gateway answers 404 while it has no route to its bucket, so a file is missing there
+    /// only if a listing lacks it too.
+    async fn look_up<T>(
+        &self,
+        path: &Path,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, Error> {
+        match (request.await, path.parts().next()) {
+            (Err(object_store::Error::NotFound { .. }), Some(part))
+                if self.folder.is_none() && !self.paths_in(part.as_ref()).await?.contains(path) =>
+            {
+                Err(Error::Missing(format!("{}/{path}", self.place)))
+            }
+            (answer, _) => answer.map_err(|error| self.failure(path, error)),
+        }
+    }
+
     pub(super) fn failure(&self, path: &Path, error: object_store::Error) -> Error {
         let file = format!("{}/{path}", self.place);
         match error {
-            object_store::Error::NotFound { .. } => Error::Missing(file),
+            object_store::Error::NotFound { .. } if self.folder.is_some() => Error::Missing(file),
             error => explain(file, error.into()),
         }
     }

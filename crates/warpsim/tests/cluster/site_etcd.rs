@@ -155,6 +155,57 @@ fn a_user_logs_in_by_certificate() {
     site.finish();
 }
 
+/// The exit status of a short run in a new folder, which has these variables.
+fn status_with(site: &mut Site, variables: &[(&str, &str)]) -> Option<i32> {
+    _ = fs::remove_dir_all(site.disk(0));
+    let mut command = Command::new(WARPSIM);
+    command.args(["run", SCENARIO, "--workers", "1", "--until", "5us"]);
+    command.envs(variables.iter().copied()).current_dir(site.path(""));
+    site.spawn(command, site.disk(0));
+    site.await_exit(0)
+}
+
+#[test]
+fn empty_variables_count_as_unset_and_a_wrong_password_ends_the_run() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let etcd = Etcd::start(&mut site, "http", "");
+    etcd.enable_authentication(&mut site, &[]);
+    let statuses = ["alice:secret", "alice:wrong", ""].map(|user| {
+        status_with(&mut site, &[("ETCDCTL_USER", user), ("ETCDCTL_PASSWORD", ""), ("ETCDCTL_CACERT", "")])
+    });
+    etcd.stop();
+    assert_eq!(statuses, [0, 2, 2].map(Some));
+}
+
+#[test]
+fn a_server_may_sign_its_own_certificate_and_a_user_may_have_one_of_version_1() {
+    for (is_for_its_address, expected) in [(true, [0, 2]), (false, [2, 2])] {
+        let mut site = Site::new(Wiring::loopback(1));
+        let address = if is_for_its_address { site.wiring.address(0) } else { "127.0.0.1".into() };
+        let new = "openssl req -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes";
+        shell(&format!(
+            "cd {:?}
+             for name in server other; do
+               {new} -x509 -keyout $name.key -out $name.pem -subj /CN=etcd -addext subjectAltName=IP:{address}
+             done
+             {new} -keyout alice.key -subj /CN=alice |
+               openssl x509 -req -CA server.pem -CAkey server.key -CAcreateserial -out alice.pem",
+            site.path("")
+        ));
+        let flags =
+            "--client-cert-auth --trusted-ca-file server.pem --cert-file server.pem --key-file server.key";
+        let etcd = Etcd::start(&mut site, "https", flags);
+        let statuses = ["server.pem", "other.pem"].map(|trusted| {
+            status_with(
+                &mut site,
+                &[("ETCDCTL_CACERT", trusted), ("ETCDCTL_CERT", "alice.pem"), ("ETCDCTL_KEY", "alice.key")],
+            )
+        });
+        etcd.stop();
+        assert_eq!(statuses, expected.map(Some));
+    }
+}
+
 #[test]
 fn a_new_folder_is_refused_if_its_key_is_past_its_until() {
     let mut site = Site::new(Wiring::loopback(2));

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use warpsim_store::Store;
 
-use crate::files::{checkpoint_files_in, files_in, flip_a_bit, json_in, pieces_in, records_in, whole};
+use crate::files::{checkpoint_files_in, files_in, flip_a_bit, json_in, records_in, whole};
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::{Wiring, shell};
 
@@ -276,10 +276,11 @@ fn wake_a_launcher(signals: &[Signal]) {
 /// A mark follows its record, and may be far behind it.
 #[test]
 fn a_host_with_no_name_prints_no_lower_commit_once_a_later_start_has_passed_its_until() {
-    for mark in [250 * MICROSECOND, 200 * MICROSECOND - 1] {
+    for mark in [750 * MICROSECOND, 700 * MICROSECOND - 1] {
         let mut site = with_store(1);
-        start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 200us"));
-        run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 250us"));
+        start_and_pause(&mut site, &format!("{BY_HAND} --workers 1 --until 700us"));
+        site.is_paced = false;
+        run(&mut site, 1, &format!("{BY_HAND} --workers 1 --until 750us"));
         shell(&format!("cd {:?}/*/*/*/announced && rm * && touch {mark:020}-7", site.path("store")));
         let printed = times(&site, 0, "commit").len();
         signal(&site.pid(0), Signal::CONT);
@@ -496,21 +497,4 @@ fn a_launcher_that_is_stopped_as_it_waits_for_the_partial_result_names_its_commi
     assert_eq!(site.await_exit(0), Some(1));
     let last = site.lines_by(0).pop().unwrap();
     assert_eq!(last, serde_json::json!({ "type": "preempted", "time_ps": 20 * MICROSECOND }));
-}
-
-#[test]
-fn commits_go_on_after_a_followers_piece_is_lost_from_the_store() {
-    let mut site = with_store(2);
-    site.overrides.push(r#"output.records=["events"]"#);
-    site.start_all();
-    let first_pieces = |site: &Site| {
-        let is_of_second_host = |piece: &PathBuf| piece.to_str().unwrap().ends_with("-1-0");
-        Vec::from_iter(pieces_in(&site.path("store")).into_iter().filter(is_of_second_host))
-    };
-    site.wait_until("the second host has stored rows", |site| first_pieces(site).pop());
-    (0..2).for_each(|_| site.await_commit());
-    first_pieces(&site).iter().for_each(|piece| fs::remove_file(piece).unwrap());
-    site.await_line("recomputing", |_| true);
-    (0..2).for_each(|_| site.await_commit());
-    site.finish();
 }

@@ -18,6 +18,7 @@ mod refused_locks;
 mod removal;
 mod renaming;
 mod sequential;
+mod services;
 mod stale_files;
 mod swapped_folders;
 mod tiny_runs;

@@ -3,17 +3,29 @@
 mod api;
 mod grpc;
 mod site;
+mod tls;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use api::{Range, Transaction};
 use grpc::{Answer, Connection};
 use site::Site;
-use warpsim_recovery::{Proposal, RunState};
+use warpsim_recovery::{Proposal, RunState, timeouts};
 
 use crate::{Error, Settings, build_hash};
+
+/// What etcd and TLS say of credentials that they won't take, and what is then to be checked.
+const REFUSALS: [(&str, &str); 7] = [
+    ("invalid user ID or password", "ETCDCTL_USER and ETCDCTL_PASSWORD"),
+    ("user name is empty", "ETCDCTL_USER"),
+    ("etcdserver: permission denied", "that its user may read and write under /warpsim/"),
+    ("invalid peer certificate", "ETCDCTL_CACERT and the names in --etcd"),
+    ("alert: BadCertificate", "ETCDCTL_CERT and ETCDCTL_KEY"),
+    ("alert: CertificateRequired", "ETCDCTL_CERT and ETCDCTL_KEY"),
+    ("alert: UnknownCA", "ETCDCTL_CERT and ETCDCTL_KEY"),
+];
 
 pub(crate) struct Etcd {
     key: String,
@@ -22,6 +34,10 @@ pub(crate) struct Etcd {
     connection: Mutex<Option<Connection>>,
     /// Which of the members to ask. It moves on when a request fails.
     turn: AtomicUsize,
+    began: Instant,
+    has_worked: AtomicBool,
+    /// How many requests in a row have been [refused](REFUSALS).
+    refusals: AtomicUsize,
 }
 
 impl Etcd {
@@ -32,7 +48,26 @@ impl Etcd {
             site: Site::new(&settings.etcd)?,
             connection: Mutex::default(),
             turn: AtomicUsize::new(0),
+            began: Instant::now(),
+            has_worked: AtomicBool::new(false),
+            refusals: AtomicUsize::new(0),
         })
+    }
+
+    /// Takes note of an answer. It fails once every member has refused a host that has just started and has never been let in.
+    /// Later on, the site may only be changing its certificates or passwords.
+    pub fn check_access(&self, answer: &Result<RunState, String>) -> Result<(), Error> {
+        let is_new =
+            !self.has_worked.fetch_or(answer.is_ok(), Relaxed) && self.began.elapsed() < timeouts::GIVE_UP;
+        let why = answer.as_ref().err().map_or("", String::as_str);
+        match REFUSALS.iter().find(|(words, _)| is_new && why.contains(words)) {
+            Some((_, what)) if self.refusals.fetch_add(1, Relaxed) >= self.site.urls.len() => {
+                return Err(Error::BadInput(format!("can't use --etcd; check {what}: {why}")));
+            }
+            Some(_) => {}
+            None => self.refusals.store(0, Relaxed),
+        }
+        Ok(())
     }
 
     /// Applies the proposal within the time limit. Returns the state that etcd holds then, or the root cause of the failure.

@@ -1,23 +1,32 @@
 //! How to reach the site's etcd: its URLs, and the credentials in the variables that `etcdctl` uses.
 
 use std::env;
+use std::ffi::OsString;
 
-use reqwest::{Certificate, ClientBuilder, Identity};
+use reqwest::ClientBuilder;
 
 use super::api::Authenticate;
 use super::grpc::Answer;
+use super::tls::{self, Authorities};
 use crate::Error;
 
 pub struct Site {
     pub urls: Vec<String>,
     pub login: Option<Authenticate>,
-    authorities: Option<Vec<Certificate>>,
-    identity: Option<Identity>,
+    /// There is none if no URL needs it.
+    tls: Option<rustls::ClientConfig>,
+}
+
+/// One that is empty counts as not set.
+fn variable(name: &str) -> Option<OsString> {
+    env::var_os(name).filter(|value| !value.is_empty())
 }
 
 /// Parses the files that these variables name, one after the other, if all are set.
-fn read<T>(variables: &[&str], parse: fn(&[u8]) -> reqwest::Result<T>) -> Result<Option<T>, Error> {
-    let Some(paths) = variables.iter().map(env::var_os).collect::<Option<Vec<_>>>() else { return Ok(None) };
+fn read<T>(variables: &[&str], parse: fn(&[u8]) -> Answer<T>) -> Result<Option<T>, Error> {
+    let Some(paths) = variables.iter().map(|name| variable(name)).collect::<Option<Vec<_>>>() else {
+        return Ok(None);
+    };
     let load = || -> Answer<T> {
         let files = paths.iter().map(std::fs::read).collect::<Result<Vec<_>, _>>()?;
         Ok(parse(&files.join(&b'\n'))?)
@@ -29,9 +38,10 @@ fn read<T>(variables: &[&str], parse: fn(&[u8]) -> reqwest::Result<T>) -> Result
 
 /// `ETCDCTL_USER` is `NAME:PASSWORD`, or just the name if `ETCDCTL_PASSWORD` is set.
 fn login() -> Result<Option<Authenticate>, Error> {
-    let Ok(user) = env::var("ETCDCTL_USER") else { return Ok(None) };
-    match (env::var("ETCDCTL_PASSWORD"), user.split_once(':')) {
-        (Ok(password), _) => Ok(Some(Authenticate { name: user, password })),
+    let text = |name| variable(name)?.into_string().ok();
+    let Some(user) = text("ETCDCTL_USER") else { return Ok(None) };
+    match (text("ETCDCTL_PASSWORD"), user.split_once(':')) {
+        (Some(password), _) => Ok(Some(Authenticate { name: user, password })),
         (_, Some((name, password))) => {
             Ok(Some(Authenticate { name: name.into(), password: password.into() }))
         }
@@ -44,8 +54,8 @@ fn login() -> Result<Option<Authenticate>, Error> {
 impl Site {
     /// An endpoint with no scheme gets TLS if any certificate is given.
     pub fn new(endpoints: &[String]) -> Result<Self, Error> {
-        let authorities = read(&["ETCDCTL_CACERT"], Certificate::from_pem_bundle)?;
-        let identity = read(&["ETCDCTL_CERT", "ETCDCTL_KEY"], Identity::from_pem)?;
+        let authorities = read(&["ETCDCTL_CACERT"], Authorities::from_pem)?;
+        let identity = read(&["ETCDCTL_CERT", "ETCDCTL_KEY"], tls::identity)?;
         let scheme = if authorities.is_some() || identity.is_some() { "https://" } else { "http://" };
         let url = |endpoint: &String| {
             format!(
@@ -54,17 +64,18 @@ impl Site {
                 endpoint.trim_end_matches('/')
             )
         };
-        Ok(Self { urls: endpoints.iter().map(url).collect(), login: login()?, authorities, identity })
+        let urls = Vec::from_iter(endpoints.iter().map(url));
+        let tls =
+            urls.iter().any(|url| url.starts_with("https://")).then(|| tls::config(authorities, identity));
+        let tls = tls.transpose().map_err(|why| Error::BadInput(format!("set ETCDCTL_CACERT: {why}")))?;
+        Ok(Self { urls, login: login()?, tls })
     }
 
     pub fn http(&self) -> ClientBuilder {
-        let mut builder = reqwest::Client::builder();
-        if let Some(authorities) = self.authorities.clone() {
-            builder = builder.tls_certs_only(authorities);
+        match self.tls.clone() {
+            Some(tls) => reqwest::Client::builder().tls_backend_preconfigured(tls),
+            // The machine may have no certificates of its own.
+            None => reqwest::Client::builder().tls_certs_only([]),
         }
-        if let Some(identity) = self.identity.clone() {
-            builder = builder.identity(identity);
-        }
-        builder
     }
 }

@@ -1,0 +1,56 @@
+//! Pieces of rows that are damaged in a shared store, or lost from it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::files::{flip_a_bit, pieces_in};
+use crate::site::Site;
+use crate::wiring::Wiring;
+
+/// The first pieces of the second host.
+fn first_pieces(folder: &Path) -> Vec<PathBuf> {
+    pieces_in(folder).into_iter().filter(|piece| piece.to_str().unwrap().ends_with("-1-0")).collect()
+}
+
+/// Two hosts whose commits list such a piece, and its copies in the store.
+fn with_rows() -> (Site, Vec<PathBuf>) {
+    let mut site = Site::new(Wiring::loopback(2));
+    site.flags = format!("--store {}", site.path("store").display());
+    site.overrides.push(r#"output.records=["events"]"#);
+    site.start_all();
+    site.wait_until("the second host has stored rows", |site| first_pieces(&site.path("store")).pop());
+    (0..2).for_each(|_| site.await_commit());
+    let pieces = first_pieces(&site.path("store"));
+    (site, pieces)
+}
+
+#[test]
+fn commits_go_on_after_a_followers_piece_is_lost_from_the_store_and_from_its_disk() {
+    let (mut site, _) = with_rows();
+    let copies = [site.disk(1), site.path("store")].map(|folder| first_pieces(&folder));
+    copies.iter().flatten().for_each(|piece| fs::remove_file(piece).unwrap());
+    site.await_line("recomputing", |_| true);
+    (0..2).for_each(|_| site.await_commit());
+    site.finish();
+}
+
+#[test]
+fn a_piece_that_is_damaged_in_the_store_is_replaced_while_the_run_goes_on() {
+    let (mut site, pieces) = with_rows();
+    let sound = fs::read(&pieces[0]).unwrap();
+    flip_a_bit(&pieces[0]);
+    site.wait_until("it is sound again", |_| (fs::read(&pieces[0]).ok()? == sound).then_some(()));
+    site.finish();
+    assert!(!site.has_recomputed());
+}
+
+#[test]
+fn no_commit_is_computed_again_if_the_store_damages_or_loses_a_piece_just_before_the_end() {
+    for spoil in [flip_a_bit, |piece: &PathBuf| fs::remove_file(piece).unwrap()] {
+        let (mut site, pieces) = with_rows();
+        let committed = site.committed();
+        pieces.iter().for_each(spoil);
+        site.finish();
+        assert!(site.logged_start(0) >= committed);
+    }
+}
