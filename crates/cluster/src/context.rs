@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
 use warpsim_catalog::EpochId;
-use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, Plan, timeouts};
+use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, Plan, Roster, timeouts};
 use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Hosts, Network, PendingLinks};
@@ -19,7 +19,7 @@ use crate::authority::MemoryFile;
 use crate::publishing::keepers::Keepers;
 use crate::publishing::outcome::{HostResult, Outcome};
 use crate::storage::recent_reads::RecentReads;
-use crate::{Error, FolderLock, Publication, Settings};
+use crate::{Edits, Error, FolderLock, Publication, Settings};
 
 /// Something for the user to see.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +50,10 @@ pub enum Status {
     Progress(Progress),
     /// This host has left its epoch, and the run goes on.
     EpochOver,
+    /// The others are taking this host's work and files over.
+    HandingOver,
+    /// The roster that this host goes by, for a launcher that may have an earlier one.
+    Roster(Hosts, Edits),
     /// The files of a run that is over, for a launcher that can't see this host's disk.
     Files(Publication),
 }
@@ -67,8 +71,6 @@ pub(crate) enum Event {
     PublishingHangs(Failure),
     /// The run is over in this host's folder, whose files have been changed since.
     OverAndChanged,
-    /// All hosts that the launcher has ever listed, and those that it has removed.
-    HostsChanged(Hosts, BTreeSet<HostId>),
     Show(Status),
     Fatal(Error),
 }
@@ -102,6 +104,8 @@ pub(crate) struct Scrub {
 pub(crate) struct Context {
     pub me: HostId,
     pub config: Config,
+    /// The latest, where `config` has the one that this host started with.
+    pub roster: watch::Sender<Arc<Roster>>,
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
     pub confirm_claim: Arc<ConfirmClaim>,
@@ -183,12 +187,15 @@ impl Context {
         tokio::spawn(AssertUnwindSafe(task).catch_unwind().map(|finished| finished.unwrap_or_else(on_panic)))
     }
 
-    /// The settings, with what the latest plan has found out about which hosts share a machine.
+    /// The settings, with the latest roster, and what the latest plan has found out about which hosts share a machine.
     pub fn current_config(&self) -> Config {
         let mut config = self.config.clone();
+        config.adopt(self.roster.borrow().clone());
         for member in self.scrub.plan.borrow().iter().flat_map(|plan| &plan.members) {
             let known = *config.locations.entry(member.host).or_insert(member.location);
-            if known != member.location && config.locations.contains_key(&member.location.machine) {
+            if known.machine != member.location.machine
+                && config.locations.contains_key(&member.location.machine)
+            {
                 config.join_machines([member.host, member.location.machine]);
             }
         }

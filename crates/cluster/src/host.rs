@@ -1,13 +1,13 @@
 //! The protocol's thread: it feeds the node, and hands each action to whoever carries it out.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
-use warpsim_recovery::{Action, Announcement, Ending, HostId, Input, Node, timeouts};
+use warpsim_model::Time;
+use warpsim_recovery::{Action, Announcement, Ending, Input, Node, RosterVersion, timeouts};
 use warpsim_runtime::{Simulation, explain_refusal};
 use warpsim_store::held;
 use warpsim_transport::Hosts;
@@ -18,10 +18,12 @@ use crate::epoch_task::EpochTask;
 use crate::net::peers::{Listener, Peers};
 use crate::publishing::distribution;
 use crate::publishing::results::Collector;
+use crate::roster::{lines_of, roster_of};
 use crate::storage::shared_store::open_store;
 use crate::storage::{disk_probe, disk_queue, scrub};
 use crate::{
-    Completion, Error, Folder, Outcome, Place, Publisher, Settings, Source, Status, StatusEvent, saved_name,
+    Completion, Edits, Error, Folder, Outcome, Place, Publisher, Settings, Source, Status, StatusEvent,
+    saved_name,
 };
 use crate::{admit_start, processor_time};
 
@@ -62,19 +64,24 @@ impl StopHandle {
         _ = self.0.send(Event::Input(Input::PrepareToStop));
     }
 
+    /// Takes that back.
+    pub fn carry_on(&self) {
+        _ = self.0.send(Event::Input(Input::CarryOn));
+    }
+
     /// Has the host hand its work and its files over, and end.
     pub fn leave(&self) {
         _ = self.0.send(Event::Input(Input::Leave));
     }
 
-    /// Tells the host of all that its launcher has ever listed, and of those that it has `removed`.
-    pub fn change_hosts(&self, hosts: Hosts, removed: BTreeSet<HostId>) {
-        _ = self.0.send(Event::HostsChanged(hosts, removed));
+    /// Tells the host of all that its launcher has ever listed, and what has become of them.
+    pub fn change_hosts(&self, hosts: &Hosts, edits: &Edits) {
+        _ = self.0.send(Event::Input(Input::Roster(roster_of(Some(hosts), edits))));
     }
 
-    /// Says whether the launcher is sure that its record is not an old one.
-    pub fn note_launcher(&self, has_caught_up: bool) {
-        _ = self.0.send(Event::Input(Input::LauncherCaughtUp(has_caught_up)));
+    /// Says that a launcher hears this host, with its last commit if it is sure that its record is not an old one.
+    pub fn note_launcher(&self, last_commit: Option<Time>) {
+        _ = self.0.send(Event::Input(Input::LauncherHeard(last_commit)));
     }
 
     /// Says whether a line was printed by its deadline.
@@ -100,6 +107,9 @@ struct Supervisor {
     is_publishing: bool,
     /// Whether it has been told to stop, and stays only for guests.
     is_stopping: bool,
+    is_handing_over: bool,
+    /// The last roster that a launcher has sent, or been told of.
+    launchers_roster: Option<RosterVersion>,
     ending: Option<Ending>,
 }
 
@@ -154,9 +164,8 @@ impl Host {
         disk_queue: UnboundedSender<(Action, bool)>,
     ) -> Result<Supervisor, Error> {
         let Self { settings, place, simulation, .. } = &self;
-        let (me, job) = (place.me, saved_name(&settings.job));
-        let hosts = place.cluster.as_ref().map(|(hosts, _)| hosts);
-        let disk = folder.store(&settings.out, &job, me, hosts, |copy| note_copied(copy, &job))?;
+        let job = saved_name(&settings.job);
+        let disk = folder.store(&settings.out, &job, place, |copy| note_copied(copy, &job))?;
         let all_runs = settings.store.as_ref().map(|url| open_store(url, &settings.job)).transpose()?;
         let notify =
             |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)), None);
@@ -170,9 +179,10 @@ impl Host {
         let until = config.until.filter(|&until| place.launch.is_none_or(|launch| launch.floor <= until));
         admit_start(&settings.out, until, config.floor)?;
         let context = Arc::new(Context {
-            me,
+            me: place.me,
             hands_on_files: place.launch.map_or(config.locations.len() > 1, |launch| launch.run.is_some()),
             has_launcher: place.launch.is_some(),
+            roster: tokio::sync::watch::Sender::new(config.roster.clone()),
             config,
             settings: settings.clone(),
             simulation: simulation.clone(),
@@ -201,6 +211,8 @@ impl Host {
             },
             is_publishing: published.is_some(),
             is_stopping: false,
+            is_handing_over: false,
+            launchers_roster: None,
             ending: published.map(|completion| Ending::Published(completion.to_bytes())),
             peers: listener.map(|listener| listener.serve(&context)),
             etcd,
@@ -244,6 +256,7 @@ impl Supervisor {
                 }
                 self.perform(action, now)?;
             }
+            self.inform_launcher();
             if self.is_stopping && !self.node.awaits_guest() {
                 return Err(Error::Stopped);
             }
@@ -269,6 +282,21 @@ impl Supervisor {
         }
     }
 
+    /// Says when a hand-over begins, and tells a launcher of a roster that an earlier one has left behind.
+    fn inform_launcher(&mut self) {
+        if !std::mem::replace(&mut self.is_handing_over, self.node.is_handing_over()) && self.is_handing_over
+        {
+            self.show(Status::HandingOver);
+        }
+        let roster = self.context.roster.borrow().clone();
+        if self.launchers_roster.is_some_and(|version| version < roster.version)
+            && let Some((hosts, edits)) = lines_of(&roster)
+        {
+            self.launchers_roster = Some(roster.version);
+            self.show(Status::Roster(hosts, edits));
+        }
+    }
+
     /// Until work begins, tells the node how many hosts are of use, by the round trips that have been measured so far.
     fn forecast(&mut self, clock: Duration) {
         let Context { settings, config, network, .. } = &*self.context;
@@ -287,6 +315,9 @@ impl Supervisor {
         match event {
             Event::Input(input) => {
                 self.is_publishing &= !matches!(input, Input::FetchFailed);
+                if let Input::Roster(roster) = &input {
+                    self.launchers_roster = Some(roster.version);
+                }
                 return Ok(input);
             }
             // A launcher stops its hosts as soon as it has the ending, and knows nothing of guests.
@@ -295,12 +326,6 @@ impl Supervisor {
             }
             Event::Fatal(error) => return Err(error),
             Event::OverAndChanged => {}
-            Event::HostsChanged(hosts, removed) => {
-                return Ok(self
-                    .peers
-                    .as_ref()
-                    .map_or(Input::Tick, |peers| Input::HostsChanged(peers.change_hosts(hosts, removed))));
-            }
             Event::Show(status) => self.show(status),
             Event::HostResult(epoch, host, result) => self.collector.add(&self.context, epoch, host, *result),
             // The outcome is complete, so it is published even if the epoch fails from now on.
@@ -351,6 +376,12 @@ impl Supervisor {
                 if self.ending.is_none() {
                     self.show(Status::EpochOver);
                 }
+            }
+            Action::Adopt(roster) => {
+                if let Some((peers, (hosts, edits))) = self.peers.as_ref().zip(lines_of(&roster)) {
+                    peers.change_hosts(hosts, edits);
+                }
+                self.context.roster.send_replace(roster);
             }
             Action::Checkpoint => self.epoch.iter().for_each(EpochTask::request_checkpoint),
             Action::Fetch(source, bytes) => {

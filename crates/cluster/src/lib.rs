@@ -13,6 +13,7 @@ mod net;
 mod parent_death;
 mod processor_time;
 mod publishing;
+mod roster;
 mod run_folder;
 mod settings;
 mod slow_start;
@@ -38,6 +39,7 @@ pub use publishing::receipts::{
     JOB, RECEIPTS, is_written, prepare_receipts, require_outputs, withdraw_output,
 };
 pub use publishing::transfer::cannot_hand_on;
+pub use roster::Edits;
 pub use run_folder::folder::{Folder, lock};
 pub use run_folder::folder_lock::FolderLock;
 pub use run_folder::job_file;

@@ -9,10 +9,11 @@ use warpsim_catalog::RunId;
 use warpsim_engine::Scaling;
 use warpsim_engine::worker::Options;
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, Config, HostId, HostList, HostsFile, Location};
+use warpsim_recovery::{AuthorityKind, Config, HostId, HostsFile, Location};
 use warpsim_runtime::{Job, PausePoint, Simulation, WatchdogLimits};
-use warpsim_transport::{Guest, Host, Hosts, Identity, Secret};
+use warpsim_transport::{Guest, Hosts, Identity, Secret};
 
+use crate::roster::{Edits, roster_of};
 use crate::{Completion, build_hash};
 
 /// At least this many machines get work in a run that can't change its number of hosts later, since the forecast may be
@@ -69,8 +70,8 @@ pub struct Place {
     pub completion: Option<Completion>,
     /// What its launcher has told it. A host that is started by hand has none.
     pub launch: Option<Launch>,
-    /// The hosts whose lines that has removed from its hosts file.
-    pub removed: BTreeSet<HostId>,
+    /// What that has changed in its hosts file.
+    pub edits: Edits,
     /// Who this host is, if no file lists it.
     pub guest: Option<Guest>,
 }
@@ -96,7 +97,7 @@ impl Place {
             cluster: None,
             completion: None,
             launch: None,
-            removed: BTreeSet::new(),
+            edits: Edits::default(),
             guest: None,
         }
     }
@@ -106,34 +107,34 @@ impl Settings {
     /// The protocol's settings for one host, short of what its disk remembers.
     pub(crate) fn config(
         &self,
-        Place { me, cluster, launch, removed, guest, .. }: &Place,
+        Place { me, cluster, launch, edits, guest, .. }: &Place,
         simulation: &dyn Simulation,
     ) -> Config {
         let hosts = cluster.as_ref().map(|(hosts, _)| hosts);
         let machines = hosts.map_or(vec![*me], Hosts::machines);
-        let HostList { mut locations, voters, lines } =
-            host_list(hosts.map_or(&[], |hosts| &hosts.0), &machines, removed);
+        let roster = roster_of(hosts, edits);
+        let mut locations = roster.locations.clone();
         let Launch { floor, run, copy_of, .. } = launch.unwrap_or_default();
         let authority = match run {
             _ if !self.etcd.is_empty() => AuthorityKind::Etcd,
             _ if self.store.is_some() => AuthorityKind::Store,
             Some(run) => AuthorityKind::Launcher(run),
             None if launch.is_some() || locations.len() == 1 => AuthorityKind::Disk,
-            None => AuthorityKind::Hosts(HostsFile::new(lines, &Vec::from_iter(locations.values().copied()))),
+            None => AuthorityKind::Hosts(HostsFile::new(
+                roster.lines,
+                &Vec::from_iter(locations.values().copied()),
+            )),
         };
         if let Some((guest, Hosts(hosts))) = guest.as_ref().zip(hosts) {
-            let like = |test: &dyn Fn(&Host) -> bool| {
-                hosts.iter().position(test).map(|host| locations[&HostId(host as u32)])
-            };
-            let rack = like(&|host| host.rack.is_none()).map_or(HostId(u32::MAX), |at| at.rack);
-            let location = like(&|host| host.name == guest.name).unwrap_or(Location { machine: *me, rack });
-            locations.insert(*me, location);
+            let neighbour = hosts.iter().position(|host| host.name == guest.name);
+            let unknown = Location { machine: *me, rack: None };
+            locations.insert(*me, neighbour.map_or(unknown, |host| locations[&HostId(host as u32)]));
         }
         Config {
             me: *me,
             locations,
-            size: voters.len(),
-            voters,
+            size: roster.voters.len(),
+            roster,
             guests: guest.iter().map(|guest| (guest.id, guest.name.to_string())).collect(),
             machine_id: None,
             incarnation: warpsim_transport::random(),
@@ -146,12 +147,10 @@ impl Settings {
             outlook: hosts.map(|_| simulation.outlook()).unwrap_or_default().into(),
             authority,
             takes_over: self.takes_over,
-            lines,
             shared_store: self.store.is_some(),
             checkpoint_every: self.checkpoint_every,
             until: self.options.until,
             is_launched: launch.is_some(),
-            has_launcher_caught_up: false,
             floor,
             launchers: run.filter(|_| floor > Time::ZERO).into_iter().collect(),
             copy_of,
@@ -164,7 +163,7 @@ impl Settings {
     pub(crate) fn useful_hosts(&self, config: &Config, scaling: &Scaling, round_trip: Duration) -> usize {
         let hosts = config.host_count();
         let machines =
-            BTreeSet::from_iter(config.voters.iter().map(|host| config.locations[host].machine)).len();
+            BTreeSet::from_iter(config.roster.voters.iter().map(|host| config.locations[host].machine)).len();
         if self.workers.is_some() {
             return if scaling.pieces >= MANY_PIECES { hosts.min(scaling.pieces) } else { hosts };
         }
@@ -200,41 +199,36 @@ impl Settings {
             || ("hosts file", blake3::hash(format!("{hosts:?}").as_bytes()).to_string()),
             |launch| ("launcher, or other flags", launch.name.to_string()),
         );
-        let parts = [
-            hosts,
-            ("--until", format!("{:?}", self.options.until)),
-            ("--keep-checkpoints", format!("{:?}", (self.keeps_checkpoints, &self.options.cut_at))),
-            ("--store", format!("{:?}", self.store)),
-            ("--etcd", format!("{:?}", self.etcd)),
-            ("--run-name", self.etcd_key.clone()),
-        ];
-        Ok([identity_of(&self.job)?, parts.map(|(what, value)| (what.into(), value)).into()].concat())
+        self.identity_with(
+            [hosts].into_iter().chain(self.naming_flags().map(|(flag, _, value)| (flag, value))),
+        )
     }
-}
 
-/// What a host must have in common with a run that it is to join. It takes all else from the run.
-pub(crate) fn identity_of(job: &Job) -> std::io::Result<Identity> {
-    Ok(vec![("build of warpsim".into(), build_hash()?.to_owned()), ("scenario".into(), job.fingerprint())])
-}
-
-/// `machines` has each host's first neighbour. A lone host has no line.
-pub(crate) fn host_list(lines: &[Host], machines: &[HostId], removed: &BTreeSet<HostId>) -> HostList {
-    let rack_of = |host: HostId| lines.iter().position(|other| other.rack == lines[host.index()].rack);
-    let locate = |&machine| Location { machine, rack: HostId(rack_of(machine).unwrap_or(0) as u32) };
-    let voters =
-        BTreeSet::from_iter((0..machines.len() as u32).map(HostId).filter(|host| !removed.contains(host)));
-    HostList {
-        locations: (0..).map(HostId).zip(machines.iter().map(locate)).collect(),
-        lines: hash_lines(voters.iter().filter_map(|host| lines.get(host.index()))),
-        voters,
+    /// What a guest must have in common with the run that it is to join. It takes all else from the run.
+    pub(crate) fn guests_identity(&self) -> std::io::Result<Identity> {
+        self.identity_with(
+            self.naming_flags()
+                .into_iter()
+                .filter_map(|(flag, is_given, value)| is_given.then_some((flag, value))),
+        )
     }
-}
 
-/// Ports are left out, since a launcher may draw others each time.
-fn hash_lines<'h>(hosts: impl Iterator<Item = &'h Host>) -> u64 {
-    let lines = Vec::from_iter(hosts.map(|host| (&host.name, &host.rack)));
-    let hash = blake3::hash(&postcard::to_stdvec(&lines).expect("it is plain data"));
-    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    /// The flags that tell two runs of one scenario apart, each with whether it was given, and its value.
+    fn naming_flags(&self) -> [(&'static str, bool, String); 5] {
+        let Self { options, keeps_checkpoints, store, etcd, etcd_key, .. } = self;
+        [
+            ("--until", options.until.is_some(), format!("{:?}", options.until)),
+            ("--keep-checkpoints", *keeps_checkpoints, format!("{:?}", (keeps_checkpoints, &options.cut_at))),
+            ("--store", store.is_some(), format!("{store:?}")),
+            ("--etcd", !etcd.is_empty(), format!("{etcd:?}")),
+            ("--run-name", !etcd_key.ends_with('/'), etcd_key.clone()),
+        ]
+    }
+
+    fn identity_with(&self, more: impl Iterator<Item = (&'static str, String)>) -> std::io::Result<Identity> {
+        let parts = [("build of warpsim", build_hash()?.to_owned()), ("scenario", self.job.fingerprint())];
+        Ok(parts.into_iter().chain(more).map(|(what, value)| (what.into(), value)).collect())
+    }
 }
 
 /// The share of `all` that falls to this `place` among so many. It is one at least.

@@ -9,7 +9,7 @@ use warpsim_catalog::RunId;
 use warpsim_engine::partition::Outlook;
 use warpsim_model::{Segment, Time};
 
-use crate::{AuthorityKind, HostId, HostsFile, Memory};
+use crate::{AuthorityKind, HostId, HostsFile, Memory, Roster};
 
 /// On how many machines each file of a commit is kept.
 pub(crate) const COPIES: usize = 3;
@@ -19,8 +19,8 @@ pub(crate) const COPIES: usize = 3;
 pub struct Location {
     /// Its machine.
     pub machine: HostId,
-    /// Its rack. All hosts whose racks are unknown count as one rack.
-    pub rack: HostId,
+    /// Its rack. One that is not known may be any, so it counts as none.
+    pub rack: Option<HostId>,
 }
 
 /// How far apart some copies are: on how many hosts, machines and racks, each counted only as far as a commit needs.
@@ -34,7 +34,7 @@ impl Spread {
         for Location { machine, rack } in locations {
             hosts += 1;
             machines.insert(machine);
-            racks.insert(rack);
+            racks.extend(rack);
             if machines.len() >= COPIES && racks.len() > 1 {
                 break;
             }
@@ -42,8 +42,12 @@ impl Spread {
         Self(hosts.min(COPIES), machines.len().min(COPIES), racks.len().min(2))
     }
 
-    pub(crate) fn has_several_racks(self) -> bool {
-        self.2 > 1
+    pub(crate) fn racks(self) -> usize {
+        self.2
+    }
+
+    pub(crate) fn covers(self, wanted: Self) -> bool {
+        self.0 >= wanted.0 && self.1 >= wanted.1 && self.2 >= wanted.2
     }
 }
 
@@ -55,26 +59,15 @@ impl HostsFile {
     }
 }
 
-/// A hosts file, which a launcher may change while its hosts run.
-#[derive(Clone, Debug)]
-pub struct HostList {
-    /// Where each host is that it has ever listed.
-    pub locations: BTreeMap<HostId, Location>,
-    /// See [`Config::voters`].
-    pub voters: BTreeSet<HostId>,
-    /// See [`Config::lines`].
-    pub lines: u64,
-}
-
 /// One host's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// This host.
     pub me: HostId,
-    /// Where each host is.
+    /// The latest roster that it has heard of.
+    pub roster: Arc<Roster>,
+    /// Where each host is. Unlike the roster's, these allow for guests, and for hosts that have turned out to share a machine.
     pub locations: BTreeMap<HostId, Location>,
-    /// The hosts that the hosts file lists now. Only they vote, or begin to lead.
-    pub voters: BTreeSet<HostId>,
     /// The addresses of the *guests*: the hosts that have joined, though no file has ever listed them.
     pub guests: BTreeMap<HostId, String>,
     /// How many hosts the leader has to keep in touch with. Timeouts go by this.
@@ -99,8 +92,6 @@ pub struct Config {
     pub authority: AuthorityKind,
     /// Whether to go on though the authority that the disks remember can't be read.
     pub takes_over: bool,
-    /// The [hash](HostsFile::lines) of the hosts file's lines.
-    pub lines: u64,
     /// Whether checkpoints go to one store that all hosts reach, and not to the hosts' disks.
     pub shared_store: bool,
     /// Wall time between checkpoints. With none, it follows from their cost.
@@ -109,8 +100,6 @@ pub struct Config {
     pub until: Option<Time>,
     /// Whether a launcher has started this host, and prints its lines.
     pub is_launched: bool,
-    /// Whether that is sure that its record is not an old one: the last [`Input::LauncherCaughtUp`](crate::Input).
-    pub has_launcher_caught_up: bool,
     /// The last commit that the launcher, or any folder on this host's disk, had recorded when this host started.
     pub floor: Time,
     /// The launchers' folders whose records are in that, unless they have none.
@@ -124,15 +113,15 @@ pub struct Config {
 impl Config {
     /// How many hosts are listed.
     pub fn host_count(&self) -> usize {
-        self.voters.len()
+        self.roster.voters.len()
     }
 
     pub(crate) fn hosts(&self) -> impl Iterator<Item = HostId> + Clone {
-        self.voters.iter().copied()
+        self.roster.voters.iter().copied()
     }
 
     pub(crate) fn is_voter(&self, host: HostId) -> bool {
-        self.voters.contains(&host)
+        self.roster.voters.contains(&host)
     }
 
     pub(crate) fn votes(&self, hosts: impl IntoIterator<Item = HostId>) -> usize {
@@ -141,8 +130,9 @@ impl Config {
 
     /// Whether an epoch of these hosts may commit. Where records must be found again, only those of listed hosts count.
     pub(crate) fn can_commit(&self, hosts: impl Iterator<Item = HostId>) -> bool {
-        let hosts = Vec::from_iter(hosts.filter(|&host| self.is_voter(host) || !self.needs_majority()));
-        (!self.needs_majority() || self.is_majority(hosts.len())) && self.has_room_for_copies(hosts)
+        let hosts = Vec::from_iter(hosts);
+        (!self.needs_majority() || self.is_majority(self.votes(hosts.iter().copied())))
+            && self.is_durable_on(hosts)
     }
 
     /// Whether the hosts' own records must keep a commit from being taken back. They do under a launcher too, whose disk
@@ -174,16 +164,35 @@ impl Config {
         hosts.iter().rev().take(machines).sum()
     }
 
-    /// Whether these hosts can keep copies as far apart as a commit needs: on three machines in two racks,
-    /// or on as many as the run has.
-    fn has_room_for_copies(&self, hosts: Vec<HostId>) -> bool {
-        self.shared_store || self.is_spread_out(hosts)
+    /// Whether a file on these hosts has the copies that a commit needs: on three machines in two racks, or on as many as the
+    /// run has. Hosts that are not listed may be gone at the next start. Only under an etcd may they make up the number.
+    pub(crate) fn is_durable_on(&self, hosts: impl IntoIterator<Item = HostId>) -> bool {
+        let hosts =
+            Vec::from_iter(hosts.into_iter().filter(|&host| self.is_voter(host) || !self.needs_majority()));
+        self.shared_store || hosts.iter().any(|&host| self.is_voter(host)) && self.is_spread_out(hosts)
     }
 
     /// Whether copies on these hosts are as far apart as the run's hosts allow.
     pub fn is_spread_out(&self, hosts: impl IntoIterator<Item = HostId>) -> bool {
-        let (found, wanted) = (self.spread(hosts), self.spread(self.hosts()));
-        found.0 >= wanted.0 && found.1 >= wanted.1 && found.2 >= wanted.2
+        self.spread(hosts).covers(self.spread(self.hosts()))
+    }
+
+    /// Goes by this roster from now on. What is known of shared machines stays.
+    pub fn adopt(&mut self, roster: Arc<Roster>) {
+        for (&host, listed) in &roster.locations {
+            let known = self.locations.get(&listed.machine).copied();
+            self.locations.entry(host).or_insert(known.unwrap_or(*listed));
+        }
+        // A line that is gone no longer says where its machine is.
+        let racks = BTreeMap::from_iter(
+            roster
+                .voters
+                .iter()
+                .rev()
+                .map(|host| (self.locations[host].machine, roster.locations[host].rack)),
+        );
+        self.locations.values_mut().for_each(|at| at.rack = racks.get(&at.machine).copied().flatten());
+        (self.size, self.roster) = (self.size.max(roster.voters.len()), roster);
     }
 
     /// Takes note that two hosts are on one machine. Returns whether that is news.

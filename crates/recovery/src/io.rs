@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, Retention, RunId};
 use warpsim_engine::Load;
+use warpsim_model::Time;
 
 use crate::{
-    Announcement, Ending, Failure, HostId, HostList, Mark, Marks, Message, Note, Pids, Plan, Proposal,
+    Announcement, Ending, Failure, HostId, Mark, Marks, Message, Note, Pids, Plan, Proposal, Roster,
     RunState, Stored,
 };
 
@@ -19,10 +20,12 @@ pub enum Input {
     Tick,
     /// The run is about to be stopped, so checkpoints are wanted without delay.
     PrepareToStop,
+    /// Whoever was about to stop the run has been succeeded.
+    CarryOn,
     /// This host is to hand its work and its files over to the others, and leave.
     Leave,
     /// The launcher has read its hosts file again.
-    HostsChanged(HostList),
+    Roster(Arc<Roster>),
     /// The round trip to other hosts so far, and the [`Config::most_working`](crate::Config::most_working) that suits it.
     NetworkMeasured(Duration, usize),
     /// A message from another host.
@@ -62,8 +65,8 @@ pub enum Input {
     Proposed(u64, Result<RunState, String>),
     /// Answers [`Action::Remember`] once the note is synced.
     Remembered(RunId),
-    /// Whether this host's launcher is sure that its record is not an old one. That is not known of one that has just attached.
-    LauncherCaughtUp(bool),
+    /// A launcher hears this host. It says so every second, with its last commit if it is sure that its record is not an old one.
+    LauncherHeard(Option<Time>),
     /// This host has published the run's files, or is done with [`Action::Fetch`]. The bytes are for every host.
     Published(Vec<u8>),
     /// Answers [`Action::AnnounceOrDrop`] with whether the line was printed.
@@ -77,6 +80,8 @@ pub enum Input {
 pub enum Action {
     /// Send a message. It may be lost, late or overtaken.
     Send(HostId, Message),
+    /// Take note of the addresses in this roster, which is now the latest.
+    Adopt(Arc<Roster>),
     /// List this host's disk.
     ListDisk(EpochId),
     /// List the shared store, and draw an id for the run there if it has none.

@@ -16,7 +16,7 @@ use crate::plan::History;
 use crate::sickness::eviction::{Evictions, Penalty};
 use crate::sickness::failure_policy::FailureCounts;
 use crate::sickness::lapses::Interruptions;
-use crate::{Ending, Failure, HostId, Location, Pids};
+use crate::{Ending, Failure, HostId, Location, Pids, Roster, RosterVersion};
 
 /// A message between hosts, numbered so that one that was overtaken can be dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +26,7 @@ pub struct Message {
     /// The sender's [`Node::age`](crate::Node::age).
     pub(crate) age: Duration,
     pub(crate) times: LeaseTimes,
+    pub(crate) roster: RosterVersion,
     /// The sender's location and address, if it is a guest.
     pub(crate) guest: Option<(Location, String)>,
     pub(crate) body: Body,
@@ -45,6 +46,8 @@ pub(crate) enum Body {
     Goodbye,
     /// The sender hears the receiver's heartbeats, though it does not follow it.
     Heard,
+    /// The sender's roster, since the receiver has an earlier one.
+    Roster(Arc<Roster>),
     Signal(Signal),
     Relayed(EpochId, Relayed),
 }
@@ -53,7 +56,7 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Relayed {
     Plan(Part),
-    Roster(Arc<Vec<(HostId, Pids)>>),
+    Processes(Arc<Vec<(HostId, Pids)>>),
 }
 
 /// What it takes to [find a silent host](crate::silence). None has a bearing on leases.
@@ -77,7 +80,7 @@ pub(crate) struct Heartbeat {
     pub report: Receipt,
     /// These four grow with the number of hosts, so they go only to those that lack them.
     pub plan: Option<Part>,
-    pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
+    pub processes: Option<Arc<Vec<(HostId, Pids)>>>,
     pub to_record: Option<CommitDelta>,
     pub evictions: Option<Evictions>,
     /// What the epoch's last recorded checkpoint has made obsolete.
@@ -107,7 +110,7 @@ pub(crate) struct Orders {
     pub stage: Stage,
     /// Whether hosts that have the plan may begin.
     pub may_begin: bool,
-    /// Whether the plan or the roster is left to [relays](crate::relay) for now.
+    /// Whether the plan or the list of processes is left to [relays](crate::relay) for now.
     pub is_relayed: bool,
     /// What the authority held, once the epoch is sure not to begin before an announced commit.
     pub latest: Option<Latest>,
@@ -162,6 +165,11 @@ pub(crate) struct Status {
     pub knowledge: Knowledge,
     /// The time of the last commit that the host knows of.
     pub floor: Time,
+    /// For how long it has run, if it was given `--take-over`, and how long ago it heard of a new commit. Pauses count.
+    pub take_over_age: Option<Duration>,
+    pub commit_age: Option<Duration>,
+    /// Whether its [login](crate::login) is steady.
+    pub has_steady_login: bool,
     /// The greatest number of any term that it has heard of.
     pub term: u64,
     /// Its [`Config::machine_id`](crate::Config::machine_id).
@@ -188,6 +196,8 @@ pub(crate) enum Activity {
     Listing(EpochId),
     /// With the next part of its [`Report`], and how much of the plan has come.
     Listed(EpochId, Part, Receipt),
+    /// It can't use the plan, for this reason.
+    Refused(EpochId, String),
     Working(EpochId, Work),
 }
 
@@ -214,7 +224,7 @@ pub(crate) struct Report {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Work {
     pub pids: Option<Pids>,
-    pub has_roster: bool,
+    pub has_processes: bool,
     /// Whether it has told the user where the epoch resumes, and the last commit that it has told of.
     pub has_resumed: bool,
     pub announced: Option<Time>,

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_catalog::EpochId;
@@ -12,17 +13,19 @@ use crate::leader::Leader;
 use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Reach, Signal, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
+use crate::roster::Laggards;
 use crate::shutdown::Shutdown;
 use crate::sickness::eviction::Penalty;
 use crate::sickness::reach::Candidate;
 use crate::silence::SilenceDetector;
-use crate::{Action, Config, Ending, HostId, HostList, Input, Message, Plan, timeouts};
+use crate::{Action, Config, Ending, HostId, Input, Message, Plan, Roster, timeouts};
 
 /// One host's part in the protocol.
 pub struct Node {
     config: Config,
     participant: Participant,
     silence: SilenceDetector,
+    laggards: Laggards,
     role: Role,
     leaders: BTreeMap<HostId, Candidate>,
     /// The hosts that claimed to lead when this host's leader was quarantined, with its claim, and until when they are
@@ -70,7 +73,12 @@ impl Node {
     pub fn new(config: Config) -> Self {
         let guest =
             config.guests.get(&config.me).map(|address| (config.locations[&config.me], address.clone()));
-        let mut out = Outbox { incarnation: config.incarnation, guest, ..Outbox::default() };
+        let mut out = Outbox {
+            incarnation: config.incarnation,
+            roster: config.roster.version,
+            guest,
+            ..Outbox::default()
+        };
         let (mut participant, now) = (Participant::new(&config), Duration::ZERO);
         participant.list_disk(now, EpochId::default(), &mut out);
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
@@ -87,6 +95,7 @@ impl Node {
             leaders,
             passed_over: BTreeMap::new(),
             silence: SilenceDetector::default(),
+            laggards: Laggards::default(),
             next_step: now,
             leaving_since: None,
             now,
@@ -148,6 +157,11 @@ impl Node {
         self.config.guests.keys().any(|guest| shutdown.awaited.contains(guest))
     }
 
+    /// Whether the leader is seeing this host off, so that others will take its work and its files over.
+    pub fn is_handing_over(&self) -> bool {
+        self.participant.evictions.penalty(self.config.me) == Some(Penalty::Leaving)
+    }
+
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.out.actions.pop_front()
@@ -165,27 +179,14 @@ impl Node {
         }
         let is_tick = matches!(input, Input::Tick);
         match (input, &mut self.role) {
-            (Input::PrepareToStop, _) => {
-                self.config.checkpoint_every = Some(timeouts::QUICK_HEARTBEAT);
-                self.participant.stopping_since.get_or_insert(self.now);
-            }
+            (Input::PrepareToStop, _) => _ = self.participant.stopping_since.get_or_insert(self.now),
+            (Input::CarryOn, _) => self.participant.stopping_since = None,
             (Input::NetworkMeasured(round_trip, hosts), _) => {
                 self.out.lease.round_trip = round_trip;
                 (self.participant.round_trip, self.config.most_working) = (round_trip, hosts)
             }
-            (Input::Leave, _) => {
-                self.leaving_since.get_or_insert(self.now);
-                self.participant.voter.knowledge.is_leaving = true;
-            }
-            (Input::HostsChanged(HostList { locations, voters, lines }), role) => {
-                let Self { now, participant, config, out, .. } = self;
-                locations.into_iter().for_each(|(host, at)| _ = config.locations.entry(host).or_insert(at));
-                (config.size, config.voters, config.lines) = (config.size.max(voters.len()), voters, lines);
-                if let Role::Leading(leading) = role {
-                    leading.0.note_hosts_changed(&mut Context { now: *now, me: participant, config, out });
-                }
-            }
-            (Input::LauncherCaughtUp(has), _) => self.config.has_launcher_caught_up = has,
+            (Input::Leave, _) => self.leave(),
+            (Input::Roster(roster), _) => self.adopt(roster),
             (Input::Message(from, message), _) => self.receive(from, message),
             (Input::Gone(host), _) => self.give_up_on(host),
             (Input::Published(bytes), _) => self.finish(Ending::Published(bytes)),
@@ -255,6 +256,31 @@ impl Node {
         }
     }
 
+    fn leave(&mut self) {
+        self.leaving_since.get_or_insert(self.now);
+        self.participant.voter.knowledge.is_leaving = true;
+    }
+
+    /// Goes by this roster if it is a later one, whoever has sent it.
+    fn adopt(&mut self, roster: Arc<Roster>) {
+        if roster.version <= self.config.roster.version {
+            return;
+        }
+        self.out.roster = roster.version;
+        self.out.act(Action::Adopt(roster.clone()));
+        self.config.adopt(roster);
+        if !self.config.is_voter(self.config.me) && self.out.guest.is_none() {
+            self.leave();
+        }
+        self.note_hosts_changed();
+    }
+
+    fn note_hosts_changed(&mut self) {
+        if let Self { role: Role::Leading(leading), now, participant, config, out, .. } = self {
+            leading.0.note_hosts_changed(&mut Context { now: *now, me: participant, config, out });
+        }
+    }
+
     fn give_up_on(&mut self, host: HostId) {
         match &mut self.role {
             Role::Leading(leading) => _ = leading.0.followers.remove(&host),
@@ -264,11 +290,23 @@ impl Node {
         }
     }
 
-    fn receive(&mut self, from: HostId, Message { incarnation, number, age, times, guest, body }: Message) {
+    fn receive(
+        &mut self,
+        from: HostId,
+        Message { incarnation, number, age, times, roster, guest, body }: Message,
+    ) {
+        if let Body::Roster(roster) = &body {
+            self.adopt(roster.clone());
+        }
+        self.laggards.note(self.now, from, roster, &self.config, &mut self.out);
         if let Some((location, address)) = guest {
             self.config.locations.entry(from).or_insert(location);
             self.config.guests.insert(from, address);
         } else if !self.config.locations.contains_key(&from) {
+            // Any answer shows it that this host lacks its roster.
+            if roster > self.config.roster.version {
+                self.out.send(from, Body::Signal(Signal::Alive));
+            }
             return;
         }
         self.out.age = self.out.age.max(age);
@@ -279,6 +317,14 @@ impl Node {
         self.silence.note_message(self.now, from);
         if !matches!(body, Body::Signal(_) | Body::Relayed(..)) {
             self.out.lease.note_message(from, incarnation, times);
+        }
+        if let (Body::Status(status), Role::Leading(_)) = (&body, &self.role)
+            && let Some(first) = status.machine_id.map(|id| *self.machines.entry(id).or_insert(from))
+            && first != from
+            && self.config.join_machines([first, from])
+        {
+            self.out.notice(format!("{first} and {from} are on one machine, which counts once"));
+            self.note_hosts_changed();
         }
         match (body, &mut self.role) {
             (Body::Signal(Signal::Probe), _) => self.out.send(from, Body::Signal(Signal::Alive)),
@@ -307,12 +353,6 @@ impl Node {
             (Body::Status(status), Role::Leading(leading)) => {
                 let (leader, orders) = &mut **leading;
                 self.used.insert((from, incarnation), status.used);
-                if let Some(first) = status.machine_id.map(|id| *self.machines.entry(id).or_insert(from))
-                    && first != from
-                    && self.config.join_machines([first, from])
-                {
-                    self.out.notice(format!("{first} and {from} are on one machine, which counts once"));
-                }
                 if leader.note_status(self.now, from, incarnation, *status, &self.config) {
                     self.out.send(
                         from,
@@ -327,7 +367,15 @@ impl Node {
             {
                 self.silence.probe(self.now, host)
             }
-            (Body::Status(_) | Body::Signal(_) | Body::Heard | Body::Fetching | Body::Goodbye, _) => {}
+            (
+                Body::Status(_)
+                | Body::Roster(_)
+                | Body::Signal(_)
+                | Body::Heard
+                | Body::Fetching
+                | Body::Goodbye,
+                _,
+            ) => {}
         }
     }
 
@@ -414,8 +462,11 @@ impl Node {
         order.sort();
         // The others may not have heard that this host has resigned, and must have time to miss it.
         let has_penalty = self.participant.evictions.contains(*me);
+        // Any host that the launcher hears is a better leader.
+        let is_unheard =
+            self.config.is_launched && self.participant.login.is_lost(self.now, self.config.size);
         timeouts::SUCCESSION * order.iter().position(|(.., host)| host == me).unwrap_or(0) as u32
-            + self.participant.suspicion(&self.config) * 2 * u32::from(has_penalty)
+            + self.participant.suspicion(&self.config) * (2 * u32::from(has_penalty) + u32::from(is_unheard))
     }
 
     /// Lets the leader and this host's own participant answer each other, until neither has anything new.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::lease::Lease;
 use crate::message::Body;
-use crate::{Action, Announcement, HostId, Location, Message};
+use crate::{Action, Announcement, HostId, Location, Message, RosterVersion};
 
 /// Collects a node's actions, and numbers its messages.
 #[derive(Default)]
@@ -14,6 +14,7 @@ pub(crate) struct Outbox {
     pub count: u64,
     pub age: Duration,
     pub lease: Lease,
+    pub roster: RosterVersion,
     pub guest: Option<(Location, String)>,
     pub actions: VecDeque<Action>,
 }
@@ -25,11 +26,11 @@ impl Outbox {
 
     pub fn send(&mut self, to: HostId, body: Body) {
         self.count += 1;
-        let Self { incarnation, count: number, age, .. } = *self;
+        let Self { incarnation, count: number, age, roster, .. } = *self;
         let times = self.lease.times(to, matches!(body, Body::Status(_)));
         self.act(Action::Send(
             to,
-            Message { incarnation, number, age, times, guest: self.guest.clone(), body },
+            Message { incarnation, number, age, times, roster, guest: self.guest.clone(), body },
         ));
     }
 

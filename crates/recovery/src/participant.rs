@@ -9,6 +9,7 @@ use warpsim_model::Time;
 use crate::authority::Voter;
 use crate::failure_rate::FailureRate;
 use crate::leader::slowdown::Reading;
+use crate::login::Login;
 use crate::message::{
     Activity, Heartbeat, Measurements, Participation, Relayed, Report, Stage, Status, Work,
 };
@@ -18,7 +19,7 @@ use crate::sickness::eviction::Evictions;
 use crate::sickness::failure_policy::FailureCounts;
 use crate::sickness::lapses::Interruptions;
 use crate::timeouts::MOST_STRETCH;
-use crate::{Action, Announcement, Config, Failure, HostId, Input, Pids, Plan, timeouts};
+use crate::{Action, Announcement, AuthorityKind, Config, Failure, HostId, Input, Pids, Plan, timeouts};
 
 /// Timeouts stretch by one more times their length for each view change beyond this many, up to [`MOST_STRETCH`] times.
 const TOLERATED_VIEW_CHANGES: u32 = 2;
@@ -34,6 +35,7 @@ pub(crate) struct Participant {
     next_plan: Assembly<Arc<Plan>>,
     measurements: Measurements,
     pub voter: Voter,
+    pub login: Login,
     /// The greatest number of any term that it has heard of.
     pub term: u64,
     /// The plan of this epoch, or else of the last that this host took part in.
@@ -83,6 +85,8 @@ pub(crate) struct Participant {
     strain: u32,
     /// The last commit that a heartbeat has told of.
     pub last_commit: Option<CheckpointId>,
+    /// When that was, by the real clock.
+    commit_heard_at: Option<Duration>,
     /// When a heartbeat last told of an epoch.
     epoch_seen_at: Duration,
     /// When this host first recorded a checkpoint at the time to stop at.
@@ -119,11 +123,15 @@ impl Participant {
         };
         // It stretches, since a store that is merely slow holds up each leader's disk in turn.
         let patience = timeouts::DISK_TASK_FACTOR * self.stretch();
+        let clock = now + self.interruptions.paused;
         Status {
             activity,
             knowledge: self.voter.knowledge.clone(),
             term: self.term,
             floor: self.floor,
+            take_over_age: config.takes_over.then_some(clock),
+            commit_age: self.commit_heard_at.map(|at| clock - at),
+            has_steady_login: self.login.is_steady(now),
             machine_id: config.machine_id,
             disk_silence: self.disk_silence.max((now - task_since) / patience),
             evictions: self.evictions_digest,
@@ -166,7 +174,7 @@ impl Participant {
     pub fn running_plan(&self) -> Option<&Plan> {
         self.plan
             .as_deref()
-            .filter(|_| matches!(&self.activity, Activity::Working(_, work) if work.has_roster))
+            .filter(|_| matches!(&self.activity, Activity::Working(_, work) if work.has_processes))
     }
 
     /// How many times as long as usual timeouts are.
@@ -204,12 +212,14 @@ impl Participant {
         if orders.stage != Stage::ViewChange {
             self.epoch_seen_at = now;
         }
-        // A host that needs a lease has yet to print the commit, which a shorter timeout might keep it from.
         if let Some(commit) = &orders.to_announce
             && self.last_commit.replace(commit.checkpoint) != self.last_commit
-            && !(self.needs_lease(config) && matches!(self.activity, Activity::Working(..)))
         {
-            self.strain /= 2;
+            self.commit_heard_at = Some(out.lease.clock);
+            // A host that needs a lease has yet to print the commit, which a shorter timeout might keep it from.
+            if !(self.needs_lease(config) && matches!(self.activity, Activity::Working(..))) {
+                self.strain /= 2;
+            }
         }
         match &self.activity {
             Activity::Working(epoch, _) if *epoch == orders.epoch => {
@@ -232,13 +242,22 @@ impl Participant {
                     orders.may_begin
                         && plan.epoch == orders.epoch
                         && is_for_me(plan)
-                        && plan.is_well_formed(config)
+                        && plan.roster <= config.roster.version
                 };
                 if let Some(plan) = self.next_plan.value().filter(is_usable).cloned() {
-                    self.start(now, &plan, config, out);
+                    match plan.flaw(config) {
+                        None => self.start(now, &plan, config, out),
+                        Some(flaw) => {
+                            out.notice(format!(
+                                "{} refuses the plan of {}, since {flaw}",
+                                config.me, plan.leader
+                            ));
+                            self.activity = Activity::Refused(plan.epoch, flaw);
+                        }
+                    }
                 }
             }
-            Activity::Listing(epoch) if *epoch == orders.epoch => {}
+            Activity::Listing(epoch) | Activity::Refused(epoch, _) if *epoch == orders.epoch => {}
             _ if orders.stage == Stage::ViewChange => {
                 self.stand_down(config, out);
                 (self.activity, self.recent_view_changes) =
@@ -265,10 +284,10 @@ impl Participant {
                     *receipt = self.next_plan.receipt();
                 }
             }
-            (Relayed::Roster(roster), Activity::Working(epoch, work), Some(plan))
-                if *epoch == of && !work.has_roster =>
+            (Relayed::Processes(processes), Activity::Working(epoch, work), Some(plan))
+                if *epoch == of && !work.has_processes =>
             {
-                announce_start(work, plan, roster, out)
+                announce_start(work, plan, processes, out)
             }
             _ => {}
         }
@@ -318,15 +337,15 @@ impl Participant {
             out.lease.note_commit();
         }
         work.is_bound = out.lease.is_held_outside(plan, config);
-        if let Some(roster) = heartbeat.roster.clone().filter(|_| !work.has_roster) {
+        if let Some(processes) = heartbeat.processes.clone().filter(|_| !work.has_processes) {
             if orders.is_relayed {
-                plan.relay(config.me, || vec![Relayed::Roster(roster.clone())], out);
+                plan.relay(config.me, || vec![Relayed::Processes(processes.clone())], out);
             }
-            announce_start(work, plan, roster, out);
+            announce_start(work, plan, processes, out);
         }
         if !counts {
             self.pass_over_lines(plan.stop(config.until));
-        } else if work.has_roster && orders.may_print {
+        } else if work.has_processes && orders.may_print {
             let is_due = self.resumption == Resumption::Untold
                 || self.announced < orders.to_announce.as_ref().map(CommitDelta::time)
                 || matches!(self.resumption, Resumption::Recomputing(lost) if self.retention.is_some_and(|it| it.from >= lost));
@@ -458,6 +477,13 @@ impl Participant {
             (Input::Remembered(run), _) => self.voter.note_synced(run),
             (Input::Proposed(_, answer), _) => self.voter.knowledge.reaches_etcd = answer.is_ok(),
             (Input::Announced(is_printed), _) => self.note_announced(is_printed),
+            (Input::LauncherHeard(last_commit), _) => {
+                self.login.note_answer(now);
+                if let (Some(time), AuthorityKind::Launcher(run)) = (last_commit, config.authority) {
+                    self.floor = self.floor.max(time);
+                    self.voter.catch_up_from_launcher(run, time);
+                }
+            }
             (Input::Used(used), _) => self.used = used,
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
@@ -515,7 +541,7 @@ impl Participant {
     }
 }
 
-fn announce_start(work: &mut Work, plan: &Plan, roster: Arc<Vec<(HostId, Pids)>>, out: &mut Outbox) {
-    work.has_roster = true;
-    out.announce(Announcement::Started { leader: plan.leader, roster, last_commit: plan.floor });
+fn announce_start(work: &mut Work, plan: &Plan, processes: Arc<Vec<(HostId, Pids)>>, out: &mut Outbox) {
+    work.has_processes = true;
+    out.announce(Announcement::Started { leader: plan.leader, roster: processes, last_commit: plan.floor });
 }

@@ -12,7 +12,7 @@ use warpsim_engine::Totals;
 use warpsim_engine::partition::Partition;
 use warpsim_model::{Segment, Time};
 
-use crate::{Config, HostId, Location};
+use crate::{Config, HostId, Location, RosterVersion};
 
 /// Hosts whose [stolen time](Config::stolen) differs by less than this many percent are equally good.
 const STOLEN_GRAIN: u32 = 4;
@@ -26,6 +26,8 @@ pub struct Plan {
     pub epoch: EpochId,
     /// Who made it, and will publish.
     pub leader: HostId,
+    /// The roster that it was made for. A member begins only once it has that, or a later one.
+    pub roster: RosterVersion,
     /// Who takes part, in the order of the hosts file.
     pub members: Vec<Member>,
     /// The addresses of the guests that take part or hold files.
@@ -59,6 +61,8 @@ pub struct Member {
     pub incarnation: u64,
     /// Where it is.
     pub location: Location,
+    /// Whether the roster lists it.
+    pub is_listed: bool,
     /// How many workers it runs at once. With none, it is there only to keep copies.
     pub workers: u32,
     /// Its [`Config::stolen`].
@@ -146,7 +150,7 @@ impl Plan {
     }
 
     /// Leaves work only to the leader and to the others that lose least time to other VMs. If a spare `gives_cores`, its workers go to a
-    /// host that works on the same machine.
+    /// host that works on the same machine. That is only between listed hosts, since a guest counts all of its machine's cores as its own.
     pub(crate) fn set_spares_aside(&mut self, gives_cores: bool) {
         let most_working = self.sharing.most_working.unwrap_or(usize::MAX);
         let mut others = Vec::from_iter(
@@ -154,13 +158,13 @@ impl Plan {
         );
         others.sort_by_key(|member| member.stolen / STOLEN_GRAIN);
         let spares = others.into_iter().skip(most_working.saturating_sub(1));
-        let freed =
-            Vec::from_iter(spares.map(|spare| (spare.location.machine, std::mem::take(&mut spare.workers))));
-        for (machine, workers) in freed.into_iter().filter(|_| gives_cores) {
-            let neighbours = self
-                .members
-                .iter_mut()
-                .filter(|member| member.workers > 0 && member.location.machine == machine);
+        let freed = Vec::from_iter(
+            spares.map(|spare| (spare.is_listed, spare.location.machine, std::mem::take(&mut spare.workers))),
+        );
+        for (_, machine, workers) in freed.into_iter().filter(|&(is_listed, ..)| gives_cores && is_listed) {
+            let neighbours = self.members.iter_mut().filter(|member| {
+                member.is_listed && member.workers > 0 && member.location.machine == machine
+            });
             neighbours
                 .min_by_key(|member| member.workers)
                 .into_iter()
@@ -227,20 +231,20 @@ impl Plan {
         self.member(host).is_some_and(|member| member.is_needed)
     }
 
-    pub(crate) fn is_well_formed(&self, config: &Config) -> bool {
+    /// Why this host can't begin it, if it can't.
+    pub(crate) fn flaw(&self, config: &Config) -> Option<String> {
         let members = self.members.iter().map(|member| member.host);
+        if !members.clone().is_sorted_by(|a, b| a < b)
+            || self.working().all(|member| member.host != self.leader)
+        {
+            return Some("it is ill-formed".into());
+        }
         let replicas = self.members.iter().flat_map(|member| &member.replicas);
         let file_holders = self.origin.iter().flat_map(|origin| &origin.files).flat_map(|(_, hosts)| hosts);
         let row_holders = self.inherited_rows().iter().flat_map(|rows| &rows.holders);
-        let others = replicas.chain(file_holders).chain(row_holders).copied();
-
-        members.clone().is_sorted_by(|a, b| a < b)
-            && members
-                .chain(others)
-                .all(|host| config.locations.contains_key(&host) || self.guests.contains_key(&host))
-            && self.working().any(|member| member.host == self.leader)
-            && self.member(config.me).is_none_or(|me| {
-                me.workers as usize <= (config.workers as usize + 1) * self.members.len().max(config.size)
-            })
+        let mut named = members.chain(replicas.chain(file_holders).chain(row_holders).copied());
+        let unknown =
+            named.find(|host| !config.locations.contains_key(host) && !self.guests.contains_key(host))?;
+        Some(format!("it names {unknown}, which is not on the roster"))
     }
 }

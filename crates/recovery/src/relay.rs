@@ -1,4 +1,4 @@
-//! An epoch's plan and its roster grow with the number of hosts, and every host needs them. So among many, the leader sends
+//! An epoch's plan and its list of processes grow with the number of hosts, and every host needs them. So among many, the leader sends
 //! them to the first member of each group, which passes them on. It soon sends them itself to any host that still lacks them.
 
 use crate::message::{Body, Relayed};

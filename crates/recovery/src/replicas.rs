@@ -1,38 +1,55 @@
 //! Where an epoch's copies go. Hosts that work keep them as far as they can, so that the spares may come and go.
+//! Listed hosts keep all that they have room for, since only they are sure to be there at the next start.
 
 use std::collections::BTreeMap;
 
 use crate::config::COPIES;
-use crate::{HostId, Member, Plan, Spread};
+use crate::{HostId, Location, Member, Plan, Spread};
 
 /// The members that may be given a copy.
 struct Candidates {
+    /// Whether only copies on listed members count.
+    must_be_listed: bool,
     /// The places in the plan of those that work, and of the others.
     rings: [Vec<usize>; 2],
-    /// How far apart all members are. That is the test by which an epoch may commit.
+    /// How far apart all members are that count. That is the test by which an epoch may commit.
     wanted: Spread,
     copies_kept: BTreeMap<HostId, usize>,
 }
 
 impl Candidates {
-    fn among(plan: &Plan, may_hold: fn(&Member) -> bool) -> Self {
-        let places = (0..plan.members.len()).filter(|&place| may_hold(&plan.members[place]));
+    /// The listed members that `may_hold` a copy, and then all that may.
+    fn in_turn(plan: &Plan, may_hold: fn(&Member) -> bool) -> [Self; 2] {
+        [true, false].map(|must_be_listed| Self::among(plan, must_be_listed, may_hold))
+    }
+
+    fn among(plan: &Plan, must_be_listed: bool, may_hold: fn(&Member) -> bool) -> Self {
+        let all = (0..plan.members.len()).filter(|&place| plan.members[place].is_listed || !must_be_listed);
+        let places = all.clone().filter(|&place| may_hold(&plan.members[place]));
         Self {
+            must_be_listed,
             rings: places.partition(|&place| plan.members[place].workers > 0).into(),
-            wanted: Spread::of(plan.members.iter().map(|member| member.location)),
+            wanted: Spread::of(all.map(|place| plan.members[place].location)),
             copies_kept: BTreeMap::new(),
         }
     }
 
+    /// Where those of the holders are that count.
+    fn locations(&self, plan: &Plan, holders: &[usize]) -> impl Iterator<Item = Location> {
+        let members = holders.iter().map(|&place| &plan.members[place]);
+        members.filter(|member| member.is_listed || !self.must_be_listed).map(|member| member.location)
+    }
+
     fn are_enough(&self, plan: &Plan, holders: &[usize]) -> bool {
-        Spread::of(holders.iter().map(|&place| plan.members[place].location)) == self.wanted
+        Spread::of(self.locations(plan, holders)).covers(self.wanted)
     }
 
     /// Prefers a second rack, then another machine, then a member that is needed anyway and has room, then one with few
     /// copies. Of those it takes the one a third of the way round from the last holder, since neighbours in a hosts file
     /// often fail together. The search ends at one that has no flaw, and the `fewest` copies that can be expected.
     fn next_holder(&self, plan: &Plan, holders: &[usize], fewest: usize) -> Option<usize> {
-        let taken = || holders.iter().map(|&place| plan.members[place].location);
+        let taken = || self.locations(plan, holders);
+        let lacks_rack = Spread::of(taken()).racks() < self.wanted.racks();
         let in_turn = self.rings.iter().flat_map(|ring| {
             let first = ring.partition_point(|place| Some(place) < holders.first());
             let ideal = first + (holders.len() * ring.len() + 1) / COPIES;
@@ -41,7 +58,8 @@ impl Candidates {
         let mut best = None;
         for place in in_turn.filter(|place| !holders.contains(place)) {
             let Member { host, location, is_needed, .. } = &plan.members[place];
-            let same_rack = self.wanted.has_several_racks() && taken().all(|at| at.rack == location.rack);
+            let same_rack =
+                lacks_rack && (location.rack.is_none() || taken().any(|at| at.rack == location.rack));
             let same_machine = taken().any(|at| at.machine == location.machine);
             let copies = self.copies_kept.get(host).copied().unwrap_or(0);
             let flaws = (same_rack, same_machine, copies / (COPIES - 1), !is_needed, copies);
@@ -62,11 +80,18 @@ impl Plan {
         if shared_store {
             return;
         }
-        let mut candidates = Candidates::among(self, |_| true);
-        let mut files = Vec::from_iter(candidates.rings[0].iter().map(|&writer| vec![writer]));
+        let writers = (0..self.members.len()).filter(|&place| self.members[place].workers > 0);
+        let mut files = Vec::from_iter(writers.map(|writer| vec![writer]));
+        for candidates in Candidates::in_turn(self, |_| true) {
+            self.deal_copies(&mut files, candidates);
+        }
+    }
+
+    /// Adds to the holders of each file, of which the first is its writer, until they are as far apart as the candidates.
+    fn deal_copies(&mut self, files: &mut [Vec<usize>], mut candidates: Candidates) {
         // Three copies may not be enough, if the hosts file puts one machine in several racks.
-        for round in 0..COPIES {
-            for holders in &mut files {
+        for round in 0..=COPIES {
+            for holders in &mut *files {
                 if !candidates.are_enough(self, holders)
                     && let Some(next) = candidates.next_holder(self, holders, round)
                 {
@@ -85,11 +110,13 @@ impl Plan {
     pub fn further_holders(&self, holders: &[HostId]) -> Vec<HostId> {
         let needed = holders.iter().filter(|&&host| self.needs(host));
         let mut all = Vec::from_iter(needed.filter_map(|&host| self.position(host)));
-        let (given, candidates) = (all.len(), Candidates::among(self, |member| member.is_needed));
-        while !candidates.are_enough(self, &all)
-            && let Some(next) = candidates.next_holder(self, &all, 0)
-        {
-            all.push(next);
+        let given = all.len();
+        for candidates in Candidates::in_turn(self, |member| member.is_needed) {
+            while !candidates.are_enough(self, &all)
+                && let Some(next) = candidates.next_holder(self, &all, 0)
+            {
+                all.push(next);
+            }
         }
         all[given..].iter().map(|&place| self.members[place].host).collect()
     }

@@ -37,7 +37,7 @@ impl Shutdown {
             Body::Finished(_) => out.send(from, Body::Goodbye),
             Body::Fetching => self.latest = now + timeouts::LINGER,
             Body::Heartbeat(_) | Body::Status(_) => self.tell(now, from, out),
-            Body::Heard | Body::Signal(_) | Body::Relayed(..) => {}
+            Body::Heard | Body::Roster(_) | Body::Signal(_) | Body::Relayed(..) => {}
         }
     }
 

@@ -35,7 +35,7 @@ pub fn for_file(bytes: u64) -> Duration {
 pub(crate) const QUICK_HEARTBEAT: Duration = millis(100);
 /// Among many hosts, one that is silent to a neighbour for this long is probed, and then has as long again to answer.
 pub(crate) const ANSWER: Duration = millis(500);
-/// How long a leader leaves a plan or a roster to relays.
+/// How long a leader leaves a plan or a list of processes to relays.
 pub(crate) const RELAY: Duration = millis(1_000);
 /// How many times its usual length a wait may stretch to.
 pub(crate) const MOST_STRETCH: u32 = 12;
@@ -71,6 +71,10 @@ pub const LONGEST_LEASE: Duration = millis(6_000);
 pub const PRINTING: Duration = millis(200);
 /// A leader that another has overtaken, in etcd or in the store, leaves that one alone for this long.
 pub const TURN: Duration = millis(3_000);
+/// A leader that its launcher has not answered for this long makes way for a host that it does answer.
+pub const LOGIN: Duration = millis(5_000);
+/// How long a member may take to begin an epoch, since more of the plan last reached any member.
+pub const BEGINNING: Duration = millis(30_000);
 /// How long `--take-over` waits for hosts that may only be slow to start.
 pub const TAKE_OVER: Duration = millis(30_000);
 /// The user is told what commits wait for, once they have for this long.

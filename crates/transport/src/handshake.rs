@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_engine::HostId;
 
-use crate::{HostName, Secret};
+use crate::{Host, Secret};
 
 /// What a link is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +34,8 @@ pub(crate) struct Hello {
     pub port: u16,
     /// Where it takes the receiver to listen.
     pub to_port: u16,
-    /// The sender's address, if it is a guest.
-    pub guest: Option<HostName>,
+    /// The sender's line, since it may be a guest, or have been listed later than the receiver knows.
+    pub line: Host,
 }
 
 /// How the program at an address differs from the host that was looked for.

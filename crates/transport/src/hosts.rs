@@ -154,6 +154,25 @@ impl Hosts {
         }
     }
 
+    /// Gives each machine the name that it has among the `listed` ones, if that is another for the same address. It may block.
+    pub fn rename_as_in(&mut self, listed: &Self) {
+        let [old, new] = [&*self, listed]
+            .map(|hosts| HashSet::<_>::from_iter(hosts.0.iter().map(|host| host.name.clone())));
+        let [gone, come] = [old.difference(&new), new.difference(&old)].map(Vec::from_iter);
+        if gone.is_empty() || come.is_empty() {
+            return;
+        }
+        let come = HashMap::<_, _>::from_iter(resolve_all(&come, HostName::resolve));
+        for (address, name) in resolve_all(&gone, HostName::resolve) {
+            if let Some(&new_name) = come.get(&address) {
+                self.0
+                    .iter_mut()
+                    .filter(|host| host.name == *name)
+                    .for_each(|host| host.name = new_name.clone());
+            }
+        }
+    }
+
     /// Fails if two names stand for one address, which may block. That machine would count as two, and might be given
     /// all copies of a file. They can't be counted as one instead, since not every host need find the same addresses.
     pub fn refuse_aliases(&self) -> Result<(), String> {

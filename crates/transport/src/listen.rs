@@ -15,7 +15,7 @@ use warpsim_engine::HostId;
 
 use crate::gate::{Admitted, HANDSHAKE_TIMEOUT, QUEUE_LENGTH};
 use crate::handshake::Hello;
-use crate::{Channel, Guest, Network, PeerConnection, Secret, round_trip};
+use crate::{Channel, Network, PeerConnection, Secret, round_trip};
 
 /// How long the holder of a port gets to say who it is.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -137,8 +137,8 @@ impl Network {
         let ours = self.hello(theirs.from, theirs.port, theirs.channel);
         let is_of_run =
             theirs.from != self.me && theirs.channel != Channel::Join && ours.check(&theirs).is_ok();
-        if let Some(name) = theirs.guest.clone().filter(|_| is_of_run) {
-            self.add_peer(theirs.from, &Guest { id: theirs.from, name }.line());
+        if is_of_run && !theirs.line.ports.is_empty() && self.known_peer(theirs.from).is_none() {
+            self.add_peer(theirs.from, &theirs.line);
         }
         let is_peer = is_of_run && self.known_peer(theirs.from).is_some();
         // This comes before the answer, upon which a peer that calls back says that it has.

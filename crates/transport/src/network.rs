@@ -15,7 +15,7 @@ use crate::gate::{Allowance, Gate};
 use crate::handshake::Hello;
 use crate::link::Counters;
 use crate::peer_address::{LookupTurn, PeerAddress};
-use crate::{Channel, Credentials, Host, Hosts, Identity, Interface, PassKey};
+use crate::{Channel, Credentials, Host, HostName, Hosts, Identity, Interface, PassKey};
 
 /// A host needs most of its files for its workers, its checkpoints and its links. All its peers have passes.
 const STRANGERS: Allowance = Allowance { files_one_in: 4, answer_every: Duration::from_millis(50) };
@@ -97,14 +97,26 @@ impl Network {
 
     /// Takes note of where a host is.
     pub fn add_peer(&self, host: HostId, line: &Host) {
-        if self.known_peer(host).is_none_or(|known| known.line != *line) {
-            let own = (line.name == self.line.name).then_some(self.interface.address);
+        self.locate(host, line, &self.line.name);
+    }
+
+    /// Takes note of the hosts file as it is now. This host stays where it is, whatever its machine is now called.
+    pub fn relist(&self, hosts: &Hosts) {
+        let own_name = &hosts.0.get(self.me.index()).unwrap_or(&self.line).name;
+        let others = (0..).map(HostId).zip(&hosts.0).filter(|&(host, _)| host != self.me);
+        others.for_each(|(host, line)| self.locate(host, line, own_name));
+    }
+
+    fn locate(&self, host: HostId, line: &Host, own_name: &HostName) {
+        let known = self.known_peer(host).filter(|known| known.line.ports == line.ports);
+        if known.as_ref().is_none_or(|known| known.line.name != line.name) {
+            let own = (line.name == *own_name).then_some(self.interface.address);
             let address = PeerAddress::new(line.name.clone(), own, self.lookup_turn.clone());
             let (is_searched, has_called, failed_scan) = Default::default();
             let peer = PeerLocation {
                 line: line.clone(),
                 address,
-                port: line.ports[0].into(),
+                port: known.map_or(line.ports[0], |known| known.port.load(Relaxed)).into(),
                 is_searched,
                 has_called,
                 failed_scan,
@@ -152,7 +164,14 @@ impl Network {
 
     pub(crate) fn hello(&self, to: HostId, to_port: u16, channel: Channel) -> Hello {
         let port = self.peer(self.me).port.load(Relaxed);
-        let guest = (self.me.index() >= self.hosts.0.len()).then(|| self.line.name.clone());
-        Hello { identity: self.identity.clone(), from: self.me, to, channel, port, to_port, guest }
+        Hello {
+            identity: self.identity.clone(),
+            from: self.me,
+            to,
+            channel,
+            port,
+            to_port,
+            line: self.line.clone(),
+        }
     }
 }

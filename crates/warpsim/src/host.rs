@@ -93,7 +93,7 @@ fn find_place(arguments: &arguments::Host, scenario: &Scenario) -> Result<(Setti
         let contact = arguments.join.as_deref().unwrap_or_default().parse();
         let contact = contact.map_err(|why| bad_input(format!("can't use --join: {why}")))?;
         let secret = Secret::for_guest().map_err(bad_input)?;
-        let (settings, place) = warpsim_cluster::join(contact, secret, &scenario.job, &settings.out)?;
+        let (settings, place) = warpsim_cluster::join(contact, secret, &settings)?;
         let (hosts, _) = place.cluster.clone().expect("it has joined a cluster");
         return Ok((settings, place, hosts));
     };

@@ -1,37 +1,33 @@
 //! How a machine that no file lists learns of a run: it asks any of its hosts.
 
-use std::collections::BTreeSet;
-use std::path::Path;
-
 use serde::{Deserialize, Serialize};
 use warpsim_recovery::{HostId, timeouts};
-use warpsim_runtime::Job;
 use warpsim_transport::{Channel, Credentials, DialError, Guest, Hosts, Secret};
 
-use crate::settings::identity_of;
-use crate::{Error, Launch, Place, Settings};
+use crate::{Edits, Error, Launch, Place, Settings};
 
 /// What a host answers, after the run's settings.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Welcome {
     pub hosts: Hosts,
-    pub removed: BTreeSet<HostId>,
+    pub edits: Edits,
     pub launch: Option<Launch>,
 }
 
-/// Asks the first host in `contact` for the settings of its run, and finds a place there for a host that has the folder `out`.
-pub fn join(contact: Hosts, secret: Secret, job: &Job, out: &Path) -> Result<(Settings, Place), Error> {
+/// Asks the first host in `contact` for the settings of its run, and finds a place there for a guest with its `own` flags.
+pub fn join(contact: Hosts, secret: Secret, own: &Settings) -> Result<(Settings, Place), Error> {
+    let Settings { job, out, .. } = own;
     let name = contact.0[0].name.clone();
     let problem = |why: &dyn std::fmt::Display| format!("can't join the run at {name}: {why}");
     let guest = Guest::here(&name, out).map_err(|why| Error::BadInput(problem(&why)))?;
     let ask = async {
-        let network = guest.network(contact, &Credentials::derive(&secret), identity_of(job)?)?;
+        let network = guest.network(contact, &Credentials::derive(&secret), own.guests_identity()?)?;
         let mut link = network.dial(HostId(0), Channel::Join, timeouts::TRANSFER).await?;
         let answer = link.receive_unless_silent(timeouts::TRANSFER).await?;
         Ok(postcard::from_bytes::<(Settings, Welcome)>(&answer).map_err(std::io::Error::other)?)
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::other)?;
-    let (settings, Welcome { hosts, removed, launch }) = runtime.block_on(ask).map_err(|why| match why {
+    let (settings, Welcome { hosts, edits, launch }) = runtime.block_on(ask).map_err(|why| match why {
         DialError::Stranger { .. } => Error::BadInput(problem(&why)),
         _ => Error::Other(problem(&why)),
     })?;
@@ -40,7 +36,7 @@ pub fn join(contact: Hosts, secret: Secret, job: &Job, out: &Path) -> Result<(Se
         cluster: Some((hosts, secret)),
         completion: None,
         launch,
-        removed,
+        edits,
         guest: Some(guest),
     };
     Ok((Settings { job: job.clone(), out: out.into(), cores: Vec::new(), ..settings }, place))

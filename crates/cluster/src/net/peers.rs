@@ -1,6 +1,6 @@
 //! A host's dealings with other hosts. A lone host has none of this.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use warpsim_model::Time;
-use warpsim_recovery::{HostId, HostList, Input, Message, Plan, timeouts};
+use warpsim_recovery::{HostId, Input, Message, Plan, timeouts};
 use warpsim_transport::{
     BindError, Channel, Credentials, Delivery, DialError, Guest, Hosts, Messenger, Network, Port,
 };
@@ -16,8 +16,7 @@ use warpsim_transport::{
 use crate::context::{Context, Event};
 use crate::net::bulk_server;
 use crate::net::joining::Welcome;
-use crate::settings::host_list;
-use crate::{Error, Place, Settings, authority};
+use crate::{Edits, Error, Place, Settings, authority};
 
 pub(crate) struct Peers {
     messenger: Arc<Messenger<Message>>,
@@ -35,7 +34,7 @@ pub(crate) struct Listener {
 impl Listener {
     pub fn open(
         settings: &Settings,
-        Place { me, cluster, launch, removed, guest, .. }: &Place,
+        Place { me, cluster, launch, edits, guest, .. }: &Place,
         folder: &Path,
         inbox: &mpsc::Receiver<Event>,
         notify: impl Fn(String),
@@ -65,7 +64,7 @@ impl Listener {
         Ok(Some(Self {
             network,
             port,
-            welcome: Welcome { hosts: hosts.clone(), removed: removed.clone(), launch: *launch },
+            welcome: Welcome { hosts: hosts.clone(), edits: edits.clone(), launch: *launch },
         }))
     }
 
@@ -155,12 +154,10 @@ impl Peers {
         self.messenger.send(to, message);
     }
 
-    /// Takes note of the launcher's hosts file as it is now, and returns what the protocol is to know of it.
-    pub fn change_hosts(&self, hosts: Hosts, removed: BTreeSet<HostId>) -> HostList {
-        (0..).zip(&hosts.0).for_each(|(host, line)| self.network.add_peer(HostId(host), line));
-        let list = host_list(&hosts.0, &hosts.machines(), &removed);
-        self.welcome.send_modify(|welcome| (welcome.hosts, welcome.removed) = (hosts, removed));
-        list
+    /// Takes note of the launcher's hosts file as it is now.
+    pub fn change_hosts(&self, hosts: Hosts, edits: Edits) {
+        self.network.relist(&hosts);
+        self.welcome.send_modify(|welcome| (welcome.hosts, welcome.edits) = (hosts, edits));
     }
 
     pub fn add_guests(&self, plan: &Plan) {

@@ -25,7 +25,6 @@ use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
 use warpsim_store::{Lock, Store, entries_of, is_absent, own};
-use warpsim_transport::Hosts;
 
 use crate::run_folder::log_file::{LOG, LogFile};
 use crate::run_folder::removal::{INODE, LOCK};
@@ -220,11 +219,11 @@ impl Folder {
         &self,
         out: &Path,
         job: &str,
-        me: HostId,
-        hosts: Option<&Hosts>,
+        place: &Place,
         on_copy: impl Fn(&Path) -> io::Result<()>,
     ) -> Result<Store, Error> {
-        let mine = self.path.join(job);
+        let (mine, me, hosts) =
+            (self.path.join(job), place.me, place.cluster.as_ref().map(|(hosts, _)| hosts));
         let name_of = |host: HostId| Some(hosts?.0.get(host.index())?.name.as_str());
         let unusable =
             |error| Error::Other(format!("can't take over the checkpoints in {}: {error}", out.display()));
@@ -238,7 +237,8 @@ impl Folder {
         for (host, user, folder) in folders.iter().filter(|(host, ..)| *host != me) {
             let was_here = user.is_some() && (is_private || user.as_deref() == name_of(me));
             // Its index is no longer listed, or it was on this machine and its index now belongs to another.
-            let is_orphan = name_of(*host).is_none_or(|name| Some(name) != name_of(me) && was_here);
+            let is_orphan = name_of(*host).is_none_or(|name| Some(name) != name_of(me) && was_here)
+                || place.edits.removed.contains(host) && name_of(*host) == name_of(me);
             if is_orphan
                 && own::require(folder, STORE_LEVELS).is_ok()
                 && let Ok(Some(idle)) = Lock::try_take(&folder.join(LOCK), true)

@@ -36,8 +36,8 @@ pub(crate) struct Knowledge {
     pub caught_up: BTreeSet<RunId>,
     /// The run whose id it has synced since it started.
     pub synced: Option<RunId>,
-    /// Its [`Config::takes_over`](crate::Config::takes_over).
-    pub takes_over: bool,
+    /// The last commit when a launcher had it catch up, if one did. It may have listed its disk before that.
+    pub launchers_commit: Time,
     /// Whether etcd has answered it, while it does not answer the leader.
     pub reaches_etcd: bool,
     /// Whether it is [to leave](crate::Input::Leave).

@@ -2,10 +2,10 @@
 //! below that, so a commit outlives the disks of all hosts.
 //!
 //! Its own disk may come back old like any other. So most of the hosts record each commit too, and a launcher that has found
-//! its record on the disk must catch up from them once, before it is trusted alone.
+//! its record on the disk must catch up from them once. From then on, each host that it starts catches up from it.
+//! No host takes its word for any other, which a later launcher may have started.
 
 use warpsim_catalog::{CommitDelta, RunId};
-use warpsim_model::Time;
 
 use super::{Authority, Heard, Holdup, Latest, hosts};
 use crate::context::Context;
@@ -18,9 +18,6 @@ pub(super) struct Launcher(pub RunId);
 
 impl Authority for Launcher {
     fn latest(&mut self, _: &mut Epoch, heard: &Heard, cx: &mut Context) -> Result<Latest, Holdup> {
-        if cx.config.has_launcher_caught_up {
-            return Ok(Latest { run: self.0, time: Time::ZERO });
-        }
         // So many share three machines with any majority.
         let all = cx.config.host_count();
         let disks = all.min(all.div_ceil(2) + cx.config.most_hosts_on(LOST_DISKS));

@@ -77,12 +77,14 @@ impl Session {
         if !epoch.may_print() {
             return Err(Holdup::Pending);
         }
+        let knowledge = &cx.me.voter.knowledge;
+        let is_first_reading = knowledge.caught_up.is_empty() || knowledge.synced.is_none();
         let latest = match epoch.standing {
             Standing::MayCommit(_) if cx.config.authority == AuthorityKind::Etcd => {
                 self.etcd.latest(epoch, &Heard::default(), cx)?
             }
             Standing::MayCommit(latest) => latest,
-            _ if cx.me.voter.knowledge.caught_up.is_empty() => self.read(epoch, true, followers, cx)?,
+            _ if is_first_reading => self.read(epoch, true, followers, cx)?,
             // From then on, hosts outside the epoch count only if they must. Their records may be of work that it would have to redo.
             _ => self.read(epoch, false, followers, cx).or_else(|_| self.read(epoch, true, followers, cx))?,
         };
@@ -122,7 +124,7 @@ impl Session {
         let heard = witnesses.heard(&epoch.attendance, outsiders, followers, cx);
         let latest = authority.latest(epoch, &heard, cx)?;
         // Once all members have begun, none of them can have worked elsewhere since it listed its disk.
-        epoch.roster().as_ref().ok_or(Holdup::Pending)?;
+        epoch.processes().as_ref().ok_or(Holdup::Pending)?;
         found.insert(latest.run);
         heard.unless_taken_over(take_over::check(&heard.memory, &heard, &found, cx.config), cx)?;
         Ok(Latest { time: latest.time.max(heard.floor), ..latest })

@@ -25,12 +25,12 @@ pub(super) fn check(
     let is_in_sight = |run: &Run| {
         // A launcher that has no record of the run's commits knows no more than the hosts that it had.
         let may_be_old = matches!(run.authority, AuthorityKind::Launcher(_))
-            && run.lines != config.lines
+            && run.lines != config.roster.lines
             && remembered.committed() > Time::ZERO;
         found.contains(&run.id) && !may_be_old
             || heard.hosts.values().any(|it| it.launchers.contains(&run.id))
             // A copy of its folder may be old, so all its hosts must be asked.
-            || config.copy_of == Some(run.id) && run.lines == config.lines && heard.are_all(config)
+            || config.copy_of == Some(run.id) && run.lines == config.roster.lines && heard.are_all(config)
             // The authority has lost the id while they were running.
             || heard.have_most_caught_up(run.id, config)
     };
@@ -67,7 +67,7 @@ fn check_machines(
     let are_enough = !could_commit(file.machines.saturating_sub(here.len()), file.hosts - hosts)
         && (are_all_heard || could_commit(here.len(), hosts));
     // Under the same lines, a disk that knows nothing is not another machine's, so there is no more to wait for.
-    if are_enough || are_all_heard && file.lines == config.lines {
+    if are_enough || are_all_heard && file.lines == config.roster.lines {
         return Ok(());
     }
     Err(format!(

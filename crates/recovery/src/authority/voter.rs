@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use warpsim_catalog::RunId;
+use warpsim_model::Time;
 
 use super::{AuthorityKind, Knowledge, Note, Proposal};
 use crate::message::Orders;
@@ -23,7 +24,7 @@ impl Config {
     /// What a host knows as it starts.
     pub(super) fn knowledge(&self) -> Knowledge {
         let (memory, launchers) = (self.memory.clone().abridged(self.authority), self.launchers.clone());
-        Knowledge { memory, launchers, takes_over: self.takes_over, ..Knowledge::default() }
+        Knowledge { memory, launchers, ..Knowledge::default() }
     }
 }
 
@@ -46,24 +47,34 @@ impl Voter {
             return self.note_synced(latest.run);
         }
         let (run, commit) = (latest.run, orders.to_announce.as_ref().map(|commit| commit.time()));
-        let is_due = match (self.noted.filter(|last| (last.run, last.lines) == (run, config.lines)), commit) {
-            (None, _) => true,
-            (Some(last), Some(time)) => !last.is_committed || self.knowledge.memory.has_run_before(run, time),
-            (Some(_), None) => false,
-        };
+        let is_due =
+            match (self.noted.filter(|last| (last.run, last.lines) == (run, config.roster.lines)), commit) {
+                (None, _) => true,
+                (Some(last), Some(time)) => {
+                    !last.is_committed || self.knowledge.memory.has_run_before(run, time)
+                }
+                (Some(_), None) => false,
+            };
         if is_due {
             let (floor, is_committed) = (commit.unwrap_or(latest.time), commit.is_some());
             let note = Note {
                 run,
                 authority: config.authority,
                 floor,
-                lines: config.lines,
+                lines: config.roster.lines,
                 is_committed,
                 is_repeated: commit == Some(latest.time),
                 machine: self.machine,
             };
             self.knowledge.memory.note(*self.noted.insert(note));
             out.act(Action::Remember(note));
+        }
+    }
+
+    /// A launcher that has caught up itself knows every commit that this host's disk may have lost.
+    pub fn catch_up_from_launcher(&mut self, run: RunId, last_commit: Time) {
+        if self.knowledge.caught_up.insert(run) {
+            self.knowledge.launchers_commit = last_commit;
         }
     }
 

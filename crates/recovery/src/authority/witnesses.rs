@@ -24,6 +24,8 @@ struct Word {
     at: Duration,
     floor: Time,
     knowledge: Knowledge,
+    take_over_age: Option<Duration>,
+    commit_age: Option<Duration>,
 }
 
 /// Some voters whose word is good.
@@ -34,16 +36,20 @@ pub(super) struct Heard<'w> {
     pub floor: Time,
     /// What they remember together.
     pub memory: Memory,
-    /// Whether they are all that can be heard, and any has been given `--take-over`.
-    pub takes_over: bool,
+    /// If they are all that can be heard: for how long any has had `--take-over`, with no commit since.
+    pub take_over_age: Option<Duration>,
 }
 
 impl Witnesses {
     pub fn note(&mut self, now: Duration, host: HostId, status: &Status) {
-        self.0.insert(host, Word { at: now, floor: status.floor, knowledge: status.knowledge.clone() });
+        let Status { floor, take_over_age, commit_age, .. } = *status;
+        self.0.insert(
+            host,
+            Word { at: now, floor, take_over_age, commit_age, knowledge: status.knowledge.clone() },
+        );
     }
 
-    /// The hosts that count in the epoch, and with `outsiders`, all other hosts whose word is good. What any of those remembers counts
+    /// The hosts that count in the epoch, and with `outsiders`, all other hosts whose word is good. What any listed one remembers counts
     /// in either case.
     pub fn heard(
         &self,
@@ -59,16 +65,25 @@ impl Witnesses {
         let good = self.0.iter().filter(|(host, word)| {
             followers.contains_key(host) || steady_since.is_some_and(|&since| word.at > since)
         });
-        let mut memory = Memory::of_all(good.clone().map(|(_, word)| &word.knowledge.memory));
+        let listed =
+            good.clone().filter(|(host, _)| cx.config.roster.voters.contains(host)).map(|(_, word)| word);
+        let mut memory = Memory::of_all(listed.clone().map(|word| &word.knowledge.memory));
         if let Some((run, commit)) = cx.me.voter.knowledge.synced.zip(cx.me.last_commit) {
             memory.note_commit(run, commit.time);
         }
         let is_outsider = |host: &HostId| !attendance.counts(*host);
         let counted = good.filter(|(host, _)| outsiders || !is_outsider(host));
-        let floors = counted.clone().filter(|(host, _)| is_outsider(host)).map(|(_, word)| word.floor);
+        let floors = counted
+            .clone()
+            .map(|(host, word)| if is_outsider(host) { word.floor } else { word.knowledge.launchers_commit });
+        // The flag gives up only what was committed before it was given, so the next commit uses it up.
+        let age = |word: &Word, then: Option<Duration>| Some(then? + (cx.now - word.at));
+        let commit_age =
+            self.0.values().filter_map(|word| age(word, word.commit_age)).min().unwrap_or(Duration::MAX);
+        let take_overs = listed.filter_map(|word| age(word, word.take_over_age));
         let counted = counted.filter(|(host, _)| cx.config.is_voter(**host));
         Heard {
-            takes_over: outsiders && counted.clone().any(|(_, word)| word.knowledge.takes_over),
+            take_over_age: take_overs.filter(|&age| outsiders && age < commit_age).max(),
             floor: floors.max().unwrap_or_default(),
             hosts: counted.map(|(&host, word)| (host, &word.knowledge)).collect(),
             memory,
@@ -91,7 +106,7 @@ impl Heard<'_> {
         let hosts = self.hosts.iter().filter(|(_, it)| it.synced == Some(run));
         Self {
             hosts: hosts.map(|(&host, &it)| (host, it)).collect(),
-            takes_over: self.takes_over,
+            take_over_age: self.take_over_age,
             ..Self::default()
         }
     }
@@ -99,10 +114,10 @@ impl Heard<'_> {
     /// Lets `--take-over` end a wait, once hosts that are merely slow have had their time.
     pub fn unless_taken_over(&self, wait: Result<(), String>, cx: &Context) -> Result<(), Holdup> {
         let Err(what) = wait else { return Ok(()) };
-        if !self.takes_over {
+        if self.take_over_age.is_none() {
             let advice = "or --take-over is given, which gives up any commit that is out of sight";
             Err(Holdup::Until(format!("{what}, {advice}")))
-        } else if self.are_all(cx.config) || cx.out.age >= timeouts::TAKE_OVER {
+        } else if self.are_all(cx.config) || self.take_over_age >= Some(timeouts::TAKE_OVER) {
             Ok(())
         } else {
             let limit = timeouts::TAKE_OVER.as_secs();

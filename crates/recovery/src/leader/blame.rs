@@ -15,12 +15,13 @@ use crate::{Config, Ending, Failure, HostId, timeouts};
 const MOST_TRIES: u32 = 4;
 
 impl Leader {
-    /// Quarantines the hosts whose disks hang, this one included, for as long as they do. If most disks are silent,
+    /// Quarantines the hosts whose disks hang, this one included, for as long as they do. If most listed hosts' disks are silent,
     /// they are probably one, and the run can only wait for it.
     pub(super) fn leave_out_hung_disks(&mut self, cx: &mut Context) {
         let silent_for = |span| self.followers.iter().filter(move |(_, it)| it.status.disk_silence >= span);
         if silent_for(timeouts::DISK_HANG).next().is_none()
-            || silent_for(timeouts::DISK_HANG / 2).count() * 2 > self.followers.len()
+            || cx.config.votes(silent_for(timeouts::DISK_HANG / 2).map(|(&host, _)| host)) * 2
+                > cx.config.votes(self.followers.keys().copied())
         {
             return;
         }
@@ -69,7 +70,9 @@ impl Leader {
         };
         let (id, hosts) = (epoch.plan.epoch, cx.config.host_count());
         let excused = cx.config.hosts().filter(|&host| self.evictions.is_quarantined(host)).count();
-        let excused = excused.min((hosts - 1) / 2) as u32;
+        let sick_guests =
+            cx.config.guests.keys().filter(|&&host| self.evictions.is_quarantined(host)).count();
+        let excused = (excused.min((hosts - 1) / 2) + sick_guests) as u32;
         let (why, first) =
             self.policy.examine(&epoch.plan, host, failure.clone(), excused).map_err(Ending::Failed)?;
         // Nobody is blamed if this host is alone, or if a suspect has fallen silent, since that already explains the
@@ -112,7 +115,8 @@ impl Leader {
             // If half of the hosts seem sick, the cause is more likely common to all.
             let can_spare = |cover: &BTreeSet<HostId>| {
                 let rest = followers.keys().copied().filter(|host| is_free(host) && !cover.contains(host));
-                cover.len() * 2 < cx.config.host_count() && cx.config.can_commit(rest)
+                cx.config.votes(cover.iter().copied()) * 2 < cx.config.host_count()
+                    && cx.config.can_commit(rest)
             };
             let out = known.iter().copied().filter(|&host| evictions.is_quarantined(host)).collect();
             suspects.cover(out, |host| evictions.leadership_penalty(host).1, can_spare)
@@ -155,7 +159,11 @@ fn like_failures(epoch: &Epoch, first: &Failure, followers: &Followers, config: 
             _ => {}
         }
     }
-    // What most hosts suffer from is not cured by leaving them out.
+    // What most listed hosts suffer from is not cured by leaving them out.
     let alone = BTreeSet::from_iter(named.iter().filter(|suspects| suspects.len() == 1));
-    if config.is_majority(alone.len()) { Vec::new() } else { named }
+    if config.is_majority(config.votes(alone.iter().map(|suspects| suspects[0]))) {
+        Vec::new()
+    } else {
+        named
+    }
 }

@@ -1,9 +1,6 @@
 //! Hosts that are to leave. The epoch ends at its next checkpoint, and in the next one they only serve their files. They are
 //! let go once that has recorded a checkpoint, since all that it lists is then on other disks.
 
-use std::time::Duration;
-
-use super::epoch::Migration;
 use super::{Leader, Phase};
 use crate::context::Context;
 use crate::message::Body;
@@ -32,7 +29,7 @@ impl Leader {
         let (needed, others): (Vec<_>, Vec<_>) =
             leaving.iter().map(|it| it.0).partition(|&host| epoch.plan.needs(host));
         if !needed.is_empty() && !std::mem::replace(&mut epoch.is_handing_over, true) {
-            epoch.migration = Some(Migration { decided: cx.now, deadline: Duration::MAX, sharing: None });
+            epoch.end_at_next_checkpoint(cx.now);
             if !are_all {
                 cx.out.announce(Announcement::Moving(Move::Leave(needed)));
             }
@@ -56,14 +53,6 @@ impl Leader {
         let recalled = Vec::from_iter(self.followers.keys().copied().filter(is_out));
         recalled.iter().for_each(|&host| self.evictions.forgive(host));
         if !recalled.is_empty() && matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable()) {
-            self.change_view(true, cx);
-        }
-    }
-
-    /// Ends an epoch that could not commit, if its hosts are enough for the hosts file as it is now.
-    pub fn note_hosts_changed(&mut self, cx: &mut Context) {
-        if matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable() && cx.config.can_commit(epoch.attendance.hosts()))
-        {
             self.change_view(true, cx);
         }
     }

@@ -28,9 +28,11 @@ pub(crate) struct Epoch {
     /// The plan, as it is sent to the members.
     encoded_plan: Encoded,
     pub startup: Startup,
-    /// Until when the plan, or later the roster, is left to relays.
+    /// Until when the plan, or later the list of processes, is left to relays.
     relayed_until: Option<Duration>,
     pub began: Duration,
+    /// The most bytes of the plan that members have had, all together, while they waited to begin, and since when.
+    received: (usize, Duration),
     /// How long its members took to begin.
     pub start_time: Duration,
     pub attendance: Attendance,
@@ -84,12 +86,12 @@ pub(crate) enum Startup {
     /// Some lack much of the plan. A member that began while others had long to wait for theirs would take them for lost.
     SendingPlan,
     Loading,
-    /// All have begun, with this roster.
+    /// All have begun, with this list of processes.
     Running(Arc<Vec<(HostId, Pids)>>),
 }
 
 /// What an epoch's hosts are enough for.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Quorum {
     /// Only to work.
     Minority,
@@ -100,8 +102,12 @@ pub(crate) enum Quorum {
 }
 
 impl Quorum {
-    pub fn of(hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> Self {
-        if config.can_commit(hosts.clone()) {
+    /// That of the hosts which count in an epoch, by the roster and the machines as they are known now. No commit is made unless
+    /// this is [`Self::Durable`].
+    pub fn of(plan: &Plan, hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> Self {
+        let has_copies =
+            |writer: &Member| config.is_durable_on(writer.replicas.iter().copied().chain([writer.host]));
+        if config.can_commit(hosts.clone()) && plan.working().all(has_copies) {
             Self::Durable
         } else if config.is_majority(config.votes(hosts)) {
             Self::Majority
@@ -151,7 +157,7 @@ pub(crate) struct Migration {
 impl Epoch {
     pub fn new(now: Duration, plan: Plan, config: &Config) -> Self {
         let attendance = Attendance::of(&plan);
-        let quorum = Quorum::of(attendance.hosts(), config);
+        let quorum = Quorum::of(&plan, attendance.hosts(), config);
         let (requested, recording, recorded, retention, committed, cost, migration) = Default::default();
         let placement = Placement {
             layout: config.layout.clone(),
@@ -160,6 +166,7 @@ impl Epoch {
         };
         Self {
             began: now,
+            received: (0, now),
             start_time: Duration::ZERO,
             recorded_at: now,
             lacked_line: now,
@@ -203,8 +210,8 @@ impl Epoch {
         self.quorum != Quorum::Minority
     }
 
-    pub fn roster(&self) -> Option<&Arc<Vec<(HostId, Pids)>>> {
-        if let Startup::Running(roster) = &self.startup { Some(roster) } else { None }
+    pub fn processes(&self) -> Option<&Arc<Vec<(HostId, Pids)>>> {
+        if let Startup::Running(processes) = &self.startup { Some(processes) } else { None }
     }
 
     pub fn has_enough_workers(&self) -> bool {
@@ -224,6 +231,23 @@ impl Epoch {
         if self.startup == Startup::SendingPlan && self.attendance.hosts().all(is_ready) {
             self.startup = Startup::Loading;
         }
+    }
+
+    /// The member that has least of the plan, if some have not begun though they have had time.
+    pub fn late_beginner(&mut self, followers: &Followers, now: Duration) -> Option<HostId> {
+        if self.processes().is_some() {
+            return None;
+        }
+        let waiting =
+            self.attendance.hosts().filter_map(|host| match followers.get(&host)?.status.activity {
+                Activity::Listed(.., receipt) => Some((receipt.bytes, host)),
+                _ => None,
+            });
+        let bytes = waiting.clone().map(|(bytes, _)| bytes).sum();
+        if bytes > self.received.0 {
+            self.received = (bytes, now);
+        }
+        waiting.min().map(|(_, host)| host).filter(|_| now - self.received.1 >= timeouts::BEGINNING)
     }
 
     pub fn is_relayed(&self, now: Duration) -> bool {
@@ -272,16 +296,16 @@ impl Epoch {
         let is_sole_leader =
             free.clone().count() == works.len() || config.votes(free) * 2 >= config.host_count();
         self.awaits_leases = now < self.leases_end || !is_sole_leader;
-        if self.roster().is_none() {
+        if self.processes().is_none() {
             let pids = works.iter().map(|(host, work)| Some((*host, work.pids.clone()?)));
-            if let Some(roster) = pids.collect() {
-                self.startup = Startup::Running(Arc::new(roster));
+            if let Some(processes) = pids.collect() {
+                self.startup = Startup::Running(Arc::new(processes));
                 self.relayed_until = self.relayed_until.and(Some(now + timeouts::RELAY));
             }
             self.start_time = now - self.began;
             return Ok(false);
         }
-        self.relayed_until.take_if(|_| works.iter().all(|(_, work)| work.has_roster));
+        self.relayed_until.take_if(|_| works.iter().all(|(_, work)| work.has_processes));
         let Some(commit) =
             self.recording.clone().filter(|commit| Some(commit.time()) != self.recorded_time())
         else {
@@ -398,7 +422,8 @@ impl Epoch {
         if let Some(reading) = cx.me.progress {
             self.slowdown.note(reading, Some(self.recorded_at).filter(|&at| Some(at) > self.requested));
         }
-        let interval = cx.config.checkpoint_every.unwrap_or_else(|| self.interval_by_cost(cx));
+        let fixed = cx.me.stopping_since.map(|_| timeouts::QUICK_HEARTBEAT).or(cx.config.checkpoint_every);
+        let interval = fixed.unwrap_or_else(|| self.interval_by_cost(cx));
         let first = self.first_checkpoint(interval, cx);
         let is_due = cx.now >= self.requested.map_or(first, |requested| requested.saturating_add(interval))
             || self.migration.as_ref().is_some_and(|migration| self.requested < Some(migration.decided));

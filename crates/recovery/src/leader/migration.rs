@@ -17,6 +17,10 @@ use crate::{Announcement, Move, timeouts};
 const MOVE_OVER_CHECKPOINT: u32 = 3;
 
 impl Epoch {
+    pub fn end_at_next_checkpoint(&mut self, now: Duration) {
+        self.migration = Some(Migration { decided: now, deadline: Duration::MAX, sharing: None });
+    }
+
     /// Decides on a migration, if one is worth it. A slow host overrides one that is waiting for it.
     pub fn consider_migration(&mut self, followers: &Followers, evictions: &mut Evictions, cx: &mut Context) {
         let measured = self.measurements(followers);

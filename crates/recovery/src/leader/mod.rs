@@ -22,7 +22,7 @@ use warpsim_engine::Scaling;
 
 use crate::authority::{HoldupNotice, Session};
 use crate::context::Context;
-use crate::leader::epoch::Epoch;
+use crate::leader::epoch::{Epoch, Quorum};
 use crate::leader::followers::{Follower, Followers};
 use crate::leader::view_change::ViewChange;
 use crate::leader::waiting::WaitNotice;
@@ -150,6 +150,22 @@ impl Leader {
         is_due
     }
 
+    /// Judges the epoch afresh, since the roster has changed, or two hosts have turned out to share a machine. It is ended if only
+    /// a new plan would let its hosts commit.
+    pub fn note_hosts_changed(&mut self, cx: &mut Context) {
+        let Phase::Epoch(epoch) = &mut self.phase else { return };
+        let (could_commit, quorum) =
+            (epoch.is_durable(), Quorum::of(&epoch.plan, epoch.attendance.hosts(), cx.config));
+        // What an epoch may do is settled with the other leaders as it begins, so it never grows.
+        epoch.quorum = epoch.quorum.min(quorum);
+        match (could_commit, cx.config.can_commit(epoch.attendance.hosts())) {
+            (false, true) => self.change_view(true, cx),
+            (true, true) if !epoch.is_durable() => epoch.end_at_next_checkpoint(cx.now),
+            (true, false) => say_too_few(cx.config.votes(epoch.attendance.hosts()), cx),
+            _ => {}
+        }
+    }
+
     /// Takes note of an answer from the shared store or from etcd.
     pub fn handle(&mut self, input: Input, cx: &mut Context) {
         match (input, &mut self.phase) {
@@ -191,7 +207,7 @@ impl Leader {
         Ok(())
     }
 
-    /// Says what the run is waiting for, and hands the lead over if this host can't reach etcd, or the other hosts.
+    /// Says what the run is waiting for, and hands the lead over if this host can't reach etcd, its launcher or the other hosts.
     fn review(&mut self, cx: &mut Context) {
         let me = cx.config.me;
         let wait = match &self.phase {
@@ -211,7 +227,7 @@ impl Leader {
                 || epoch.awaits_leases.then(|| "the leases of the hosts that are absent have run out".into());
             let until = self.authority.holdup();
             // An epoch that is still starting can't tell whether the wait is over.
-            if until.is_some() || epoch.roster().is_some() {
+            if until.is_some() || epoch.processes().is_some() {
                 self.holdup_notice.update(until.or_else(leases).filter(|_| epoch.may_print()), cx);
             }
         }
@@ -219,6 +235,8 @@ impl Leader {
         self.release_needed_hosts(cx);
         let why = if self.authority.etcd.fails_only_here(&self.followers) {
             "it can't reach etcd"
+        } else if self.has_lost_launcher(cx) {
+            "the launcher can't reach it"
         } else if let Some(wronged) = self.lapses.due_to_leader(cx.now, cx.config) {
             // So may those be that it does not hear now.
             let unheard = cx
@@ -234,6 +252,16 @@ impl Leader {
             cx.out.announce(self.evictions.evict((me, cx.config.incarnation), why, cx.out.age));
             self.change_view(true, cx);
         }
+    }
+
+    /// Whether the launcher hears a host that could lead, and not this one.
+    fn has_lost_launcher(&self, cx: &Context) -> bool {
+        let could_lead = |host| cx.config.is_voter(host) && !self.evictions.contains(host);
+        let is_heard = |it: &Follower| {
+            it.status.has_steady_login && cx.now - it.heard <= timeouts::heartbeat(cx.config.size)
+        };
+        cx.me.login.is_lost(cx.now, cx.config.size)
+            && self.followers.iter().any(|(&host, it)| is_heard(it) && could_lead(host))
     }
 
     fn change_view(&mut self, is_move: bool, cx: &mut Context) {
@@ -286,7 +314,7 @@ impl Leader {
             self.sharing.insert(plan.sharing.settled(&cx.config.layout, &plan.workers()).into()).clone();
         plan.assign_replicas(cx.config.shared_store);
         plan.conservative_until = self.policy.conservative_until(plan.start());
-        let (members, all) = (cx.config.votes(plan.members.iter().map(|it| it.host)), cx.config.host_count());
+        let members = cx.config.votes(plan.members.iter().map(|it| it.host));
         if cx.me.plan.is_none() && plan.spares().next().is_some() {
             let (why, advice) = match uncontended < cx.config.most_working {
                 true => ("the others lose a tenth of their processor time or more to other VMs", ""),
@@ -316,16 +344,21 @@ impl Leader {
                 Some(Term { has_majority: cx.config.is_majority(members), number: last.saturating_add(1) });
         }
         if !epoch.is_durable() {
-            let need = match cx.config.needs_majority() && !cx.config.is_majority(members) {
-                true => "most of the hosts",
-                false => "copies on three machines, and in two racks if there are several",
-            };
-            cx.out.notice(format!(
-                "going on with {members} of {all} hosts; commits need {need}, and are not announced until more \
-                 hosts return. If one is gone for good, remove its line from the hosts file"
-            ));
+            say_too_few(members, cx);
         }
         epoch.note_receipts(&self.followers);
         self.phase = Phase::Epoch(Box::new(epoch));
     }
+}
+
+fn say_too_few(members: usize, cx: &mut Context) {
+    let need = match cx.config.needs_majority() && !cx.config.is_majority(members) {
+        true => "most of the hosts",
+        false => "copies on three machines, and in two racks if there are several",
+    };
+    cx.out.notice(format!(
+        "going on with {members} of {} hosts; commits need {need}, and are not announced until more hosts return. If one is \
+         gone for good, remove its line from the hosts file",
+        cx.config.host_count()
+    ));
 }

@@ -34,7 +34,7 @@ impl Leader {
             Phase::ViewChange(view) => Orders { epoch: view.epoch, ..common },
             Phase::Epoch(epoch) => Orders {
                 epoch: epoch.plan.epoch,
-                stage: if epoch.roster().is_some() { Stage::Running } else { Stage::Starting },
+                stage: if epoch.processes().is_some() { Stage::Running } else { Stage::Starting },
                 may_begin: epoch.startup != Startup::SendingPlan,
                 is_relayed: epoch.is_relayed(now),
                 latest: epoch.standing.latest(),
@@ -67,7 +67,7 @@ impl Leader {
             participation: Participation::None,
             report,
             plan: None,
-            roster: None,
+            processes: None,
             retention: None,
         };
         if let (Phase::Epoch(epoch), Some(follower)) = (&self.phase, self.followers.get(&to)) {
@@ -79,7 +79,8 @@ impl Leader {
                     heartbeat.plan = (!is_relayed).then(|| epoch.part_after(*receipt))
                 }
                 Activity::Working(_, work) => {
-                    heartbeat.roster = epoch.roster().cloned().filter(|_| !work.has_roster && !is_relayed);
+                    heartbeat.processes =
+                        epoch.processes().cloned().filter(|_| !work.has_processes && !is_relayed);
                     heartbeat.to_record =
                         epoch.recording.as_ref().filter(|it| work.recorded != Some(it.checkpoint)).cloned();
                 }

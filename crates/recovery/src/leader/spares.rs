@@ -13,7 +13,7 @@ use crate::leader::epoch::{Epoch, Quorum, Standing};
 use crate::leader::followers::{Follower, Followers};
 use crate::message::{Activity, Work};
 use crate::sickness::eviction::Evictions;
-use crate::{Failure, HostId};
+use crate::{Failure, HostId, timeouts};
 
 impl Epoch {
     /// Drops the hosts that are lost. It fails with the first that can't be, or that reports a failure.
@@ -22,6 +22,12 @@ impl Epoch {
         followers: &Followers,
         cx: &mut Context,
     ) -> Result<(), (HostId, Failure)> {
+        if let Some(host) = self.late_beginner(followers, cx.now) {
+            return Err((
+                host,
+                Failure::Hung(host, timeouts::BEGINNING, "it does not begin the epoch".into()),
+            ));
+        }
         let mut lost = Vec::new();
         for (&host, &incarnation) in &self.attendance.counted {
             let why = match followers
@@ -29,7 +35,7 @@ impl Epoch {
                 .map(|it| (it.incarnation == incarnation, &it.status.activity))
             {
                 Some((true, Activity::Listed(id, ..)))
-                    if *id == self.plan.epoch && self.roster().is_none() =>
+                    if *id == self.plan.epoch && self.processes().is_none() =>
                 {
                     continue;
                 }
@@ -37,6 +43,9 @@ impl Epoch {
                     None => continue,
                     Some(failure) => return Err((host, failure.clone())),
                 },
+                Some((true, Activity::Refused(id, flaw))) if *id == self.plan.epoch => {
+                    return Err((host, Failure::Transient(format!("it refuses the plan, since {flaw}"))));
+                }
                 // Late messages to its former life may even have led it into this epoch.
                 Some(_) => "it restarted, or lost touch",
                 None => "it does not answer",
@@ -57,7 +66,9 @@ impl Epoch {
     /// Goes on without these hosts, which are in order, if the epoch can do all that it could with them. Returns whether it can.
     pub fn drop_spares(&mut self, lost: &[HostId], cx: &mut Context) -> bool {
         let rest = self.attendance.hosts().filter(|host| lost.binary_search(host).is_err());
-        if lost.iter().any(|&host| self.plan.needs(host)) || Quorum::of(rest, cx.config) != self.quorum {
+        if lost.iter().any(|&host| self.plan.needs(host))
+            || Quorum::of(&self.plan, rest, cx.config) != self.quorum
+        {
             return false;
         }
         for &host in lost {

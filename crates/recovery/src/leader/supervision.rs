@@ -58,7 +58,7 @@ impl Leader {
                 return Ok(());
             }
         }
-        if epoch.roster().is_some() {
+        if epoch.processes().is_some() {
             if is_review {
                 epoch.consider_migration(&self.followers, &mut self.evictions, cx);
             }

@@ -270,6 +270,7 @@ impl ViewChange {
                 host,
                 incarnation: followers[&host].incarnation,
                 location: config.locations[&host],
+                is_listed: config.is_voter(host),
                 workers: if is_fit(&host) { report.workers.max(1) } else { 0 },
                 stolen: report.stolen,
                 replicas: Vec::new(),
@@ -280,6 +281,7 @@ impl ViewChange {
         let mut plan = Plan {
             epoch: self.epoch,
             leader: config.me,
+            roster: config.roster.version,
             members: members.collect(),
             guests: reports
                 .keys()

@@ -10,7 +10,7 @@ use crate::{SECOND, hosts};
 /// A run under way, whose hosts are on these machines and in these racks.
 fn placed(places: &[(u32, u32)]) -> World {
     let mut world = World::new(1, Setup::of(places.len()));
-    let locate = |&(machine, rack)| Location { machine: HostId(machine), rack: HostId(rack) };
+    let locate = |&(machine, rack)| Location { machine: HostId(machine), rack: Some(HostId(rack)) };
     world.promises.locations = places.iter().map(locate).collect();
     world.boot_all();
     assert!(world.commits_within(10 * SECOND));

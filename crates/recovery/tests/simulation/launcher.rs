@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
-use warpsim_recovery::{HostId, Input};
+use warpsim_recovery::{HostId, Input, RosterVersion};
 
 use crate::world::{Starter, World};
 
@@ -18,6 +18,9 @@ pub struct Launcher {
     /// The folders that have an id.
     used_folders: BTreeSet<u64>,
     has_caught_up: bool,
+    pub roster: RosterVersion,
+    /// The hosts that it can neither hear nor tell anything.
+    pub lost_logins: BTreeSet<HostId>,
 }
 
 impl Launcher {
@@ -41,12 +44,18 @@ impl World {
         self.hosts().for_each(|host| self.greet(host));
     }
 
+    pub fn has_login(&self, host: HostId) -> bool {
+        self.setup.starter != Starter::Hand
+            && !self.guests.contains(&host)
+            && !self.launcher.lost_logins.contains(&host)
+    }
+
     pub fn greet(&mut self, host: HostId) {
-        let input = Input::LauncherCaughtUp(self.launcher.has_caught_up);
-        // It hears nothing that the host has decided before.
-        if let Some(process) = self.process(host) {
-            process.inbox.retain(|input| !matches!(input, Input::LauncherCaughtUp(_)));
-            process.inbox.push_front(input);
+        if self.has_login(host) {
+            self.tell(
+                host,
+                Input::LauncherHeard(self.launcher.has_caught_up.then_some(self.launcher.record)),
+            );
         }
     }
 
@@ -54,10 +63,6 @@ impl World {
         if self.setup.starter == Starter::Hand || time <= self.launcher.record {
             return;
         }
-        self.launcher.record = time;
-
-        if !std::mem::replace(&mut self.launcher.has_caught_up, true) {
-            self.hosts().for_each(|host| self.greet(host));
-        }
+        (self.launcher.record, self.launcher.has_caught_up) = (time, true);
     }
 }

@@ -1,7 +1,6 @@
 //! Machines join a running run, and leave it.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::time::Duration;
 
 use warpsim_model::Time;
@@ -12,12 +11,12 @@ use crate::random::{for_each_seed, keep_running};
 use crate::world::{STEP, Setup, Starter, World};
 use crate::{SECOND, under_way};
 
-fn endless(starter: Starter, hosts: usize) -> Setup {
+pub fn endless(starter: Starter, hosts: usize) -> Setup {
     Setup { starter, end: Time::MAX, ..Setup::of(hosts) }
 }
 
 /// A run that lists only the first so many machines. No host is running yet.
-fn with_guests(seed: u64, listed: usize, setup: Setup) -> World {
+pub fn with_guests(seed: u64, listed: usize, setup: Setup) -> World {
     let mut world = World::new(seed, setup);
     world.guests = world.hosts().skip(listed).collect();
     world.promises.unlisted = world.guests.clone();
@@ -26,12 +25,16 @@ fn with_guests(seed: u64, listed: usize, setup: Setup) -> World {
 
 impl World {
     /// The launcher reads a hosts file that has only these lines.
-    fn list_only(&mut self, listed: Range<u32>) {
-        self.removed = self.hosts().filter(|host| !listed.contains(&host.0)).collect();
-        self.promises.unlisted = self.removed.clone();
-        for host in self.hosts() {
-            self.tell(host, Input::HostsChanged(self.host_list()));
-            if listed.contains(&host.0) { self.boot(host) } else { self.tell(host, Input::Leave) }
+    pub fn list_only(&mut self, listed: impl IntoIterator<Item = u32>) {
+        let listed = BTreeSet::from_iter(listed.into_iter().map(HostId));
+        self.promises.unlisted = self.hosts().filter(|host| !listed.contains(host)).collect();
+        self.removed = &self.promises.unlisted - &self.guests;
+        self.launcher.roster = self.launcher.roster.next(0);
+        for host in Vec::from_iter(self.hosts().filter(|&host| self.has_login(host))) {
+            self.tell(host, Input::Roster(self.roster()));
+            if listed.contains(&host) {
+                self.boot(host)
+            }
         }
     }
 

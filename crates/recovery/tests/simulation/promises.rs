@@ -149,13 +149,15 @@ impl Promises {
         let held = Vec::from_iter(holders.iter().flatten().map(|host| self.locations[host.index()]));
         let listed = (0..).zip(&self.locations).filter(|(host, _)| !self.unlisted.contains(&HostId(*host)));
         let listed = Vec::from_iter(listed.map(|(_, &at)| at));
-        let spans = |part: fn(&Location) -> HostId, least: usize| {
+        let spans = |part: fn(&Location) -> Option<HostId>, least: usize| {
             let count = |locations: &[Location]| BTreeSet::from_iter(locations.iter().map(part)).len();
             count(&held) >= count(&listed).min(least)
         };
         match self.has_store {
             true => holders.contains(&None),
-            false => held.len() >= listed.len().min(3) && spans(|at| at.machine, 3) && spans(|at| at.rack, 2),
+            false => {
+                held.len() >= listed.len().min(3) && spans(|at| Some(at.machine), 3) && spans(|at| at.rack, 2)
+            }
         }
     }
 }

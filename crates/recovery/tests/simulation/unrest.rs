@@ -377,11 +377,11 @@ fn draw_habit(world: &mut World, host: HostId, longest: [u64; 2]) -> Habit {
 impl World {
     /// Whether these hosts are on most machines, and have room for a commit's copies.
     pub fn is_enough_to_commit(&self, hosts: &[HostId]) -> bool {
-        let count = |hosts: &[HostId], part: fn(&Location) -> HostId| {
+        let count = |hosts: &[HostId], part: fn(&Location) -> Option<HostId>| {
             BTreeSet::from_iter(hosts.iter().map(|host| part(&self.promises.locations[host.index()]))).len()
         };
         let all = Vec::from_iter(self.hosts());
-        let [machines, all_machines] = [hosts, &all].map(|hosts| count(hosts, |at| at.machine));
+        let [machines, all_machines] = [hosts, &all].map(|hosts| count(hosts, |at| Some(at.machine)));
         hosts.len() >= 3
             && hosts.len() * 2 > all.len()
             && machines * 2 > all_machines

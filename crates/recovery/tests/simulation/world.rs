@@ -9,8 +9,8 @@ use std::time::Duration;
 use warpsim_catalog::{EpochId, RunId};
 use warpsim_model::{Random, Segment, Time};
 use warpsim_recovery::{
-    Action, Announcement, AuthorityKind, Config, Ending, HostId, HostList, HostsFile, Input, Location, Marks,
-    Node, Plan, Proposal, RunState,
+    Action, Announcement, AuthorityKind, Config, Ending, HostId, HostsFile, Input, Location, Marks, Node,
+    Plan, Proposal, Roster, RunState,
 };
 
 use crate::launcher::Launcher;
@@ -70,7 +70,8 @@ impl Setup {
     pub fn locations(&self) -> Vec<Location> {
         let first_in = |rack| HostId(self.racks.iter().position(|&other| other == rack).unwrap() as u32);
         let machine_of = |host| self.machines.get(host).map_or(host, |&first| first as usize);
-        let locate = |first| Location { machine: HostId(first as u32), rack: first_in(self.racks[first]) };
+        let locate =
+            |first| Location { machine: HostId(first as u32), rack: Some(first_in(self.racks[first])) };
         (0..self.racks.len()).map(machine_of).map(locate).collect()
     }
 }
@@ -195,15 +196,17 @@ impl World {
         }
     }
 
-    pub fn host_list(&self) -> HostList {
+    pub fn roster(&self) -> Arc<Roster> {
         let all = self.hosts().zip(self.listed_locations.clone().unwrap_or(self.promises.locations.clone()));
         let locations = BTreeMap::from_iter(all.filter(|(host, _)| !self.guests.contains(host)));
         let voters = locations.keys().copied().filter(|host| !self.removed.contains(host)).collect();
-        HostList {
+        Arc::new(Roster {
+            version: self.launcher.roster,
             locations,
             voters,
             lines: BuildHasherDefault::<DefaultHasher>::default().hash_one(&self.lines),
-        }
+            addresses: Vec::new(),
+        })
     }
 
     /// Starts the host, unless it is running. If none is, a launcher starts too.
@@ -213,7 +216,8 @@ impl World {
         } else if self.machines.iter().all(|machine| machine.process.is_none()) {
             self.relaunch();
         }
-        let HostList { mut locations, voters, lines } = self.host_list();
+        let roster = self.roster();
+        let mut locations = roster.locations.clone();
         let Machine { disk, stolen, has_launchers_folder, .. } = &self.machines[me.index()];
         let is_launched = self.setup.starter != Starter::Hand;
         let launcher = Some(&self.launcher).filter(|_| is_launched || *has_launchers_folder);
@@ -222,17 +226,20 @@ impl World {
             _ if self.setup.has_store => AuthorityKind::Store,
             _ if is_launched => AuthorityKind::Launcher(self.launcher.run()),
             1 => AuthorityKind::Disk,
-            _ => AuthorityKind::Hosts(HostsFile::new(lines, &Vec::from_iter(locations.values().copied()))),
+            _ => AuthorityKind::Hosts(HostsFile::new(
+                roster.lines,
+                &Vec::from_iter(locations.values().copied()),
+            )),
         };
-        locations.entry(me).or_insert(self.promises.locations[me.index()]);
+        locations.entry(me).or_insert(Location { rack: None, ..self.promises.locations[me.index()] });
         let mut memory = disk.memory.clone();
         disk.other_folders.values().for_each(|other| memory.merge(other));
         let recorded = disk.inventory().recorded.max(memory.committed());
         let config = Config {
             me,
             locations,
-            size: voters.len(),
-            voters,
+            size: roster.voters.len(),
+            roster,
             guests: self.guests.get(&me).map(|&me| (me, String::new())).into_iter().collect(),
             machine_id: Some(self.promises.locations[me.index()].machine.0.into()),
             incarnation: self.random.bits(),
@@ -244,12 +251,10 @@ impl World {
             outlook: Arc::default(),
             authority,
             takes_over: self.setup.takes_over,
-            lines,
             shared_store: self.setup.has_store,
             checkpoint_every: self.setup.checkpoint_every,
             until: self.setup.until,
             is_launched,
-            has_launcher_caught_up: false,
             floor: launcher.map_or(recorded, |launcher| launcher.record.max(recorded)),
             launchers: launcher.filter(|it| it.record > Time::ZERO).map(Launcher::run).into_iter().collect(),
             copy_of: self.launcher.copy_of.filter(|_| is_launched),
@@ -289,6 +294,9 @@ impl World {
             }
             for host in self.hosts() {
                 if self.is_awake(host) {
+                    if now.subsec_millis() == 0 {
+                        self.greet(host);
+                    }
                     self.work(host);
                     self.use_disk(host);
                     self.probe_disk(host);
@@ -491,6 +499,8 @@ impl World {
         let is_shared = self.setup.has_store && plan.as_ref().is_some_and(|plan| plan.leader == host);
         let has_etcd = self.process(host).unwrap().authority == AuthorityKind::Etcd;
         let arrival = self.now + self.latency();
+        // A launcher shows only the leader's lines.
+        let is_unheard = plan.as_ref().is_some_and(|plan| self.launcher.lost_logins.contains(&plan.leader));
         let has_disk = !self.suffers(host, Sickness::DiskHangs);
         match action {
             Action::Send(to, _) if self.is_cut(host, to) || self.random.chance(self.loss) => {}
@@ -509,6 +519,7 @@ impl World {
                 self.promises.note_view_change(epoch);
                 self.queue(host, DiskTask::List(epoch, false));
             }
+            Action::Adopt(_) => {}
             Action::ListStore(epoch) => self.queue(host, DiskTask::List(epoch, true)),
             Action::MarkStore(mark) => self.queue(host, DiskTask::Mark(mark)),
             Action::Start(plan, patience) => self.start_workers(host, plan, patience),
@@ -527,7 +538,9 @@ impl World {
                 Some(time) => self.deliver_after(time, host, Input::Published(bytes)),
                 None => self.tell(host, Input::FetchFailed),
             },
+            Action::AnnounceOrDrop(..) if is_unheard => self.tell(host, Input::Announced(true)),
             Action::AnnounceOrDrop(line, within) => self.print_within(host, line, within),
+            Action::Announce(Announcement::Commit(_) | Announcement::Resumed(_)) if is_unheard => {}
             Action::Announce(Announcement::Commit(commit)) => {
                 // A launcher is sent it.
                 self.largest_message = self.largest_message.max(postcard::to_stdvec(&commit).unwrap().len());

@@ -15,6 +15,7 @@ use warpsim_store::own;
 use warpsim_transport::Secret;
 
 use super::protocol;
+use super::starts::Login;
 
 /// How long a host of another launch gets to answer, and to stop. One that is paused stops when it wakes.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,8 +31,8 @@ pub(super) struct ControlSocket {
 pub(super) struct Caller {
     /// Launches with the same flags have the same secret.
     pub secret: Secret,
-    /// Whether it speaks for a launcher. Each host that starts in the same folder calls too, to stop those of other launches.
-    pub is_launcher: bool,
+    /// The login that it speaks for, if any. Each host that starts in the same folder calls too, to stop those of other launches.
+    pub login: Option<Login>,
     pub input: BufReader<UnixStream>,
     pub output: UnixStream,
 }
@@ -49,20 +50,20 @@ impl ControlSocket {
     }
 
     /// Connects to a running host. If that belongs to a launch with another secret, it hangs up and stops.
-    pub fn connect(&self, secret: &Secret) -> io::Result<BufReader<UnixStream>> {
-        self.call(secret, true, None)
+    pub fn connect(&self, secret: &Secret, login: Login) -> io::Result<BufReader<UnixStream>> {
+        self.call(secret, Some(login), None)
     }
 
     fn call(
         &self,
         secret: &Secret,
-        is_launcher: bool,
+        login: Option<Login>,
         timeout: Option<Duration>,
     ) -> io::Result<BufReader<UnixStream>> {
         let mut host = self.with_short_path(|path| UnixStream::connect(path))?;
         require_own_peer(&host)?;
         host.set_read_timeout(timeout)?;
-        host.write_all(protocol::encode(&(secret, is_launcher)).as_bytes())?;
+        host.write_all(protocol::encode(&(secret, login)).as_bytes())?;
         let mut host = BufReader::new(host);
         if host.fill_buf()?.is_empty() { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(host) }
     }
@@ -80,7 +81,7 @@ pub(super) fn stop_other_launches(out: &Path, secret: &Secret) {
     let began = Instant::now();
     let stop = |host| {
         let hangs_up = || {
-            let answer = ControlSocket::of(out, host).call(secret, false, Some(ANSWER_TIMEOUT));
+            let answer = ControlSocket::of(out, host).call(secret, None, Some(ANSWER_TIMEOUT));
             answer.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionAborted)
         };
         while hangs_up() && began.elapsed() < STOP_TIMEOUT {
@@ -107,9 +108,9 @@ fn accept(listener: &UnixListener) -> Option<Caller> {
     require_own_peer(&output).ok()?;
     let (mut input, mut line) = (BufReader::new(output.try_clone().ok()?), String::new());
     input.read_line(&mut line).ok()?;
-    // An earlier build sends only its secret.
-    let is_launcher = protocol::decode::<(Secret, bool)>(&line).is_none_or(|(_, is_launcher)| is_launcher);
-    Some(Caller { secret: protocol::decode(&line)?, is_launcher, input, output })
+    // Whatever else a caller of another build sends, its secret comes first.
+    let login = protocol::decode::<(Secret, _)>(&line).and_then(|(_, login)| login);
+    Some(Caller { secret: protocol::decode(&line)?, login, input, output })
 }
 
 /// Joins this process's standard input and output to the host's, until the host ends.

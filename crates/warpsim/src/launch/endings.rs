@@ -99,6 +99,8 @@ impl Launcher<'_> {
                 }
                 return Ok(Some(ending));
             }
+            // Its machine is free for other runs.
+            Err(Error::Stopped) if supervisor.is_removed => {}
             Err(Error::Stopped) => {
                 self.is_taken_over = true;
                 return Err(Error::Stopped);

@@ -42,8 +42,13 @@ impl GracePeriod {
         self.is_extended.store(true, Relaxed);
     }
 
-    /// A host that has given up its work gets the time that it takes to hand its files over.
-    pub fn note_epoch_over(&self) {
+    /// That launcher has been succeeded.
+    pub fn withdraw_extension(&self) {
+        self.is_extended.store(false, Relaxed);
+    }
+
+    /// A host that the others are seeing off, or that has given up its work, gets the time that it takes to hand over.
+    pub fn note_hand_over(&self) {
         self.is_extended.fetch_or(self.is_leaving.load(Relaxed), Relaxed);
     }
 

@@ -1,9 +1,8 @@
 //! What a launcher's command runs on each machine: a host that takes its configuration and its orders from
 //! standard input. If the host is running already, this process only attaches to it.
 
-use std::collections::BTreeSet;
-use std::io::{self, BufRead};
-use std::sync::Arc;
+use std::io::{self, BufRead, Write};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::Instant;
 
@@ -21,7 +20,8 @@ use warpsim_transport::Secret;
 
 use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
 use super::grace_period::GracePeriod;
-use super::protocol::{self, HostConfig, HostMessage};
+use super::protocol::{self, HostConfig, HostMessage, Update};
+use super::starts::{Login, Starts};
 use super::subscribers::Subscribers;
 use crate::claim::{self, Claim};
 use crate::directory::JOB;
@@ -55,7 +55,7 @@ pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> 
     let Settings { out, job, .. } = &config.settings;
     if !config.is_local
         && claim::has_job_of(&config.build, out, job)
-        && let Ok(host) = ControlSocket::of(out, me).connect(&config.secret)
+        && let Ok(host) = ControlSocket::of(out, me).connect(&config.secret, config.login())
     {
         launchers.close();
         return forward_stdio(host).while_("attached to a host");
@@ -95,10 +95,11 @@ fn serve(
     grace_period: &Arc<GracePeriod>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
+    let login = config.login();
     let HostConfig {
         mut settings,
         hosts,
-        removed,
+        edits,
         secret,
         run_secret,
         is_local,
@@ -148,20 +149,27 @@ fn serve(
         me,
         cluster: Some((hosts, run_secret)),
         completion: None,
-        removed,
+        edits,
         guest: None,
         launch: Some(config.launch),
     };
     let on_start = |stop_handle: StopHandle| {
         grace_period.stop_handle.get_or_init(|| stop_handle.clone());
         let (grace_period, launchers) = (grace_period.clone(), launchers.clone());
-        let handler =
-            RequestHandler { me, stop_handle, grace_period, launchers, folder_lock: folder.folder_lock() };
+        let handler = RequestHandler {
+            starts: Arc::default(),
+            first_start: login.start,
+            stop_handle,
+            grace_period,
+            launchers,
+            folder_lock: folder.folder_lock(),
+        };
+        handler.starts().note_heard(login, Instant::now());
         if let Some(Ok(callers)) = callers {
             let handler = handler.clone();
             thread::spawn(move || callers.for_each(|caller| handler.attach(caller, &secret)));
         }
-        thread::spawn(move || handler.follow(io::stdin().lock(), is_local));
+        thread::spawn(move || handler.follow(login, io::stdin().lock(), is_local));
     };
     let mut place_in_epoch = None;
     let on_status = |status: Option<StatusEvent>, _: &StopHandle| {
@@ -172,8 +180,8 @@ fn serve(
             let position = roster.iter().position(|(host, _)| *host == me);
             place_in_epoch = position.map(|position| (position as u32, roster.len() as u32));
         }
-        if let Some(StatusEvent { status: Status::EpochOver, .. }) = status {
-            grace_period.note_epoch_over();
+        if let Some(StatusEvent { status: Status::HandingOver | Status::EpochOver, .. }) = status {
+            grace_period.note_hand_over();
         }
         if let Some(status) = status.filter(|status| launcher_needs(status, is_local)) {
             launchers.broadcast_status(status, &out);
@@ -236,7 +244,8 @@ fn send_partial_result(
 fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
     match status.status {
         Status::Files(_) => !is_local,
-        Status::Announcement(Announcement::Notice(_)) | Status::EpochOver => true,
+        Status::Announcement(Announcement::Notice(_)) | Status::EpochOver | Status::Roster(..) => true,
+        Status::HandingOver => false,
         _ => status.source != Source::Follower,
     }
 }
@@ -244,7 +253,9 @@ fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
 /// Carries out launchers' requests.
 #[derive(Clone)]
 struct RequestHandler {
-    me: HostId,
+    starts: Arc<Mutex<Starts>>,
+    /// The one that has started this host.
+    first_start: u64,
     stop_handle: StopHandle,
     grace_period: Arc<GracePeriod>,
     launchers: Arc<Subscribers>,
@@ -252,44 +263,58 @@ struct RequestHandler {
 }
 
 impl RequestHandler {
+    fn starts(&self) -> MutexGuard<'_, Starts> {
+        self.starts.lock().expect("nothing panics with the lock")
+    }
+
     /// Reads one launcher's requests. A remote host goes on when its launcher's input ends, and a local one stops.
-    fn follow(&self, launcher: impl BufRead, is_local: bool) {
+    fn follow(&self, login: Login, launcher: impl BufRead, is_local: bool) {
         for line in launcher.lines().map_while(Result::ok) {
-            match &*(line + "\n") {
-                protocol::WAIT_REQUEST => self.launchers.note_sign_of_life(),
-                protocol::CAUGHT_UP => self.stop_handle.note_launcher(true),
-                protocol::CHECKPOINT_REQUEST => {
+            let (mut starts, now, line) = (self.starts(), Instant::now(), line + "\n");
+            starts.note_heard(login, now);
+            match (&*line, protocol::decode(&line)) {
+                (protocol::WAIT_REQUEST, _) => self.launchers.note_sign_of_life(),
+                // What any other start says of the last commit may be from before this host lost its disk.
+                (_, Some(Update::Heard(last_commit))) => {
+                    self.stop_handle.note_launcher(last_commit.filter(|_| login.start == self.first_start))
+                }
+                _ if starts.is_succeeded(login, now) => {}
+                (_, Some(Update::Roster(hosts, edits))) => self.stop_handle.change_hosts(&hosts, &edits),
+                (protocol::CHECKPOINT_REQUEST, _) => {
                     self.grace_period.extend();
                     self.stop_handle.prepare_to_stop();
                 }
-                line => {
-                    let Some((hosts, removed)) = protocol::decode::<(_, BTreeSet<_>)>(line) else {
-                        return self.stop_handle.stop();
-                    };
-                    if removed.contains(&self.me) {
-                        self.stop_handle.leave();
-                    }
-                    self.stop_handle.change_hosts(hosts, removed);
-                }
+                _ => return self.stop(&mut starts),
             }
         }
+        self.starts().note_ended(login);
         self.folder_lock.launcher_left();
         if is_local {
             self.stop_handle.stop();
         }
     }
 
+    fn stop(&self, starts: &mut Starts) {
+        starts.is_stopping = true;
+        self.stop_handle.stop();
+    }
+
     /// Serves a new launcher with the same flags. For one with others, this host stops to make room.
-    fn attach(&self, caller: Caller, secret: &Secret) {
-        if caller.secret != *secret {
-            return self.stop_handle.stop();
+    fn attach(&self, mut caller: Caller, secret: &Secret) {
+        let mut starts = self.starts();
+        if caller.secret != *secret || starts.is_stopping {
+            return self.stop(&mut starts);
+        }
+        // Any answer tells a host of this launch that there is nothing to stop here.
+        let Some(login) = caller.login else { return drop(writeln!(caller.output)) };
+        if starts.note_heard(login, Instant::now()) {
+            self.launchers.forget_last_commit();
+            self.grace_period.withdraw_extension();
+            self.stop_handle.carry_on();
         }
         self.folder_lock.launcher_came();
-        if caller.is_launcher {
-            self.stop_handle.note_launcher(false);
-        }
         self.launchers.add(caller.output);
         let handler = self.clone();
-        thread::spawn(move || handler.follow(caller.input, false));
+        thread::spawn(move || handler.follow(login, caller.input, false));
     }
 }

@@ -1,4 +1,5 @@
-//! Reading the hosts file again at SIGHUP. Hosts keep their numbers, and a new line gets the next one.
+//! Reading the hosts file again at SIGHUP. A host is known by its machine and its port, and keeps its number though its name or
+//! its rack may change. A new line gets the next number.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -8,10 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use signal_hook::consts::SIGHUP;
-use warpsim_recovery::HostId;
+use warpsim_recovery::{HostId, RosterVersion};
 use warpsim_transport::{Host, Hosts};
 
-use super::protocol::{HostConfig, encode};
+use super::protocol::{HostConfig, Update, encode};
 use crate::failure::{Failure, While};
 
 pub(super) struct HostsFile {
@@ -23,6 +24,8 @@ pub(super) struct HostsFile {
     outlives_terminal: bool,
     /// What tells a running host of the hosts.
     pub line: Arc<str>,
+    /// The latest roster that a host has told of, until it is dealt with.
+    reported: Option<(RosterVersion, Hosts)>,
 }
 
 impl HostsFile {
@@ -34,11 +37,33 @@ impl HostsFile {
         let (has_signal, outlives_terminal) =
             (Arc::<AtomicBool>::default(), ignored.is_some_and(|set| set >> (SIGHUP - 1) & 1 == 1));
         signal_hook::flag::register(SIGHUP, has_signal.clone()).while_("catching signals")?;
-        Ok(Self { version: version_of(&path), path, has_signal, outlives_terminal, line: line_of(config) })
+        Ok(Self {
+            version: version_of(&path),
+            path,
+            has_signal,
+            outlives_terminal,
+            line: line_of(config),
+            reported: None,
+        })
+    }
+
+    pub fn note_roster_of_host(&mut self, hosts: Hosts, version: RosterVersion) {
+        if self.reported.as_ref().is_none_or(|(latest, _)| *latest < version) {
+            self.reported = Some((version, hosts));
+        }
     }
 
     /// Reads the file into `config` if a signal has come. Returns what to tell the user.
     pub fn follow(&mut self, config: &mut HostConfig) -> Option<String> {
+        // An earlier launcher's edits are undone by a later version, which has the hosts that it added leave.
+        if let Some((version, hosts)) =
+            self.reported.take().filter(|(version, _)| *version > config.edits.version)
+        {
+            let known = config.hosts.0.len();
+            config.edits.removed.extend((known as u32..hosts.0.len() as u32).map(HostId));
+            config.hosts.0.extend(hosts.0.into_iter().skip(known));
+            self.issue_after(version, config);
+        }
         if !self.has_signal.swap(false, Relaxed) {
             return None;
         }
@@ -52,12 +77,19 @@ impl HostsFile {
         Some(match self.read(&config.hosts) {
             Ok(listed) => {
                 let notice = format!("{name} now lists {} hosts", listed.0.len());
-                config.removed = add_lines(&mut config.hosts.0, listed.0);
-                self.line = line_of(config);
+                let _notice = crate::host::say_if_lookups_are_slow();
+                config.hosts.rename_as_in(&listed);
+                config.edits.removed = add_lines(&mut config.hosts.0, listed.0);
+                self.issue_after(config.edits.version, config);
                 notice
             }
             Err(why) => format!("the hosts stay as they are, since {name} can't be used: {why}"),
         })
+    }
+
+    fn issue_after(&mut self, last: RosterVersion, config: &mut HostConfig) {
+        config.edits.version = last.next(config.start);
+        self.line = line_of(config);
     }
 
     fn read(&self, running: &Hosts) -> Result<Hosts, String> {
@@ -76,16 +108,15 @@ fn version_of(file: &Path) -> Option<(SystemTime, Vec<u8>)> {
 }
 
 fn line_of(config: &HostConfig) -> Arc<str> {
-    encode(&(&config.hosts, &config.removed)).into()
+    encode(&Update::Roster(config.hosts.clone(), config.edits.clone())).into()
 }
 
 /// Adds those of the `listed` hosts that are not `known`, and returns the known ones that are not listed.
 fn add_lines(known: &mut Vec<Host>, listed: Vec<Host>) -> BTreeSet<HostId> {
     let mut unlisted = BTreeSet::from_iter((0..known.len() as u32).map(HostId));
     for mut line in listed {
-        let is_same = |old: &Host| {
-            (&old.name, old.named_port(), &old.rack) == (&line.name, line.named_port(), &line.rack)
-        };
+        known.iter_mut().filter(|old| old.name == line.name).for_each(|old| old.rack.clone_from(&line.rack));
+        let is_same = |old: &Host| (&old.name, old.named_port()) == (&line.name, line.named_port());
         if let Some(&host) = unlisted.iter().find(|host| is_same(&known[host.index()])) {
             unlisted.remove(&host);
             continue;

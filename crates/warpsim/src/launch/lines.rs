@@ -170,9 +170,7 @@ impl Launcher<'_> {
         }
         if let Some(commit) = self.held_back.take_if(|_| is_recorded).filter(|_| time >= self.floor) {
             self.last_commit = Some(time);
-            if !std::mem::replace(&mut self.has_caught_up, true) {
-                self.supervisors.iter().for_each(Supervisor::say_caught_up);
-            }
+            self.has_caught_up = true;
             self.outage.reset();
             self.display.commit(time, commit.totals);
             self.preemption.observe(&Status::Announcement(Announcement::Commit(commit)));

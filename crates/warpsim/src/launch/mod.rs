@@ -9,7 +9,7 @@
 //! | keeping hosts running | `fleet`, `hosts_file`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
 //! | showing their lines | `lines`, `recorder`, `backlog`, `link_lag`, `waits` |
 //! | ending the run | `endings`, `download`, `signals`, `shutdown` |
-//! | a host's side | `host_side`, `subscribers`, `control_socket`, `grace_period` |
+//! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period` |
 //! | both sides | `protocol` |
 
 mod backlog;
@@ -30,6 +30,7 @@ mod recorder;
 mod restarts;
 mod shutdown;
 mod signals;
+mod starts;
 mod subscribers;
 mod supervisor;
 #[cfg(test)]
@@ -55,7 +56,9 @@ use recorder::Recorder;
 use supervisor::Supervisor;
 use waits::Waits;
 use warpsim_catalog::CommitDelta;
-use warpsim_cluster::{Error, Launch, LauncherId, Settings, Status, admit_start, note_first_launch};
+use warpsim_cluster::{
+    Error, Launch, LauncherId, Settings, Status, StatusEvent, admit_start, note_first_launch,
+};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{Simulation, Usage};
@@ -204,7 +207,8 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
     Ok(HostConfig {
         settings,
         hosts: fleet.hosts.clone(),
-        removed: Default::default(),
+        edits: Default::default(),
+        start: warpsim_transport::random(),
         secret: launch_secret,
         run_secret: secret,
         is_local,
@@ -263,6 +267,8 @@ impl<'a> Launcher<'a> {
     ) -> Result<(), Failure> {
         loop {
             (config.age, config.launch.floor) = (launch.elapsed(), config.launch.floor.max(self.floor()));
+            // `--take-over` is used up by the first commit, so a host that is started again must not have it.
+            config.settings.takes_over &= self.last_commit.is_none();
             self.is_catching_up();
             self.release_commit(Duration::ZERO);
             self.follow_hosts_file(config);
@@ -319,9 +325,21 @@ impl<'a> Launcher<'a> {
                 ProcessEvent::Message(HostMessage::Text(text)) => {
                     self.display.warn(&format!("{host}: {text}"))
                 }
-                // A host that was down or still starting has missed the request.
-                ProcessEvent::Message(HostMessage::Heartbeat) if self.preemption.wants_checkpoint() => {
-                    self.supervisors[host.index()].request_last_checkpoint()
+                ProcessEvent::Message(HostMessage::Heartbeat) => {
+                    let supervisor = &self.supervisors[host.index()];
+                    supervisor.send(&self.answer_to_heartbeat());
+                    // A host that was down or still starting has missed the request.
+                    if self.preemption.wants_checkpoint() {
+                        supervisor.request_last_checkpoint();
+                    }
+                }
+                ProcessEvent::Message(HostMessage::Status(StatusEvent {
+                    status: Status::Roster(hosts, edits),
+                    ..
+                })) => {
+                    if let Some(file) = &mut self.hosts_file {
+                        file.note_roster_of_host(hosts, edits.version);
+                    }
                 }
                 ProcessEvent::Message(HostMessage::Status(status)) => {
                     // Hosts that remember another folder would only wait for it.

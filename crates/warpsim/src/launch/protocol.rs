@@ -1,7 +1,6 @@
 //! The messages between a launcher and its hosts. Each is one line of base64 behind a marker, because
 //! `ssh`, `srun` and login scripts add lines and labels of their own.
 
-use std::collections::BTreeSet;
 use std::io::Read;
 use std::time::Duration;
 
@@ -12,11 +11,13 @@ use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_cluster::{Error, Launch, Settings, StatusEvent};
-use warpsim_recovery::{Ending, HostId};
+use warpsim_cluster::{Edits, Error, Launch, Settings, StatusEvent};
+use warpsim_model::Time;
+use warpsim_recovery::Ending;
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
+use super::starts::Login;
 use crate::partial::Contribution;
 use crate::preemption::StopSignal;
 
@@ -24,9 +25,7 @@ use crate::preemption::StopSignal;
 pub(super) const CHECKPOINT_REQUEST: &str = "checkpoint\n";
 /// The line with which a launcher says that it reads nothing only because its disk is slow.
 pub(super) const WAIT_REQUEST: &str = "wait\n";
-/// The line with which a launcher says that its record is sure not to be an old one.
-pub(super) const CAUGHT_UP: &str = "caught up\n";
-/// A line may also [encode] a new [`HostConfig::hosts`] and `removed`. Any other line stops the host. The end of input does not, since a remote host outlives its launcher.
+/// A line may also [encode] an [`Update`]. Any other line stops the host. The end of input does not, since a remote host outlives its launcher.
 pub(super) const STOP_REQUEST: &str = "stop\n";
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const MARK: &str = "warpsim>";
@@ -35,9 +34,11 @@ pub(crate) const MARK: &str = "warpsim>";
 #[derive(Serialize, Deserialize)]
 pub(super) struct HostConfig {
     pub settings: Settings,
-    /// All that the launcher has listed, and those of them whose lines have been removed since.
+    /// All that the launcher has listed, and what has become of them.
     pub hosts: Hosts,
-    pub removed: BTreeSet<HostId>,
+    pub edits: Edits,
+    /// A random number, drawn anew each time a launcher starts. All that comes through this login is the word of that start.
+    pub start: u64,
     /// That of this launch, and that of the run, with which a guest may join.
     pub secret: Secret,
     pub run_secret: Secret,
@@ -57,6 +58,15 @@ pub(super) struct HostConfig {
     pub only_stop: bool,
     /// Whether the host is to remove an earlier run of another job from its folder.
     pub overwrite: bool,
+}
+
+/// What a launcher tells a host that is running.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Update {
+    /// Answers a heartbeat, with the launcher's last commit if it is sure that its record is not an old one.
+    Heard(Option<Time>),
+    /// See [`HostConfig::hosts`].
+    Roster(Hosts, Edits),
 }
 
 /// A line from a host.
@@ -89,6 +99,10 @@ pub(crate) fn decode<T: DeserializeOwned>(line: &str) -> Option<T> {
 }
 
 impl HostConfig {
+    pub fn login(&self) -> Login {
+        Login { start: self.start, only_stop: self.only_stop }
+    }
+
     /// It is compressed, because it holds the scenario's files, and every host is sent a copy.
     pub fn to_line(&self) -> String {
         let line = EncoderStringWriter::from_consumer(MARK.to_owned(), &BASE64_STANDARD);

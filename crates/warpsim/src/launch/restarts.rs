@@ -7,7 +7,7 @@ use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
 use warpsim_runtime::explain_refusal;
 
-use super::protocol::HostConfig;
+use super::protocol::{HostConfig, Update, encode};
 use super::supervisor::Supervisor;
 use super::{Launcher, POLL_INTERVAL};
 
@@ -15,8 +15,11 @@ impl Launcher<'_> {
     /// Has the hosts join and leave as the hosts file says, if that is to be read again.
     pub(super) fn follow_hosts_file(&mut self, config: &mut HostConfig) {
         let Some(file) = &mut self.hosts_file else { return };
-        let Some(notice) = file.follow(config) else { return };
-        self.display.warn(&notice);
+        let before = config.edits.version;
+        file.follow(config).inspect(|notice| self.display.warn(notice));
+        if config.edits.version == before {
+            return;
+        }
         self.fleet.hosts = config.hosts.clone();
         for host in (self.supervisors.len() as u32..config.hosts.0.len() as u32).map(HostId) {
             let mut added = Supervisor::new(host, self.claim, self.event_sender.clone());
@@ -24,14 +27,18 @@ impl Launcher<'_> {
             self.supervisors.push(added);
         }
         for supervisor in &mut self.supervisors {
-            supervisor.is_removed = config.removed.contains(&supervisor.host);
+            supervisor.is_removed = config.edits.removed.contains(&supervisor.host);
             supervisor.send(&file.line);
         }
     }
 
+    pub(super) fn answer_to_heartbeat(&self) -> Arc<str> {
+        encode(&Update::Heard(self.has_caught_up.then(|| self.floor()))).into()
+    }
+
     /// Notes the hosts that have died, and starts those that are due.
     pub(super) fn restart_hosts(&mut self, config: &HostConfig) {
-        let mut encoded = None;
+        let (mut encoded, answer) = (None, self.answer_to_heartbeat());
         for supervisor in &mut self.supervisors {
             supervisor.advance(POLL_INTERVAL);
             if let Some(warning) = (!self.fleet.is_local()).then(|| supervisor.kill_if_stuck()).flatten() {
@@ -55,9 +62,7 @@ impl Launcher<'_> {
                 } else {
                     // A host that is attached to has not read the configuration.
                     self.hosts_file.iter().for_each(|file| supervisor.send(&file.line));
-                    if self.has_caught_up {
-                        supervisor.say_caught_up();
-                    }
+                    supervisor.send(&answer);
                 }
             }
         }
@@ -76,8 +81,8 @@ impl Launcher<'_> {
         if self.hopeful_hosts().any(Supervisor::is_stable) {
             self.outage.reset();
         }
-        let gave_up = self.supervisors.iter().find_map(|host| host.gave_up.as_deref());
-        self.outage.advance(elapsed, gave_up).map_err(Error::Other)
+        let gave_up = self.listed_hosts().find_map(|host| host.gave_up.clone());
+        self.outage.advance(elapsed, gave_up.as_deref()).map_err(Error::Other)
     }
 
     pub(super) fn listed_hosts(&self) -> impl Iterator<Item = &Supervisor> {

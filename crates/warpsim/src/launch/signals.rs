@@ -16,7 +16,7 @@ impl Launcher<'_> {
     /// Follows the signals of this process, and those of the hosts.
     pub(super) fn should_stop_for_signal(&mut self) -> bool {
         if self.are_hosts_signalled(Instant::now()) {
-            let signals = self.supervisors.iter().filter_map(Supervisor::stop_signal);
+            let signals = self.listed_hosts().filter_map(Supervisor::stop_signal);
             signals.for_each(|(signal, _)| self.preemption.signals.record(signal));
         }
         if self.is_signal_waiting_to_attach() || self.has_more_events && self.preemption.must_catch_up() {
@@ -50,11 +50,11 @@ impl Launcher<'_> {
     /// Whether a signal was for the whole run. One that only a minority of the hosts got is a failure of those hosts,
     /// unless all the others were down when it came, and have stayed so.
     pub(super) fn are_hosts_signalled(&self, now: Instant) -> bool {
-        let times = Vec::from_iter(self.supervisors.iter().filter_map(|host| Some(host.stop_signal()?.1)));
+        let times = Vec::from_iter(self.listed_hosts().filter_map(|host| Some(host.stop_signal()?.1)));
         let Some(&first) = times.iter().min() else { return false };
-        let running = self.supervisors.iter().filter(|host| host.is_running()).count();
+        let running = self.listed_hosts().filter(|host| host.is_running()).count();
         let is_for_most = times.len() * 2 > running && times.len() * 2 >= self.listed_hosts().count();
-        let mut others = self.supervisors.iter().filter(|host| host.stop_signal().is_none());
+        let mut others = self.listed_hosts().filter(|host| host.stop_signal().is_none());
         is_for_most || now > first + ANSWER_TIMEOUT / 2 && others.all(|host| host.is_down_since(first))
     }
 }

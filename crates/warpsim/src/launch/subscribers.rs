@@ -77,6 +77,12 @@ impl Subscribers {
         self.state().overtakable_since = Some(Instant::now());
     }
 
+    /// Keeps a new start of the launcher from hearing of a commit that others may have passed while this host was paused. Its
+    /// own record may be an old one.
+    pub fn forget_last_commit(&self) {
+        self.state().replay[LAST_COMMIT] = None;
+    }
+
     pub fn add(&self, mut output: impl Write + Send + 'static) {
         let mut state = self.state();
         let (lines, queue) = mpsc::channel();

@@ -13,7 +13,7 @@ use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS
 use super::failures::{Failures, WELL_AFTER};
 use super::link_lag::LinkLag;
 use super::process::{Process, ProcessEvent};
-use super::protocol::{CAUGHT_UP, CHECKPOINT_REQUEST, HostMessage, STOP_REQUEST};
+use super::protocol::{CHECKPOINT_REQUEST, HostMessage, STOP_REQUEST};
 use crate::claim::Claim;
 use crate::preemption::StopSignal;
 
@@ -301,10 +301,6 @@ impl Supervisor {
     /// Takes note that the host has left at a signal. Its machine may be about to go.
     pub fn note_left(&mut self) {
         self.restart_at = Instant::now() + DELAY_AFTER_LEAVING;
-    }
-
-    pub fn say_caught_up(&self) {
-        self.process.iter().for_each(|process| process.send(CAUGHT_UP));
     }
 
     pub fn request_stop(&self) {
