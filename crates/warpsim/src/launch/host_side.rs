@@ -273,6 +273,11 @@ impl RequestHandler {
             let (mut starts, now, line) = (self.starts(), Instant::now(), line + "\n");
             starts.note_heard(login, now);
             match (&*line, protocol::decode(&line)) {
+                (ping, _) if ping.starts_with(protocol::PING) => {
+                    if let Ok(number) = ping[protocol::PING.len()..].trim_end().parse() {
+                        self.launchers.broadcast(&HostMessage::Pong(number));
+                    }
+                }
                 (protocol::WAIT_REQUEST, _) => self.launchers.note_sign_of_life(),
                 // What any other start says of the last commit may be from before this host lost its disk.
                 (_, Some(Update::Heard(last_commit))) => {
