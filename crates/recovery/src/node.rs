@@ -309,7 +309,10 @@ impl Node {
             }
             return;
         }
-        self.out.age = self.out.age.max(age);
+        // A guest may be left over from an earlier start.
+        if !self.config.guests.contains_key(&from) {
+            self.out.age = self.out.age.max(age);
+        }
         let last = self.last_messages.entry((from, incarnation)).or_default();
         if std::mem::replace(last, number.max(*last)) >= number {
             return;

@@ -75,6 +75,8 @@ pub const TURN: Duration = millis(3_000);
 pub const LOGIN: Duration = millis(5_000);
 /// How long a member may take to begin an epoch, since more of the plan last reached any member.
 pub const BEGINNING: Duration = millis(30_000);
+/// How long a run that has just started waits for each listed host, before it prints a line with a time.
+pub const LISTENING: Duration = millis(40_000);
 /// How long `--take-over` waits for hosts that may only be slow to start.
 pub const TAKE_OVER: Duration = millis(30_000);
 /// The user is told what commits wait for, once they have for this long.

@@ -14,6 +14,7 @@ use super::{Authority, AuthorityKind, Heard, Holdup, Latest, take_over};
 use crate::context::Context;
 use crate::leader::epoch::{Epoch, Standing};
 use crate::leader::followers::Followers;
+use crate::leader::waiting::name_some;
 use crate::message::Status;
 use crate::{Config, HostId};
 
@@ -127,7 +128,15 @@ impl Session {
         epoch.processes().as_ref().ok_or(Holdup::Pending)?;
         found.insert(latest.run);
         heard.unless_taken_over(take_over::check(&heard.memory, &heard, &found, cx.config), cx)?;
-        Ok(Latest { time: latest.time.max(heard.floor), ..latest })
+        heard.check_listened(cx)?;
+        let (time, unheard) = (latest.time.max(heard.floor), heard.unheard_at_start(cx.config));
+        if !unheard.is_empty() && epoch.standing.latest().is_none() {
+            let names = name_some(&unheard);
+            cx.out.notice(format!(
+                "{names} never answered, so a commit that no other host knows of is given up"
+            ));
+        }
+        Ok(Latest { time, ..latest })
     }
 
     /// Checks that the run's id is on the members' disks, and on enough of any former hosts file's.

@@ -1,8 +1,8 @@
 //! Going on under another authority than the disks remember. Only that one may know of the last commit, so nothing is
 //! announced until it has been read.
 //!
-//! A store, an etcd or a launcher's folder must be in sight, and show the id. Of a former hosts file, so many machines must be
-//! here that the rest could not have committed by themselves. Those sync the new id before the first commit, so that file can't
+//! A store, an etcd or a launcher's folder must be in sight, and show the id. Of a former hosts file, most hosts' machines must be
+//! here, so that the rest can neither have committed nor take over by themselves. Those sync the new id before the first commit, so that file can't
 //! be used again without meeting one of them. A machine is known by its disk, since its address and its line may have changed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,10 +62,10 @@ fn check_machines(
 ) -> Result<(), String> {
     let could_commit = |machines, hosts| machines >= file.machines.min(COPIES) && hosts * 2 > file.hosts;
     let hosts = here.values().fold(0, |sum: usize, &hosts| sum.saturating_add(hosts)).min(file.hosts);
-    // If those that are here could not have committed either, the others may have taken over under a third hosts file, and one
-    // of them may be slow to start now.
-    let are_enough = !could_commit(file.machines.saturating_sub(here.len()), file.hosts - hosts)
-        && (are_all_heard || could_commit(here.len(), hosts));
+    // Any two groups that take over must share a machine, so of two halves only the one with the first line may.
+    let are_most = hosts * 2 + usize::from(here.contains_key(&HostId(0))) > file.hosts;
+    // If those that are here could not have committed, another that is listed may know better, and be slow to start.
+    let are_enough = are_most && (are_all_heard || could_commit(here.len(), hosts));
     // Under the same lines, a disk that knows nothing is not another machine's, so there is no more to wait for.
     if are_enough || are_all_heard && file.lines == config.roster.lines {
         return Ok(());

@@ -10,10 +10,11 @@ use std::time::Duration;
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
 
-use super::{Holdup, Knowledge, Memory};
+use super::{AuthorityKind, Holdup, Knowledge, Memory};
 use crate::context::Context;
 use crate::leader::attendance::Attendance;
 use crate::leader::followers::Followers;
+use crate::leader::waiting::name_some;
 use crate::message::Status;
 use crate::{Config, HostId, timeouts};
 
@@ -109,6 +110,29 @@ impl Heard<'_> {
             take_over_age: self.take_over_age,
             ..Self::default()
         }
+    }
+
+    /// The listed hosts that a run which has just started has yet to hear. Any authority may have been rolled back, or be new to
+    /// the run, so any of them may know of a later commit. Once an epoch has read the authority, its hosts have synced the id.
+    pub fn unheard_at_start(&self, config: &Config) -> Vec<HostId> {
+        let is_starting =
+            config.authority != AuthorityKind::Disk && self.hosts.values().all(|it| it.synced.is_none());
+        config.hosts().filter(|host| is_starting && !self.hosts.contains_key(host)).collect()
+    }
+
+    /// Gives those their time.
+    pub fn check_listened(&self, cx: &Context) -> Result<(), Holdup> {
+        let unheard = self.unheard_at_start(cx.config);
+        if unheard.is_empty()
+            || cx.out.age >= timeouts::LISTENING
+            || self.take_over_age >= Some(timeouts::TAKE_OVER)
+        {
+            return Ok(());
+        }
+        let (names, limit) = (name_some(&unheard), timeouts::LISTENING.as_secs());
+        Err(Holdup::Until(format!(
+            "all listed hosts have answered, or have had {limit} s to ({names} may know of a later commit)"
+        )))
     }
 
     /// Lets `--take-over` end a wait, once hosts that are merely slow have had their time.

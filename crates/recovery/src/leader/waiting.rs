@@ -15,6 +15,12 @@ use crate::{HostId, timeouts};
 /// How many hosts are named.
 const NAMED: usize = 5;
 
+pub(crate) fn name_some(hosts: &[HostId]) -> String {
+    let mut names = Vec::from_iter(hosts.iter().take(NAMED).map(HostId::to_string));
+    names.extend((hosts.len() > NAMED).then(|| format!("and {} more", hosts.len() - NAMED)));
+    names.join(", ")
+}
+
 /// A step that some hosts have yet to take.
 pub(crate) struct Wait {
     step: Step,
@@ -43,9 +49,7 @@ impl WaitNotice {
         self.0.take_if(|(last, ..)| *last != step);
         let (_, since, is_told) = self.0.get_or_insert((step, cx.now, false));
         if cx.now - *since >= timeouts::WAIT_NOTICE && !std::mem::replace(is_told, true) {
-            let mut names = Vec::from_iter(hosts.iter().take(NAMED).map(HostId::to_string));
-            names.extend((hosts.len() > NAMED).then(|| format!("and {} more", hosts.len() - NAMED)));
-            cx.out.notice(format!("waiting for {} to {}", names.join(", "), step.task));
+            cx.out.notice(format!("waiting for {} to {}", name_some(&hosts), step.task));
         }
         if cx.now - *since >= timeouts::ANSWER { hosts } else { Vec::new() }
     }

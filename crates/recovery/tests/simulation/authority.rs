@@ -71,20 +71,24 @@ fn four_hosts_of_five_that_return_from_a_power_cut_say_what_they_wait_for() {
 fn the_sites_etcd_needs_no_majority_of_the_hosts_and_knows_commits_that_no_disk_does() {
     let mut world = World::new(1, Setup { has_site_etcd: true, ..Setup::of(7) });
     (0..4).for_each(|host| world.boot(HostId(host)));
-    assert!(world.commits_within(8 * SECOND));
+    assert!(world.records_within(8 * SECOND));
     world.destroy(HostId(3));
     world.run_for(SECOND);
     assert!(world.commits_within(13 * SECOND));
     world.hosts().for_each(|host| world.destroy(host));
     world.boot_all();
-    assert!(world.commits_within(20 * SECOND) && world.last_plan().lost().is_some());
+    // What was computed while it listened is lost too.
+    assert!(
+        world.commits_within(20 * SECOND + warpsim_recovery::timeouts::LISTENING)
+            && world.last_plan().lost().is_some()
+    );
 }
 
 #[test]
 fn a_run_may_start_without_some_hosts() {
     let mut world = World::new(1, Setup::of(9));
     (3..9).for_each(|host| world.boot(HostId(host)));
-    assert!(world.commits_within(8 * SECOND));
+    assert!(world.records_within(8 * SECOND));
 }
 
 #[test]
@@ -119,7 +123,7 @@ fn three_hosts_of_nine_begin_a_run_that_has_a_store_or_an_etcd() {
     for setup in with_authorities(9) {
         let mut world = World::new(1, setup);
         (6..9).for_each(|host| world.boot(HostId(host)));
-        assert!(world.commits_within(35 * SECOND));
+        assert!(world.records_within(35 * SECOND));
     }
 }
 
@@ -177,5 +181,5 @@ fn a_launcher_that_comes_back_with_an_old_record_takes_nothing_back_from_a_minor
     world.cut_power();
     world.run_for(STEP * 2);
     (0..8).for_each(|host| world.boot(HostId(host)));
-    assert!(world.commits_within(20 * SECOND));
+    assert!(world.records_within(20 * SECOND));
 }

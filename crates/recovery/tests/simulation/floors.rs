@@ -186,7 +186,8 @@ fn a_commit_holds_under_any_hosts_file_that_has_a_launcher_or_one_of_the_former_
                 || world.setup.has_store;
             let count = (world.random.below(former.len() as u64 + 1) as usize).max((!has_record).into());
             let kept = pick(world, &former, count);
-            let are_enough = has_record || site.hosts_on(&kept).len() * 2 >= former_hosts;
+            let are_enough = has_record
+                || site.hosts_on(&kept).len() * 2 + usize::from(kept.contains(&site.lines[0])) > former_hosts;
             let others = Vec::from_iter((0..site.disks.len()).filter(|machine| !former.contains(machine)));
             let count = [0, 1, 2, 6][world.random.below(4) as usize].max(kept.is_empty().into());
             let added = pick(world, &others, others.len().min(count));
@@ -203,7 +204,14 @@ fn a_commit_holds_under_any_hosts_file_that_has_a_launcher_or_one_of_the_former_
 
 #[test]
 fn hosts_started_by_hand_say_which_line_to_remove_and_commit_once_it_is() {
-    for lines in [vec![0, 1], vec![0, 1, 2, 3, 4, 5, 6], vec![1, 2, 0, 0, 0]] {
+    // A machine with most of the hosts, or with the first half of them, may have gone on by itself.
+    for (lines, may_have_gone_on) in [
+        (vec![1, 0], false),
+        (vec![0, 1, 2, 3, 4, 5, 6], false),
+        (vec![1, 2, 0, 0], false),
+        (vec![0, 1], true),
+        (vec![1, 2, 0, 0, 0], true),
+    ] {
         let mut world = World::new(1, Setup { starter: Starter::Hand, ..Setup::of(1) });
         let mut site = Site::new(&mut world);
         site.list(&mut world, lines.clone());
@@ -213,6 +221,11 @@ fn hosts_started_by_hand_say_which_line_to_remove_and_commit_once_it_is() {
         assert!(!world.commits_within(40 * SECOND));
         assert!(lines.len() == 2 || world.has_said("remove its line"), "{:?}", world.promises.notices);
         site.list(&mut world, lines.into_iter().filter(|&machine| machine != 0).collect());
+        if may_have_gone_on {
+            world.boot_all();
+            assert!(!world.commits_within(60 * SECOND) && world.has_said("of the former"));
+            take_over(&mut world);
+        }
         commit_with_every_host(&mut world);
     }
 }
@@ -343,10 +356,9 @@ fn a_new_run_stops_at_until_though_a_machine_is_dead() {
     }
 }
 
-/// One machine commits alone. Then it is the last of six to start. The others have never heard of the run, so they draw an id
-/// and are another run, which goes on from that machine's checkpoint once it has come.
+/// One machine commits alone. Then it is the last of six to start. The others have never heard of the run, but they listen for it.
 #[test]
-fn a_new_run_commits_at_once_and_takes_up_the_record_of_a_machine_that_comes_late() {
+fn a_new_run_listens_for_and_takes_up_the_record_of_a_machine_that_comes_late() {
     for (starter, site_etcd) in [(Starter::Launcher, None), (Starter::Hand, Some(0))] {
         let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(1) });
         let mut site = Site { lines: vec![5], ..Site::of(1) };
@@ -356,7 +368,7 @@ fn a_new_run_commits_at_once_and_takes_up_the_record_of_a_machine_that_comes_lat
         world.setup.starter = starter;
         let former = world.promises.begin_another_run();
         site.boot_without(&mut world, &[5]);
-        assert!(world.promises.announced > warpsim_model::Time::ZERO && world.promises.announced < former);
+        assert_eq!(world.promises.announced, warpsim_model::Time::ZERO);
         commit_with_every_host(&mut world);
         assert!(world.promises.announced > former);
     }
@@ -433,7 +445,7 @@ fn a_commit_outlives_the_launchers_folder_and_three_disks() {
     }
 }
 
-/// The launcher's disk is rolled back, so its folder is no copy. That looks like a run which never went further.
+/// Expected to fail: the launcher's disk is rolled back, so its folder is no copy. That looks like a run which never went further.
 #[test]
 #[should_panic(expected = "was announced")]
 fn a_commit_outlives_an_old_record_and_a_hosts_file_that_drops_its_machines() {
@@ -446,10 +458,48 @@ fn a_commit_outlives_an_old_record_and_a_hosts_file_that_drops_its_machines() {
     world.commits_within(60 * SECOND);
 }
 
-/// Its folder comes back as it was before the first commit, which looks like a plain power cut.
+/// Expected to fail: its folder comes back as it was before the first commit, which looks like a plain power cut.
 #[test]
 #[should_panic(expected = "was announced")]
 fn a_commit_outlives_the_launchers_record_and_three_disks() {
+    lose_the_launchers_record_and_three_disks().commits_within(60 * SECOND);
+}
+
+#[test]
+fn a_commit_outlives_the_launchers_record_and_three_disks_if_a_fourth_is_only_slow() {
+    let mut world = lose_the_launchers_record_and_three_disks();
+    world.run_for(25 * SECOND);
+    commit_with_every_host(&mut world);
+}
+
+#[test]
+fn two_groups_that_share_no_machine_cannot_take_a_run_over_in_turn() {
+    for (all, split) in [(6, 3), (2, 1), (3, 2)] {
+        let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(all) });
+        let mut site = Site::of(all);
+        site.list(&mut world, (0..split).collect());
+        commit_with_every_host(&mut world);
+        site.list(&mut world, (split..all).collect());
+        world.boot_all();
+        assert!(!world.commits_within(60 * SECOND));
+    }
+}
+
+/// Expected to fail: to the three, this is a run whose other two machines have died in a power cut.
+#[test]
+#[should_panic(expected = "was announced")]
+fn a_commit_of_hosts_started_by_hand_outlives_an_old_disk_and_a_hosts_file_that_drops_its_other_machines() {
+    let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(5) });
+    let old_disk = world.machines[2].disk.clone();
+    (0..2).for_each(|host| world.crash(HostId(host)));
+    world.run_for(20 * SECOND);
+    world.machines[2].disk = old_disk;
+    Site::of(5).list(&mut world, vec![0, 1, 2]);
+    world.boot_all();
+    world.commits_within(60 * SECOND);
+}
+
+fn lose_the_launchers_record_and_three_disks() -> World {
     let mut world = under_way(Setup { starter: Starter::ForgetfulLauncher, ..Setup::of(7) });
     let site = Site::of(7);
     let old_disks = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.clone()));
@@ -458,7 +508,7 @@ fn a_commit_outlives_the_launchers_record_and_three_disks() {
     world.run_for(STEP * 2);
     witnesses[..3].iter().for_each(|&machine| world.machines[machine].disk = old_disks[machine].clone());
     site.boot_without(&mut world, &witnesses[3..]);
-    world.commits_within(60 * SECOND);
+    world
 }
 
 #[test]

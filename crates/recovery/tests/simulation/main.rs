@@ -39,7 +39,7 @@ mod world;
 
 use std::time::Duration;
 
-use warpsim_recovery::HostId;
+use warpsim_recovery::{HostId, timeouts};
 
 use crate::world::{Setup, World};
 
@@ -61,6 +61,15 @@ impl World {
     fn commits_within(&mut self, wait: Duration) -> bool {
         let before = self.promises.announced;
         self.run_until(wait, |world| world.promises.announced > before)
+    }
+
+    /// For a run that has just started without some hosts: whether it records a checkpoint in time, and commits as soon as it has
+    /// listened for those.
+    fn records_within(&mut self, wait: Duration) -> bool {
+        let (before, listened) = (self.promises.records.len(), self.now + timeouts::LISTENING);
+        self.run_until(wait, |world| world.promises.records.len() > before)
+            && !self.commits_within(listened - self.now - SECOND)
+            && self.commits_within(3 * SECOND)
     }
 
     fn publishes_within(&mut self, wait: Duration, host: HostId) -> bool {

@@ -54,3 +54,44 @@ fn a_launchers_word_does_not_cover_a_host_that_the_next_one_starts() {
     world.heal();
     assert!(world.commits_within(20 * SECOND));
 }
+
+/// Five hosts, of which the last three have missed commits. All have lost power, and the authority is back from a backup.
+fn with_restored_authority(has_site_etcd: bool) -> World {
+    let mut world = under_way(Setup { has_store: true, has_site_etcd, ..endless(Starter::Hand, 5) });
+    hosts([2, 3, 4]).into_iter().for_each(|host| world.crash(host));
+    let backup = (world.store.clone(), world.site_etcd.clone());
+    world.run_for(120 * SECOND);
+    world.cut_power();
+    world.run_for(SECOND);
+    (world.store, world.site_etcd) = backup;
+    hosts([2, 3, 4]).into_iter().for_each(|host| world.boot(host));
+    world
+}
+
+#[test]
+fn a_restored_store_or_etcd_takes_no_commit_back_that_a_slow_host_knows_of() {
+    for has_site_etcd in [false, true] {
+        let mut world = with_restored_authority(has_site_etcd);
+        world.run_for(35 * SECOND);
+        assert!(world.has_said("host 0, host 1 may know of a later commit"));
+        world.boot_all();
+        assert!(world.commits_within(200 * SECOND) && !world.has_said("never answered"));
+    }
+}
+
+/// Expected to fail: to the others, this is a sound run in which those two are dead, and that must commit.
+#[test]
+#[should_panic(expected = "was announced")]
+fn a_restored_store_takes_no_commit_back_though_the_hosts_that_know_of_it_stay_away() {
+    with_restored_authority(false).run_for(60 * SECOND);
+}
+
+#[test]
+fn a_start_names_the_hosts_that_it_never_heard_and_listens_for_them_only_once() {
+    let mut world = World::new(1, endless(Starter::Launcher, 6));
+    (0..5).for_each(|host| world.boot(HostId(host)));
+    assert!(!world.commits_within(39 * SECOND) && world.commits_within(3 * SECOND));
+    assert!(world.has_said("host 5 never answered"));
+    world.crash(HostId(0));
+    assert!(world.commits_again_within(3 * SECOND));
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use warpsim_catalog::{EpochId, PieceRange};
 use warpsim_model::Time;
+use warpsim_recovery::timeouts::LISTENING;
 use warpsim_recovery::{HostId, Location};
 
 use crate::random::for_each_seed;
@@ -54,6 +55,13 @@ impl World {
         })
     }
 
+    /// For a run that starts without some hosts. Its first checkpoint is due within the limit, though it must then listen.
+    fn begins_and_keeps_committing(&mut self, habits: &[Habit], limit: Duration) -> bool {
+        self.despite(habits, limit, |world| !world.promises.records.is_empty())
+            && self.despite(habits, LISTENING, |world| world.now >= LISTENING)
+            && self.keeps_committing(habits, limit)
+    }
+
     /// Whether three commits come, each within the limit.
     fn keeps_committing(&mut self, habits: &[Habit], limit: Duration) -> bool {
         (0..3).all(|_| {
@@ -71,7 +79,7 @@ fn endless(hosts: usize) -> Setup {
 fn hosts_that_keep_pausing_do_not_keep_a_sound_majority_waiting_for_one_that_is_down() {
     let mut world = World::new(1, Setup { has_site_etcd: true, ..endless(7) });
     (0..6).for_each(|host| world.boot(HostId(host)));
-    assert!(world.keeps_committing(&Habit::turns(4..6, SECOND), 20 * SECOND));
+    assert!(world.begins_and_keeps_committing(&Habit::turns(4..6, SECOND), 20 * SECOND));
 }
 
 #[test]
@@ -80,7 +88,7 @@ fn a_host_that_keeps_restarting_does_not_keep_the_others_waiting_even_if_it_is_t
         let mut world = World::new(1, Setup { has_site_etcd: true, ..endless(7) });
         (0..6).for_each(|host| world.boot(HostId(host)));
         let habit = Habit { host, spans: [2 * SECOND, SECOND], phase: Duration::ZERO, restarts: true };
-        assert!(world.keeps_committing(&[habit], 30 * SECOND), "{host}");
+        assert!(world.begins_and_keeps_committing(&[habit], 30 * SECOND), "{host}");
     }
 }
 
@@ -296,10 +304,6 @@ fn no_short_pauses_or_slow_listings_stop_the_commits() {
             } else if world.random.chance(0.3) {
                 world.machines[host.index()].listing_delay = STEP * world.random.below(750) as u32;
             }
-        }
-        // Workers get on only while all are awake together. Runs with an etcd are tried without this allowance.
-        if !world.setup.has_site_etcd {
-            habits.iter_mut().for_each(|habit| habit.spans[0] += habit.spans[1] * 2);
         }
         world.log(format_args!("{habits:?}"));
         assert!(world.keeps_committing(&habits, 300 * SECOND), "commits stop");
