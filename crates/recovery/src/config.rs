@@ -12,7 +12,7 @@ use warpsim_model::{Segment, Time};
 use crate::{AuthorityKind, HostId, HostsFile, Memory, Roster};
 
 /// On how many machines each file of a commit is kept.
-pub(crate) const COPIES: usize = 3;
+pub const COPIES: usize = 3;
 
 /// What a host may fail together with. Machines and racks are named by their first hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -35,7 +35,7 @@ pub mod timeouts;
 
 pub use announcement::{Announcement, Ending, Move, Pids};
 pub use authority::{AuthorityKind, HostsFile, Mark, Marks, Memory, Note, Proposal, RunState};
-pub use config::{Config, Location, Spread};
+pub use config::{COPIES, Config, Location, Spread};
 pub use io::{Action, Input};
 pub use message::{Message, Stored};
 pub use node::Node;

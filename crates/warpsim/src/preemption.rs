@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
+use warpsim_catalog::CheckpointId;
 use warpsim_cluster::Status;
 use warpsim_model::Time;
 use warpsim_recovery::Announcement;
@@ -153,7 +154,7 @@ pub(crate) struct Preemption {
     /// under way falls short of it, and so does one that a new epoch has gone back to.
     reached: Time,
     /// The last commit since the signal.
-    saved: Option<Time>,
+    saved: Option<CheckpointId>,
     is_stopping: bool,
 }
 
@@ -196,7 +197,7 @@ impl Preemption {
                 self.reached = self.reached.max(progress.time)
             }
             Status::Announcement(Announcement::Commit(commit)) if self.signalled_at.is_some() => {
-                self.saved = Some(commit.time())
+                self.saved = Some(commit.checkpoint)
             }
             _ => {}
         }
@@ -240,8 +241,12 @@ impl Preemption {
     }
 
     /// The commit that saves the work up to the signal, once there is one.
+    pub fn last_checkpoint(&self) -> Option<CheckpointId> {
+        self.saved.filter(|saved| saved.time >= self.reached)
+    }
+
     fn last_commit(&self) -> Option<Time> {
-        self.saved.filter(|&saved| saved >= self.reached)
+        self.last_checkpoint().map(|checkpoint| checkpoint.time)
     }
 
     /// Prints the `preempted` line, and returns the error to exit with.
@@ -254,7 +259,7 @@ impl Preemption {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use warpsim_catalog::{CheckpointId, CommitDelta, EpochId};
+    use warpsim_catalog::{CommitDelta, EpochId};
     use warpsim_recovery::HostId;
     use warpsim_runtime::Progress;
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceRange};
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceId, PieceRange};
 use warpsim_cluster::{Folder, existing_store, saved_name};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
@@ -48,7 +48,7 @@ pub(crate) fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failu
         return Ok(false);
     }
     let whole = stores.whole_checkpoints().while_(OPENING)?;
-    let pieces = stores.in_any(Store::pieces).while_(OPENING)?;
+    let pieces = stores.pieces().while_(OPENING)?;
     let has_rows =
         |commit: &Commit| commit.rows.iter().flat_map(|rows| rows.ids()).all(|id| pieces.contains(&id));
     let is_whole = whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit));
@@ -123,7 +123,12 @@ impl Stores {
 
     /// Just one host's own.
     pub fn of_host(folder: &Folder, job: &Job) -> Result<Self, Failure> {
-        let store = Store::folder(&folder.path().join(saved_name(job))).while_(OPENING)?;
+        Self::in_folder(&folder.path().join(saved_name(job)))
+    }
+
+    /// The one in this folder, which is made if need be.
+    pub fn in_folder(folder: &Path) -> Result<Self, Failure> {
+        let store = Store::folder(folder).while_(OPENING)?;
         Ok(Self { stores: vec![store], launcher: None, runtime: runtime()? })
     }
 
@@ -183,6 +188,11 @@ impl Stores {
     /// The checkpoint files that they list.
     pub fn listing(&self) -> Result<BTreeSet<CheckpointFileId>, Error> {
         self.in_any(Store::checkpoint_files)
+    }
+
+    /// The pieces that they list.
+    pub fn pieces(&self) -> Result<BTreeSet<PieceId>, Error> {
+        self.in_any(Store::pieces)
     }
 
     fn in_any<T: Ord>(

@@ -36,10 +36,14 @@ impl Launcher<'_> {
         {
             if let Ok((host, event)) = self.events.recv_timeout(POLL_INTERVAL) {
                 self.supervisors[host.index()].observe(&event);
-                if let ProcessEvent::Message(HostMessage::Partial(part)) = event {
-                    parts.add(part, self.out)?;
-                    deadline = Instant::now() + PARTIAL_TIMEOUT;
+                match event {
+                    ProcessEvent::Message(HostMessage::Partial(part)) => parts.add(part, self.out)?,
+                    ProcessEvent::Message(HostMessage::Transfer(transfer)) => {
+                        self.handle_transfer(host, transfer)
+                    }
+                    _ => continue,
                 }
+                deadline = Instant::now() + PARTIAL_TIMEOUT;
             }
             self.supervisors.iter_mut().for_each(|supervisor| drop(supervisor.reap()));
         }

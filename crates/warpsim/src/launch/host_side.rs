@@ -1,8 +1,8 @@
 //! What a launcher's command runs on each machine: a host that takes its configuration and its orders from
 //! standard input. If the host is running already, this process only attaches to it.
 
-use std::io::{self, BufRead, Write};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::io::{self, BufRead, Read, Write};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread;
 use std::time::Instant;
 
@@ -18,6 +18,7 @@ use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, Simulation, note_laun
 use warpsim_store::{FileId, is_absent};
 use warpsim_transport::Secret;
 
+use super::checkpoint_transfer::{self, Transfer};
 use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
 use super::grace_period::GracePeriod;
 use super::protocol::{self, HostConfig, HostMessage, Update};
@@ -145,6 +146,11 @@ fn serve(
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
     let host_count = hosts.0.len() as u32;
+    let disk = || Stores::of_host(&folder, &settings.job);
+    let fetch =
+        |gathered| Some(checkpoint_transfer::fetch(gathered, (me, hosts.0.len()), &disk().ok()?, launchers));
+    let unread = io::Cursor::new(config.gathered.as_ref().and_then(fetch).unwrap_or_default());
+    let (stopped_at, (wants, wanted)) = (Arc::<OnceLock<CheckpointId>>::default(), mpsc::channel());
     let place = Place {
         me,
         cluster: Some((hosts, run_secret)),
@@ -159,6 +165,8 @@ fn serve(
         let handler = RequestHandler {
             starts: Arc::default(),
             first_start: login.start,
+            stopped_at: stopped_at.clone(),
+            wants,
             stop_handle,
             grace_period,
             launchers,
@@ -169,7 +177,7 @@ fn serve(
             let handler = handler.clone();
             thread::spawn(move || callers.for_each(|caller| handler.attach(caller, &secret)));
         }
-        thread::spawn(move || handler.follow(login, io::stdin().lock(), is_local));
+        thread::spawn(move || handler.follow(login, unread.chain(io::stdin().lock()), is_local));
     };
     let mut place_in_epoch = None;
     let on_status = |status: Option<StatusEvent>, _: &StopHandle| {
@@ -195,7 +203,17 @@ fn serve(
         (&claim, &folder),
         on_start,
         on_status,
-    )?;
+    );
+    let last_checkpoint = match &ending {
+        Ok(Ending::Reached(commit)) if !is_local && settings.store.is_none() => Some(commit.checkpoint),
+        _ => stopped_at.get().copied(),
+    };
+    if let Some(checkpoint) = last_checkpoint
+        && let Ok(disk) = disk()
+    {
+        checkpoint_transfer::offer(checkpoint, &disk, launchers, &wanted);
+    }
+    let ending = ending?;
     if let Ending::Reached(commit) = &ending {
         let send = |contribution| {
             launchers.broadcast(&HostMessage::Partial(contribution));
@@ -256,6 +274,9 @@ struct RequestHandler {
     starts: Arc<Mutex<Starts>>,
     /// The one that has started this host.
     first_start: u64,
+    /// The checkpoint that the host has been told to stop at, and the files of it that the launcher wants.
+    stopped_at: Arc<OnceLock<CheckpointId>>,
+    wants: mpsc::Sender<Vec<FileId>>,
     stop_handle: StopHandle,
     grace_period: Arc<GracePeriod>,
     launchers: Arc<Subscribers>,
@@ -285,6 +306,11 @@ impl RequestHandler {
                 }
                 _ if starts.is_succeeded(login, now) => {}
                 (_, Some(Update::Roster(hosts, edits))) => self.stop_handle.change_hosts(&hosts, &edits),
+                (_, Some(Update::StopAt(checkpoint))) => {
+                    _ = self.stopped_at.set(checkpoint);
+                    self.stop(&mut starts);
+                }
+                (_, Some(Update::Transfer(Transfer::Want(files)))) => _ = self.wants.send(files),
                 (protocol::CHECKPOINT_REQUEST, _) => {
                     self.grace_period.extend();
                     self.stop_handle.prepare_to_stop();

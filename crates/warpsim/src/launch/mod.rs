@@ -8,15 +8,17 @@
 //! | --- | --- |
 //! | keeping hosts running | `fleet`, `hosts_file`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
 //! | showing their lines | `lines`, `recorder`, `link_lag`, `waits` |
-//! | ending the run | `endings`, `download`, `signals`, `shutdown` |
-//! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period` |
+//! | ending the run | `endings`, `download`, `gathering`, `signals`, `shutdown` |
+//! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period`, `checkpoint_transfer` |
 //! | both sides | `protocol` |
 
+mod checkpoint_transfer;
 mod control_socket;
 mod download;
 mod endings;
 mod failures;
 mod fleet;
+mod gathering;
 mod grace_period;
 mod host_side;
 mod hosts_file;
@@ -43,6 +45,7 @@ use std::time::{Duration, Instant};
 
 use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
+use gathering::Gathering;
 pub(crate) use host_side::run_host;
 use hosts_file::HostsFile;
 use outage::OutageTimer;
@@ -100,6 +103,7 @@ struct Launcher<'a> {
     /// Whether another start of the run can overtake this one's hosts.
     can_be_overtaken: bool,
     partial_result: Parts,
+    gathering: Option<Gathering>,
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
     starts: Vec<(HostId, Announcement)>,
@@ -148,8 +152,12 @@ pub(crate) fn run(
     if let Some(until) = until.filter(|_| recorder.is_some() && floor == Time::ZERO) {
         note_first_launch(out, until).while_(format_args!("writing in {}", out.display()))?;
     }
+    let gathering = Gathering::new(out, &config);
+    let machines = fleet.hosts.0.iter().map(|host| host.name.as_str()).collect();
+    config.gathered = gathering.as_ref().and_then(|gathering| gathering.needed_by(&machines));
     let mut launcher = Launcher {
         recorder,
+        gathering,
         floor,
         first_floor: floor,
         until,
@@ -205,6 +213,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         settings,
         hosts: fleet.hosts.clone(),
         edits: Default::default(),
+        gathered: None,
         start: warpsim_transport::random(),
         secret: launch_secret,
         run_secret: secret,
@@ -243,6 +252,7 @@ impl<'a> Launcher<'a> {
             held_back: None,
             can_be_overtaken: false,
             partial_result: Parts::default(),
+            gathering: None,
             preemption: Preemption::new(signals),
             starts: Vec::new(),
             leader_failures: LeaderFailures::default(),
@@ -267,6 +277,10 @@ impl<'a> Launcher<'a> {
             // `--take-over` is used up by the first commit, so a host that is started again must not have it.
             config.settings.takes_over &= self.last_commit.is_none();
             config.launch.has_committed = self.last_commit.is_some();
+            if self.last_commit.is_some() {
+                config.gathered = None;
+                self.gathering.iter_mut().for_each(Gathering::note_progress);
+            }
             self.ping_links();
             self.release_commit(Duration::ZERO);
             self.follow_hosts_file(config);
@@ -279,6 +293,7 @@ impl<'a> Launcher<'a> {
                 self.claim.confirm()?;
                 if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
                     let parts = self.await_partial_result(checkpoint)?;
+                    self.gather(checkpoint);
                     self.check_not_overtaken(checkpoint.time)?;
                     let published = partial::publish_checkpoint(
                         checkpoint,
@@ -292,12 +307,18 @@ impl<'a> Launcher<'a> {
                         self.preemption.signals.answer(self.display, Some(checkpoint.time));
                     }
                     published?;
+                } else if let Ending::Published(_) = ending {
+                    self.gathering.iter_mut().for_each(Gathering::note_progress);
                 }
                 partial::withdraw_if_over(self.out);
                 return self.display.ending(self.out, ending);
             }
             if self.should_stop_for_signal() {
-                return Err(self.preemption.conclude(self.display));
+                let stopped = self.preemption.conclude(self.display);
+                if let Some(checkpoint) = self.preemption.last_checkpoint() {
+                    self.gather(checkpoint);
+                }
+                return Err(stopped);
             }
         }
     }
@@ -350,6 +371,9 @@ impl<'a> Launcher<'a> {
                 }
                 ProcessEvent::Message(HostMessage::Partial(part)) => {
                     self.partial_result.add(part, self.out)?
+                }
+                ProcessEvent::Message(HostMessage::Transfer(transfer)) => {
+                    self.handle_transfer(host, transfer)
                 }
                 ProcessEvent::Message(HostMessage::Finished(outcome)) => {
                     if let Some(ending) = self.on_finished(host, outcome)? {

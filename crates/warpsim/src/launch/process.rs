@@ -58,7 +58,7 @@ impl Process {
         let reader = || {
             let (mut download, report) = (Download::new(claim.clone()), report.clone());
             move |line: &[u8]| match download.filter(HostMessage::from_line(line)) {
-                Ok(Some(message @ HostMessage::Partial(_))) => {
+                Ok(Some(message @ (HostMessage::Partial(_) | HostMessage::Transfer(_)))) => {
                     let (_release, released) = mpsc::channel();
                     report(ProcessEvent::Message(message));
                     report(ProcessEvent::Backpressure { _release });

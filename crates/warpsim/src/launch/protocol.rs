@@ -11,12 +11,14 @@ use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{Edits, Error, Launch, Settings, StatusEvent};
 use warpsim_model::Time;
 use warpsim_recovery::Ending;
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
+use super::checkpoint_transfer::{Holdings, Transfer};
 use super::starts::Login;
 use crate::partial::Contribution;
 use crate::preemption::StopSignal;
@@ -56,6 +58,8 @@ pub(super) struct HostConfig {
     pub cpu: Duration,
     /// What the launcher knows of the run's past.
     pub launch: Launch,
+    /// The checkpoint that it has, if the hosts may lack it.
+    pub gathered: Option<Holdings>,
     /// Whether the command is only to stop the host, if that is running.
     pub only_stop: bool,
     /// Whether the host is to remove an earlier run of another job from its folder.
@@ -69,6 +73,9 @@ pub(super) enum Update {
     Heard(Option<Time>),
     /// See [`HostConfig::hosts`].
     Roster(Hosts, Edits),
+    /// The host is to stop, and to offer its files of this checkpoint.
+    StopAt(CheckpointId),
+    Transfer(Transfer),
 }
 
 /// A line from a host.
@@ -82,6 +89,8 @@ pub(super) enum HostMessage {
     TableChunk { index: u64, bytes: ByteBuf },
     /// Once it has reached `--until`: what one of the files on its disk adds to the partial result.
     Partial(Contribution),
+    /// About the files of the checkpoint that the run has stopped at, or is to resume from.
+    Transfer(Transfer),
     /// A signal has told it to stop.
     Signalled(StopSignal),
     /// A line without the marker, such as an error of `ssh`.

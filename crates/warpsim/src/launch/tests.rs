@@ -189,3 +189,14 @@ fn a_launcher_waits_for_all_machines_to_reboot_but_not_for_ever() {
         assert!(launcher.check_for_failure(10 * MINUTE).is_err());
     });
 }
+
+#[test]
+fn a_signal_to_hosts_whose_lines_are_removed_does_not_stop_the_run() {
+    with_hosts(8, |launcher| {
+        for supervisor in &mut launcher.supervisors[3..] {
+            supervisor.is_removed = true;
+            supervisor.observe(&ProcessEvent::Message(HostMessage::Signalled(StopSignal::Termination)));
+        }
+        assert!(!launcher.are_hosts_signalled(Instant::now() + ANSWER_TIMEOUT));
+    });
+}

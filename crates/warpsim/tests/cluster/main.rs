@@ -36,6 +36,7 @@ mod passing_faults;
 mod preemption;
 mod processor_time;
 mod promises;
+mod rosters;
 mod rot;
 mod rows;
 mod sick_hosts;
@@ -43,6 +44,7 @@ mod site;
 mod site_etcd;
 mod sockets;
 mod spares;
+mod stops;
 mod stores;
 mod strangers;
 #[path = "../undisturbed/mod.rs"]

@@ -10,12 +10,12 @@ use crate::launcher::{launch, launch_on_own_disks, launched};
 use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::Wiring;
 
-fn list(site: &Site, machines: Range<usize>) {
+pub fn list(site: &Site, machines: Range<usize>) {
     fs::write(site.path("hosts"), String::from_iter(machines.map(|it| site.wiring.address(it) + "\n")))
         .unwrap();
 }
 
-fn guest_command(site: &Site) -> Command {
+pub fn guest_command(site: &Site) -> Command {
     let mut command = Command::new(WARPSIM);
     command.args(["host", SCENARIO, "--join", &site.wiring.address(1)]);
     command

@@ -1,0 +1,94 @@
+//! A host's side of [gathering](super::gathering) a checkpoint at the launcher, and of getting it back from there.
+
+use std::collections::BTreeSet;
+use std::io::{self, BufRead};
+use std::sync::mpsc;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use warpsim_catalog::{CheckpointId, Commit};
+use warpsim_recovery::{HostId, timeouts};
+use warpsim_store::{DataFile, Error, FileId};
+
+use super::protocol::{self, HostMessage, Update};
+use super::subscribers::Subscribers;
+use crate::records::Stores;
+
+/// How many hosts fetch each file from the launcher. One may be down, and the first epoch makes the other copies.
+const FETCHERS: usize = 2;
+
+/// What a host and its launcher say about a checkpoint's files, whichever way those go.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Transfer {
+    Offer(Holdings),
+    Want(Vec<FileId>),
+    /// With its bytes, unless it can't be read.
+    File(FileId, Option<ByteBuf>),
+}
+
+/// A checkpoint's record, and those of its files and pieces that are in some place.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Holdings {
+    pub commit: Commit,
+    pub files: BTreeSet<FileId>,
+}
+
+impl Holdings {
+    pub fn of(stores: &Stores, checkpoint: CheckpointId) -> Result<Self, Error> {
+        let (commit, pieces) = (stores.commit(checkpoint)?, stores.pieces()?);
+        let pieces = commit.rows.iter().flat_map(|range| range.ids()).filter(|id| pieces.contains(id));
+        let states = stores.listing()?.into_iter().filter(|id| id.checkpoint == checkpoint);
+        Ok(Self { files: states.map(FileId::Checkpoint).chain(pieces.map(FileId::Piece)).collect(), commit })
+    }
+}
+
+/// Offers this host's files of a checkpoint, and sends those that are `wanted`.
+pub(super) fn offer(
+    checkpoint: CheckpointId,
+    disk: &Stores,
+    launchers: &Subscribers,
+    wanted: &mpsc::Receiver<Vec<FileId>>,
+) {
+    let send = |transfer| {
+        launchers.broadcast(&HostMessage::Transfer(transfer));
+        launchers.flush()
+    };
+    if Holdings::of(disk, checkpoint).is_ok_and(|holdings| send(Transfer::Offer(holdings))) {
+        let read = |id| Transfer::File(id, disk.get(id).ok().map(|file| file.bytes().to_vec().into()));
+        wanted.recv_timeout(timeouts::TRANSFER).into_iter().flatten().map(read).all(send);
+    }
+}
+
+/// Fetches this host's share of what the launcher has gathered, one file at a time. Returns the other lines that have come meanwhile.
+/// A file that does not arrive is only computed again.
+pub(super) fn fetch(
+    gathered: &Holdings,
+    (me, hosts): (HostId, usize),
+    disk: &Stores,
+    launchers: &Subscribers,
+) -> String {
+    let is_mine =
+        |place: usize| (0..FETCHERS).any(|turn| (place + turn * hosts / FETCHERS) % hosts == me.index());
+    let (mut lines, mut others) = (io::stdin().lock().lines().map_while(Result::ok), String::new());
+    let here = disk.record(&gathered.commit).and_then(|()| Holdings::of(disk, gathered.commit.checkpoint));
+    let Ok(here) = here else { return others };
+    for (_, &id) in
+        gathered.files.iter().enumerate().filter(|&(place, id)| is_mine(place) && !here.files.contains(id))
+    {
+        launchers.broadcast(&HostMessage::Transfer(Transfer::Want(vec![id])));
+        let bytes = loop {
+            let Some(line) = lines.next() else { return others };
+            if let Some(Update::Transfer(Transfer::File(_, bytes))) = protocol::decode(&line) {
+                break bytes;
+            }
+            others.extend([&line, "\n"]);
+            if line == protocol::STOP_REQUEST.trim_end() {
+                return others;
+            }
+        };
+        _ = bytes
+            .and_then(|bytes| DataFile::check(id, bytes.into_vec().into()).ok())
+            .map(|file| disk.put(&file));
+    }
+    others
+}

@@ -1,0 +1,206 @@
+//! A run that stops may be launched again on other machines, or on fewer. So the launcher gathers the checkpoint that it stops
+//! at in its own folder, and gives it to the hosts of the next launch if they may lack it. `checkpoint_transfer` is a host's side.
+
+use std::collections::BTreeSet;
+use std::error::Error;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use serde_bytes::ByteBuf;
+use warpsim_catalog::{CheckpointId, Commit};
+use warpsim_cluster::{saved_name, say_if_slow, write_atomically};
+use warpsim_recovery::{COPIES, HostId, timeouts};
+use warpsim_runtime::Job;
+use warpsim_store::{DataFile, FileId, own};
+
+use super::checkpoint_transfer::{Holdings, Transfer};
+use super::process::ProcessEvent;
+use super::protocol::{HostConfig, HostMessage, Update, encode};
+use super::supervisor::Supervisor;
+use super::{Launcher, POLL_INTERVAL};
+use crate::records::Stores;
+use crate::{directory, display};
+
+/// Lists the machines that had the checkpoint.
+const MACHINES: &str = "machines";
+/// The gathering is given up once no host has offered or sent a file for this long.
+const PATIENCE: Duration = timeouts::TABLE_CHUNK;
+
+type Outcome<T> = Result<T, Box<dyn Error>>;
+
+pub(super) struct Gathering {
+    out: PathBuf,
+    job: Job,
+    folder: PathBuf,
+    state: State,
+}
+
+enum State {
+    /// The folder may have what an earlier launch gathered.
+    Inherited,
+    Empty,
+    Receiving(Box<Receipt>),
+    Over,
+}
+
+struct Receipt {
+    store: Stores,
+    commit: Commit,
+    asked: BTreeSet<FileId>,
+    received: BTreeSet<FileId>,
+}
+
+impl Gathering {
+    /// There is none where the checkpoints do not depend on the hosts' machines.
+    pub fn new(out: &Path, config: &HostConfig) -> Option<Self> {
+        let job = &config.settings.job;
+        let folder = directory::of_launcher(out).join(saved_name(job)).join("gathered");
+        (!config.is_local && config.settings.store.is_none()).then(|| Self {
+            out: out.into(),
+            job: job.clone(),
+            folder,
+            state: State::Inherited,
+        })
+    }
+
+    /// What an earlier launch has gathered, if all machines that had some file of it may be missing from these.
+    pub fn needed_by(&self, machines: &BTreeSet<&str>) -> Option<Holdings> {
+        let former = own::read_to_string(&self.folder.join(MACHINES)).ok()?;
+        if former.lines().filter(|name| !machines.contains(name)).count() < former.lines().count().min(COPIES)
+        {
+            return None;
+        }
+        let store = Stores::in_folder(&self.folder).ok()?;
+        Holdings::of(&store, store.last_commit().ok()??).ok()
+    }
+
+    fn read(&self, id: FileId) -> Option<ByteBuf> {
+        let store = matches!(self.state, State::Inherited).then(|| Stores::in_folder(&self.folder))?.ok()?;
+        Some(store.get(id).ok()?.bytes().to_vec().into())
+    }
+
+    /// Removes what an earlier launch has gathered, now that the run is past it.
+    pub fn note_progress(&mut self) {
+        if let State::Inherited = self.state {
+            self.clear(State::Empty);
+        }
+    }
+
+    fn clear(&mut self, next: State) {
+        self.state = next;
+        _ = fs::remove_dir_all(&self.folder);
+    }
+
+    /// Which of a host's files it is to send.
+    fn choose(&mut self, Holdings { commit, files }: Holdings) -> Outcome<Vec<FileId>> {
+        self.note_progress();
+        if let State::Empty = self.state {
+            let here = Holdings::of(
+                &Stores::of_run(&self.out, &self.job, None).map_err(|why| why.to_string())?,
+                commit.checkpoint,
+            );
+            self.state = if here.is_ok_and(|here| is_whole(&commit, &here.files)) {
+                State::Over
+            } else {
+                let (asked, received) = Default::default();
+                let store = Stores::in_folder(&self.folder).map_err(|why| why.to_string())?;
+                State::Receiving(Box::new(Receipt { store, commit: commit.clone(), asked, received }))
+            };
+        }
+        Ok(match &mut self.state {
+            State::Receiving(receipt) if receipt.commit.checkpoint == commit.checkpoint => {
+                files.into_iter().filter(|&id| receipt.asked.insert(id)).collect()
+            }
+            _ => Vec::new(),
+        })
+    }
+
+    fn add<'m>(
+        &mut self,
+        id: FileId,
+        bytes: Option<ByteBuf>,
+        machines: impl Fn() -> BTreeSet<&'m str>,
+    ) -> Outcome<()> {
+        let State::Receiving(receipt) = &mut self.state else { return Ok(()) };
+        let bytes = bytes.ok_or("a host can't read one of its files")?;
+        receipt.store.put(&DataFile::check(id, bytes.into_vec().into())?)?;
+        receipt.received.insert(id);
+        if receipt.received.len() == receipt.asked.len() && is_whole(&receipt.commit, &receipt.received) {
+            receipt.store.record(&receipt.commit)?;
+            write_atomically(&self.folder, MACHINES, Vec::from_iter(machines()).join("\n").as_bytes())?;
+            self.state = State::Over;
+        }
+        Ok(())
+    }
+
+    fn give_up(&mut self, why: impl std::fmt::Display) {
+        self.clear(State::Over);
+        display::warn(&format!(
+            "the last checkpoint was not copied here ({why}), so the run can resume only on its present machines"
+        ));
+    }
+
+    fn is_over(&self) -> bool {
+        matches!(self.state, State::Over)
+    }
+}
+
+fn is_whole(commit: &Commit, files: &BTreeSet<FileId>) -> bool {
+    let pieces = commit.rows.iter().flat_map(|pieces| pieces.ids()).count();
+    matches!(files.first(), Some(FileId::Checkpoint(first)) if first.of as usize + pieces == files.len())
+}
+
+impl Launcher<'_> {
+    pub(super) fn handle_transfer(&mut self, host: HostId, transfer: Transfer) {
+        let Self { gathering: Some(gathering), supervisors, fleet, .. } = self else { return };
+        let listed =
+            supervisors.iter().filter(|it| !it.is_removed).map(|it| fleet.hosts[it.host].name.as_str());
+        let answer = |transfer| supervisors[host.index()].send(&encode(&Update::Transfer(transfer)).into());
+        match transfer {
+            Transfer::Offer(holdings) => {
+                let wanted = gathering.choose(holdings).map_err(|why| gathering.give_up(why));
+                answer(Transfer::Want(wanted.unwrap_or_default()))
+            }
+            Transfer::Want(ids) => {
+                ids.into_iter().for_each(|id| answer(Transfer::File(id, gathering.read(id))))
+            }
+            Transfer::File(id, bytes) => gathering
+                .add(id, bytes, || listed.clone().collect())
+                .unwrap_or_else(|why| gathering.give_up(why)),
+        }
+    }
+
+    /// Stops the hosts, unless they have stopped by themselves, and waits for this checkpoint's files.
+    pub(super) fn gather(&mut self, checkpoint: CheckpointId) {
+        let is_under_way = |launcher: &Self| launcher.gathering.as_ref().is_some_and(|it| !it.is_over());
+        if is_under_way(self) {
+            let order = encode(&Update::StopAt(checkpoint)).into();
+            self.supervisors.iter().for_each(|supervisor| supervisor.send(&order));
+        }
+        let _notice =
+            say_if_slow("the hosts' files of the last checkpoint".into(), |text| display::warn(&text));
+        let mut deadline = Instant::now() + PATIENCE;
+        while is_under_way(self) {
+            let may_send = |host: &Supervisor| host.is_up() && !host.is_silent();
+            if !self.supervisors.iter().any(may_send)
+                || Instant::now() > deadline
+                || self.preemption.signals.is_urgent()
+            {
+                return self.gathering.iter_mut().for_each(|it| it.give_up("not all of its files have come"));
+            }
+            let began = Instant::now();
+            if let Ok((host, event)) = self.events.recv_timeout(POLL_INTERVAL) {
+                self.supervisors[host.index()].observe(&event);
+                if let ProcessEvent::Message(HostMessage::Transfer(transfer)) = event {
+                    self.handle_transfer(host, transfer);
+                    deadline = Instant::now() + PATIENCE;
+                }
+            }
+            for supervisor in &mut self.supervisors {
+                supervisor.advance(began.elapsed().min(POLL_INTERVAL));
+                supervisor.reap();
+            }
+        }
+    }
+}
