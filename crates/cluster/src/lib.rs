@@ -18,6 +18,7 @@ mod run_folder;
 mod settings;
 mod slow_start;
 mod storage;
+mod trial;
 
 pub use authority::{LauncherId, admit_start, last_recorded, may_lack_a_commit, note_first_launch};
 pub use build::{build_hash, saved_name, set_source_hash};
@@ -36,10 +37,12 @@ pub use publishing::publication::{
 };
 pub use publishing::publication_writer::{PublicationWriter, TableChunks};
 pub use publishing::receipts::{
-    JOB, RECEIPTS, is_written, prepare_receipts, require_outputs, withdraw_output,
+    JOB, RECEIPTS, has_receipts, is_written, note_claim, prepare_receipts, require_outputs, withdraw_output,
 };
+pub use publishing::report_page;
 pub use publishing::transfer::cannot_hand_on;
 pub use roster::Edits;
+pub use run_folder::clearing::remove_working_files;
 pub use run_folder::folder::{Folder, lock};
 pub use run_folder::folder_lock::FolderLock;
 pub use run_folder::job_file;

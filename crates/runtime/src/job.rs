@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::CompiledFiles;
 
 /// All that is needed to build the same model in another process or on another machine.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Job {
     /// The model's name.
     pub model: String,

@@ -10,7 +10,7 @@ use std::io::{self, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Component, Path, PathBuf};
 
 use rustix::fs::{CWD, Mode, OFlags, PROC_SUPER_MAGIC, Stat, fstat, fstatfs, openat, readlinkat};
 use rustix::io::Errno;
@@ -20,6 +20,7 @@ use crate::make_folder;
 /// The kernel's own limit on the links in one path.
 const MOST_LINKS: usize = 40;
 const OTHERS_MAY_WRITE: u32 = 0o022;
+const OTHERS_MAY_LOOK: u32 = 0o055;
 const ALL_MAY_WRITE: u32 = 0o002;
 const STICKY: u32 = 0o1000;
 
@@ -123,6 +124,33 @@ fn open_with(path: &Path, flags: OFlags, mode: u32) -> io::Result<File> {
             refuse(path, A_LINK)
         }
         () => Ok(file),
+    }
+}
+
+/// The path of a part of anybody's run or sweep. It is refused if it leaves the `folder`, or has a link in it: whoever
+/// unpacks an archive owns the links that came with it.
+pub fn inside(folder: &Path, part: impl AsRef<Path>) -> io::Result<PathBuf> {
+    part.as_ref().components().try_fold(folder.to_owned(), |above, step| {
+        let path = above.join(step);
+        match step {
+            Component::Normal(_) if path.is_symlink() => refuse(&path, A_LINK),
+            Component::Normal(_) => Ok(path),
+            _ => refuse(part.as_ref(), &format!("is outside {}", folder.display())),
+        }
+    })
+}
+
+/// Refuses a path that another `user`'s run names, if it leads to what somebody else keeps private. It does so whether or
+/// not there is such a file in a private folder.
+pub fn require_open_to(user: u32, path: &Path) -> io::Result<()> {
+    if is_trusted(user) {
+        return Ok(());
+    }
+    let nearest = std::path::absolute(path)?.ancestors().find_map(|step| step.canonicalize().ok());
+    let is_private = |found: fs::Metadata| found.uid() != user && found.mode() & OTHERS_MAY_LOOK == 0;
+    match nearest.unwrap_or_default().ancestors().flat_map(fs::metadata).any(is_private) {
+        true => refuse(path, "is named by another user's run, and is closed to that user"),
+        false => Ok(()),
     }
 }
 

@@ -3,7 +3,7 @@
 //! Whoever resumes, reuses or publishes anything in a folder asks here first. A folder that is another's is refused,
 //! and left untouched. Checkpoints say whose they are by themselves: see [`saved_name`].
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufReader, BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -13,14 +13,16 @@ use std::{fs, thread};
 use miette::miette;
 use serde::{Deserialize, Serialize};
 use warpsim_cluster::{
-    Error, Folder, FolderLock, LOCK, Publication, RECEIPTS, Settings, build_hash, job_file, note_removal,
-    note_unmarked_removal, prepare_receipts, saved_name,
+    Error, Folder, FolderLock, LOCK, Publication, RECEIPTS, REPORT, Settings, build_hash, job_file,
+    note_claim, note_removal, note_unmarked_removal, prepare_receipts, saved_name,
 };
+use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
 use warpsim_store::{Lock, held, is_absent, own, unless_absent};
 
-use crate::directory::{self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, VERDICT, read_json};
+use crate::directory::{self, BY_PRODUCTS, EXPLANATIONS, HOSTS, JOB, LAUNCHER, SWEEP, VERDICT, read_json};
 use crate::failure::{Failure, While};
+use crate::overwrite::Overwrite;
 use crate::scenario::settings;
 
 /// The version of warpsim, which `job.json` and `sweep.json` name.
@@ -82,8 +84,8 @@ impl JobFile {
 pub(crate) struct Claim {
     pub out: PathBuf,
     pub job: Job,
-    /// Whether its hosts are to remove another job's run from disks of their own.
-    pub overwrites: bool,
+    /// Which other run its hosts are to remove from disks of their own.
+    pub overwrite: Overwrite,
     folder_lock: Option<Arc<FolderLock>>,
 }
 
@@ -125,7 +127,12 @@ impl Claim {
                 return Err(directory::occupied(out, "a sweep"));
             }
         }
-        let claim = Self { out: out.to_owned(), job: job.clone(), overwrites: false, folder_lock: None };
+        let claim = Self {
+            out: out.to_owned(),
+            job: job.clone(),
+            overwrite: Overwrite::default(),
+            folder_lock: None,
+        };
         claim.require_room().map(|()| claim)
     }
 
@@ -139,6 +146,9 @@ impl Claim {
         claim.update_job_file()?;
         if let (Ok(file), Ok(build)) = (own::open(&out.join(JOB)), build_hash()) {
             prepare_receipts(file, |file| JobFile::of(build, job).values_if_in(file));
+        }
+        if !Publication::look_in(&out).unwrap_or(true) {
+            _ = note_claim(&out);
         }
         note_unmarked_removal(&out, &saved_name(job), directory::secret(&out))
             .while_(format_args!("writing in {}", out.display()))?;
@@ -253,17 +263,7 @@ impl Claim {
 impl Claim {
     /// For tests that never touch the folder.
     pub fn unused() -> Self {
-        let (files, large_files, compiled) = Default::default();
-        let job = Job {
-            model: String::new(),
-            version: 0,
-            scenario: String::new(),
-            files,
-            large_files,
-            compiled,
-            warnings: Vec::new(),
-        };
-        Self { out: "unused".into(), job, overwrites: false, folder_lock: None }
+        Self { out: "unused".into(), job: Job::default(), overwrite: Overwrite::default(), folder_lock: None }
     }
 }
 
@@ -289,11 +289,10 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
     let names = match has_our_checkpoints {
         true if out.join(directory::PARTIAL).exists() => warpsim_cluster::FINAL_FILES.into(),
         true => VERDICT.into(),
-        false => [VERDICT, BY_PRODUCTS, ADDITIONS].concat(),
+        false => [VERDICT, BY_PRODUCTS, EXPLANATIONS, &[REPORT]].concat(),
     };
     let taken = directory::first_taken(out, &names)?;
-    let taken = taken.or([HOSTS, LAUNCHER, RECEIPTS].into_iter().find(|name| out.join(name).is_file()));
-    let taken = taken.or(hosts.iter().any(|(_, host)| Folder::is_lookalike(host)).then_some(HOSTS));
+    let taken = taken.or(users_folder(out, &hosts));
 
     let (file, build) = (out.join(JOB), build_hash().while_("reading this program")?);
     let found = match own::read(&file) {
@@ -320,11 +319,21 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
     Err(directory::occupied(out, &what))
 }
 
-/// Whether the folder's `job.json` is a run's, of another job or build.
-pub(crate) fn holds_another_run(out: &Path, job: &Job) -> Result<bool, Failure> {
+/// One of a run's subfolders whose name the user has taken, for a file or for what looks like a host's.
+pub(crate) fn users_folder(out: &Path, hosts: &[(HostId, PathBuf)]) -> Option<&'static str> {
+    let file = [HOSTS, LAUNCHER, RECEIPTS].into_iter().find(|name| out.join(name).is_file());
+    file.or(hosts.iter().any(|(_, host)| Folder::is_lookalike(host)).then_some(HOSTS))
+}
+
+/// A name for the job and the build in the folder's `job.json`, if those are of another run.
+pub(crate) fn another_run_in(out: &Path, job: &Job) -> Result<Option<String>, Failure> {
     let build = build_hash().while_("reading this program")?;
-    let is_another = |found: JobFile| found.job != *job || found.build != build;
-    Ok(!has_job(out, job) && !out.join(SWEEP).exists() && read_json(&out.join(JOB)).is_ok_and(is_another))
+    if has_job(out, job) || out.join(SWEEP).exists() {
+        return Ok(None);
+    }
+    let found = read_json::<JobFile>(&out.join(JOB)).ok();
+    let found = found.filter(|found| found.job != *job || found.build != build);
+    Ok(found.map(|found| found.job.fingerprint() + &found.build))
 }
 
 /// Writes the text of `job.json` a piece at a time, since it may hold a trace of many megabytes.
@@ -357,24 +366,41 @@ fn list_differences(found: &Job, job: &Job) -> String {
         .collect()
 }
 
-/// The job that the folder belongs to.
+/// The job that the folder belongs to. That may be anybody's, so it is refused if it leads to files that are not theirs.
 pub(crate) fn job_in(out: &Path) -> io::Result<Job> {
-    read_json(&out.join(JOB))
+    let file = own::open(&out.join(JOB))?;
+    let (owner, job) = (file.metadata()?.uid(), serde_json::from_str::<Job>(&io::read_to_string(file)?)?);
+    directory::refuse_linked_folders(out)?;
+    job.large_files.values().try_for_each(|place| own::require_open_to(owner, place.as_ref()))?;
+    Ok(job)
 }
 
-/// The job of a run that another release has finished in the folder, with its model's version set to this one's.
+/// The folder's job, if another release has stored it.
 ///
 /// Stored results outlive an upgrade. Another build of this release is no upgrade but an edit, whose author wants new ones.
-pub(crate) fn finished_by_another_release(out: &Path, model_version: u32) -> Option<Job> {
-    let is_finished =
-        Publication::is_in(out) && directory::require_own(out, &[&[JOB, RECEIPTS], VERDICT].concat()).is_ok();
-    let JobFile { job, release, .. } = is_finished.then(|| read_json(&out.join(JOB)).ok())??;
-    (release != RELEASE).then_some(Job { version: model_version, ..job })
+pub(crate) fn job_of_another_release(out: &Path) -> Option<Job> {
+    #[derive(Deserialize)]
+    struct Released {
+        release: Option<String>,
+    }
+    directory::require_own(out, &[&[JOB, RECEIPTS], VERDICT].concat()).ok()?;
+    // This holds none of the job's files, which may be large.
+    let Released { release } =
+        serde_json::from_reader(BufReader::new(own::open(&out.join(JOB)).ok()?)).ok()?;
+    (release.as_deref() != Some(RELEASE)).then(|| job_in(out).ok())?
+}
+
+/// Likewise, if its run is over.
+pub(crate) fn finished_by_another_release(out: &Path) -> Option<Job> {
+    Publication::look_in(out).ok()?.then(|| job_of_another_release(out))?.filter(|_| Publication::is_in(out))
 }
 
 /// The job in a folder that the user has named as a run's.
 pub(crate) fn require_job(out: &Path) -> Result<Job, Failure> {
     job_in(out).map_err(|error| {
+        if own::is_refusal(&error) {
+            return Failure::BadInput(miette!("{error}"));
+        }
         let help = match out.join(SWEEP).exists() {
             true => format!("this is a sweep; give one of the folders in {}", out.join("runs").display()),
             false => "give the folder that was a run's --out".to_owned(),

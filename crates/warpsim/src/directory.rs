@@ -10,9 +10,10 @@ use std::{fs, io};
 use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 use warpsim_cluster::{
-    Error, LOCK, PARTIAL_TABLES, Publication, RECEIPTS, REPORT, drafted_name, require_outputs,
-    withdraw_output, write_atomically, write_once, write_output_after,
+    Error, FINAL_FILES, LOCK, PARTIAL_TABLES, RECEIPTS, REPORT, drafted_name, remove_working_files,
+    report_page, require_outputs, withdraw_output, write_atomically, write_once, write_output_after,
 };
 use warpsim_store::{Lock, held, is_absent, own};
 
@@ -30,8 +31,8 @@ pub(crate) const SWEEP: &str = "sweep.json";
 pub(crate) const VERDICT: &[&str] = &[TABLES, "result.json", "diagnostic.json"];
 /// The other files that a run writes over.
 pub(crate) const BY_PRODUCTS: &[&str] = &[PARTIAL, "run.json", "summary.txt"];
-/// What other commands add to a folder. A colleague may have run those.
-pub(crate) const ADDITIONS: &[&str] = &[REPORT, "explanation.json", "explanation.trace.json"];
+/// What `explain` adds to a folder. A colleague may have run that, as they may have drawn the report.
+pub(crate) const EXPLANATIONS: &[&str] = &["explanation.json", "explanation.trace.json"];
 /// What a sweep or a search for saturation writes over.
 pub(crate) const SWEEP_TABLES: &[&str] =
     &["results.csv", "results.parquet", "summary.csv", "saturation.json"];
@@ -45,8 +46,8 @@ pub(crate) const LOG_HEADING: &str = "warpsim: this run's standard error follows
 const LOCKS: &[&str] = &[LOCK, ".table", ".claim"];
 
 fn is_output(name: &str) -> bool {
-    let lists = [VERDICT, BY_PRODUCTS, ADDITIONS, SWEEP_TABLES, SWEEP_FOLDERS, SWEEP_NOTES];
-    [JOB, SWEEP, HOSTS, LAUNCHER, RECEIPTS].contains(&name)
+    let lists = [VERDICT, BY_PRODUCTS, EXPLANATIONS, SWEEP_TABLES, SWEEP_FOLDERS, SWEEP_NOTES];
+    [JOB, SWEEP, HOSTS, LAUNCHER, RECEIPTS, REPORT].contains(&name)
         || LOCKS.contains(&Lock::name_of(name))
         || lists.iter().any(|list| list.contains(&name))
 }
@@ -83,6 +84,17 @@ pub(crate) fn require_own(out: &Path, names: &[&str]) -> Result<(), Failure> {
         Err(error) if own::is_refusal(&error) => Err(foreign(error)),
         _ => Ok(()),
     }
+}
+
+/// Refuses anybody's run if one of its subfolders is a link. Those to files are refused as they are opened.
+pub(crate) fn refuse_linked_folders(out: &Path) -> io::Result<()> {
+    [TABLES, HOSTS, LAUNCHER, RECEIPTS].iter().try_for_each(|name| own::inside(out, name).map(drop))
+}
+
+/// The folders of the runs that a list in a sweep's or a search's file names.
+pub(crate) fn listed_runs<'a>(out: &'a Path, list: &'a Value) -> impl Iterator<Item = io::Result<PathBuf>> {
+    let folders = list.as_array().into_iter().flatten().filter_map(|run| run["folder"].as_str());
+    folders.map(move |folder| own::inside(out, folder))
 }
 
 fn foreign(refusal: io::Error) -> Failure {
@@ -158,19 +170,39 @@ pub(crate) fn revoke_drafts(out: &Path, signs: &[&str]) {
     remove_where(out, |name| drafted_name(name).is_some_and(is_runs) && is_vacant());
 }
 
-/// Removes the folder of one of a sweep's runs, but for any files that its user has put in it.
+/// Removes a run's files, but for those that its user has added or edited. Nobody else may be using the folder.
+///
+/// The verdict goes first and the job last, so a crash leaves an unfinished run, which can be removed again.
+pub(crate) fn remove_files_of_run(out: &Path) -> Result<(), Failure> {
+    let remove = || {
+        for name in [&FINAL_FILES, VERDICT, BY_PRODUCTS, EXPLANATIONS, SWEEP_NOTES].concat() {
+            withdraw_output(out, name)?;
+        }
+        _ = report_page::withdraw(out);
+        remove_where(out, |name| is_draft(name) || (name == LOG && is_own_log(out)));
+        remove_working_files(out);
+        let receipts = own::inside(out, RECEIPTS)?;
+        remove_where(&receipts, is_receipt);
+        _ = fs::remove_dir(receipts);
+        fs::remove_file(out.join(JOB))
+    };
+    remove().while_(format_args!("removing the run in {}", out.display()))
+}
+
+/// Likewise for one of a sweep's runs, whose folder goes too if that leaves it empty.
 pub(crate) fn remove_run(out: &Path) {
-    for name in [VERDICT, BY_PRODUCTS, ADDITIONS, SWEEP_NOTES].concat() {
-        _ = withdraw_output(out, name);
-    }
-    remove_where(out, |name| match name {
-        LOG => matches!(has_users_log(out), Ok(false)),
-        REPORT => Publication::has_report(out),
-        _ => [HOSTS, LAUNCHER].contains(&name) || LOCKS.contains(&Lock::name_of(name)) || is_draft(name),
-    });
-    // These go last, so that a crash leaves nothing that can't be told to be the job's.
-    remove_where(out, |name| [JOB, RECEIPTS].contains(&name));
+    _ = remove_files_of_run(out);
+    remove_where(out, |name| LOCKS.contains(&Lock::name_of(name)));
     _ = fs::remove_dir(out);
+}
+
+fn is_receipt(name: &str) -> bool {
+    let hash = drafted_name(name).unwrap_or(name).trim_end_matches(".tables");
+    hash.len() == 32 && hash.bytes().all(|digit| digit.is_ascii_hexdigit())
+}
+
+fn is_own_log(out: &Path) -> bool {
+    own::read(&out.join(LOG)).is_ok_and(|log| log.starts_with(LOG_HEADING.as_bytes()))
 }
 
 fn has_users_log(out: &Path) -> io::Result<bool> {
@@ -195,7 +227,7 @@ pub(crate) fn start_log(out: &Path) -> Result<fs::File, Failure> {
     blame_users_file(out, start(), format_args!("opening the log in {}", out.display()))
 }
 
-pub(crate) fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
+fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
     // It is listed and emptied as the open folder, since its name may be made to lead to another.
     let Ok(folder) = own::open_folder(out) else { return };
     for entry in fs::read_dir(format!("/proc/self/fd/{}", folder.as_raw_fd())).into_iter().flatten().flatten()
@@ -214,11 +246,6 @@ pub(crate) fn of_launcher(out: &Path) -> PathBuf {
 /// The file in which a launcher keeps the secret of hosts that are not its children.
 pub(crate) fn secret(out: &Path) -> PathBuf {
     warpsim_cluster::Folder::launchers_secret(out)
-}
-
-/// The file that is there from the launch of such hosts until their launcher has stopped them.
-pub(crate) fn sign_of_launched_hosts(out: &Path) -> PathBuf {
-    of_launcher(out).join("launched")
 }
 
 /// Writes a file that appears whole or not at all.

@@ -22,7 +22,7 @@ use crate::forecast::Forecast;
 use crate::scenario::{self, ModelKind};
 #[cfg(feature = "network")]
 use crate::traced_replay;
-use crate::{claim, directory, sequential};
+use crate::{claim, directory, provenance, sequential};
 
 const EXPLANATION: &str = "explanation.json";
 const TRACE: &str = "explanation.trace.json";
@@ -64,6 +64,7 @@ pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(),
     let out = arguments.folder.as_path();
     let job = claim::require_job(out)?;
     claim::require_this_build(out)?;
+    provenance::require_own_figures(out)?;
     let simulation = scenario::rebuild(&job, models)?;
     let mut bar = Display::new(false, Forecast::new(&*simulation, None));
     let progress = &mut |time, events| {

@@ -36,10 +36,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let common = &arguments.common;
     let launch = Instant::now();
-    let scenario = Scenario::load(&common.source, models)?;
-    if let Some(verdict) = show_stored_verdict(&common.out(), &scenario.job, || common.display(&scenario)) {
+    if let Some(verdict) = show_stored_verdict(common, models) {
         return verdict;
     }
+    let scenario = Scenario::load(&common.source, models)?;
     let (settings, mut place, hosts) = find_place(arguments, &scenario)?;
     let me = place.me;
     scenario.require_memory(count_machines(&hosts))?;

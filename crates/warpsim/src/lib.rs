@@ -22,6 +22,7 @@ mod outlet;
 mod overwrite;
 mod partial;
 mod preemption;
+mod provenance;
 mod publish;
 mod received_pieces;
 mod records;
@@ -110,6 +111,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Schema(arguments) => scenario::schema::print(&arguments, models),
         Command::Report { folders } => report::report(&folders, models),
         Command::Agent => sweep::remote::serve(),
+        Command::NameBuild => launch::name_build(),
         Command::Worker => work(models),
         Command::Witness => witness(models),
     };

@@ -10,7 +10,7 @@ use miette::miette;
 use rustix::fs::{Access, Mode, access};
 use rustix::io::Errno;
 use warpsim_catalog::CheckpointId;
-use warpsim_cluster::{Publication, REPORT};
+use warpsim_cluster::{REPORT, report_page};
 use warpsim_report::{Snapshot, Study};
 use warpsim_runtime::{Job, Simulation};
 
@@ -19,12 +19,13 @@ use crate::failure::{Failure, While};
 use crate::publish::summary_text;
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
-use crate::{claim, directory, display, partial, tables};
+use crate::{claim, directory, display, partial, provenance, tables};
 
 /// A run that is going on removes old checkpoints, perhaps while one is being read. Then a newer one is tried.
 const ATTEMPTS: usize = 3;
 
 pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Failure> {
+    folders.iter().try_for_each(|folder| provenance::require_own_figures(folder))?;
     let scratch = directory::scratch().while_("making a temporary folder, which TMPDIR chooses")?;
     let study = Study::read(folders, &|out| snapshot(out, scratch.path(), models))
         .map_err(|error| Failure::BadInput(miette!("{error}")))?;
@@ -37,11 +38,13 @@ pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Fa
         display::print(&page.display().to_string());
         return Ok(());
     }
-    if !Publication::has_report(&folders[0]) {
-        directory::require_replaceable(&folders[0], &[REPORT])?;
-    }
-    directory::write(&folders[0], REPORT, study.page())?;
-    display::print(&folders[0].join(REPORT).display().to_string());
+    let page = folders[0].join(REPORT);
+    let written = {
+        let _slow = directory::warn_if_file_is_slow(page.display().to_string());
+        report_page::publish(&folders[0], &study.page())
+    };
+    directory::blame_users_file(&folders[0], written, format_args!("writing {}", page.display()))?;
+    display::print(&page.display().to_string());
     Ok(())
 }
 

@@ -11,11 +11,12 @@ use crate::claim::{self, Claim};
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
+use crate::overwrite::Overwrite;
 use crate::preemption::{StopSignals, explain_interrupt};
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
-use crate::{directory, host, overwrite, sequential, tiny_run, upgrade};
+use crate::{directory, host, overwrite, records, sequential, tiny_run, upgrade};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
     // A sequential run is not resumed, so it catches no signal.
@@ -54,6 +55,20 @@ fn find_hosts(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>),
     Ok((fleet, Vec::new()))
 }
 
+/// Tries all that the run needs outside its folder, so that no other run is removed for one that can't begin.
+fn try_out(arguments: &arguments::Run, scenario: &Scenario, fleet: Option<&Fleet>) -> Result<(), Failure> {
+    let out = arguments.common.out();
+    let full_path = out.canonicalize().while_("finding --out")?;
+    if arguments.from.iter().flat_map(|from| from.canonicalize()).any(|from| from == full_path) {
+        return Err(directory::occupied(&out, "the run that --from starts from"));
+    }
+    if !arguments.is_sequential() {
+        let settings = arguments.common.settings(scenario, &full_path.to_string_lossy())?;
+        records::runtime()?.block_on(settings.try_services())?;
+    }
+    fleet.map_or(Ok(()), Fleet::try_logins)
+}
+
 fn run_in_folder(
     arguments: &arguments::Run,
     models: &[ModelKind],
@@ -61,17 +76,16 @@ fn run_in_folder(
 ) -> Result<(), Failure> {
     let (launch, common) = (Instant::now(), &arguments.common);
     arguments.refuse_unshared_commits()?;
+    // A sequential run is a reference, so it must compute its result.
+    if !(arguments.is_sequential() || arguments.overwrite || arguments.claimed_job)
+        && let Some(verdict) = upgrade::show_stored_verdict(common, models)
+    {
+        return verdict;
+    }
     let scenario = match arguments.claimed_job {
         true => Scenario::of_job(claim::require_job(&common.out())?, models)?,
         false => Scenario::load(&common.source, models)?,
     };
-    // A sequential run is a reference, so it must compute its result.
-    if !(arguments.is_sequential() || arguments.overwrite)
-        && let Some(verdict) =
-            upgrade::show_stored_verdict(&common.out(), &scenario.job, || common.display(&scenario))
-    {
-        return verdict;
-    }
     let (fleet, cores) = find_hosts(arguments)?;
     scenario.require_memory(fleet.as_ref().map_or(1, Fleet::machines))?;
     let is_tiny = fleet.is_none() && tiny_run::is_tiny(arguments, &*scenario.simulation);
@@ -88,19 +102,18 @@ fn run_in_folder(
     // A what-if that has begun can do without its parent.
     let parent = parent
         .or_else(|failure| if claim::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
-    if arguments.overwrite {
-        if arguments
-            .from
-            .iter()
-            .flat_map(|from| from.canonicalize())
-            .any(|from| out.canonicalize().is_ok_and(|out| out == from))
-        {
-            return Err(directory::occupied(&out, "the run that --from starts from"));
-        }
-        overwrite::remove_other_run(&out, &scenario.job)?;
+    if let Some(file) = Folder::in_launchers_way(&out).filter(|_| !exclusive) {
+        return Err(directory::occupied(&out, &format!("{}, which warpsim did not write", file.display())));
     }
+    drop(starting);
+    let overwrite = arguments.overwrite.then(|| {
+        let trial = || try_out(arguments, &scenario, fleet.as_ref());
+        overwrite::remove_other_run(&out, &scenario.job, trial).map(Overwrite::new)
+    });
+    let overwrite = overwrite.transpose()?.unwrap_or_default();
+    let starting = warn_if_disk_is_slow(&out);
     let mut claim = Claim::hold(&out, &scenario.job)?;
-    claim.overwrites = arguments.overwrite;
+    claim.overwrite = overwrite;
     let out = claim.out.clone();
     let _lock = claim.lock(exclusive)?;
     if exclusive {

@@ -10,5 +10,6 @@ pub(crate) mod partial_tables;
 pub(crate) mod publication;
 pub(crate) mod publication_writer;
 pub(crate) mod receipts;
+pub mod report_page;
 pub(crate) mod results;
 pub(crate) mod transfer;

@@ -19,8 +19,6 @@ const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
 pub const PARTIAL: &str = "partial.json";
 /// The page that `warpsim report` draws.
 pub const REPORT: &str = "report.html";
-/// Tells a report from a page of the user's own.
-const REPORTS_MARK: &str = r#"<span class="brand">warpsim</span>"#;
 
 /// The published files. Tables may be large, so their bytes travel apart: see [`PublicationWriter`](crate::PublicationWriter).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -140,14 +138,9 @@ impl Publication {
     /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written, or a
     /// sweep's table changes.
     pub fn withdraw_report(out: &Path) {
-        if !Self::is_in(out) && Self::has_report(out) {
-            _ = fs::remove_file(out.join(REPORT));
+        if !Self::is_in(out) {
+            _ = crate::report_page::withdraw(out);
         }
-    }
-
-    /// Whether the folder has a page that `warpsim report` drew. A colleague may have, so it has no receipt.
-    pub fn has_report(out: &Path) -> bool {
-        own::read_to_string(&out.join(REPORT)).is_ok_and(|text| text.contains(REPORTS_MARK))
     }
 
     /// Makes a draft folder the run's tables. One that is there already may be damaged where its receipt does not show it,

@@ -87,16 +87,35 @@ pub(crate) fn covers(out: &Path, name: &str, contents: impl Read + Seek) -> io::
     receipt(out, name.as_ref(), contents)?.try_exists()
 }
 
+fn make_folder(out: &Path) -> io::Result<PathBuf> {
+    let folder = own::inside(out, RECEIPTS)?;
+    match fs::create_dir(&folder) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && fs::metadata(&folder)?.is_dir() => {}
+        made => made?,
+    }
+    Ok(folder)
+}
+
+/// Leaves a receipt for the folder's job itself, so that a run which has no output yet [has receipts](has_receipts).
+pub fn note_claim(out: &Path) -> io::Result<()> {
+    make_folder(out)?;
+    own::overwrite(&receipt(out, JOB.as_ref(), io::empty())?).map(drop)
+}
+
+/// Whether the folder has its job's receipts. A copy may have been made without them.
+pub fn has_receipts(out: &Path) -> io::Result<bool> {
+    let is_claimed = covers(out, JOB, io::empty())?;
+    ["run.json", crate::PARTIAL]
+        .iter()
+        .try_fold(is_claimed, |has_any, name| Ok(has_any || is_written(out, name)?))
+}
+
 /// Syncs the receipts of outputs that are about to get these names.
 pub(crate) fn issue(
     out: &Path,
     outputs: impl IntoIterator<Item = (PathBuf, impl Read + Seek)>,
 ) -> io::Result<()> {
-    let folder = out.join(RECEIPTS);
-    match fs::create_dir(&folder) {
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && fs::metadata(&folder)?.is_dir() => {}
-        made => made?,
-    }
+    let folder = make_folder(out)?;
     // All are empty, so they are names of one file where that can be, which is then made and synced only once.
     let mut files = Vec::<(PathBuf, File)>::new();
     for (name, contents) in outputs {
@@ -140,12 +159,16 @@ pub fn require_outputs(out: &Path, names: &[&str]) -> io::Result<()> {
     for name in names {
         for file in files_under(out, name)? {
             if is_users(out, &file)? {
-                let why = format!("{} is not as warpsim wrote it, and is in the way", file.display());
-                return Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
+                return Err(in_the_way(&file));
             }
         }
     }
     Ok(())
+}
+
+pub(crate) fn in_the_way(file: &Path) -> io::Error {
+    let why = format!("{} is not as warpsim wrote it, and is in the way", file.display());
+    io::Error::new(io::ErrorKind::AlreadyExists, why)
 }
 
 /// Removes an output or a folder of tables, but for what is the user's.

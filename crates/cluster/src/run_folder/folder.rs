@@ -14,7 +14,7 @@
 //! ```
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -92,6 +92,11 @@ impl Folder {
         let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
         [MACHINE, LOG].iter().any(|name| path.join(name).exists())
             && !entries.any(|entry| Store::is_in(&entry.path()))
+    }
+
+    /// The name of the machine that last used a host's folder.
+    pub fn last_machine(path: &Path) -> Option<String> {
+        own::read_to_string(&path.join(MACHINE)).ok()
     }
 
     /// Makes a host's folder if need be. It is refused if it has links, or another user's files.
@@ -205,11 +210,22 @@ impl Folder {
         !lists.is_empty() && lists.iter().all(are_here)
     }
 
-    /// Makes an empty subfolder that only its owner can enter.
+    /// Makes a subfolder for a socket, which only its owner can enter.
     pub fn private(path: &Path) -> io::Result<()> {
-        _ = fs::remove_dir_all(path);
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        fs::DirBuilder::new().mode(0o700).create(path)
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        own::require(path, 0)?;
+        own::open_folder(path)?.set_permissions(fs::Permissions::from_mode(0o700))?;
+        Self::remove_socket(path)
+    }
+
+    pub(crate) fn remove_socket(folder: &Path) -> io::Result<()> {
+        own::require(folder, 0)?;
+        let is_socket = |entry: &fs::DirEntry| entry.file_type().is_ok_and(|kind| kind.is_socket());
+        entries_of(folder)?
+            .into_iter()
+            .filter(is_socket)
+            .try_for_each(|socket| fs::remove_file(socket.path()))
     }
 
     /// Opens the checkpoints. An earlier run may have had more hosts, or others in another order or at other addresses,
@@ -228,9 +244,9 @@ impl Folder {
         let unusable =
             |error| Error::Other(format!("can't take over the checkpoints in {}: {error}", out.display()));
         forget_claims_if_copied(&self.path, job, &on_copy).map_err(unusable)?;
-        let last_user = |folder: &Path| own::read_to_string(&folder.join(MACHINE)).ok();
         let folders = Folder::all(out).map_err(unusable)?.into_iter();
-        let folders = Vec::from_iter(folders.map(|(host, folder)| (host, last_user(&folder), folder)));
+        let folders =
+            Vec::from_iter(folders.map(|(host, folder)| (host, Self::last_machine(&folder), folder)));
         // If only one machine has used this disk, that is this one, whatever it was called then.
         let is_private =
             BTreeSet::from_iter(folders.iter().filter_map(|(_, user, _)| user.as_ref())).len() == 1;

@@ -19,7 +19,7 @@ pub const LOCK: &str = ".lock";
 pub(crate) const INODE: &str = "inode";
 
 /// It is among the hosts' folders, so that it goes when their commits do.
-const MARK: &str = "remade";
+pub(crate) const MARK: &str = "remade";
 
 /// Marks the run's folder, which is made if need be.
 pub fn note_removal(out: &Path) -> io::Result<()> {

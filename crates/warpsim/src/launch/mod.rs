@@ -10,6 +10,7 @@
 //! | showing their lines | `lines`, `recorder`, `link_lag`, `waits` |
 //! | ending the run | `endings`, `download`, `signals`, `shutdown` |
 //! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period` |
+//! | what `--overwrite` must know | `launched_hosts`, `trial_login` |
 //! | both sides | `protocol` |
 
 mod control_socket;
@@ -20,6 +21,7 @@ mod fleet;
 mod grace_period;
 mod host_side;
 mod hosts_file;
+mod launched_hosts;
 mod lines;
 mod link_lag;
 mod outage;
@@ -34,9 +36,9 @@ mod subscribers;
 mod supervisor;
 #[cfg(test)]
 mod tests;
+mod trial_login;
 mod waits;
 
-use std::fs;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -45,6 +47,7 @@ use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
 pub(crate) use host_side::run_host;
 use hosts_file::HostsFile;
+pub(crate) use launched_hosts::LaunchedHosts;
 use outage::OutageTimer;
 pub(crate) use process::Process;
 use process::ProcessEvent;
@@ -52,6 +55,7 @@ use protocol::{HostConfig, HostMessage};
 pub(crate) use protocol::{MARK, decode, encode};
 use recorder::Recorder;
 use supervisor::Supervisor;
+pub(crate) use trial_login::{BUILD_COMMAND, name_build};
 use waits::Waits;
 use warpsim_catalog::CommitDelta;
 use warpsim_cluster::{
@@ -60,7 +64,6 @@ use warpsim_cluster::{
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{Simulation, Usage};
-use warpsim_store::own;
 use warpsim_transport::Secret;
 
 use crate::claim::Claim;
@@ -82,6 +85,8 @@ struct Launcher<'a> {
     events: mpsc::Receiver<(HostId, ProcessEvent)>,
     event_sender: mpsc::Sender<(HostId, ProcessEvent)>,
     hosts_file: Option<HostsFile>,
+    /// There is none if the hosts die with the launcher.
+    launched: Option<LaunchedHosts>,
     /// Keeps a record of each commit here, if the hosts' own records are on other machines.
     recorder: Option<Recorder>,
     quorum_last_heard: Option<Instant>,
@@ -142,7 +147,9 @@ pub(crate) fn run(
     drop(starting);
     let floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.synced().max(recorder.hosts_floor));
     config.launch.floor = floor;
-    config.overwrite = claim.overwrites && !fleet.is_local();
+    if !fleet.is_local() {
+        config.overwrite = claim.overwrite.clone();
+    }
     let until = config.settings.options.until;
     admit_start(out, until, floor)?;
     if let Some(until) = until.filter(|_| recorder.is_some() && floor == Time::ZERO) {
@@ -161,7 +168,7 @@ pub(crate) fn run(
     launcher.is_relaunch = is_relaunch && !config.is_local;
     if !config.is_local {
         let _slow = warn_if_disk_is_slow(out);
-        _ = own::overwrite(&directory::sign_of_launched_hosts(out));
+        launcher.launched = Some(LaunchedHosts::open(out, &config.hosts)?);
     }
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
@@ -172,9 +179,9 @@ pub(crate) fn run(
         }
         launcher.stop_stragglers(config);
     }
-    if !launcher.fleet.is_local() && !launcher.is_taken_over {
+    if let Some(launched) = launcher.launched.take().filter(|_| !launcher.is_taken_over) {
         let _slow = warn_if_disk_is_slow(out);
-        _ = fs::remove_file(directory::sign_of_launched_hosts(out));
+        _ = launched.close(&launcher.fleet.hosts, &launcher.supervisors);
     }
     ending
 }
@@ -214,7 +221,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         age: Duration::ZERO,
         cpu: Usage::own_cpu(),
         only_stop: false,
-        overwrite: false,
+        overwrite: Default::default(),
         launch: Launch { name, run, copy_of: id.copy_of.filter(|_| !is_local), ..Launch::default() },
     })
 }
@@ -232,6 +239,7 @@ impl<'a> Launcher<'a> {
             events,
             event_sender: sender,
             hosts_file: None,
+            launched: None,
             recorder: None,
             quorum_last_heard: None,
             last_commit: None,
@@ -271,6 +279,7 @@ impl<'a> Launcher<'a> {
             self.release_commit(Duration::ZERO);
             self.follow_hosts_file(config);
             self.restart_hosts(config);
+            config.overwrite.note_started(self.listed_hosts().filter(|it| it.is_stable()).map(|it| it.host));
             self.check_for_failure(POLL_INTERVAL)?;
             if let Some(notice) = self.waits.advance(POLL_INTERVAL, &self.supervisors, self.out) {
                 self.display.warn(&notice);

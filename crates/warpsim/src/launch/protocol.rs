@@ -18,6 +18,7 @@ use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
 use super::starts::Login;
+use crate::overwrite::Overwrite;
 use crate::partial::Contribution;
 use crate::preemption::StopSignal;
 
@@ -58,8 +59,7 @@ pub(super) struct HostConfig {
     pub launch: Launch,
     /// Whether the command is only to stop the host, if that is running.
     pub only_stop: bool,
-    /// Whether the host is to remove an earlier run of another job from its folder.
-    pub overwrite: bool,
+    pub overwrite: Overwrite,
 }
 
 /// What a launcher tells a host that is running.

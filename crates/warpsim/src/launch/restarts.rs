@@ -21,6 +21,9 @@ impl Launcher<'_> {
             return;
         }
         self.fleet.hosts = config.hosts.clone();
+        if let Some(Err(failure)) = self.launched.as_mut().map(|launched| launched.add(&config.hosts)) {
+            self.display.warn(&failure.to_string());
+        }
         for host in (self.supervisors.len() as u32..config.hosts.0.len() as u32).map(HostId) {
             let mut added = Supervisor::new(host, self.claim, self.event_sender.clone());
             added.is_added = true;

@@ -30,7 +30,7 @@ const DELAY_WHILE_STOPPING: Duration = Duration::from_secs(1);
 /// A command is killed once it has been silent for this long.
 const MAX_SILENCE: Duration = Duration::from_secs(40);
 /// Likewise before its first output. This doubles each time, since logging in may rightly take long.
-const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 /// The exit status of a Rust program that has panicked.
 const PANIC_STATUS: i32 = 101;
 
@@ -51,6 +51,8 @@ pub(super) struct Supervisor {
     pub has_shell: bool,
     /// Whether the host may be running, though perhaps out of the launcher's sight.
     pub may_be_at_work: bool,
+    /// Whether it has ever said that it ended or was stopped. One that fails may not have got as far as an earlier launch's host.
+    pub has_stopped: bool,
     /// When the host last said something, or was seen to end.
     last_heard: Option<Instant>,
     /// The loss of its machine is not among them.
@@ -91,6 +93,7 @@ impl Supervisor {
             has_ever_run: false,
             has_shell: true,
             may_be_at_work: false,
+            has_stopped: false,
             last_heard: None,
             failures: None,
             gave_up: None,
@@ -141,7 +144,10 @@ impl Supervisor {
             ProcessEvent::Message(HostMessage::Signalled(signal)) => {
                 self.state.stop_signal = Some((*signal, Instant::now()))
             }
-            ProcessEvent::Message(HostMessage::Finished(_)) => self.state.has_finished = true,
+            ProcessEvent::Message(HostMessage::Finished(outcome)) => {
+                self.state.has_finished = true;
+                self.has_stopped |= matches!(outcome, Ok(_) | Err(Error::Stopped));
+            }
             ProcessEvent::Message(HostMessage::Clock(clock)) => {
                 self.state.link.note_clock(*clock, Instant::now())
             }

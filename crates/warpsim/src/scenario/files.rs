@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Read, Take};
+use std::io::{self, Read, Seek, Take};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -37,6 +37,18 @@ impl NamedFile {
             u64::MAX
         })))
     }
+
+    fn rewind(&mut self) -> io::Result<()> {
+        let read = self.0.get_mut().stream_position()?;
+        self.0.set_limit(self.0.limit() + read);
+        self.0.get_mut().rewind()
+    }
+
+    fn read_all(mut self) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        bytes.try_reserve_exact(self.0.get_ref().metadata()?.len() as usize)?;
+        self.read_to_end(&mut bytes).map(|_| bytes)
+    }
 }
 
 impl Read for NamedFile {
@@ -53,9 +65,7 @@ fn size_of_file(path: &Path) -> io::Result<usize> {
 }
 
 fn read_file(path: &Path) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    bytes.try_reserve_exact(size_of_file(path)?)?;
-    NamedFile::open(path)?.read_to_end(&mut bytes).map(|_| bytes)
+    NamedFile::open(path)?.read_all()
 }
 
 pub(crate) fn read_text(path: &Path) -> io::Result<String> {
@@ -111,35 +121,69 @@ impl Files {
             return Ok(());
         }
         std::mem::take(&mut self.binary.0).iter().try_for_each(|held| {
-            Arc::make_mut(&mut self.read).remove(held);
+            // It may never be read again, and is still a part of the job.
+            if let Some(text) = Arc::make_mut(&mut self.read).get_mut(held) {
+                *text = describe(blake3::Hasher::new().update(&bytes_of(text)));
+            }
             self.note_as_large(held)
         })
     }
 
-    /// Notes the hash of all of a large file, which must be what it was when the job first read it.
-    fn note_hash(&mut self, path: &str, all: &blake3::Hasher) -> io::Result<()> {
-        let found = format!("{} bytes, BLAKE3 {}", all.count(), all.finalize());
+    /// Opens a large file. A validated job may come from anybody's folder, so it can't name a pipe.
+    fn open_large(&self, place: &str) -> io::Result<NamedFile> {
+        let open = || match self.was_validated() && !std::fs::metadata(place)?.is_file() {
+            true => Err(io::Error::other("it is not a plain file")),
+            false => NamedFile::open(place.as_ref()),
+        };
+        open().map_err(|error| {
+            let most = LARGEST_HELD >> 20;
+            io::Error::other(format!(
+                "{error}; a run keeps no copy of a trace over {most} MiB, so every machine needs it at {place}"
+            ))
+        })
+    }
+
+    /// Notes the [description](describe) of a large file, which must be what it was when the job first read it.
+    fn note_hash(&mut self, path: &str, found: String) -> io::Result<()> {
         match self.read.get(path) {
-            None => _ = Arc::make_mut(&mut self.read).insert(path.to_owned(), found),
+            None if !self.was_validated() => _ = Arc::make_mut(&mut self.read).insert(path.to_owned(), found),
             Some(known) if *known == found => {}
-            Some(_) => {
-                return Err(io::Error::other(format!(
-                    "{} is not the file that the run began with",
-                    self.large[path]
-                )));
-            }
+            _ => return Err(self.has_changed(path)),
         }
         Ok(())
     }
+
+    fn has_changed(&self, path: &str) -> io::Error {
+        io::Error::other(format!("{} is not the file that the run began with", self.large[path]))
+    }
 }
 
-fn not_there(place: &str) -> impl Fn(io::Error) -> io::Error {
-    move |error| {
-        let most = LARGEST_HELD >> 20;
-        io::Error::other(format!(
-            "{error}; a run keeps no copy of a trace over {most} MiB, so every machine needs it at {place}"
-        ))
+/// What a job has in place of a large file.
+fn describe(all: &blake3::Hasher) -> String {
+    format!("{} bytes, BLAKE3 {}", all.count(), all.finalize())
+}
+
+fn describe_text(file: impl Read) -> io::Result<String> {
+    let mut all = blake3::Hasher::new();
+    Decoded::new(file).try_for_each(|piece| piece.map(|piece| _ = all.update(piece.as_bytes())))?;
+    Ok(describe(&all))
+}
+
+fn bytes_of(held: &str) -> Vec<u8> {
+    held.chars().map(|byte| byte as u8).collect()
+}
+
+/// Whether a file is the one that a job of any release has `stored`: as text, as bytes, or if it `is_large` as the hash of either.
+pub(super) fn is_stored_as(file: &Path, stored: &str, is_large: bool) -> io::Result<bool> {
+    if is_large {
+        return Ok(describe(blake3::Hasher::new().update_reader(NamedFile::open(file)?)?) == stored
+            || describe_text(NamedFile::open(file)?)? == stored);
     }
+    // 0.1.0 kept a text's byte order mark and line ends.
+    let bytes = read_file(file)?;
+    Ok(bytes == stored.as_bytes()
+        || bytes.iter().copied().map(char::from).eq(stored.chars())
+        || describe_text(&*bytes)? == describe_text(stored.as_bytes())?)
 }
 
 impl Inputs for Files {
@@ -162,11 +206,20 @@ impl Inputs for Files {
         let Some(place) = self.large.get(path) else {
             return Ok(Box::new([Ok(self.read_in_place(path)?)].into_iter()));
         };
-        let mut pieces = Decoded::new(NamedFile::open(place.as_ref()).map_err(not_there(place))?);
+        let mut file = self.open_large(place)?;
+        if self.was_validated() {
+            // A parser quotes what it can't read, so it is given nothing but the job's own file.
+            let found = describe_text(&mut file).map_err(|error| {
+                if error.raw_os_error().is_some() { error } else { self.has_changed(path) }
+            })?;
+            self.note_hash(path, found)?;
+            file.rewind()?;
+        }
+        let mut pieces = Decoded::new(file);
         let (path, mut all) = (path.to_owned(), Some(blake3::Hasher::new()));
         Ok(Box::new(std::iter::from_fn(move || {
             let Some(piece) = pieces.next() else {
-                return self.note_hash(&path, &all.take()?).err().map(Err);
+                return self.note_hash(&path, describe(&all.take()?)).err().map(Err);
             };
             all.as_mut()?.update(piece.as_deref().unwrap_or_default().as_bytes());
             Some(piece.map(Cow::Owned))
@@ -178,10 +231,10 @@ impl Inputs for Files {
             self.add_binary(path)?;
         }
         let Some(place) = self.large.get(path) else {
-            return Ok(self.read[path].chars().map(|byte| byte as u8).collect());
+            return Ok(bytes_of(&self.read[path]));
         };
-        let bytes = read_file(place.as_ref()).map_err(not_there(place))?;
-        self.note_hash(path, blake3::Hasher::new().update(&bytes)).map(|()| bytes)
+        let bytes = self.open_large(place)?.read_all()?;
+        self.note_hash(path, describe(blake3::Hasher::new().update(&bytes))).map(|()| bytes)
     }
 
     fn share_compiled(&mut self, key: &str, path: &str, bytes: Vec<u8>) -> SharedBytes {

@@ -13,6 +13,7 @@ pub(crate) mod schema;
 mod serde_errors;
 pub(crate) mod settings;
 mod source;
+pub(crate) mod stored;
 mod table_check;
 mod text;
 

@@ -8,7 +8,7 @@ use warpsim_runtime::Job;
 /// Each value as TOML, under the key that `--set` would give it.
 pub(crate) type Settings = BTreeMap<String, String>;
 
-pub(super) fn of(job: &Job) -> Settings {
+pub(crate) fn of(job: &Job) -> Settings {
     let mut settings = Settings::from([("model".to_owned(), format!("{:?}", job.model))]);
     for (name, value) in &job.scenario.parse::<toml::Table>().unwrap_or_default() {
         add(name.clone(), value, &mut settings);

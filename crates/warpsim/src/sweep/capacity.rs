@@ -17,7 +17,7 @@ use crate::failure::Failure;
 use crate::scenario::{ModelKind, Scenario, Source};
 
 pub(super) const RATE: &str = "traffic.0.rate";
-const REQUESTS: &str = "traffic.0.requests";
+pub(super) const REQUESTS: &str = "traffic.0.requests";
 const AT_ONCE: f64 = 1e12;
 /// The search ends when filling and draining take no more than this share of a run.
 const PRECISION: f64 = 0.1;
@@ -30,8 +30,12 @@ pub(super) struct Service<'a> {
     source: &'a Source,
     models: &'a [ModelKind],
     inputs: Inputs,
-    requests: u64,
+    pub requests: u64,
     pub dealer: Option<Dealer>,
+}
+
+pub(super) fn finding(rate: f64) -> String {
+    format!("It can serve about {rate} requests a second.")
 }
 
 impl<'a> Service<'a> {
@@ -62,7 +66,7 @@ impl<'a> Service<'a> {
         }
         let [rate, low, high] = [limit, low.min(limit), low.max(limit)].map(rounded);
         let answer = json!({ "rate": rate, "low": low, "high": high, "notes": notes, "curve": curve });
-        study.conclude(answer, &format!("It can serve about {rate} requests a second."))
+        study.conclude(answer, &finding(rate))
     }
 
     /// The rate of the longest run, and that of its further requests.

@@ -98,6 +98,9 @@ impl Flags {
                     "with --hosts, a sweep can't pass --from or --keep-checkpoints on, since checkpoints stay on their machines"
                 )))
             }
+            Ok(run) if run.overwrite => Err(Failure::BadInput(miette!(
+                "a sweep can't pass --overwrite on: each of its scenarios has a folder of its own"
+            ))),
             Ok(run)
                 if run.common.source.overrides.is_empty()
                     && run.common.until.is_none()

@@ -19,6 +19,9 @@ impl Table {
 
     /// Reads every run's folder, and writes the files.
     pub fn publish(plan: &Plan) -> Result<Self, Failure> {
+        if plan.is_stored {
+            return Ok(Self::read(plan));
+        }
         plan.confirm()?;
         let doing = format!("writing the table in {}", plan.out.display());
         // Of several processes, the last to write must also be the last to read.

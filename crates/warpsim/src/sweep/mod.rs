@@ -25,6 +25,9 @@ pub(crate) mod remote;
 pub(crate) mod saturate;
 mod scheduler;
 mod status;
+#[cfg(feature = "network")]
+mod stored_search;
+mod stored_sweep;
 mod study;
 mod summary;
 mod table;

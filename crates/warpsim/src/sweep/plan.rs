@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use miette::miette;
 use serde_json::{Map, Value, json};
 use warpsim_cluster::{Error, RECEIPTS, REPORT};
-use warpsim_runtime::Job;
 use warpsim_store::{held, own};
 
 use super::axis::{Axis, MOST_RUNS, combinations};
@@ -16,10 +15,12 @@ use super::designs::Designs;
 use super::flags::Flags;
 use super::inputs::Inputs;
 use super::point::{Point, RUNS, short_hash};
+use super::stored_sweep::{StoredSweep, stored_runs};
 use super::validation;
-use crate::claim::{self, RELEASE};
+use crate::claim::RELEASE;
 use crate::directory::{self, JOB, SWEEP, SWEEP_FOLDERS, SWEEP_TABLES};
 use crate::failure::{Failure, While};
+use crate::scenario::stored::Values;
 use crate::scenario::{self, ModelKind, Source};
 
 pub(super) const SEED: &str = "seed";
@@ -38,6 +39,8 @@ pub(super) struct Plan {
     /// Whether the first key's values are the names of designs.
     pub has_designs: bool,
     pub points: Vec<Point>,
+    /// Whether another release has finished just this sweep in the folder, so that nothing is to be written.
+    pub is_stored: bool,
 }
 
 impl Plan {
@@ -67,10 +70,28 @@ impl Plan {
             has_designs: flags.designs.is_some(),
             ..Self::empty(&flags.source, flags.out(), keys)
         };
+        let source_of = |values: &[String]| {
+            let varied =
+                axes.iter().zip(values).flat_map(|(axis, value)| designs.overrides(&axis.key, value));
+            flags.source.with(varied)
+        };
+        // This release may refuse what another has run.
+        if let Some(sweep) = StoredSweep::find(&plan.out)? {
+            let mut stored = stored_runs(&plan.out, (&flags.source, models), |_| true);
+            let points = combinations(&axes).into_iter().map(|values| {
+                let source = source_of(&values);
+                let folder = stored.remove(&Values::of_source(&source, models)?)?;
+                Some(Point::stored(source, &plan.keys, values, folder))
+            });
+            plan.points = Option::from_iter(points).unwrap_or_default();
+            if !plan.points.is_empty() && sweep.is_all_of(&plan) {
+                return Ok(Self { is_stored: true, ..plan });
+            }
+            plan.points.clear();
+        }
         let mut inputs = Inputs::default();
         for values in combinations(&axes) {
-            let varied = plan.keys.iter().zip(&values).flat_map(|(key, value)| designs.overrides(key, value));
-            plan.points.push(Point::new(flags.source.with(varied), &plan.keys, values, models, &mut inputs)?);
+            plan.points.push(Point::new(source_of(&values), &plan.keys, values, models, &mut inputs)?);
         }
         validation::refuse_axes_without_effect(&plan.keys, &plan.points)?;
         let (mut earlier, mut labels) = (plan.earlier_folders(), HashMap::new());
@@ -83,7 +104,7 @@ impl Plan {
                 point.folder = folder;
             }
         }
-        plan.adopt_stored_runs();
+        plan.adopt_stored_runs(&flags.source, models);
         validation::print_warnings(&plan.points);
         Ok(plan)
     }
@@ -98,6 +119,7 @@ impl Plan {
             seeds: None,
             has_designs: false,
             points: Vec::new(),
+            is_stored: false,
         }
     }
 
@@ -111,34 +133,28 @@ impl Plan {
     }
 
     /// Takes over the runs that the folder's manifest lists and another release has finished.
-    fn adopt_stored_runs(&mut self) {
-        let manifest: Value = directory::read_json(&self.out.join(SWEEP)).unwrap_or_default();
+    fn adopt_stored_runs(&mut self, source: &Source, models: &[ModelKind]) {
         let own = HashSet::<&Path>::from_iter(self.points.iter().map(|point| &*point.folder));
-        let listed =
-            manifest["runs"].as_array().into_iter().flatten().filter_map(|run| run["folder"].as_str());
-        let others = listed
-            .map(Path::new)
-            .filter(|folder| folder.parent() == Some(RUNS.as_ref()) && !own.contains(folder));
-        let stored = |folder: &Path| {
-            Some((key(&claim::finished_by_another_release(&self.out.join(folder), 0)?), folder.to_owned()))
-        };
-        let mut stored = HashMap::<_, _>::from_iter(others.filter_map(stored));
+        let mut stored = stored_runs(&self.out, (source, models), |folder| !own.contains(folder));
         for point in &mut self.points {
             if !stored.is_empty()
-                && let Some(folder) = stored.remove(&key(&point.job))
+                && let Some(folder) = Values::of_job(&point.job, models).and_then(|it| stored.remove(&it))
             {
                 (point.folder, point.is_of_another_release) = (folder, true);
             }
-        }
-        fn key(job: &Job) -> String {
-            Job { version: 0, ..job.clone() }.fingerprint()
         }
     }
 
     /// Makes the folder this sweep's, unless it is another's. From then on it is used by the path that it is held by.
     pub fn claim(mut self) -> Result<Self, Failure> {
         self.require_folders()?;
+        if self.is_stored {
+            return Ok(self);
+        }
         self.out = directory::hold(&self.out)?;
+        if let Some(stored) = StoredSweep::find(&self.out)? {
+            stored.make_way_for(&self)?;
+        }
         self.publish().map(|()| self)
     }
 
@@ -158,21 +174,24 @@ impl Plan {
         self.confirm()?;
         self.require_folders()?;
         directory::make(out)?;
-        let runs = Vec::from_iter(self.points.iter().map(|point| self.entry(point)));
-        let manifest = directory::pretty(&json!({
-            "command": self.command,
-            "release": RELEASE,
-            "scenario": self.scenario,
-            "varied": self.keys,
-            "seeds": self.seeds,
-            "runs": runs,
-        }));
+        let manifest = directory::pretty(&self.manifest());
         // Another sweep, or a run, may claim it at the same moment.
         directory::write_first(out, SWEEP, |file| file.write_all(manifest.as_bytes()))?;
         self.require_folder()?;
         // If others may write in the folder, they could otherwise be the first to make this, with results in it.
         directory::make(&out.join(RUNS))?;
         directory::write(out, SWEEP, manifest)
+    }
+
+    pub fn manifest(&self) -> Value {
+        json!({
+            "command": self.command,
+            "release": RELEASE,
+            "scenario": self.scenario,
+            "varied": self.keys,
+            "seeds": self.seeds,
+            "runs": Vec::from_iter(self.points.iter().map(|point| self.entry(point))),
+        })
     }
 
     /// Refuses a folder that has files which this sweep would write over, and which an earlier one like it did not write.

@@ -48,8 +48,7 @@ impl Point {
         models: &[ModelKind],
         inputs: &mut Inputs,
     ) -> Result<Self, Failure> {
-        let settings = Vec::from_iter(keys.iter().zip(&values).map(|(key, value)| format!("{key}={value}")));
-        let label = settings.join(" ");
+        let label = label(keys, &values);
         let mut scenario = Scenario::read(&source, models)
             .and_then(|scenario| scenario.require_memory(1).map(|()| scenario))
             .inspect_err(|_| display::warn(&format!("Nothing was run, because of {label}:")))?;
@@ -78,6 +77,24 @@ impl Point {
         })
     }
 
+    /// One that another release has finished in a `folder`. It is never run, so its scenario is not even read.
+    pub fn stored(source: Source, keys: &[String], values: Vec<String>, folder: PathBuf) -> Self {
+        Self {
+            label: label(keys, &values),
+            values,
+            folder,
+            source,
+            job: Job::default(),
+            lps: 0,
+            useful_workers: 0,
+            footprint: Bytes(0),
+            ignored: Vec::new(),
+            warnings: Vec::new(),
+            effective: 0,
+            is_of_another_release: true,
+        }
+    }
+
     /// Refuses a `folder` whose files would be taken for this run's, and are not.
     pub fn require_folder(&self, folder: &Path) -> Result<(), Failure> {
         if let (Some(runs), Some(name)) = (folder.parent(), folder.file_name()) {
@@ -90,6 +107,16 @@ impl Point {
     }
 }
 
+fn label(keys: &[String], values: &[String]) -> String {
+    Vec::from_iter(keys.iter().zip(values).map(|(key, value)| format!("{key}={value}"))).join(" ")
+}
+
 pub(super) fn short_hash(job: &Job) -> String {
     blake3::hash(warpsim_cluster::saved_name(job).as_bytes()).to_hex()[..HASH_LENGTH].to_owned()
+}
+
+/// Whether a folder's name ends with a [`short_hash`].
+pub(super) fn is_name_of_a_run(name: &str) -> bool {
+    name.rsplit_once('-')
+        .is_some_and(|(_, hash)| hash.len() == HASH_LENGTH && u64::from_str_radix(hash, 16).is_ok())
 }

@@ -4,23 +4,22 @@
 
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::thread;
 
 use clap::Args;
 use miette::miette;
-use serde_json::{Value, json};
+use serde_json::json;
 
-use super::capacity::{RATE, Service};
+use super::capacity::{self, RATE, Service};
 use super::plan::{Plan, SATURATE};
 use super::point::Point;
 use super::probe::{LOAD, Probe, Stream};
 use super::remote::{Dealer, HostFlags, Limits};
 use super::scheduler::{self, Resources, Scheduler};
 use super::status;
+use super::stored_search::stored_answer;
 use super::study::{FILE, Study, rounded, show_answer};
-use crate::claim::{RELEASE, finished_by_another_release};
-use crate::directory::{self, SWEEP};
 use crate::display;
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
@@ -72,20 +71,23 @@ struct Search<'a> {
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let Flags { source, json, .. } = flags;
     let service = Service::new(source, flags.messages, models);
-    let stream = service.is_none().then(|| Stream::new(source, flags.messages, models)).transpose()?;
+    let stream = service.is_none().then(|| Stream::new(source, flags.messages, models)).transpose();
     let (key, fleet) = (if service.is_some() { RATE } else { LOAD }, flags.hosts.fleet()?);
     let out = flags.out.clone().unwrap_or_else(|| format!("{}-saturation", source.name()).into());
-    if let Some(answer) = stored_answer(&out, stream.as_ref())? {
+    let accepted = stream.as_ref().ok().and_then(Option::as_ref);
+    if let Some(answer) = stored_answer(&out, (source, models), accepted, service.as_ref())? {
         display::warn(&format!("Another release of warpsim made this search. {MODELS_MAY_DIFFER}"));
         let [load, low, high] = ["load", "low", "high"].map(|key| answer[key].as_f64().unwrap_or_default());
-        show_answer(&out, *json, answer, &finding(load, low, high));
+        let finding = answer["rate"].as_f64().map_or_else(|| finding(load, low, high), capacity::finding);
+        show_answer(&out, *json, answer, &finding);
         return Ok(());
     }
+    let stream = stream?;
     let plan = Plan { command: SATURATE, ..Plan::empty(source, out, vec![key.into()]) }.claim()?;
     let claim = status::try_lock(&plan.out).while_(format_args!("writing in {}", plan.out.display()))?;
     let _claim =
         claim.ok_or_else(|| Failure::BadInput(miette!("another search is using {}", plan.out.display())))?;
-    _ = std::fs::remove_file(plan.out.join(FILE));
+    _ = warpsim_cluster::withdraw_output(&plan.out, FILE);
     let cores = flags.workers.map_or_else(scheduler::cores, usize::from);
     let all = Resources { cores, memory: scheduler::free_memory() };
     let scheduler = Scheduler { all, workers_per_run: None, tasks: 1 };
@@ -112,25 +114,6 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
             bounds if bounds == (low, high) => return search.conclude(low, high),
             bounds => (low, high) = bounds,
         }
-    }
-}
-
-/// The answer that another release has left in the folder. It is never written over, so one to another search is refused.
-fn stored_answer(out: &Path, stream: Option<&Stream>) -> Result<Option<Value>, Failure> {
-    let [Ok(manifest), Ok(answer)] = [SWEEP, FILE].map(|name| directory::read_json::<Value>(&out.join(name)))
-    else {
-        return Ok(None);
-    };
-    let is_of_this_search = |probe: &Value| {
-        let job = stream?.at(probe["load"].as_f64()?).ok()?.job;
-        Some(finished_by_another_release(&out.join(probe["folder"].as_str()?), job.version)? == job)
-    };
-    if manifest["release"] == RELEASE {
-        Ok(None)
-    } else if answer["curve"].as_array().into_iter().flatten().any(|it| is_of_this_search(it) == Some(true)) {
-        Ok(Some(answer))
-    } else {
-        Err(directory::occupied(out, "another search, which another release of warpsim has finished"))
     }
 }
 

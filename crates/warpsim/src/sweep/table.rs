@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use serde_json::{Map, Value, json};
-use warpsim_store::unless_absent;
+use warpsim_store::{held, unless_absent};
 
 use super::plan::Plan;
 use super::point::Point;
@@ -30,6 +30,11 @@ impl Table {
                 // One that is not a file of JSON is the user's.
                 Err(error) if error.raw_os_error().is_some() => (Status::unreadable(error), None),
                 metrics => (status, metrics.ok().flatten()),
+            };
+            // Another command may have replaced the run since the sweep began.
+            let status = match status.is_final().then(|| point.require_folder(&folder)) {
+                Some(Err(failure)) => Status::Failed(held::named(&failure.to_string())),
+                _ => status,
             };
             (row(plan, point, &status, metrics.unwrap_or_default()), status)
         };

@@ -22,12 +22,13 @@ use crate::directory::{self, PARTIAL};
 use crate::failure::{Failure, While};
 use crate::launch::{decode, encode};
 use crate::sweep::child::{ChildRun, Run};
+use crate::sweep::point::is_name_of_a_run;
 use crate::sweep::scheduler::{self, Resources};
 
 /// An agent that hears nothing for so many heartbeats has been cut off, and exits. Its runs die with it.
 const MOST_MISSED_BEATS: u32 = 120;
 /// It syncs this file so often. An agent whose disk hangs thus falls silent, and its runs go elsewhere.
-const PROBE: (&str, Duration) = ("probe", Duration::from_secs(5));
+const PROBE: (&str, Duration) = (".probe", Duration::from_secs(5));
 
 static MISSED_BEATS: AtomicU32 = AtomicU32::new(0);
 
@@ -123,7 +124,8 @@ impl Agent {
     fn runs(&self) -> Result<Vec<String>, Failure> {
         let entries = entries_of(&self.folder).while_(format_args!("listing {}", self.folder.display()))?;
         let folders = entries.into_iter().filter(|entry| entry.path().is_dir());
-        Ok(folders.filter_map(|entry| entry.file_name().into_string().ok()).collect())
+        let names = folders.filter_map(|entry| entry.file_name().into_string().ok());
+        Ok(names.filter(|name| is_name_of_a_run(name)).collect())
     }
 
     fn obey(&mut self, order: Order) {
@@ -141,7 +143,7 @@ impl Agent {
             Order::Preempt(name) => self.running.get_mut(&name).into_iter().for_each(Run::preempt),
             Order::Discard(name) => {
                 self.running.remove(&name);
-                _ = fs::remove_dir_all(self.folder.join(name));
+                directory::remove_run(&self.folder.join(name));
             }
             Order::Leave => {
                 self.is_leaving = true;

@@ -1,0 +1,77 @@
+//! Removing what a run's hosts and its launcher keep for themselves.
+//!
+//! These files change all the time, so they have no receipts. A folder is emptied only if it shows that a host or a launcher
+//! made it, and then only of the very names and kinds of file that such a process writes.
+
+use std::fs;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+use warpsim_store::{Lock, entries_of, own};
+
+use crate::run_folder::removal::{INODE, MARK};
+use crate::{Folder, LOCK, drafted_name};
+
+const HOSTS_FILES: &[&str] = &[LOCK, "authority.json", "log", "machine", "peers", "probe", "uses-store"];
+const LAUNCHERS_FILES: &[&str] = &["first-until", "launched", "run-id", "secret"];
+
+/// Removes the checkpoints, logs and notes in a run's folder, and the folders that this leaves empty.
+pub fn remove_working_files(out: &Path) {
+    let Ok(hosts) = own::inside(out, "hosts") else { return };
+    for (_, host) in Folder::all(out).unwrap_or_default() {
+        empty(&host, HOSTS_FILES);
+    }
+    empty(&Folder::of_launcher(out), LAUNCHERS_FILES);
+    if own::read(&hosts.join(MARK)).is_ok_and(|mark| mark.is_empty()) {
+        _ = fs::remove_file(hosts.join(MARK));
+    }
+    _ = fs::remove_dir(hosts);
+}
+
+impl Folder {
+    /// A file of the user's that a launcher would write over, or take for its own.
+    pub fn in_launchers_way(out: &Path) -> Option<PathBuf> {
+        let folder = Self::of_launcher(out);
+        let taken = LAUNCHERS_FILES.iter().map(|name| folder.join(name)).find(|file| file.exists());
+        taken.filter(|_| !is_warpsims(&folder))
+    }
+}
+
+fn is_warpsims(folder: &Path) -> bool {
+    let has_checkpoints = |entry: &fs::DirEntry| entry.file_name().to_str().is_some_and(is_saved_name);
+    own::read_to_string(&folder.join(INODE)).is_ok_and(|note| note.parse::<u64>().is_ok())
+        || entries_of(folder).unwrap_or_default().iter().any(has_checkpoints)
+}
+
+/// Whether [`saved_name`](crate::saved_name) could have made it.
+fn is_saved_name(name: &str) -> bool {
+    let is_hash = |text: &str| text.len() == 32 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
+    name.split_once('-').is_some_and(|(job, build)| is_hash(job) && is_hash(build))
+}
+
+fn empty(folder: &Path, files: &[&str]) {
+    // It is emptied as the open folder, since its name may be made to lead to another.
+    let Ok(open) = own::require(folder, 0).and_then(|()| own::open_folder(folder)) else { return };
+    let held = PathBuf::from(format!("/proc/self/fd/{}", open.as_raw_fd()));
+    if !is_warpsims(&held) {
+        return;
+    }
+    let entries = entries_of(&held).unwrap_or_default().into_iter();
+    let mut names = Vec::from_iter(entries.filter_map(|entry| entry.file_name().into_string().ok()));
+    // What shows whose the folder is goes last, in case of a crash.
+    names.sort_by_key(|name| name == INODE || is_saved_name(name));
+    for name in &names {
+        let (path, drafted) = (held.join(name), drafted_name(name).unwrap_or_default());
+        _ = match name.as_str() {
+            "control" => Folder::remove_socket(&path).and_then(|()| fs::remove_dir(&path)),
+            _ if name.starts_with("marker-") => fs::remove_dir(path),
+            _ if is_saved_name(name) => fs::remove_dir_all(path),
+            _ if Lock::name_of(name) == LOCK => fs::remove_file(path),
+            name if [name, drafted].iter().any(|it| *it == INODE || files.contains(it)) => {
+                fs::remove_file(path)
+            }
+            _ => Ok(()),
+        };
+    }
+    _ = fs::remove_dir(folder);
+}

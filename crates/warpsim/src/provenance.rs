@@ -1,0 +1,54 @@
+//! Whose the figures in a folder are, for the commands that read anybody's.
+
+use std::io;
+use std::path::Path;
+
+use miette::miette;
+use serde_json::Value;
+use warpsim_cluster::{FINAL_FILES, PARTIAL, Publication, has_receipts, require_outputs};
+use warpsim_store::own;
+
+use crate::directory::{self, JOB, SWEEP};
+use crate::display;
+use crate::failure::{Failure, While};
+
+/// Refuses a run, or a sweep's runs, if a verdict is not the one that the run wrote, or a part of it is a link. A copy that
+/// lacks its receipts can't show whose its verdict is, and only gets a warning.
+pub(crate) fn require_own_figures(folder: &Path) -> Result<(), Failure> {
+    let manifest: Value = directory::read_json(&folder.join(SWEEP)).unwrap_or_default();
+    let mut runs = directory::listed_runs(folder, &manifest["runs"]).chain([Ok(folder.to_owned())]);
+    match runs.try_fold(true, |are_proven, run| Ok(is_proven(&run?)? && are_proven)) {
+        Ok(true) => {}
+        Ok(false) => display::warn(&format!(
+            "warning: {} lacks its receipts, so nothing shows that its figures are those of its {JOB}",
+            folder.display()
+        )),
+        Err(error) if own::is_refusal(&error) || error.kind() == io::ErrorKind::AlreadyExists => {
+            return Err(Failure::BadInput(miette!("{error}")));
+        }
+        Err(error) => return Err(error).while_(format_args!("reading {}", folder.display())),
+    }
+    Ok(())
+}
+
+fn is_proven(run: &Path) -> io::Result<bool> {
+    directory::refuse_linked_folders(run)?;
+    // Whoever reads it says that it is no run.
+    if !run.join(JOB).exists() {
+        return Ok(true);
+    }
+    for name in if Publication::look_in(run)? { &FINAL_FILES[..] } else { &[PARTIAL] } {
+        let file = own::inside(run, name)?;
+        match require_outputs(run, &[name]) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+            Err(error) if has_receipts(run)? => {
+                let why =
+                    format!("{} is not as its run wrote it: it is another's, or was edited", file.display());
+                return Err(io::Error::new(error.kind(), why));
+            }
+            Err(_) => return Ok(false),
+            Ok(()) => {}
+        }
+    }
+    Ok(true)
+}

@@ -1,0 +1,101 @@
+//! A sweep that another release has left in the folder. Its tables are never lost.
+
+use std::collections::{HashMap, HashSet};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use serde_json::Value;
+use warpsim_store::{own, unless_absent};
+
+use super::plan::Plan;
+use super::point::RUNS;
+use super::status::Status;
+use super::table::Table;
+use crate::claim::{RELEASE, finished_by_another_release};
+use crate::directory::{self, SWEEP};
+use crate::failure::{Failure, While};
+use crate::scenario::stored::{StoredFiles, Values};
+use crate::scenario::{ModelKind, Source};
+
+/// The folders of the runs that the manifest lists and another release has finished, with the files that `source` has now.
+pub(super) fn stored_runs(
+    out: &Path,
+    (source, models): (&Source, &[ModelKind]),
+    is_wanted: impl Fn(&Path) -> bool,
+) -> HashMap<Values, PathBuf> {
+    let manifest: Value = directory::read_json(&out.join(SWEEP)).unwrap_or_default();
+    let mut files = StoredFiles::beside(source);
+    let stored = |path: PathBuf| {
+        let folder =
+            path.strip_prefix(out).ok().filter(|it| it.parent() == Some(RUNS.as_ref()) && is_wanted(it))?;
+        let job = finished_by_another_release(&path).filter(|job| files.are_those_of(job))?;
+        Some((Values::of_job(&job, models)?, folder.to_owned()))
+    };
+    directory::listed_runs(out, &manifest["runs"]).flatten().filter_map(stored).collect()
+}
+
+pub(super) struct StoredSweep {
+    manifest: Value,
+    rows: Vec<Row>,
+}
+
+#[derive(Deserialize)]
+struct Row {
+    folder: PathBuf,
+    status: String,
+}
+
+impl StoredSweep {
+    /// There is none unless another release has written a table in the folder.
+    pub fn find(out: &Path) -> Result<Option<Self>, Failure> {
+        let read = |name| match out.is_dir().then(|| unless_absent(own::read(&out.join(name)))) {
+            Some(Err(error)) if own::is_refusal(&error) => Ok(None),
+            read => read.unwrap_or(Ok(None)).while_(format_args!("reading {}", out.join(name).display())),
+        };
+        let manifest = read(SWEEP)?.and_then(|text| serde_json::from_slice::<Value>(&text).ok());
+        let Some(manifest) = manifest.filter(|manifest| manifest["release"] != RELEASE) else {
+            return Ok(None);
+        };
+        let rows = |table: Vec<u8>| csv::Reader::from_reader(&*table).deserialize().flatten().collect();
+        Ok(read(Table::FILES[0])?.map(|table| Self { manifest, rows: rows(table) }))
+    }
+
+    /// Whether its tables are just what the plan would write, but for the release's own columns.
+    pub fn is_all_of(&self, plan: &Plan) -> bool {
+        let (planned, mut runs) = (plan.manifest(), self.rows.iter().zip(&plan.points));
+        ["varied", "seeds", "runs"].iter().all(|key| self.manifest[key] == planned[key])
+            && Table::FILES.iter().all(|name| plan.out.join(name).exists())
+            && self.rows.len() == plan.points.len()
+            && runs.all(|(row, point)| {
+                row.folder == point.folder && row.status == Status::of(&plan.path(point)).word()
+            })
+    }
+
+    /// Refuses a plan that would drop a row with a verdict. For any other, it copies the tables to a folder of their own.
+    pub fn make_way_for(&self, plan: &Plan) -> Result<(), Failure> {
+        let kept = HashSet::<&PathBuf>::from_iter(plan.points.iter().map(|point| &point.folder));
+        let is_lost =
+            |row: &&Row| !["failed", "unfinished"].contains(&&*row.status) && !kept.contains(&row.folder);
+        if let Some(Row { folder, .. }) = self.rows.iter().find(is_lost) {
+            let what = format!(
+                "the tables of another release of warpsim, whose run {} is not among this command's",
+                folder.display()
+            );
+            return Err(directory::occupied(&plan.out, &what));
+        }
+        let read = |name| own::read(&plan.out.join(name));
+        let table = read(Table::FILES[0]).while_("reading the stored table")?;
+        let copy = own::inside(&plan.out, format!("earlier-tables-{:.12}", blake3::hash(&table).to_hex()));
+        let copy = copy.while_("keeping the stored tables")?;
+        directory::make(&copy)?;
+        for name in Table::FILES.into_iter().chain([SWEEP]) {
+            if let Some(contents) =
+                unless_absent(read(name)).while_(format_args!("reading the stored {name}"))?
+            {
+                directory::write_first(&copy, name, |file| file.write_all(&contents))?;
+            }
+        }
+        Ok(())
+    }
+}
