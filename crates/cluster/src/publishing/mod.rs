@@ -9,6 +9,7 @@ pub(crate) mod output;
 pub(crate) mod publication;
 pub(crate) mod publication_writer;
 pub(crate) mod receipts;
+pub mod report_page;
 pub(crate) mod results;
 pub(crate) mod transfer;
 pub(crate) mod turn;
