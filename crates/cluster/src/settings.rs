@@ -55,6 +55,8 @@ pub struct Settings {
     pub etcd: Vec<String>,
     /// The run's key in etcd. It depends on nothing that a lost disk or another set of hosts would change.
     pub etcd_key: String,
+    /// Whether its user has chosen the name in that key.
+    pub has_run_name: bool,
     /// Whether to go on though the authority that the disks remember can't be read.
     pub takes_over: bool,
 }

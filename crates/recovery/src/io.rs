@@ -1,6 +1,6 @@
 //! What a [`Node`](crate::Node) is told by its host, and what it asks of it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,8 +34,9 @@ pub enum Input {
     Gone(HostId),
     /// Answers [`Action::ListDisk`].
     DiskListed(EpochId, Inventory),
-    /// Answers [`Action::ListStore`], with the run's id there, and all the ids that have been found in the store.
-    StoreListed(EpochId, Inventory, RunId, BTreeSet<RunId>),
+    /// Answers [`Action::ListStore`], with the run's id there, and all the ids that have been found in the store. Those under
+    /// other names come with the last commit there, if that would be this run's.
+    StoreListed(EpochId, Inventory, RunId, BTreeMap<RunId, Time>),
     /// Answers [`Action::MarkStore`].
     StoreMarked(Mark, Marks),
     /// For how long this host's disk, or its way to the shared store, has not answered. It is repeated, and is

@@ -62,9 +62,14 @@ impl Error {
     }
 
     /// Whether S3 or the file system has denied the request.
-    pub fn is_denied(&self) -> bool {
+    fn is_denied(&self) -> bool {
         matches!(self, Self::Other(_, cause) if is_refusal(cause)
             || io_cause(cause).is_some_and(|cause| cause.kind() == io::ErrorKind::PermissionDenied))
+    }
+
+    /// Whether it is worth waiting for.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Other(..)) && !self.is_denied() && self.wrong_setting().is_none()
     }
 
     /// What to mend, if a bucket has been wrongly set up. Waiting for that would be in vain.

@@ -316,6 +316,7 @@ impl CommonFlags {
             store: self.store.as_ref().map(locate).transpose().while_("finding --store")?,
             etcd: self.etcd.clone(),
             etcd_key: format!("/warpsim/{}/{name}", scenario.job.fingerprint()),
+            has_run_name: self.run_name.is_some(),
             takes_over: self.take_over,
         })
     }

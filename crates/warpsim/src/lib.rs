@@ -32,6 +32,7 @@ mod scenario;
 mod sequential;
 mod service_url;
 mod slurm;
+mod store_requests;
 mod sweep;
 mod tables;
 mod tiny_run;

@@ -16,6 +16,7 @@ use warpsim_store::{DataFile, Entry, Error, FileId, Store};
 
 use crate::directory::{self, warn_if_file_is_slow};
 use crate::failure::{Failure, While};
+use crate::store_requests::Requests;
 
 const OPENING: &str = "opening the checkpoints";
 
@@ -86,7 +87,7 @@ pub(crate) struct Stores {
     stores: Vec<Store>,
     /// A launcher's records say which commits there are, but not which rows belong to them.
     launcher: Option<Store>,
-    runtime: Runtime,
+    requests: Requests,
 }
 
 impl Stores {
@@ -104,21 +105,31 @@ impl Stores {
                     .while_(OPENING)?
             }
         };
-        Ok(Self { stores, launcher, runtime: runtime()? })
+        Ok(Self { stores, launcher, requests: Requests::new(runtime()?) })
     }
 
     /// Those in the run's folder, and those of the job's runs in the `shared` store if there is one. Of the latter only
     /// this user's and the folder's owner's count, since anyone else's could be forged.
     pub fn for_reading(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
-        let mut all = Self::of_run(out, job, None)?;
-        let Some(url) = shared else { return Ok(all) };
+        Self::of_run(out, job, None)?.with_shared(out, job, shared)
+    }
+
+    /// The same, but they wait for a shared store that fails for a while, as a host does.
+    pub fn patient(self) -> Self {
+        self.requests.be_patient();
+        self
+    }
+
+    /// Adds those of a `shared` store, as [`Self::for_reading`] does.
+    pub fn with_shared(mut self, out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
+        let Some(url) = shared else { return Ok(self) };
         let owner = out.metadata().while_(OPENING)?.uid();
         for user in BTreeSet::from([rustix::process::geteuid().as_raw(), owner]) {
             let Some(store) = existing_store(url, job, user)? else { continue };
-            let runs = all.runtime.block_on(store.runs()).while_("opening the store")?;
-            all.stores.extend(runs.into_iter().filter(|run| run.is_own() || run.belongs_to(owner)));
+            let runs = self.requests.make(true, || store.runs()).while_("opening the store")?;
+            self.stores.extend(runs.into_iter().filter(|run| run.is_own() || run.belongs_to(owner)));
         }
-        Ok(all)
+        Ok(self)
     }
 
     /// Just one host's own.
@@ -129,7 +140,7 @@ impl Stores {
     /// The one in this folder, which is made if need be.
     pub fn in_folder(folder: &Path) -> Result<Self, Failure> {
         let store = Store::folder(folder).while_(OPENING)?;
-        Ok(Self { stores: vec![store], launcher: None, runtime: runtime()? })
+        Ok(Self { stores: vec![store], launcher: None, requests: Requests::new(runtime()?) })
     }
 
     /// The one that a host will look in. It is made if need be.
@@ -141,21 +152,21 @@ impl Stores {
         Ok(Self {
             stores: vec![store.while_("preparing to store checkpoints")?],
             launcher: None,
-            runtime: runtime()?,
+            requests: Requests::new(runtime()?),
         })
     }
 
     pub fn put(&self, file: &DataFile) -> Result<(), Error> {
-        self.stores.iter().try_for_each(|store| self.wait(store, file.id().into(), store.put(file)))
+        self.stores.iter().try_for_each(|store| self.wait(store, file.id().into(), || store.put(file)))
     }
 
     pub fn record(&self, commit: &Commit) -> Result<(), Error> {
         let entry = Entry::Record(commit.checkpoint);
-        self.stores.iter().try_for_each(|store| self.wait(store, entry, store.record(commit)))
+        self.stores.iter().try_for_each(|store| self.wait(store, entry, || store.record(commit)))
     }
 
     pub fn keep(&self, epoch: EpochId) -> Result<(), Error> {
-        self.stores.iter().try_for_each(|store| self.runtime.block_on(store.keep(epoch)))
+        self.stores.iter().try_for_each(|store| self.requests.make(store.is_shared(), || store.keep(epoch)))
     }
 
     /// The checkpoints of which they have the record and list every file, the earliest first.
@@ -181,7 +192,8 @@ impl Stores {
 
     /// How many of them list a record of this checkpoint.
     pub fn count_records(&self, checkpoint: CheckpointId) -> Result<usize, Error> {
-        let listings = self.stores.iter().map(|store| self.runtime.block_on(store.checkpoints()));
+        let listings =
+            self.stores.iter().map(|store| self.requests.make(store.is_shared(), || store.checkpoints()));
         listings.map(|listed| Ok(usize::from(listed?.contains(&checkpoint)))).sum()
     }
 
@@ -201,7 +213,7 @@ impl Stores {
     ) -> Result<BTreeSet<T>, Error> {
         let mut all = BTreeSet::new();
         for store in self.stores.iter().chain(&self.launcher) {
-            all.extend(self.runtime.block_on(list(store))?);
+            all.extend(self.requests.make(store.is_shared(), || list(store))?);
         }
         Ok(all)
     }
@@ -228,9 +240,12 @@ impl Stores {
         })
     }
 
-    fn wait<T>(&self, store: &Store, entry: Entry, call: impl Future<Output = T>) -> T {
+    fn wait<T, F>(&self, store: &Store, entry: Entry, call: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
         let _slow = warn_if_file_is_slow(store.name_of(entry));
-        self.runtime.block_on(call)
+        self.requests.make(store.is_shared(), call)
     }
 
     fn first_copy<T>(
@@ -240,7 +255,7 @@ impl Stores {
     ) -> Result<T, Error> {
         let mut why_not = Error::Missing("the checkpoints' folder".into());
         for store in &self.stores {
-            match self.wait(store, entry, read(store)) {
+            match self.wait(store, entry, || read(store)) {
                 Ok(copy) => return Ok(copy),
                 // That one store lacks it must not hide what went wrong in another.
                 Err(error) if matches!(why_not, Error::Missing(_)) => why_not = error,

@@ -59,13 +59,13 @@ impl<'a> Parent<'a> {
     /// Its checkpoints are looked for in its folder, and in the `shared` store if there is one.
     pub fn open(folder: &'a Path, shared: Option<&str>) -> Result<Self, Failure> {
         let job = claim::require_job(folder)?;
-        let stores = Stores::for_reading(folder, &job, shared)?;
+        let stores = Stores::of_run(folder, &job, None)?.patient().with_shared(folder, &job, shared)?;
         Ok(Self { folder, job, stores })
     }
 
     /// Whether a run has yet to be given the checkpoint to start from, or was stopped before that had all its copies.
     pub fn is_needed(&self, settings: &Settings, hosts: usize) -> Result<bool, Failure> {
-        let own = Stores::of_run(&settings.out, &settings.job, settings.own_store()?)?;
+        let own = Stores::of_run(&settings.out, &settings.job, settings.own_store()?)?.patient();
         let Some(last) = own.last_commit().while_("looking for checkpoints")? else { return Ok(true) };
         let copies = if settings.store.is_some() { 1 } else { hosts.min(COPIES) };
         // Otherwise it would be said to branch earlier than it resumes.
@@ -205,7 +205,8 @@ impl Branch {
     /// The record is written last, so a crash leaves no checkpoint that is half there.
     fn write_for(&self, host: HostId, settings: &Settings) -> Result<(), Failure> {
         let doing = format!("storing the checkpoint to start from in {}", settings.out.display());
-        let stores = Stores::for_writing(&settings.out, host, &settings.job, settings.own_store()?)?;
+        let stores =
+            Stores::for_writing(&settings.out, host, &settings.job, settings.own_store()?)?.patient();
         self.files.iter().try_for_each(|file| stores.put(file)).while_(&doing)?;
         self.pieces().try_for_each(|piece| stores.put(&piece?).while_(&doing))?;
         stores.record(&self.commit).while_(&doing)

@@ -7,7 +7,7 @@ use std::path::Path;
 use warpsim_model::Time;
 use warpsim_store::{own, unless_absent};
 
-use crate::{Error, Folder, Place, note_removal, refuse_removed_run, write_atomically};
+use crate::{Error, FINAL_FILES, Folder, Place, note_removal, refuse_removed_run, write_atomically};
 
 /// In a launcher's folder: the `--until` of a launch that began with no commit.
 const FIRST_UNTIL: &str = "first-until";
@@ -39,7 +39,8 @@ pub fn admit_start(out: &Path, until: Option<Time>, floor: Time) -> Result<(), E
     refuse_removed_run(out, until, floor)
 }
 
-/// Keeps a host out of a run that is under way, if the `floor` of its folder would take that run past `--until`.
+/// Keeps a host out of a run that its folder would take past `--until`: by its `floor` if the run is under way, or by the
+/// verdict of an earlier run that the launcher knows nothing of.
 pub(crate) fn refuse_latecomer(
     place: &Place,
     out: &Path,
@@ -47,12 +48,25 @@ pub(crate) fn refuse_latecomer(
     floor: Time,
 ) -> Result<(), Error> {
     let is_under_way = place.guest.is_some() || place.launch.is_some_and(|launch| launch.has_committed);
-    if is_under_way && until.is_some_and(|until| until < floor) {
-        return Err(Error::BadInput(format!(
-            "{} on this host's machine holds an earlier run that got to {floor}, past this run's --until. Move that \
-             folder away if the host is to take part",
-            out.display()
-        )));
-    }
-    Ok(())
+    let is_fresh = place.launch.is_some_and(|launch| launch.run.is_some() && launch.floor == Time::ZERO);
+    let state = match until {
+        Some(until) if is_under_way && until < floor => format!("got to {floor}"),
+        Some(until) if (is_under_way || is_fresh) && time_of_verdict(out) >= Some(until) => {
+            "has ended".into()
+        }
+        _ => return Ok(()),
+    };
+    Err(Error::BadInput(format!(
+        "{} on this host's machine holds an earlier run that {state}, past this run's --until. Move that folder away, \
+         or give --out another",
+        out.display()
+    )))
+}
+
+/// That of the last event of a run that is over.
+fn time_of_verdict(out: &Path) -> Option<Time> {
+    FINAL_FILES.iter().zip(["end_time_ps", "time_ps"]).find_map(|(name, key)| {
+        let verdict: serde_json::Value = serde_json::from_slice(&own::read(&out.join(name)).ok()?).ok()?;
+        verdict[key].as_u64().map(Time)
+    })
 }

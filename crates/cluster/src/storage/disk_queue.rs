@@ -1,16 +1,18 @@
 //! Carries out the protocol's actions on the disk and the shared store, one at a time and in order.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use tokio::sync::mpsc;
 use warpsim_catalog::{Commit, Retention, RunId};
+use warpsim_model::Time;
 use warpsim_recovery::{Action, Failure, Input, Plan};
 use warpsim_store::{Error, Store};
 
 use crate::context::{Context, offload};
+use crate::storage::other_names;
 use crate::storage::shared_store::{self, persist};
 
 /// How often the run's id is written again, if the folder is removed in the middle of that.
@@ -23,7 +25,7 @@ pub(crate) async fn serve(
     mut actions: mpsc::UnboundedReceiver<(Action, bool)>,
 ) {
     let (context, mut plan, mut all_runs) = (&context, None, context.all_runs.as_ref());
-    let (mut is_complete, mut run, mut renamed) = (false, RunId::default(), BTreeSet::new());
+    let (mut is_complete, mut run, mut renamed) = (false, RunId::default(), BTreeMap::new());
     let notice = |error: Error| context.notice(error);
     let (mut again, mut tries, mut could_prune) = (None, 0, true);
     while let Some((action, is_shared)) = if again.is_some() { again.take() } else { actions.recv().await } {
@@ -52,14 +54,16 @@ pub(crate) async fn serve(
             (Action::ListStore(epoch), Some(shared)) => {
                 // Other runs are looked at only once, since a recovery must be quick.
                 if let Some(all_runs) = all_runs.take() {
-                    shared_store::adopt(context, all_runs, shared).await.unwrap_or_else(notice);
-                    renamed = shared_store::ids_under_any_name(context, all_runs).await;
+                    renamed = other_names::ids(context, all_runs).await;
+                    other_names::adopt(context, all_runs, shared, &renamed).await.unwrap_or_else(notice);
                 }
                 let list = async {
                     let own = shared_store::own_ids(context, shared).await?;
                     run = own.first().copied().unwrap_or_default();
                     let store = persist(context, || shared.inventory(notice)).await?;
-                    Ok(Input::StoreListed(epoch, store, run, &own | &renamed))
+                    let mut found = renamed.clone();
+                    found.extend(own.into_iter().map(|id| (id, Time::ZERO)));
+                    Ok(Input::StoreListed(epoch, store, run, found))
                 };
                 list.await.map_err(|error: Error| context.fail(error)).ok()
             }

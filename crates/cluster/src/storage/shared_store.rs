@@ -5,20 +5,14 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, RunId};
-use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, Failure, Input, Mark, Marks, Plan, timeouts};
+use warpsim_catalog::{Commit, PieceId, PieceRange, RunId};
+use warpsim_recovery::{Failure, Input, Mark, Marks, Plan, timeouts};
 use warpsim_runtime::Job;
-use warpsim_store::{Error, FileId, SharedStore, Store};
+use warpsim_store::{Error, SharedStore, Store};
 
-use crate::context::{Context, Event, offload};
-use crate::storage::hangs;
+use crate::context::{Context, Event};
 use crate::{Settings, build_hash};
-
-/// How many of another run's files are copied at once.
-const COPIES_AT_ONCE: usize = 8;
 
 /// What all runs of a job by this build have in the store at `url`.
 pub(crate) fn open_store(url: &str, job: &Job) -> Result<SharedStore, crate::Error> {
@@ -78,20 +72,6 @@ where
     }
 }
 
-/// Likewise for the part of another name, if this run `needs` what it had under a former one. Otherwise one try is enough.
-async fn ask_other_part<T, F>(context: &Context, needs: bool, request: impl Fn() -> F) -> Result<T, Error>
-where
-    F: Future<Output = Result<T, Error>>,
-{
-    let ask = || async {
-        match request().await {
-            Err(error) if needs && !error.is_denied() => Err(error),
-            answer => Ok(answer),
-        }
-    };
-    persist(context, ask).await?
-}
-
 /// Returns once the store answers. One that fails counts as silent until it can be written to and listed, so that the
 /// other hosts go on without this one if the fault is its alone.
 pub(crate) async fn probe(context: &Context, store: &Store) {
@@ -113,25 +93,6 @@ pub(crate) async fn own_ids(context: &Context, store: &Store) -> Result<BTreeSet
         return Ok(ids);
     }
     persist(context, || store.add_run_id(new)).await.map(|()| [new].into())
-}
-
-/// The ids in all parts of the store that can be read. A run that has been given another name, as by moving its folder, has
-/// not lost its store, and [adopts](adopt) its checkpoint there.
-pub(crate) async fn ids_under_any_name(context: &Context, all: &SharedStore) -> BTreeSet<RunId> {
-    let (mut ids, mut failed, memory) = (BTreeSet::new(), Vec::new(), &context.config.memory);
-    if !memory.is_empty() {
-        for part in persist(context, || all.runs()).await.unwrap_or_default() {
-            match part.run_ids().await {
-                Ok(found) => ids.extend(found),
-                Err(_) => failed.push(part),
-            }
-        }
-    }
-    for part in failed {
-        let needs = memory.run_under(AuthorityKind::Store).is_some_and(|id| !ids.contains(&id));
-        ids.extend(ask_other_part(context, needs, || part.run_ids()).await.unwrap_or_default());
-    }
-    ids
 }
 
 /// Marks the time of a line that is to be printed, and tells what other leaders have marked. The store had this id when it was listed.
@@ -209,71 +170,6 @@ async fn look_for(
     Ok(())
 }
 
-fn pieces_of(commit: &Commit) -> impl Iterator<Item = PieceId> {
+pub(crate) fn pieces_of(commit: &Commit) -> impl Iterator<Item = PieceId> {
     commit.rows.iter().copied().flat_map(PieceRange::ids)
-}
-
-/// Gives the run a copy of the latest checkpoint up to `--until` that another run has in the store, unless it has come
-/// as far itself, or would skip a checkpoint that it was asked to take. The other run may prune its own at any time. What can't be read there is only computed again.
-pub(crate) async fn adopt(context: &Context, all: &SharedStore, own: &Store) -> Result<(), Error> {
-    let recorded = persist(context, || own.checkpoints()).await?.last().map_or(Time::ZERO, |last| last.time);
-    let (cuts, passed) = (&context.settings.options.cut_at, recorded.max(context.config.floor));
-    let next_cut = cuts.iter().copied().filter(|&cut| cut > passed).min().unwrap_or(Time::MAX);
-    let is_of_use = |commit: &Commit| {
-        recorded < commit.time()
-            && commit.time() < next_cut
-            && commit.time() <= context.config.until.unwrap_or(Time::MAX)
-    };
-    let mut offers = Vec::new();
-    let others = persist(context, || all.runs()).await?;
-    // Another user could have forged theirs.
-    for other in offload(move || Vec::from_iter(others.into_iter().filter(Store::is_own))).await {
-        let needs =
-            offers.iter().map(|(_, commit, _): &(_, Commit, _)| commit.time()).fold(recorded, Time::max)
-                < context.config.floor
-                && context.config.memory.has(AuthorityKind::Store);
-        match ask_other_part(context, needs, || other.inventory(drop)).await {
-            Ok(Inventory { files, commits, .. }) => {
-                for commit in commits.into_iter().filter(is_of_use) {
-                    let its =
-                        Vec::from_iter(files.iter().copied().filter(|it| it.checkpoint == commit.checkpoint));
-                    if its.first().is_some_and(|file| file.of as usize == its.len()) {
-                        offers.push((other.clone(), commit, its));
-                    }
-                }
-            }
-            Err(error) => context.notice(format!("another run's checkpoints are passed over: {error}")),
-        }
-    }
-    offers.sort_by_key(|(_, commit, _)| commit.checkpoint);
-    for (other, commit, files) in offers.iter().rev() {
-        match copy(context, other.clone(), own, commit.checkpoint, files).await {
-            Ok(()) => break,
-            Err(error) => context.notice(format!("another run's checkpoint is passed over: {error}")),
-        }
-    }
-    Ok(())
-}
-
-/// The record is written last, so a copy that is cut short counts for nothing.
-async fn copy(
-    context: &Context,
-    from: Store,
-    to: &Store,
-    checkpoint: CheckpointId,
-    files: &[CheckpointFileId],
-) -> Result<(), Error> {
-    // Another user may have put theirs in its place since it was listed.
-    let from = &offload(move || from.held()).await?;
-    let commit = &persist(context, || from.commit(checkpoint)).await?;
-    context.disk.claim_copy(commit.checkpoint.epoch).await?;
-    let copy = async |id| {
-        let file = persist(context, || hangs::get(context, from, id)).await?;
-        let (task, put) = (format!("write {}", to.name_of(id)), persist(context, || to.put(&file)));
-        let written = hangs::limit(context, &task, file.bytes().len() as u64, put).await;
-        written.map_err(|hung| Error::Other(to.name_of(id), hung.into()))?
-    };
-    let ids = files.iter().copied().map(FileId::Checkpoint).chain(pieces_of(commit).map(FileId::Piece));
-    stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
-    persist(context, || to.record(commit)).await
 }

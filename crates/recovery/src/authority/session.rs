@@ -1,5 +1,6 @@
 //! The leader's dealings with the run's authority, whichever that is.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use warpsim_catalog::RunId;
@@ -120,13 +121,13 @@ impl Session {
         followers: &Followers,
         cx: &mut Context,
     ) -> Result<Latest, Holdup> {
-        let mut found = self.store.found.clone();
+        let in_store = self.store.found.clone();
         let (authority, witnesses) = self.parts(cx.config);
         let heard = witnesses.heard(&epoch.attendance, outsiders, followers, cx);
         let latest = authority.latest(epoch, &heard, cx)?;
         // Once all members have begun, none of them can have worked elsewhere since it listed its disk.
         epoch.processes().as_ref().ok_or(Holdup::Pending)?;
-        found.insert(latest.run);
+        let found = in_store.keys().copied().chain([latest.run]).collect();
         heard.unless_taken_over(take_over::check(&heard.memory, &heard, &found, cx.config), cx)?;
         heard.check_listened(cx)?;
         let (time, unheard) = (latest.time.max(heard.floor), heard.unheard_at_start(cx.config));
@@ -136,7 +137,9 @@ impl Session {
                 "{names} never answered, so a commit that no other host knows of is given up"
             ));
         }
-        Ok(Latest { time, ..latest })
+        let former = heard.memory.runs().iter().filter_map(|run| in_store.get(&run.id).copied()).max();
+        self.store.under_former_names = self.store.under_former_names.max(former.unwrap_or_default());
+        Ok(Latest { time: time.max(self.store.under_former_names), ..latest })
     }
 
     /// Checks that the run's id is on the members' disks, and on enough of any former hosts file's.
@@ -148,7 +151,8 @@ impl Session {
         cx: &Context,
     ) -> Result<(), Holdup> {
         let heard = self.witnesses.heard(&epoch.attendance, true, followers, cx);
-        let (synced, mut found) = (heard.that_have_synced(run), self.store.found.clone());
+        let (synced, mut found) =
+            (heard.that_have_synced(run), BTreeSet::from_iter(self.store.found.keys().copied()));
         // Only hosts can be told. Any other authority has been read, and that is all that can be done about it.
         let others = heard.memory.runs().iter().filter(|it| !matches!(it.authority, AuthorityKind::Hosts(_)));
         found.extend(others.map(|it| it.id));

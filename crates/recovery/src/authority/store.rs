@@ -4,7 +4,7 @@
 //! time in the store, and sees that no later one is marked. The answer is a lease. A leader that finds an earlier mark of another
 //! prints no commit until that one's lease is over. A run that has an etcd as well does the same.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use warpsim_catalog::{CommitDelta, EpochId, RunId};
@@ -17,9 +17,11 @@ use crate::{Action, timeouts};
 
 /// A leader's dealings with the store.
 pub(crate) struct Store {
-    /// The run's id when it was last listed, and all that were found, under any name.
+    /// The run's id when it was last listed, and all that were found, under any name, with their last commits.
     pub run: RunId,
-    pub found: BTreeSet<RunId>,
+    pub found: BTreeMap<RunId, Time>,
+    /// The last commit under any name that the disks remember the run to have had.
+    pub under_former_names: Time,
     /// This leader's name.
     name: u64,
     /// The request that is under way, with the real clock and the running time as it was sent.
@@ -50,12 +52,23 @@ impl Authority for Store {
 impl Store {
     pub fn new(name: u64) -> Self {
         let (run, found, asking, answered, answer_time, marked, others_end, next_mark) = Default::default();
-        Self { run, found, name, asking, answered, answer_time, marked, others_end, next_mark }
+        Self {
+            run,
+            found,
+            under_former_names: Time::ZERO,
+            name,
+            asking,
+            answered,
+            answer_time,
+            marked,
+            others_end,
+            next_mark,
+        }
     }
 
     /// The latest time that the store has told of. It may have no record of that commit.
     pub fn latest_mark(&self) -> Time {
-        self.answered.map_or(Time::ZERO, |(_, latest, _)| latest)
+        self.answered.map_or(Time::ZERO, |(_, latest, _)| latest).max(self.under_former_names)
     }
 
     /// Whether the lease would end before another could be had.

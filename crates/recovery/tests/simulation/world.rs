@@ -418,7 +418,12 @@ impl World {
             DiskTask::List(epoch, true) => {
                 let store = &mut places[1].1;
                 let run = *store.run.get_or_insert_with(|| RunId(self.random.bits()));
-                process.inbox.push_back(Input::StoreListed(epoch, store.inventory(), run, [run].into()))
+                process.inbox.push_back(Input::StoreListed(
+                    epoch,
+                    store.inventory(),
+                    run,
+                    [(run, Time::ZERO)].into(),
+                ))
             }
             DiskTask::Write(file, is_shared) => {
                 let (owner, place) = places.swap_remove(is_shared.into());

@@ -141,6 +141,11 @@ impl Store {
         Ok(paths.filter_map(|path| Some(path.parts().next()?.as_ref().to_owned())).collect())
     }
 
+    /// Whether it is a part of a [`SharedStore`](crate::SharedStore).
+    pub fn is_shared(&self) -> bool {
+        !self.trailer.is_empty()
+    }
+
     /// Whether this user made it. Who may write in a bucket is for its owner to say.
     pub fn is_own(&self) -> bool {
         self.folder.as_deref().is_none_or(|folder| crate::own::open_folder(folder).is_ok())

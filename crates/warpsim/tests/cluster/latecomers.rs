@@ -43,3 +43,21 @@ fn neither_an_added_machine_nor_a_guest_takes_a_run_past_its_until() {
         assert_eq!(json_in(&site.disk(0).join("partial.json")).unwrap()["until_ps"], 400_000_000);
     }
 }
+
+#[test]
+fn a_fresh_launch_does_not_answer_its_until_with_the_result_of_an_earlier_run() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    site.is_paced = false;
+    // That result is what a run which ends before its `--until` has to give.
+    for (flags, status) in [("", 0), ("--until 10us", 2), ("--until 1s", 0)] {
+        site.flags = flags.into();
+        launch_on_own_disks(&mut site);
+        assert_eq!(site.await_exit(0), Some(status), "{flags}");
+        site.assert_no_process_is_left();
+        assert_eq!(site.disk(0).join("result.json").exists(), status == 0);
+        fs::remove_dir_all(site.disk(0)).unwrap();
+    }
+}

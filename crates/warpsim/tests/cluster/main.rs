@@ -39,6 +39,7 @@ mod passing_faults;
 mod preemption;
 mod processor_time;
 mod promises;
+mod renamed_runs;
 mod rosters;
 mod rot;
 mod rows;

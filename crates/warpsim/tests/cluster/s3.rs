@@ -80,3 +80,18 @@ fn a_run_that_has_been_moved_waits_until_its_former_part_of_the_store_answers() 
         assert!(!site.has_recomputed());
     }
 }
+
+#[test]
+fn a_what_if_waits_for_the_store_that_has_its_parents_checkpoint() {
+    let (mut site, bucket) = site_and_bucket();
+    start(&mut site, &bucket, 0, "s3://bucket/runs --until 5us");
+    assert_eq!(site.await_exit(0), Some(0));
+    let mut seen = std::collections::BTreeSet::new();
+    bucket.fail(move |request| {
+        (!request.contains("probe") && seen.insert(request.to_owned())).then_some((400, "RequestTimeout"))
+    });
+    let flags = format!("s3://bucket/runs --until 10us --from {}", site.disk(0).display());
+    start(&mut site, &bucket, 1, &flags);
+    assert_eq!(site.await_exit(1), Some(0));
+    assert!(site.lines_by(1).iter().any(|line| line["type"] == "branched" && line["time_ps"] == 5_000_000));
+}

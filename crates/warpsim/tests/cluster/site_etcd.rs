@@ -2,7 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use crate::floors::{assert_commits_wait, go_on};
 use crate::launcher::launch;
@@ -204,6 +209,43 @@ fn a_server_may_sign_its_own_certificate_and_a_user_may_have_one_of_version_1() 
         etcd.stop();
         assert_eq!(statuses, expected.map(Some));
     }
+}
+
+/// The URL of a way to this etcd by which each answer comes so much later.
+fn delayed(etcd: &Etcd, delay: Duration) -> String {
+    let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), etcd.1.replace("http://", ""));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let Ok(mut far) = TcpStream::connect(&address) else { continue };
+            let ((queue, answers), mut bytes) = (mpsc::channel(), [0; 4096]);
+            let [mut from, mut to] = [&near, &far].map(|end| end.try_clone().unwrap());
+            thread::spawn(move || std::io::copy(&mut from, &mut to));
+            thread::spawn(move || {
+                while let Ok(length @ 1..) = far.read(&mut bytes) {
+                    _ = queue.send((Instant::now() + delay, bytes[..length].to_vec()));
+                }
+            });
+            thread::spawn(move || {
+                for (due, answer) in answers {
+                    thread::sleep(due - Instant::now());
+                    _ = near.write_all(&answer);
+                }
+            });
+        }
+    });
+    url
+}
+
+#[test]
+fn a_run_commits_though_its_etcd_is_slow_for_all_hosts() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let etcd = Etcd::start(&mut site, "http", "");
+    site.flags = format!("--etcd {}", delayed(&etcd, Duration::from_millis(800)));
+    site.run(&["--hosts", "3", "--workers", "3", "--until", "5us"]);
+    let status = site.await_exit(0);
+    etcd.stop();
+    assert_eq!(status, Some(0));
 }
 
 #[test]

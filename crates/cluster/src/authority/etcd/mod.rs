@@ -5,8 +5,8 @@ mod grpc;
 mod site;
 mod tls;
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use api::{Range, Transaction};
@@ -27,6 +27,11 @@ const REFUSALS: [(&str, &str); 7] = [
     ("alert: UnknownCA", "ETCDCTL_CERT and ETCDCTL_KEY"),
 ];
 
+/// A proposal takes so many at most: to log in, to read and to write.
+const CALLS: u32 = 3;
+/// A member that takes longer than this to let a host in and answer it is not merely slow.
+const SLOWEST: Duration = Duration::from_secs(10);
+
 pub(crate) struct Etcd {
     key: String,
     site: Site,
@@ -34,6 +39,8 @@ pub(crate) struct Etcd {
     connection: Mutex<Option<Connection>>,
     /// Which of the members to ask. It moves on when a request fails.
     turn: AtomicUsize,
+    /// How many milliseconds the last read took that was answered.
+    read_time: Arc<AtomicU64>,
     began: Instant,
     has_worked: AtomicBool,
     /// How many requests in a row have been [refused](REFUSALS).
@@ -48,6 +55,7 @@ impl Etcd {
             site: Site::new(&settings.etcd)?,
             connection: Mutex::default(),
             turn: AtomicUsize::new(0),
+            read_time: Arc::default(),
             began: Instant::now(),
             has_worked: AtomicBool::new(false),
             refusals: AtomicUsize::new(0),
@@ -70,9 +78,14 @@ impl Etcd {
         Ok(())
     }
 
-    /// Applies the proposal within the time limit. Returns the state that etcd holds then, or the root cause of the failure.
+    /// Applies the proposal within the time limit, beyond what etcd is known to take.
+    /// Returns the state that etcd holds then, or the root cause of the failure.
     pub async fn propose(&self, proposal: &Proposal, limit: Duration) -> Result<RunState, String> {
+        let limit = limit + CALLS * Duration::from_millis(self.read_time.load(Relaxed));
         let answer = tokio::time::timeout(limit, self.compare_and_swap(proposal)).await;
+        if answer.is_err() {
+            self.time_a_read();
+        }
         answer.unwrap_or_else(|_| Err("it timed out".into())).map_err(|error| {
             let first: &(dyn std::error::Error + 'static) = &*error;
             let why = std::iter::successors(Some(first), |error| error.source()).last().unwrap_or(first);
@@ -83,8 +96,23 @@ impl Etcd {
         })
     }
 
+    /// Finds out in the background whether the member that has just timed out is only slow.
+    fn time_a_read(&self) {
+        let (http, url, login) = (self.site.http(), self.url().to_owned(), self.site.login.clone());
+        let (key, read_time, began) = (self.key.clone(), self.read_time.clone(), Instant::now());
+        tokio::spawn(tokio::time::timeout(SLOWEST, async move {
+            Connection::open(http, &url, login).await?.call(Range { key }).await?;
+            read_time.store(began.elapsed().min(SLOWEST).as_millis() as u64, Relaxed);
+            Answer::Ok(())
+        }));
+    }
+
+    fn url(&self) -> &str {
+        &self.site.urls[self.turn.load(Relaxed) % self.site.urls.len()]
+    }
+
     async fn compare_and_swap(&self, proposal: &Proposal) -> Answer<RunState> {
-        let (etcd, key) = (self.connect().await?, &self.key);
+        let (etcd, key, began) = (self.connect().await?, &self.key, Instant::now());
         let (current, revision) = match etcd.call(Range { key: key.clone() }).await?.entries.pop() {
             Some(entry) => {
                 let state = serde_json::from_slice(&entry.value);
@@ -95,6 +123,7 @@ impl Etcd {
             }
             None => (RunState::default(), 0),
         };
+        self.read_time.store(began.elapsed().min(SLOWEST).as_millis() as u64, Relaxed);
         let Some(next) = proposal.apply(&current) else { return Ok(current) };
         match etcd.call(Transaction::swap(key, revision, serde_json::to_vec(&next)?)).await?.succeeded {
             true => Ok(next),
@@ -103,12 +132,11 @@ impl Etcd {
     }
 
     async fn connect(&self) -> Answer<Connection> {
-        let Site { urls, login, .. } = &self.site;
-        let url = &urls[self.turn.load(Relaxed) % urls.len()];
-        if let Some(open) = self.last_connection().clone().filter(|open| open.url == *url) {
+        let url = self.url();
+        if let Some(open) = self.last_connection().clone().filter(|open| open.url == url) {
             return Ok(open);
         }
-        let connection = Connection::open(self.site.http(), url, login.clone()).await?;
+        let connection = Connection::open(self.site.http(), url, self.site.login.clone()).await?;
         Ok(self.last_connection().insert(connection).clone())
     }
 

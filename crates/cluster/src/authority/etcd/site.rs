@@ -29,7 +29,7 @@ fn read<T>(variables: &[&str], parse: fn(&[u8]) -> Answer<T>) -> Result<Option<T
     };
     let load = || -> Answer<T> {
         let files = paths.iter().map(std::fs::read).collect::<Result<Vec<_>, _>>()?;
-        Ok(parse(&files.join(&b'\n'))?)
+        parse(&files.join(&b'\n'))
     };
     load()
         .map(Some)

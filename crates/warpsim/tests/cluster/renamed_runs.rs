@@ -1,0 +1,74 @@
+//! A run whose name in its store changes, as when it is moved, and one whose machine gets another number.
+
+use std::fs;
+
+use crate::site::Site;
+use crate::wiring::{Wiring, shell};
+
+/// Runs to its end in the folder of a machine, and returns its exit status.
+fn run(site: &mut Site, machine: usize, flags: &str) -> Option<i32> {
+    let mut command = std::process::Command::new(crate::site::WARPSIM);
+    command.args(["run", crate::site::SCENARIO, "--workers", "1", "--store"]).arg(site.path("store"));
+    command.args(flags.split(' '));
+    site.spawn(command, site.disk(machine));
+    site.await_exit(machine)
+}
+
+#[test]
+fn an_old_copy_of_a_folder_prints_nothing_below_the_last_commit_under_its_former_name() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let keeping = "--keep-checkpoints --checkpoint-at 5us,15us,25us";
+    assert_eq!(run(&mut site, 0, &format!("{keeping} --until 10us")), Some(0));
+    shell(&format!("cp -a {:?} {:?}", site.disk(0), site.disk(1)));
+    assert_eq!(run(&mut site, 0, &format!("{keeping} --until 30us")), Some(0));
+    let committed = site.committed();
+    assert_eq!(run(&mut site, 1, "--until 20us"), Some(2));
+    assert_eq!(run(&mut site, 1, &format!("{keeping} --until 40us")), Some(0));
+    assert!(
+        site.lines_by(1).iter().filter_map(|line| line["time_ps"].as_u64()).all(|time| time >= committed)
+    );
+    assert!(!site.has_recomputed());
+}
+
+#[test]
+fn a_moved_run_that_is_past_its_until_computes_nothing_again() {
+    let mut site = Site::new(Wiring::loopback(1));
+    assert_eq!(run(&mut site, 0, "--until 20us"), Some(0));
+    fs::rename(site.disk(0), site.disk(1)).unwrap();
+    assert_eq!(run(&mut site, 1, "--until 10us"), Some(0));
+    assert!(!site.has_recomputed());
+}
+
+#[test]
+fn a_sequential_runs_checkpoint_is_found_though_its_machine_is_not_listed_first() {
+    let mut site = Site::new(Wiring::loopback(3));
+    site.run(&["--sequential", "--until", "20us"]);
+    assert_eq!(site.await_exit(0), Some(0));
+    fs::rename(site.disk(0), site.disk(1)).unwrap();
+    site.start_all();
+    assert!(!site.has_recomputed());
+}
+
+/// Expected to fail: a clone of a whole disk keeps its inodes' numbers, so it is taken for the original.
+#[test]
+#[should_panic(expected = "its checkpoint was removed")]
+fn a_clone_of_a_disk_leaves_the_originals_last_checkpoint_in_the_store() {
+    let mut site = Site::new(Wiring::loopback(1));
+    assert_eq!(run(&mut site, 0, "--until 10us"), Some(0));
+    // The copy stands for the original, which is stopped.
+    shell(&format!("cp -a {:?} {:?}", site.disk(0), site.disk(1)));
+    (21..24).for_each(|until| assert_eq!(run(&mut site, 0, &format!("--until {until}us")), Some(0)));
+    assert_eq!(run(&mut site, 1, "--until 15us --run-name original"), Some(0));
+    assert!(!site.has_recomputed(), "its checkpoint was removed");
+}
+
+/// Expected to fail: a new disk can't tell the run's former checkpoints from those of a start that still needs them.
+#[test]
+#[should_panic(expected = "old checkpoints stay")]
+fn a_run_that_has_lost_its_disk_leaves_only_two_checkpoints_in_the_store() {
+    let mut site = Site::new(Wiring::loopback(1));
+    assert_eq!(run(&mut site, 0, "--until 10us"), Some(0));
+    fs::remove_dir_all(site.disk(0)).unwrap();
+    (21..24).for_each(|until| assert_eq!(run(&mut site, 0, &format!("--until {until}us")), Some(0)));
+    assert!(crate::files::checkpoint_files_in(&site.path("store")).len() <= 2, "old checkpoints stay");
+}
