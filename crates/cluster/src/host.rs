@@ -12,7 +12,7 @@ use warpsim_runtime::{Simulation, explain_refusal};
 use warpsim_store::held;
 use warpsim_transport::Hosts;
 
-use crate::authority::{Etcd, MemoryFile, note_copied};
+use crate::authority::{Etcd, MemoryFile, note_copied, refuse_latecomer};
 use crate::context::{ConfirmClaim, Context, Event, named};
 use crate::epoch_task::EpochTask;
 use crate::net::peers::{Listener, Peers};
@@ -168,6 +168,7 @@ impl Host {
         let memory = MemoryFile::recall(&settings.out, &job, &mut config, notify)?;
         // A launcher that knows of a later commit has looked at its own folder.
         let until = config.until.filter(|&until| place.launch.is_none_or(|launch| launch.floor <= until));
+        refuse_latecomer(place, &settings.out, until, config.floor)?;
         admit_start(&settings.out, until, config.floor)?;
         let context = Arc::new(Context {
             me,
@@ -378,7 +379,11 @@ impl Supervisor {
                 let (etcd, context) = (self.etcd.clone(), self.context.clone());
                 self.context.spawn(async move {
                     if let Some(etcd) = etcd {
-                        context.tell(Input::Proposed(request, etcd.propose(&proposal, limit).await));
+                        let answer = etcd.propose(&proposal, limit).await;
+                        match etcd.check_access(&answer) {
+                            Ok(()) => context.tell(Input::Proposed(request, answer)),
+                            Err(refusal) => context.raise(Event::Fatal(refusal)),
+                        }
                     }
                 });
             }
