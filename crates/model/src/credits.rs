@@ -282,7 +282,7 @@ impl fmt::Debug for Credits {
     }
 }
 
-/// Makes an event happen, as every engine does: in a [hop](Model::hop) if it can, and else by [`deliver`].
+/// Makes an event happen in a [hop](Model::hop) if it can, and else by [`deliver`].
 #[inline(always)]
 pub fn hop_or_deliver<M: Model>(
     lp: &mut M::Lp,

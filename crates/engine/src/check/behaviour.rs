@@ -3,13 +3,13 @@
 use std::error::Error;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
-use warpsim_model::kernel::{Call, Effects, Envelope, snapshot};
+use warpsim_model::kernel::{self, Call, Effects, Envelope, snapshot};
 use warpsim_model::{Impossible, Model, impossible};
 
 use super::travel::fingerprint;
 use crate::current_event::CurrentEvent;
 use crate::execution::Process;
-use crate::panics::hook;
+use crate::panics::{catch, hook};
 
 /// All that one run of a handler did.
 #[derive(PartialEq)]
@@ -29,6 +29,17 @@ impl Behaviour {
     ) -> Result<Self, Impossible> {
         let verdict = lp.handle(envelope, call);
         CurrentEvent::installed().marker()(envelope.key, envelope.to);
+        Self::new(verdict, call.effects, lp)
+    }
+
+    /// The same by way of the model's [hop](Model::hop), if it takes the event.
+    pub fn of_hop<M: Model>(
+        lp: &mut Process<M>,
+        envelope: &Envelope<M::Event>,
+        call: &mut Call<M>,
+    ) -> Result<Self, Impossible> {
+        let cx = &mut kernel::context(call, envelope.to, envelope.key, &mut lp.counters);
+        let verdict = catch("the handler", || kernel::hop_or_deliver(&mut lp.state, envelope, cx)).flatten();
         Self::new(verdict, call.effects, lp)
     }
 

@@ -59,7 +59,7 @@ impl<M: Model> CreditCheck<M> {
         }
         effects.clear();
         let call = &mut Call { model, effects, output: &mut Output::default() };
-        let found = Behaviour::of_event(&mut lp, envelope, call)?;
+        let found = Behaviour::of_hop(&mut lp, envelope, call)?;
 
         let recalled =
             Vec::from_iter(effects.quantum.early.recalled.drain(..).map(|refund| refund.key(base)));

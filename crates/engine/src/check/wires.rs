@@ -2,11 +2,11 @@
 
 use std::collections::HashSet;
 
-use warpsim_model::kernel::{self, Arrival, Call, Envelope, Key, Narrow};
+use warpsim_model::kernel::{Arrival, Call, Envelope, Key, Narrow};
 use warpsim_model::{Impossible, Model, ensure};
 
 use super::behaviour::{Behaviour, reload};
-use crate::panics::{catch, hook};
+use crate::panics::hook;
 
 /// The keys of the events that are on links.
 #[derive(Default)]
@@ -36,7 +36,7 @@ impl OnLinks {
     }
 }
 
-/// The handler must behave as `expected` on the `saved` LP, where an engine would try a hop first.
+/// A hop must behave as the handler did on the `saved` LP, which is as `expected`.
 pub(super) fn check_hop<M: Model>(
     (envelope, saved): (&Envelope<M::Event>, &[u8]),
     call: &mut Call<M>,
@@ -47,10 +47,8 @@ pub(super) fn check_hop<M: Model>(
     }
     let mut lp = reload::<M>(saved)?;
     call.effects.clear();
-    let cx = &mut kernel::context(call, envelope.to, envelope.key, &mut lp.counters);
-    let verdict = catch("the handler", || kernel::deliver(&mut lp.state, &envelope.event, cx)).flatten();
     ensure!(
-        Behaviour::new(verdict, call.effects, &lp)? == *expected,
+        Behaviour::of_hop(&mut lp, envelope, call)? == *expected,
         "`Model::hop` must do just what the handler does, or else change nothing and return false"
     );
     Ok(())
