@@ -76,7 +76,7 @@ fn assorted(number: u64, links: u64) -> Entry<Sample> {
     let (envelope, field) =
         (Envelope { key, to: LpId(link as u32 % LpId::LIMIT), event: () }, mix(number) as u32);
     match mix(number + 1) % 5 {
-        0 => Entry::AntiMessage(envelope),
+        0 => Entry::AntiMessage(envelope.map(|()| link >> (number % 64))),
         1 => Entry::Event(envelope.map(|()| Sample::Credit(link as u32))),
         2 => Entry::Event(envelope.map(|()| Sample::Serialised([!number >> (number % 64); 5]))),
         3 => Entry::Event(envelope.map(|()| Sample::OnLink([link as u32, field]))),
@@ -92,6 +92,15 @@ fn entries_of_all_kinds_come_back_in_batch_after_batch() {
     {
         connection.codec = Codec::new(compresses);
         connection.carry(&Vec::from_iter(numbers.by_ref().take(entries).map(|number| assorted(number, 900))));
+    }
+}
+
+#[test]
+fn a_batch_may_hold_one_event_many_times_as_a_wrong_guess_may_send_it() {
+    let event = Entry::Event(Envelope { key: Key::ZERO, to: LpId(5), event: Sample::OnLink([7, 0]) });
+    let mut connection = Connection::default();
+    for copies in [1, 1000] {
+        connection.carry(&vec![event; copies]);
     }
 }
 

@@ -179,7 +179,7 @@ fn a_packet_in_the_past_or_at_the_end_of_time_is_refused() {
 
 #[test]
 fn an_anti_message_for_no_event_is_refused() {
-    assert_refused::<Flag>(Malformed::Unmatched, Entry::AntiMessage(sound_event().map(drop)));
+    assert_refused::<Flag>(Malformed::Unmatched, Entry::AntiMessage(sound_event().map(|_| 0)));
 }
 
 #[test]

@@ -4,8 +4,8 @@
 //! *unconfirmed*, until it has run again or is cancelled itself, and only what it does not repeat is
 //! cancelled. GVT needs no word of them: their cause is pending, and so holds it back.
 
-use warpsim_model::kernel::{Envelope, Key};
-use warpsim_model::{LpId, Model};
+use warpsim_model::Model;
+use warpsim_model::kernel::Envelope;
 
 use super::Turn;
 use super::rollback::Cause;
@@ -43,21 +43,19 @@ impl<M: Model> Turn<'_, M> {
         self.block.unconfirmed.causes.clear();
     }
 
-    pub(super) fn handle_anti_message(
-        &mut self,
-        AntiMessage { to, key }: AntiMessage,
-    ) -> Result<(), Malformed> {
-        let found = self.annihilate(to, key);
+    pub(super) fn handle_anti_message(&mut self, anti_message: AntiMessage) -> Result<(), Malformed> {
+        let found = self.annihilate(anti_message);
         self.cancel_refuted();
-        if found { Ok(()) } else { Err(Malformed::Unmatched(key)) }
+        if found { Ok(()) } else { Err(Malformed::Unmatched(anti_message.key)) }
     }
 
     /// Removes an event, undoing it first if it has run, and refutes what it sent. Returns false if there
     /// is none.
-    fn annihilate(&mut self, to: LpId, key: Key) -> bool {
-        let found = self.block.calendar.remove(to, key) || {
+    fn annihilate(&mut self, anti_message @ AntiMessage { to, key, .. }: AntiMessage) -> bool {
+        let is_meant = |envelope: &Envelope<M::Event>| AntiMessage::of(envelope) == anti_message;
+        let found = self.block.calendar.remove(to, key, is_meant) || {
             self.roll_back(to, key, Cause::AntiMessage);
-            self.block.calendar.remove(to, key)
+            self.block.calendar.remove(to, key, is_meant)
         };
         let unconfirmed = &mut self.block.unconfirmed;
         let refuted = unconfirmed.refuted.len();
@@ -68,12 +66,13 @@ impl<M: Model> Turn<'_, M> {
 
     /// Sends anti-messages, and follows the cascade through this block's LPs.
     fn cancel_refuted(&mut self) {
-        while let Some(Envelope { key, to, .. }) = self.block.unconfirmed.refuted.pop() {
+        while let Some(sent @ Envelope { key, to, .. }) = self.block.unconfirmed.refuted.pop() {
+            let anti_message = AntiMessage::of(&sent);
             self.worker.activity.anti_messages += 1;
             if self.block.ids.contains(&to.0) {
-                assert!(self.annihilate(to, key), "the anti-message for {key:?} found no event");
+                assert!(self.annihilate(anti_message), "the anti-message for {key:?} found no event");
             } else {
-                self.send_anti_message(to, key);
+                self.send_anti_message(anti_message);
             }
         }
     }

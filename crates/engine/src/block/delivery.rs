@@ -1,7 +1,7 @@
 //! Getting events to their LPs: into the block's own queues, or by mail to another task.
 
 use warpsim_model::kernel::{Envelope, Key, LpSpan, Narrow, REACH, copy_fresh};
-use warpsim_model::{Event, LpId, Model, Time};
+use warpsim_model::{Event, Model, Time};
 
 use super::{Turn, Workspace};
 use crate::Malformed;
@@ -143,10 +143,10 @@ impl<M: Model> Turn<'_, M> {
     }
 
     /// Cancels an event that was sent to another block.
-    pub(super) fn send_anti_message(&mut self, to: LpId, key: Key) {
+    pub(super) fn send_anti_message(&mut self, anti_message @ AntiMessage { to, key, .. }: AntiMessage) {
         self.post_outgoing();
         let task = self.plan.routes.task_of(to);
-        self.output.mail.to(task, &self.plan.routes).push_anti_message(AntiMessage { to, key });
+        self.output.mail.to(task, &self.plan.routes).push_anti_message(anti_message);
         self.output.has_remote_anti_messages |= self.plan.routes.is_link(task);
         note_mail(self.output, key, self.plan.routes.is_link(task));
     }

@@ -84,6 +84,13 @@ impl<M: Model> Turn<'_, M> {
             self.worker.activity.memory_stalls += 1;
             return None;
         }
+        // Of two events with one key, one was sent on a wrong guess. They would undo each other until it is cancelled.
+        if envelope.key.is_on_link()
+            && block.history.has_step_at(&block.lps[block.index(envelope.to)], envelope.key)
+        {
+            block.calendar.push(&envelope);
+            return None;
+        }
         // Keep-alives never run out, so a block with nothing real to do would fill its memory with them
         // in every round, only for the next real event to undo them all.
         if envelope.event.is_maintenance() && envelope.key > last_real {

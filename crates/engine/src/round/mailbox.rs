@@ -1,9 +1,11 @@
 //! The lists that a worker writes its [mail](super::mail) to, and the bundles in which that is read.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use warpsim_model::kernel::{Arrival, Envelope, Key, REACH, Refund};
 use warpsim_model::{Event, LpId, Time, prefetch_at, touch};
 
-use crate::wire::Parcelled;
+use crate::wire::{self, Parcelled};
 
 /// A mailbox keeps room for so many events however few it had.
 pub(super) const SPARE_ROOM: usize = 256;
@@ -53,11 +55,25 @@ impl Mailed for Refund {
     }
 }
 
-/// Cancels the event with this key.
-#[derive(Clone, Copy)]
+/// Cancels one event that has this receiver, this key and this identity.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct AntiMessage {
     pub to: LpId,
     pub key: Key,
+    /// A key on a link is unique only in a correct run: on a wrong guess, a second packet or credit may be sent to the
+    /// same port for the same time. So those are told apart by a hash of the event. Of two equal ones, either will do.
+    pub identity: u64,
+}
+
+impl AntiMessage {
+    pub fn of<E: Event>(&Envelope { key, to, ref event }: &Envelope<E>) -> Self {
+        let hash = || {
+            let mut bytes = Vec::new();
+            wire::append(event, &mut bytes);
+            BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes)
+        };
+        Self { to, key, identity: if key.is_on_link() { hash() } else { 0 } }
+    }
 }
 
 impl<E> Default for Mailbox<E> {

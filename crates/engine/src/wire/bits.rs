@@ -41,6 +41,10 @@ impl<'a> Writer<'a> {
         (self.next, self.pending, self.filled) = (next, pending, filled);
     }
 
+    pub fn position(&self) -> usize {
+        8 * self.next + self.filled as usize
+    }
+
     /// Fills up the last byte.
     pub fn finish(self) {
         self.bytes.truncate(self.next + usize::from(self.filled > 0));
@@ -72,8 +76,14 @@ impl<'a> Reader<'a> {
         number as u32
     }
 
-    pub fn bits_left(&self) -> usize {
-        (8 * self.bytes.len()).saturating_sub(self.position)
+    pub fn position(&self) -> usize {
+        self.position
+    }
+
+    /// Goes on to a `position`, unless it has passed that. Fails if that is past the end.
+    pub fn skip_to(&mut self, position: usize) -> Result<(), Malformed> {
+        self.position = self.position.max(position);
+        self.rest().map(drop)
     }
 
     /// The whole bytes that follow what has been read.

@@ -22,7 +22,7 @@ use crate::panics::hook;
 /// The first byte of a batch.
 const TAG: u8 = 0;
 
-/// The tables of narrow rows, which have no links. An event with no packed form has its length for its field.
+/// The tables of narrow rows, which have no links. An event with no packed form has its length for its number.
 const ANTI_MESSAGES: usize = 0;
 const SERIALISED: usize = 1;
 const NARROW_TABLES: usize = 2;
@@ -77,9 +77,9 @@ impl Codec {
     #[inline(always)]
     pub fn push<E: Event>(&mut self, entry: Entry<E>, dictionary: &mut Dictionary, frame: &mut Vec<u8>) {
         let Envelope { key, to, .. } = entry.address();
-        let narrow = |field| row::from_fields(key, to, [field]);
+        let narrow = |number| row::from_fields(key, to, Packed::split(number));
         match entry {
-            Entry::AntiMessage(_) => self.narrow[ANTI_MESSAGES].rows.push(narrow(0)),
+            Entry::AntiMessage(Envelope { event, .. }) => self.narrow[ANTI_MESSAGES].rows.push(narrow(event)),
             Entry::Event(Envelope { event, .. }) => match hook(
                 "`pack`",
                 #[inline(always)]
@@ -93,7 +93,7 @@ impl Codec {
                 None => {
                     let start = self.serialised.len();
                     append(&event, &mut self.serialised);
-                    self.narrow[SERIALISED].rows.push(narrow((self.serialised.len() - start) as u32));
+                    self.narrow[SERIALISED].rows.push(narrow((self.serialised.len() - start) as u64));
                 }
             },
         }
@@ -190,9 +190,9 @@ fn visit_narrow<E: Event>(
     serialised: &mut &[u8],
     visit: &mut impl FnMut(Entry<E>) -> Result<(), Malformed>,
 ) -> Result<(), Malformed> {
-    let mut rows = rows.iter().map(|row| row::to_fields(row).map(|[field]| field));
+    let mut rows = rows.iter().map(|row| row::to_fields(row).map(|[low, high]| Packed::join(low, high)));
     match table {
-        ANTI_MESSAGES => rows.try_for_each(|row| visit(Entry::AntiMessage(row.map(drop)))),
+        ANTI_MESSAGES => rows.try_for_each(|row| visit(Entry::AntiMessage(row))),
         _ => rows.try_for_each(|Envelope { key, to, event: length }| {
             let bytes = serialised.split_off(..length as usize).ok_or(Malformed::Framing)?;
             let event = postcard::from_bytes(bytes).map_err(|_| Malformed::Event(key))?;

@@ -8,8 +8,8 @@ use warpsim_model::kernel::{Envelope, Key};
 pub enum Entry<E> {
     /// An ordinary event.
     Event(Envelope<E>),
-    /// Cancels the event with this key and receiver.
-    AntiMessage(Envelope<()>),
+    /// Cancels an event with this key and receiver. The number tells it from others that have them too.
+    AntiMessage(Envelope<u64>),
 }
 
 impl<E: Copy> Entry<E> {
@@ -18,7 +18,7 @@ impl<E: Copy> Entry<E> {
     pub fn address(&self) -> Envelope<()> {
         match *self {
             Self::Event(envelope) => envelope.map(drop),
-            Self::AntiMessage(envelope) => envelope,
+            Self::AntiMessage(envelope) => envelope.map(drop),
         }
     }
 }

@@ -14,7 +14,7 @@ use warpsim_model::{LpId, Packed};
 pub(super) const LINK_COLUMNS: usize = 2;
 const HEAD: usize = 6;
 
-/// The widths of rows with one field, and of those with a [`Packed`] event's.
+/// The widths of rows with one number in two fields, and of those with a [`Packed`] event's.
 pub(super) const NARROW: usize = 8;
 pub(super) const WIDE: usize = HEAD + Packed::FIELDS - 1;
 

@@ -53,8 +53,10 @@ impl<const N: usize> Table<N> {
                 None => self.differences.push(row::replace(&mut links.last_literal, row)),
             }
         }
+        let least_end = bits.position() + self.rows.len();
         write_rows(&self.differences, bits);
         self.write_known(&mut links.last_rows, bits);
+        bits.put_all((bits.position()..least_end).map(|_| (0, 1)));
         self.rows.clear();
         links.make_room_for(MOST_ROWS);
     }
@@ -84,7 +86,7 @@ impl<const N: usize> Table<N> {
         has_links: bool,
         bits: &mut Reader,
     ) -> Result<(), Malformed> {
-        let bits_before = bits.bits_left();
+        let start = bits.position();
         read_rows(&mut self.literals, bits)?;
         self.literals.iter_mut().for_each(|row| row::restore(&mut links.last_literal, row));
         if has_links {
@@ -98,9 +100,9 @@ impl<const N: usize> Table<N> {
             prefetch_one(links.last_rows.get(link as usize).ok_or(Malformed::Framing)?);
         }
         read_rows(&mut self.rows_read, bits)?;
-        // No two rows are the same, so each takes a bit at least. A short frame can't hold a vast batch.
-        let is_too_short = bits_before - bits.bits_left() < self.literals.len() + self.steps.len();
-        if self.rows_read.len() != self.steps.len() || is_too_short {
+        // A table is padded to a bit for each row, so that a short frame can't hold a vast batch.
+        bits.skip_to(start + self.literals.len() + self.steps.len())?;
+        if self.rows_read.len() != self.steps.len() {
             return Err(Malformed::Framing);
         }
         for (row, &[link]) in self.rows_read.iter_mut().zip(&self.steps) {

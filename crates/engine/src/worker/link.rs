@@ -85,14 +85,14 @@ impl Link {
         let mut in_this_batch = FxHashSet::default();
         for (events, anti_message) in mailbox.contents().runs() {
             events.iter().for_each(|&envelope| codec.push(Entry::Event(envelope), dictionary, frame));
-            let Some(AntiMessage { to, key }) = anti_message else { continue };
+            let Some(AntiMessage { to, key, identity }) = anti_message else { continue };
             in_this_batch.extend(events.iter().map(|envelope| envelope.key));
             // An anti-message comes first in its batch, and so would overtake its own event.
             if in_this_batch.contains(&key) {
                 codec.finish(dictionary, frame);
                 in_this_batch.clear();
             }
-            codec.push::<E>(Entry::AntiMessage(Envelope { key, to, event: () }), dictionary, frame);
+            codec.push::<E>(Entry::AntiMessage(Envelope { key, to, event: identity }), dictionary, frame);
         }
     }
 
@@ -170,7 +170,9 @@ impl<M: Model> Inbound<'_, M> {
         }
         match entry {
             Entry::Event(envelope) => mailbox.push_event(&envelope),
-            Entry::AntiMessage(_) => mailbox.push_anti_message(AntiMessage { to, key }),
+            Entry::AntiMessage(Envelope { event: identity, .. }) => {
+                mailbox.push_anti_message(AntiMessage { to, key, identity })
+            }
         }
         output.has_mail = true;
         output.report.floor = output.report.floor.min(own_key);

@@ -223,11 +223,11 @@ impl<E: Copy> Buckets<E> {
         envelopes.into_iter().for_each(|envelope| self.push(list, || envelope));
     }
 
-    /// Removes the envelope at `key` from a list, and says whether there was one.
-    pub fn remove(&mut self, list: usize, key: Key) -> bool {
-        let is_found = self.events.remove(list, |envelope| envelope.key == key);
+    /// Removes an envelope at `key` from a list, if there is one.
+    pub fn remove(&mut self, list: usize, key: Key) -> Option<Envelope<E>> {
+        let found = self.events.remove(list, |envelope| envelope.key == key);
         self.occupied.set(list, !self.are_empty(list));
-        is_found
+        found
     }
 
     /// Brings some buckets into the cache.

@@ -289,21 +289,22 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
         self.spare().truncate(items / PAGE);
     }
 
-    /// Removes an item that `matches` from a list, and says whether there was one.
-    pub(super) fn remove(&mut self, list: usize, matches: impl Fn(&T) -> bool) -> bool {
+    /// Removes an item that `matches` from a list, if there is one.
+    pub(super) fn remove(&mut self, list: usize, matches: impl Fn(&T) -> bool) -> Option<T> {
         // SAFETY: those parts of the pages are filled, and `self` is borrowed mutably.
         let mut items = self.chain(list).flat_map(|(_, items)| unsafe { &mut *items }.iter_mut().rev());
-        let Some(newest) = items.next() else { return false };
-        if !matches(newest) {
-            let Some(found) = items.find(|item| matches(item)) else { return false };
-            *found = *newest;
-        }
+        let newest = *items.next()?;
+        let found = if matches(&newest) {
+            newest
+        } else {
+            std::mem::replace(items.find(|item| matches(item))?, newest)
+        };
         self.drop_last_page_if_empty(list);
         self.cursor_mut(list).next = self.cursor(list).next.wrapping_sub(1);
         if self.pages(list).all(<[_]>::is_empty) {
             self.take(list, |_| {});
         }
-        true
+        Some(found)
     }
 
     /// Only for a list that has items, and whose cursor is about to be moved back.
@@ -338,7 +339,7 @@ mod tests {
                 lists.take(list, |page| assert!(page.iter().all(|item| set.remove(item))));
                 assert!(set.is_empty());
             } else if random.chance(0.5) {
-                assert_eq!(lists.remove(list, |&other| other == item), set.remove(&item));
+                assert_eq!(lists.remove(list, |&other| other == item), set.take(&item));
             } else if set.insert(item) && lists.write(list, || item, |_| {}) {
                 assert_eq!(lists.make_room(list), set.len() == 1);
             }

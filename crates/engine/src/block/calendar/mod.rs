@@ -65,7 +65,9 @@ pub(crate) struct Calendar<E: Copy> {
     is_tuned: bool,
     buckets: Buckets<E>,
     places: Places,
-    outliers: BTreeMap<Key, Envelope<E>>,
+    /// Each has a serial number, since a wrong guess may give two events one key.
+    outliers: BTreeMap<(Key, u64), Envelope<E>>,
+    last_serial: u64,
     first_outlier: Key,
     /// How many have become outliers by falling behind the ring, since that last went back or had a bucket opened.
     behind: usize,
@@ -97,6 +99,7 @@ impl<E: Event> Calendar<E> {
             buckets: Buckets::default(),
             places: Places::default(),
             outliers: BTreeMap::new(),
+            last_serial: 0,
             first_outlier: Key::MAX,
             behind: 0,
             now: now.0,
@@ -208,8 +211,7 @@ impl<E: Event> Calendar<E> {
                 return self.current.insert(place, envelope);
             }
         }
-        self.first_outlier = self.first_outlier.min(envelope.key);
-        self.outliers.insert(envelope.key, envelope);
+        self.add_outlier(envelope);
         self.behind += usize::from(is_behind);
         if is_behind && self.behind >= FEW_BEHIND && self.behind.is_power_of_two() {
             self.rewind();
@@ -284,7 +286,7 @@ impl<E: Event> Calendar<E> {
     /// Whether the current list's first event is the earliest of all, and before `limit`.
     #[inline]
     fn is_ready(&self, limit: Key) -> bool {
-        self.current.last().is_some_and(|first| first.key < limit.min(self.first_outlier))
+        self.current.last().is_some_and(|first| first.key < limit && first.key <= self.first_outlier)
     }
 
     /// Puts the earliest event first in the current list, if it is before `limit`.
@@ -385,8 +387,20 @@ impl<E: Event> Calendar<E> {
         filed.unwrap_or(Key::MAX).min(self.first_outlier)
     }
 
-    /// Removes the event at `key` for the LP `to`, and says whether there was one.
-    pub fn remove(&mut self, to: LpId, key: Key) -> bool {
+    /// Removes an event at `key` for the LP `to` that `is_meant`, and says whether there was one.
+    pub fn remove(&mut self, to: LpId, key: Key, is_meant: impl Fn(&Envelope<E>) -> bool) -> bool {
+        let mut others = Vec::new();
+        let is_found = loop {
+            match self.take_any(to, key) {
+                Some(other) if !is_meant(&other) => others.push(other),
+                found => break found.is_some(),
+            }
+        };
+        self.file(&others);
+        is_found
+    }
+
+    fn take_any(&mut self, to: LpId, key: Key) -> Option<Envelope<E>> {
         let bucket = self.bucket_of(key);
         let mut crowd = Vec::new();
         if self.held().contains(&bucket) {
@@ -399,25 +413,29 @@ impl<E: Event> Calendar<E> {
                 let contents = &mut Contents::default();
                 buckets.take(list, contents);
                 crowd = take(widen_all(contents, base));
-            } else if buckets.remove(list, key) {
-                return true;
+            } else if let found @ Some(_) = buckets.remove(list, key) {
+                return found;
             }
         } else if let Ok(place) = self.current.binary_search_by(|other| key.cmp(&other.key)) {
             if self.current.len() - place <= MOST_SEARCHED {
-                self.current.remove(place);
-                return true;
+                return Some(self.current.remove(place));
             }
             crowd.append(&mut self.current);
         }
         // Searching a crowd once for each of its events would take quadratic time.
-        self.outliers.extend(crowd.into_iter().map(|envelope| (envelope.key, envelope)));
-        self.remove_outlier(key).is_some()
+        crowd.into_iter().for_each(|envelope| self.add_outlier(envelope));
+        self.remove_outlier(key)
+    }
+
+    fn add_outlier(&mut self, envelope: Envelope<E>) {
+        (self.first_outlier, self.last_serial) = (self.first_outlier.min(envelope.key), self.last_serial + 1);
+        self.outliers.insert((envelope.key, self.last_serial), envelope);
     }
 
     fn remove_outlier(&mut self, key: Key) -> Option<Envelope<E>> {
-        let envelope = self.outliers.remove(&key);
-        self.first_outlier = self.outliers.first_key_value().map_or(Key::MAX, |(&key, _)| key);
-        envelope
+        let (_, envelope) = self.outliers.extract_if((key, 0)..=(key, u64::MAX), |_, _| true).next()?;
+        self.first_outlier = self.outliers.first_key_value().map_or(Key::MAX, |(&(key, _), _)| key);
+        Some(envelope)
     }
 
     /// All the events, in no order.
@@ -523,7 +541,7 @@ mod tests {
                     recent.push(key);
                 } else if random.chance(0.1) && !recent.is_empty() {
                     let key = recent[recent.len() - 1 - random.below(recent.len().min(3000) as u64) as usize];
-                    assert_eq!(calendar.remove(LpId(0), key), expected.remove(&key), "seed {seed}");
+                    assert_eq!(calendar.remove(LpId(0), key, |_| true), expected.remove(&key), "seed {seed}");
                 } else {
                     assert_eq!(
                         calendar.earliest(),
