@@ -207,7 +207,7 @@ pub(crate) fn named(mut failure: Failure) -> Failure {
         Transient(why) | Killed(why) | Crashed(why) | Runaway { why, .. } | Fatal(why) | Hung(.., why) => {
             *why = warpsim_store::held::named(why)
         }
-        Disconnected(_) | Unreachable(_) | Unshared(_) => {}
+        Disconnected(_) | Unreachable(_) | Unshared(_) | Failure::FastPath(_) => {}
     }
     failure
 }

@@ -181,7 +181,7 @@ impl Work {
             options.tuning.full_lanes = FULL_LANES_ON_A_FAST_NETWORK;
         }
         if plan.conservative_until.is_some() {
-            options.optimism = Optimism::None;
+            (options.optimism, options.is_cautious) = (Optimism::None, true);
         }
         let mut host_plan = plan.partition(&config.layout).plan(rank, options.tuning.block_weight);
         if host_plan.has_peers() {
@@ -311,6 +311,7 @@ impl Work {
                     PoolEvent::Halted(bug) if bug.is_limit() => return Err(Failure::Fatal(explain_limit(&bug))),
                     PoolEvent::Halted(bug) => diagnostic = Some(bug),
                     PoolEvent::Done(worker_result) => _ = log.send(Entry::Ending(Marker::Done(Box::new((worker_result, diagnostic.take()))))),
+                    PoolEvent::FastPathFailed(time) => return Err(Failure::FastPath(time)),
                     PoolEvent::HookPanicked(why) => return Err(Failure::Fatal(why)),
                     PoolEvent::Failed { worker: Some(worker), .. } => {
                         return Err(diagnose(context, plan, tokio::task::block_in_place(|| workers.cause_of_death(worker))));

@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use warpsim_model::kernel::Key;
-use warpsim_model::{LpId, Model, PORTS, Time};
+use warpsim_model::{LpId, Model, Time};
 
 /// Three words: the two halves of the event's key, and then a count of calls in the high 32 bits and the event's LP
 /// plus one in the low 32. The low bits are zero between calls. The words are not written atomically together, so a
@@ -17,7 +17,7 @@ pub struct CurrentEvent<'w>(pub &'w [AtomicU64; 3]);
 /// One call of a handler.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Call {
-    /// Its event's key, or [`Key::ZERO`] if the LP is being started.
+    /// Its event's key, or [`Key::ZERO`] if the LP is being started. Another call that is no one event's has only its time.
     pub key: Key,
     /// Its LP.
     pub lp: LpId,
@@ -26,11 +26,27 @@ pub struct Call {
 }
 
 impl Call {
+    /// Stands for the key in a streak of hops or a batch, whose events are too short to name. None is after `end`, so a run that
+    /// passes that time by the handler alone finds out which is to blame.
+    #[inline(always)]
+    pub(crate) fn stretch(end: Time) -> Key {
+        Key::from_bits(Key::at(end).to_bits() | u128::from(u64::MAX))
+    }
+
+    /// The same for `finish`.
+    pub(crate) fn finish(end: Time) -> Key {
+        Key::from_bits(Self::stretch(end).to_bits() - 1)
+    }
+
     /// Names the call for the designer.
     pub fn describe<M: Model>(&self, model: &M) -> String {
         let (lp, time) = (model.name(self.lp), self.key.time());
         if self.key == Key::ZERO {
             return format!("the start of {lp}");
+        } else if self.key == Self::finish(time) {
+            return format!("the finish of {lp}");
+        } else if self.key == Self::stretch(time) {
+            return format!("a hop or a batch, by {time}");
         }
         format!("the handler of {lp} at {time}, for an event from {}", model.name(self.key.sender(model)))
     }
@@ -84,12 +100,6 @@ impl CurrentEvent<'static> {
         low.store(key.to_bits() as u64, Relaxed);
     }
 
-    /// The same for a packet. Its key is worked out only if it is read, from a second half that no key has.
-    #[inline(always)]
-    pub(crate) fn move_to_packet(self, time: Time, port: u16) {
-        self.move_to(Key::from_bits(u128::from(time.0) << 64 | u128::from(!u64::from(port))));
-    }
-
     /// Notes that the last call is over.
     #[inline(always)]
     pub(crate) fn clear(self) {
@@ -103,10 +113,7 @@ impl CurrentEvent<'_> {
     pub fn read(self) -> Option<Call> {
         let [high, low, mark] = self.0.each_ref().map(|word| word.load(Relaxed));
         let lp = LpId((mark as u32).checked_sub(1)?);
-        let key = match u16::try_from(!low) {
-            Ok(port @ ..PORTS) => Key::of_packet(Time(high), lp, port),
-            _ => Key::from_bits(u128::from(high) << 64 | u128::from(low)),
-        };
+        let key = Key::from_bits(u128::from(high) << 64 | u128::from(low));
         Some(Call { key, lp, serial: (mark >> 32) as u32 })
     }
 }

@@ -78,7 +78,7 @@ impl Diagnostic {
         Self::between_events("(the end of the run)", end, reason)
     }
 
-    fn between_events(occasion: &str, time: Time, reason: &Impossible) -> Self {
+    pub(crate) fn between_events(occasion: &str, time: Time, reason: &Impossible) -> Self {
         Self {
             lp: "the model".into(),
             time_ps: time.0,

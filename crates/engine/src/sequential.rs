@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use warpsim_model::kernel::{Call, Effects, Envelope, Rows};
-use warpsim_model::{Event, Impossible, LpId, Model, Time};
+use warpsim_model::{Event, Impossible, LpId, Model, Output, Time};
 
 use crate::block::shard::{Checkpoint, Damaged, OpenShard, Shard};
 use crate::event_queue::EventQueue;
@@ -181,6 +181,11 @@ impl<'m, M: Model> Sequential<'m, M> {
     /// The events that have happened so far.
     pub fn totals(&self) -> Totals {
         self.ledger.totals
+    }
+
+    /// What they have recorded.
+    pub(crate) fn output(&mut self) -> &mut Output<M::Statistics> {
+        &mut self.ledger.output
     }
 
     /// Takes out the rows of tables that have been recorded since the last call.

@@ -72,7 +72,7 @@ fn receive(frame: Vec<u8>) -> Result<(), Malformed> {
     peer.inbox.push_back(frame);
     peer.run(&mut worker).map_err(|error| match error {
         BadInput::Frame(malformed) => malformed,
-        BadInput::Checkpoint(_) => unreachable!("there is no checkpoint"),
+        other => unreachable!("{other}"),
     })
 }
 

@@ -73,10 +73,10 @@ pub fn context<'a, M: Model>(
     Context { me, key, counters, model: call.model, effects: call.effects, output: call.output }
 }
 
-/// Makes a context that of its LP's next event, which has no depth, as far as a [visit](crate::Visits) needs it.
+/// Makes a context that of its LP's event at `key`.
 #[inline(always)]
-pub fn move_to(cx: &mut Context<impl Model>, time: Time) {
-    cx.key = cx.key.moved_to(time);
+pub fn move_to(cx: &mut Context<impl Model>, key: Key) {
+    cx.key = key;
 }
 
 /// The quantum that a context's sends go into.
@@ -98,9 +98,10 @@ impl<M: Model> Context<'_, M> {
         self.key.time()
     }
 
-    /// The LP that sent the event.
+    /// The LP that sent the event. A [batch](crate::Visitor::on_batch) has none.
     #[inline(always)]
     pub fn sender(&self) -> LpId {
+        assert!(self.effects.departures.is_none(), "a batch has no sender: ask `Model::far_end`");
         self.key.sender(self.model)
     }
 
@@ -257,8 +258,7 @@ impl<M: Model> Context<'_, M> {
         let is_right =
             delay.0 as i64 > 0 && self.now().0 as i64 >= 0 && Key::is_routine(self.counters.issued);
         let key = if is_right { key } else { self.counters.last_key(self.key, delay, self.me) };
-        self.effects.quantum.needs_attention = true;
-        self.effects.sends.push(Envelope { key, to, event });
+        self.effects.send(self.now(), Envelope { key, to, event });
     }
 
     /// As [`Self::schedule`], for an event that may be due after the run has ended, such as a fault.
@@ -266,8 +266,7 @@ impl<M: Model> Context<'_, M> {
     /// very run that it would have been without it.
     pub fn plan(&mut self, delay: Time, event: M::Event) {
         let key = self.counters.issue_planned_key(self.key, delay, self.me);
-        self.effects.quantum.needs_attention = true;
-        self.effects.sends.push(Envelope { key, to: self.me, event });
+        self.effects.send(self.now(), Envelope { key, to: self.me, event });
     }
 
     /// As [`Self::plan`], with a `number` below 2²⁶ that the LP uses only once. The event's key then does not depend on
@@ -283,8 +282,7 @@ impl<M: Model> Context<'_, M> {
             self.counters.note_number(number) || is_new_in_start(),
             "`plan_numbered` was given {number}, but the LP has used that number or, in a handler, a higher one"
         );
-        self.effects.quantum.needs_attention = true;
-        self.effects.sends.push(Envelope { key, to: self.me, event });
+        self.effects.send(self.now(), Envelope { key, to: self.me, event });
     }
 
     /// Notes a measurement. It counts, by way of [`Model::tally`], only if this event is committed.

@@ -7,7 +7,7 @@
 pub(crate) mod batch;
 pub(crate) mod visit;
 
-use crate::kernel::{Address, Arrival, Effects, Item, LazyKey, Narrow, Refund, UNFILED};
+use crate::kernel::{Address, Arrival, Effects, Item, LazyKey, Narrow, Refund, SWITCHES, UNFILED, stage_of};
 use crate::{Credit, Envelope, Event, Key, Link, Model, Moment, Time};
 
 /// All that a model knows of a packet, but for the port that it comes to. See [`Event::from_packet`].
@@ -171,7 +171,7 @@ pub fn try_hop<M: Model>(
     let mut has_hopped = false;
     if envelope.key.is_on_link()
         && let Some(packet) = envelope.event.as_packet()
-        && model.is_switch(envelope.to)
+        && stage_of(model, envelope.to) == SWITCHES
     {
         model.hop(Alone(lp, packet, wires(envelope.key, effects), &mut has_hopped));
     }
@@ -194,6 +194,5 @@ fn send_unfiled<M: Model>(
         return quantum.buckets.push(UNFILED, || *item);
     }
     assert!(delay > Time::ZERO, "a packet or a credit was sent over `Wires` with no delay");
-    quantum.needs_attention = true;
-    effects.sends.push(item.widen(time));
+    effects.send(time - delay, item.widen(time));
 }

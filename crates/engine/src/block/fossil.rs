@@ -77,14 +77,4 @@ impl<M: Model> Turn<'_, M> {
         self.commit_final_events();
         self.free_pages(false);
     }
-
-    /// Leaves every LP as it was just after the run's `last` event, and adds what it knows to the ledger.
-    pub fn finish(&mut self, last: Key) {
-        // What comes after the end never happens, so nobody needs to hear that it was undone.
-        self.roll_all_back(last.next());
-        self.commit_before(last.next());
-        assert!(self.block.history.is_empty(), "the run ended with events uncommitted");
-        let states = self.block.ids.clone().zip(self.block.lps.iter().map(|lp| &lp.process.state));
-        self.worker.ledger.finish(self.model, states, last.time());
-    }
 }

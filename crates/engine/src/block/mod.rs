@@ -13,6 +13,7 @@
 //!
 //! | for | read |
 //! | --- | --- |
+//! | starting and finishing the LPs | `ends` |
 //! | pending events | `calendar`, which `delivery` fills |
 //! | running them | `safe` with its `quantum`, and `speculation` |
 //! | how far they are safe | `front` |
@@ -24,6 +25,7 @@
 pub(crate) mod calendar;
 mod cancellation;
 mod delivery;
+mod ends;
 mod fossil;
 mod front;
 mod history;
@@ -56,12 +58,13 @@ use lp::Lp;
 use quantum_room::{CensusClock, QuantumRoom, Warmth};
 pub(crate) use saving_time::SavingTime;
 use survey::Survey;
+use suspension::Bug;
+pub use suspension::FastPathFailure;
 use tentative::Tentative;
 use unconfirmed::LazyCancellation;
-use warpsim_model::kernel::{Call, Effects, Envelope, Key, Places, STAGES};
+use warpsim_model::kernel::{Effects, Envelope, Key, Places, STAGES};
 use warpsim_model::{Impossible, LpId, Model, Output, Time};
 
-use crate::execution::Process;
 use crate::gvt::Report;
 use crate::panics::hook;
 use crate::round::activity::Activity;
@@ -124,7 +127,7 @@ pub(crate) struct Block<M: Model> {
     /// The suspended LPs, by their triggers.
     suspended: BTreeMap<(Key, LpId), Suspension<M::Event>>,
     /// A failure that no rollback can undo, in a quantum or in starting an LP, with its trigger. The block runs no more.
-    bug: Option<(Key, Box<Diagnostic>)>,
+    bug: Option<(Key, Bug)>,
     /// A maintenance event that would send a real one, and waits to hear that the run has not ended.
     revival: Key,
     /// An event that sends more than the block has room for, and so waits until it is safe.
@@ -284,6 +287,8 @@ pub(crate) struct Workspace<M: Model> {
     pub last_real: Key,
     /// All that it has done, in events.
     pub work: usize,
+    /// In a cautious run, it has seen all LPs below this one start.
+    started: u32,
     /// Why an LP could not be started.
     failed_start: Option<Box<Diagnostic>>,
     /// The least delay on each class of [link](warpsim_model::Link).
@@ -305,6 +310,7 @@ impl<M: Model> Workspace<M> {
             saving_time: SavingTime::default(),
             last_real: Key::ZERO,
             work: 0,
+            started: 0,
             failed_start: None,
             lookaheads: setup.lookaheads.by_class(model),
             effects: Effects::new(setup.all_lps),
@@ -334,35 +340,6 @@ pub(crate) struct Turn<'a, M: Model> {
 }
 
 impl<M: Model> Turn<'_, M> {
-    /// Builds the LPs, at time zero.
-    pub fn start(&mut self) {
-        // A worker starts its blocks in order. Those after a failure might meet a lock that it has poisoned.
-        if let Some(diagnostic) = self.worker.failed_start.clone() {
-            return self.fail_to_start(LpId(self.block.ids.start), diagnostic);
-        }
-        self.block.lps.reserve_exact(self.block.ids.len());
-        let mut snapshot = Vec::new();
-        for id in self.block.ids.clone().map(LpId) {
-            let Workspace { effects, ledger, .. } = self.worker;
-            match Process::start(
-                id,
-                &self.setup.lookaheads,
-                &mut Call { model: self.model, effects, output: &mut ledger.output },
-            ) {
-                Ok(process) => {
-                    // `start` may have taken memory from the model, which is private to this process. A copy is in
-                    // the heap that all workers share.
-                    snapshot.clear();
-                    process.take_snapshot(&mut snapshot);
-                    drop(process);
-                    self.block.lps.push(Lp::new(Process::restore(&snapshot)));
-                }
-                Err(diagnostic) => return self.fail_to_start(id, diagnostic),
-            }
-            self.commit_sends();
-        }
-    }
-
     /// Whether the turn goes on after its safe events, to collect fossils and to speculate.
     #[inline]
     pub fn is_optimistic(&self) -> bool {

@@ -5,13 +5,22 @@
 //! before the trigger is left to run, the bug is real, and the run halts.
 
 use warpsim_model::kernel::{Envelope, Key};
-use warpsim_model::{Impossible, LpId, Model};
+use warpsim_model::{Impossible, LpId, Model, Time};
 
 use super::history::History;
 use super::page::{Before, Status};
 use super::{Block, Suspension, Turn};
 use crate::Diagnostic;
 use crate::panics::has_new_panic;
+
+/// A failure that no rollback can undo.
+pub(super) type Bug = Result<Box<Diagnostic>, FastPathFailure>;
+
+/// A hop or a visit has failed, no later than this time and with no wrong guess to blame. That is no verdict on the design: the
+/// run must go back to a checkpoint, and [cautiously](crate::worker::Options::is_cautious) past that time.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("a hop or a visit failed by {0}")]
+pub struct FastPathFailure(pub Time);
 
 impl<M: Model> Turn<'_, M> {
     /// Freezes an LP at an event that it found impossible. A safe event has no `before`, since nothing can undo it.
@@ -47,7 +56,7 @@ impl<M: Model> Turn<'_, M> {
         let trigger = Key::from_bits(u128::from(lp.0) + 1);
         self.worker.last_real = self.worker.last_real.max(trigger);
         self.worker.failed_start = Some(diagnostic.clone());
-        self.block.bug = Some((trigger, diagnostic));
+        self.block.bug = Some((trigger, Ok(diagnostic)));
     }
 }
 
@@ -60,13 +69,15 @@ impl<M: Model> Block<M> {
     }
 
     /// Describes the real bug at `trigger`, if its LP is in this block.
-    pub fn diagnose(&self, model: &M, trigger: Key) -> Option<Diagnostic> {
-        if let Some((_, diagnostic)) = self.bug.as_ref().filter(|&&(failed, _)| failed == trigger) {
-            return Some(Diagnostic::clone(diagnostic));
+    pub fn diagnose(&self, model: &M, trigger: Key) -> Option<Bug> {
+        if let Some((_, bug)) = self.bug.as_ref().filter(|&&(failed, _)| failed == trigger) {
+            return Some(bug.clone());
         }
         let Suspension { envelope, reason, diagnostic } =
             self.suspended.values().next().filter(|first| first.envelope.key == trigger)?;
         let state = &self.lps[self.index(envelope.to)].process.state;
-        diagnostic.as_deref().cloned().or_else(|| Some(Diagnostic::of_event(model, envelope, state, reason)))
+        Some(Ok(diagnostic
+            .clone()
+            .unwrap_or_else(|| Diagnostic::of_event(model, envelope, state, reason).into())))
     }
 }

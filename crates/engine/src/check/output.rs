@@ -23,7 +23,7 @@ pub(super) struct OrderCheck<M: Model> {
 }
 
 /// Statistics, and a hash of the rows that were recorded with them.
-struct Part<M: Model> {
+pub(super) struct Part<M: Model> {
     output: Output<M::Statistics>,
     rows: u64,
 }
@@ -124,8 +124,19 @@ pub(super) fn result_at_zero<M: Model>(model: &M, lookaheads: &Lookaheads) -> Pu
 }
 
 impl<M: Model> Part<M> {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { output: Output::default(), rows: 0 }
+    }
+
+    /// Takes the rows out of a run's `output`.
+    pub fn take_rows(&mut self, output: &mut Output<M::Statistics>, tables: &[Table]) {
+        self.rows = self.rows.wrapping_add(hash_rows(&output.take_rows(), tables));
+    }
+
+    /// Takes its statistics too.
+    pub fn take_all(&mut self, output: &mut Output<M::Statistics>, tables: &[Table]) {
+        self.take_rows(output, tables);
+        self.output.merge(std::mem::take(output));
     }
 
     fn tally<'a>(
@@ -147,7 +158,7 @@ impl<M: Model> Part<M> {
         verdict.ok()
     }
 
-    fn publish(self, model: &M, end: End, tables: &[Table]) -> Published {
+    pub fn publish(self, model: &M, end: End, tables: &[Table]) -> Published {
         let mut totals = None;
         let conclusions = attempt(|| {
             let mut output = self.output.totalled();

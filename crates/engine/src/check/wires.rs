@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use warpsim_model::kernel::{Arrival, Call, Envelope, Key, Narrow};
+use warpsim_model::kernel::{Arrival, Call, Envelope, Key, Narrow, SWITCHES, stage_of};
 use warpsim_model::{Impossible, Model, ensure};
 
 use super::behaviour::{Behaviour, reload};
@@ -10,7 +10,11 @@ use crate::panics::hook;
 
 /// The keys of the events that are on links.
 #[derive(Default)]
-pub(super) struct OnLinks(HashSet<Key>);
+pub(super) struct OnLinks {
+    keys: HashSet<Key>,
+    /// Whether there has ever been one.
+    pub are_used: bool,
+}
 
 impl OnLinks {
     /// Takes note of what has been sent, by an event that is no longer pending or else by `start`.
@@ -20,10 +24,11 @@ impl OnLinks {
         cause: Option<&Envelope<M::Event>>,
         sends: impl Iterator<Item = &'a Envelope<M::Event>>,
     ) -> Result<(), Impossible> {
-        cause.map(|cause| self.0.remove(&cause.key));
+        cause.map(|cause| self.keys.remove(&cause.key));
         for Envelope { key, event, .. } in sends.filter(|sent| sent.key.is_on_link()) {
+            self.are_used = true;
             ensure!(
-                self.0.insert(*key),
+                self.keys.insert(*key),
                 "{event:?} comes to its port at the same time as another packet, or as a credit with the same number"
             );
             let sender = hook("`far_end`", || key.sender(model));
@@ -42,7 +47,8 @@ pub(super) fn check_hop<M: Model>(
     call: &mut Call<M>,
     expected: &Behaviour,
 ) -> Result<(), Impossible> {
-    if Arrival::of(envelope).is_none() || !hook("`is_switch`", || call.model.is_switch(envelope.to)) {
+    let stage = || hook("`is_switch`", || stage_of(call.model, envelope.to));
+    if Arrival::of(envelope).is_none() || stage() != SWITCHES {
         return Ok(());
     }
     let mut lp = reload::<M>(saved)?;

@@ -19,6 +19,8 @@ pub struct Report {
     pub lag: Time,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
+    /// At the end of a cautious run: the LPs below this one have been finished, and none has failed.
+    pub finished: u32,
     /// Whether someone asked for a checkpoint.
     pub wants_cut: bool,
     /// Events committed so far, those of earlier epochs included.
@@ -43,6 +45,7 @@ impl Report {
         trigger: Key::MAX,
         lag: Time::MAX,
         last_real: Key::ZERO,
+        finished: 0,
         wants_cut: false,
         committed: 0,
         processed: 0,
@@ -62,6 +65,7 @@ impl Report {
             trigger: self.trigger.min(other.trigger),
             lag: self.lag.min(other.lag),
             last_real: self.last_real.max(other.last_real),
+            finished: self.finished.max(other.finished),
             wants_cut: self.wants_cut || other.wants_cut,
             committed: self.committed.wrapping_add(other.committed),
             processed: self.processed.wrapping_add(other.processed),

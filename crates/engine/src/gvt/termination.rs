@@ -21,6 +21,8 @@ pub(crate) enum Decision {
     Halt(Key),
     /// The run ended with the real event at this key.
     End(Key),
+    /// The same, but the run is cautious. So it finishes one block in each round, and next the one that has this LP.
+    Finish(Key, u32),
 }
 
 /// The conclusions so far.
@@ -31,13 +33,16 @@ pub(crate) struct Termination {
     /// The next cut has been taken. It stays in force for a round more, so that nobody
     /// sends anything to a host that has yet to save its state.
     cut_taken: bool,
+    is_cautious: bool,
+    /// The LP of the last [`Decision::Finish`].
+    finishing: Option<u32>,
 }
 
 impl Termination {
-    pub fn new(mut cuts: Vec<Time>) -> Self {
+    pub fn new(mut cuts: Vec<Time>, is_cautious: bool) -> Self {
         cuts.sort_by(|a, b| b.cmp(a));
         cuts.dedup();
-        Self { gvt: Key::ZERO, cuts, cut_taken: false }
+        Self { gvt: Key::ZERO, cuts, cut_taken: false, is_cautious, finishing: None }
     }
 
     pub fn gvt(&self) -> Key {
@@ -63,6 +68,10 @@ impl Termination {
         // Workers learn of real events as they commit the events that sent them, so `last_real` accounts
         // for everything below the GVT that they all knew when they began the round, and not yet for this one.
         if run.last_real < previous {
+            // A round gets no further if an LP has failed, or if none is left.
+            if self.is_cautious && self.finishing.replace(run.finished) != Some(run.finished) {
+                return Decision::Finish(run.last_real, run.finished);
+            }
             return Decision::End(run.last_real);
         }
         if run.trigger < run.floor && run.trigger <= run.last_real {

@@ -11,6 +11,9 @@ use warpsim_model::{Bytes, Time};
 pub struct Options {
     /// How far past GVT to run.
     pub optimism: Optimism,
+    /// Whether the model is called only as the reference calls it: by its handler alone, with no hop or visit, and by `start`
+    /// and `finish` in the order of the LPs. That is slow, and is for passing a failure. It needs [`Optimism::None`].
+    pub is_cautious: bool,
     /// The most that a worker may hold for speculation.
     pub memory: Bytes,
     /// Stop with a cut at this time.
@@ -25,6 +28,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             optimism: Optimism::Auto,
+            is_cautious: false,
             memory: Bytes(64 << 20),
             until: None,
             cut_at: Vec::new(),
@@ -73,6 +77,8 @@ pub struct Tuning {
     pub safe_stretch: usize,
     /// How much work of any kind to do in one step at least, if there is that much.
     pub least_step: usize,
+    /// A stage of a quantum has visits if it has so many events. With fewer, most visits would have only one.
+    pub least_visited: usize,
     /// The most speculative work that a worker's own blocks do in one round.
     pub speculation: usize,
     /// A round with no more events and blocks than this is quicker if one worker does all of it.
@@ -114,6 +120,7 @@ impl Default for Tuning {
             cache: 256 << 10,
             safe_stretch: 16_384,
             least_step: 64,
+            least_visited: 32,
             speculation: 4096,
             solo_round: 48,
             thin_round: 80,

@@ -10,6 +10,8 @@ pub(crate) struct Setup {
     pub all_workers: usize,
     pub lookaheads: Lookaheads,
     pub tuning: Tuning,
+    /// See [`Options::is_cautious`](super::options::Options::is_cautious).
+    pub is_cautious: bool,
     /// Whether a block's LPs are likely to have left the cache when its turn comes.
     pub outgrows_cache: bool,
 }

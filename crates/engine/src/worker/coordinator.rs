@@ -109,7 +109,7 @@ impl Coordinator {
         // A run that is asked to stop in its past stops where it is.
         let until = options.until.map(|until| until.max(start));
         let cuts = options.cut_at.iter().copied().filter(|&cut| cut > start).chain(until).collect();
-        let termination = Termination::new(cuts);
+        let termination = Termination::new(cuts, options.is_cautious);
         Self {
             plan: RoundPlan {
                 decision: None,
@@ -174,10 +174,18 @@ impl Coordinator {
         least_delay: Time,
         clock: Option<fn() -> Instant>,
     ) -> Result<ClosedRound, Malformed> {
-        let Report { committed, processed, rolled_back, frame_bytes, .. } = self.counts.merge(round);
-        self.counts = Report { committed, processed, rolled_back, frame_bytes, ..Report::EMPTY };
-        let host =
-            Report { wants_cut: self.wants_cut, committed, processed, rolled_back, frame_bytes, ..round };
+        let Report { finished, committed, processed, rolled_back, frame_bytes, .. } =
+            self.counts.merge(round);
+        self.counts = Report { finished, committed, processed, rolled_back, frame_bytes, ..Report::EMPTY };
+        let host = Report {
+            wants_cut: self.wants_cut,
+            finished,
+            committed,
+            processed,
+            rolled_back,
+            frame_bytes,
+            ..round
+        };
         let mut host = Report { pace: self.measure_pace(&round, clock), ..host };
         host.window = self.long_windows.note_round(&round, self.imported, &mut self.plan);
         host.window.is_restless |= self.is_restless(host.gvt());
@@ -442,7 +450,7 @@ impl Coordinator {
     }
 
     fn demand(&self, round: &Report, has_news: bool) -> Option<Demand> {
-        if matches!(self.plan.decision, Some(Decision::Cut(_) | Decision::Halt(_) | Decision::End(_))) {
+        if !matches!(self.plan.decision, None | Some(Decision::Continue | Decision::Prepare(_))) {
             return Some(Demand::Everyone);
         }
         let is_waiting = self.exchange.as_ref().is_some_and(Exchange::is_waiting);

@@ -44,8 +44,9 @@ use pool::Task;
 use review::Review;
 pub use transport::{NoPeers, Transport};
 use warpsim_model::kernel::{Key, Rows};
-use warpsim_model::{Model, Time};
+use warpsim_model::{Model, Output, Time};
 
+pub use crate::block::FastPathFailure;
 pub use crate::block::shard::{Checkpoint, Damaged, Shard};
 use crate::block::{Turn, Workspace};
 use crate::gvt::{Decision, Pace, Report};
@@ -147,7 +148,7 @@ pub enum Outcome<S> {
     Halted(Option<Diagnostic>),
 }
 
-/// A corrupt frame or checkpoint. The epoch can't go on.
+/// A corrupt frame or checkpoint, or a fast path that has failed. The epoch can't go on.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum BadInput {
@@ -155,6 +156,8 @@ pub enum BadInput {
     Frame(#[from] Malformed),
     #[error(transparent)]
     Checkpoint(#[from] Damaged),
+    #[error(transparent)]
+    FastPath(#[from] FastPathFailure),
 }
 
 impl<'p, M: Model> Worker<'p, M> {
@@ -303,9 +306,13 @@ impl<'p, M: Model> Worker<'p, M> {
                     turn.prepare_cut(Key::at(time));
                     Some(Work::SafeEvents)
                 }
-                (Work::Messaging, Some(Decision::Cut(_) | Decision::End(_))) => Some(Work::Saving),
+                (Work::Messaging, Some(Decision::Cut(_) | Decision::End(_) | Decision::Finish(..))) => {
+                    Some(Work::Saving)
+                }
                 (Work::Messaging, Some(Decision::Halt(trigger))) => {
-                    self.diagnostic = self.diagnostic.take().or_else(|| turn.block.diagnose(model, trigger));
+                    if let Some(bug) = turn.block.diagnose(model, trigger) {
+                        self.diagnostic = Some(*bug?);
+                    }
                     None
                 }
                 (Work::SafeEvents, _) if !turn.run_safe_events()? => Some(work),
@@ -321,7 +328,9 @@ impl<'p, M: Model> Worker<'p, M> {
                 (Work::Starting | Work::Saving, decision) => {
                     match (decision, &self.origin) {
                         (Some(Decision::Cut(time)), _) => self.shards.push(turn.cut(time)?),
-                        (Some(Decision::End(last)), _) => turn.finish(last),
+                        (Some(Decision::Finish(last, next)), _) => turn.finish_in_turn(last, next),
+                        (Some(Decision::End(_)), _) if pool.setup.is_cautious => {}
+                        (Some(Decision::End(last)), _) => turn.finish(last, 0),
                         (_, Some(checkpoint)) => turn.resume(checkpoint)?,
                         (_, None) => turn.start(),
                     }
@@ -361,7 +370,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let ledger = &mut self.workspace.ledger;
         let outcome = match self.participant.access()?.control.plan.decision {
             None => return self.origin.take().and(None),
-            Some(Decision::Continue | Decision::Prepare(_)) => return None,
+            Some(Decision::Continue | Decision::Prepare(_) | Decision::Finish(..)) => return None,
             Some(Decision::Cut(time)) => {
                 // The rows that are taken out next belong to this checkpoint, so the shard must not hold them too.
                 ledger.output.spill();
@@ -521,6 +530,11 @@ impl<'p, M: Model> Worker<'p, M> {
         let output = &mut self.workspace.ledger.output;
         output.spill();
         (output.rows().cell_count() >= least_cells).then(|| output.take_rows())
+    }
+
+    /// What its turns have committed.
+    pub(crate) fn output(&mut self) -> &mut Output<M::Statistics> {
+        &mut self.workspace.ledger.output
     }
 
     /// The work of each of the host's blocks since this was last asked, times `scale`, and its traffic. Only

@@ -93,6 +93,7 @@ impl<M: Model> Pool<M> {
                 all_workers: plan.all_workers,
                 lookaheads: Lookaheads::new(layout, span.clone()),
                 tuning: options.tuning,
+                is_cautious: options.is_cautious,
                 outgrows_cache: lp_count * (size_of::<M::Lp>() + 64) / plan.workers() > options.tuning.cache,
             },
             options: options.clone(),

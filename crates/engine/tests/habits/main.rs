@@ -6,6 +6,7 @@ mod host;
 mod losses;
 mod planning;
 mod sharing;
+mod visits;
 mod wires;
 
 use warpsim_engine::Diagnostic;

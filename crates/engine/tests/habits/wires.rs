@@ -21,6 +21,8 @@ enum Ring {
     HopsWithoutCounting,
     CountsAndDeclines,
     OverstatesItsDelay,
+    SendsAWordThatItsEventDrops,
+    RoutesByItsState,
 }
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
@@ -45,7 +47,8 @@ struct Switch {
 impl Ring {
     fn send(&self, switch: &Switch, hops: u32, wires: &mut Wires<Self>) {
         let copies = if *self == Self::SendsTwoAtOnce && hops == 10 { 2 } else { hops.min(1) };
-        (0..copies).for_each(|_| wires.send_packet(switch.next, 0, FLIGHT, &[hops - 1; 8], |_| {}));
+        let amend = |header: &mut Header| header[7] += u32::from(*self == Self::SendsAWordThatItsEventDrops);
+        (0..copies).for_each(|_| wires.send_packet(switch.next, 0, FLIGHT, &[hops - 1; 8], amend));
     }
 }
 
@@ -78,6 +81,9 @@ impl Model for Ring {
     fn start(&self, cx: &mut Context<Self>) -> Switch {
         let switch = Switch { next: cx.link_to(LpId((cx.me().0 + 1) % LPS)), passed: 0 };
         self.send(&switch, 500, &mut cx.wires());
+        if *self == Self::RoutesByItsState {
+            cx.send_packet(switch.next, 0, FLIGHT + Time(1), &[500; 8], |_| {});
+        }
         switch
     }
 
@@ -88,6 +94,16 @@ impl Model for Ring {
     }
 
     fn hop(&self, hops: impl Hops<Self>) {
+        if *self == Self::RoutesByItsState {
+            return hops.each_routed(
+                |switch, _, _| switch.passed,
+                |switch, _, header, passed, wires| {
+                    switch.passed = passed + 1;
+                    self.send(switch, header[0], wires);
+                    true
+                },
+            );
+        }
         hops.each(|switch, _, header, wires| {
             switch.passed += u32::from(*self != Self::HopsWithoutCounting);
             let goes_on = *self != Self::CountsAndDeclines;
@@ -127,4 +143,14 @@ fn a_packet_that_beats_the_least_delay_between_switches_halts_every_engine_alike
     let expected = sequential::simulate(&model).err().unwrap();
     assert!(expected.reason.contains("`Model::least_delay_except_downlinks`"), "{}", expected.reason);
     assert_eq!(host::simulate(&model, 2, Optimism::None).err(), Some(expected));
+}
+
+#[test]
+fn a_header_that_its_event_does_not_give_back_is_named() {
+    assert_named(&Ring::SendsAWordThatItsEventDrops, "`Event::as_packet`");
+}
+
+#[test]
+fn a_route_that_goes_by_what_hops_change_is_named() {
+    assert_named(&Ring::RoutesByItsState, "`route`");
 }

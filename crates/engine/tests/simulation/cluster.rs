@@ -85,6 +85,8 @@ pub enum Milestone {
     Ended(Ledger<()>),
     /// With every diagnostic that was given.
     Halted(Vec<Diagnostic>),
+    /// By this time.
+    FastPathFailed(Time),
 }
 
 impl<'m> Cluster<'m> {
@@ -154,7 +156,10 @@ impl<'m> Cluster<'m> {
             Actor::Worker { host, worker } => {
                 let outcome = self.hosts[host].step_worker(worker, &mut self.progress, random);
                 while random.chance(self.timing.promptness) && self.carry_piece(host, random) {}
-                let outcome = outcome?;
+                let outcome = match outcome? {
+                    Ok(outcome) => outcome,
+                    Err(failure) => return Some(Milestone::FastPathFailed(failure.0)),
+                };
                 self.rows.extend(&self.hosts[host].take_rows(worker));
                 self.collect(outcome)
             }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use warpsim_engine::worker::Activity;
 
@@ -66,6 +67,13 @@ pub enum Situation {
     LongWindowOfBlocks,
     LongWindowOfHosts,
     Resume,
+    // Only the seeds that have extras reach the rest.
+    Visit,
+    Batch,
+    /// A packet and a credit were sent with keys that others had.
+    ReusedKey,
+    FailedFastPath,
+    FailedFinish,
 }
 
 /// How many seeds reached each situation that was looked for.
@@ -111,6 +119,9 @@ impl Coverage {
         self.note(Situation::RecalledCredit, witness.recalled);
         self.note(Situation::FailureWithCreditsCountedEarly, witness.failed_ahead);
         self.note(Situation::Hop, witness.hopped);
+        self.note(Situation::Visit, witness.visited);
+        self.note(Situation::Batch, witness.batched);
+        self.note(Situation::ReusedKey, witness.reused_key);
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -121,13 +132,13 @@ impl Coverage {
             .for_each(|(situation, seeds)| *self.situations.entry(situation).or_default() += seeds);
     }
 
-    pub fn assert_complete(&self) {
-        assert_eq!(
-            self.situations.len(),
-            Situation::Resume as usize + 1,
-            "some situations were never looked for"
+    pub fn assert_complete(&self, situations: RangeInclusive<Situation>) {
+        let (count, noted) = (
+            *situations.end() as usize + 1 - *situations.start() as usize,
+            self.situations.range(situations),
         );
-        for (situation, &seeds) in &self.situations {
+        assert_eq!(noted.clone().count(), count, "some situations were never looked for");
+        for (situation, &seeds) in noted {
             assert!(seeds >= ENOUGH, "only {seeds} seeds reached {situation:?}");
         }
     }

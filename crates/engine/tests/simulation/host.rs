@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use warpsim_engine::partition::HostPlan;
-use warpsim_engine::worker::{Activity, Checkpoint, Demand, Outcome, Pool, Step, Worker};
+use warpsim_engine::worker::{
+    Activity, BadInput, Checkpoint, Demand, FastPathFailure, Outcome, Pool, Step, Worker,
+};
 use warpsim_model::kernel::Rows;
 use warpsim_model::{Random, Time};
 
@@ -90,7 +92,7 @@ impl<'m> Host<'m> {
         me: usize,
         progress: &mut Progress,
         random: &mut Random,
-    ) -> Option<Outcome<()>> {
+    ) -> Option<Result<Outcome<()>, FastPathFailure>> {
         let Process { worker, state: State::Awake { may_steal }, holds_stolen_task, .. } =
             &mut self.workers[me]
         else {
@@ -101,7 +103,10 @@ impl<'m> Host<'m> {
         }
         let before = worker.activity();
         let mut transport = Access { port: &mut self.port, timing: &self.timing, random };
-        let step = worker.step(&mut transport, *may_steal).unwrap();
+        let step = match worker.step(&mut transport, *may_steal) {
+            Err(BadInput::FastPath(failure)) => return Some(Err(failure)),
+            step => step.unwrap(),
+        };
         let after = worker.activity();
         let bounded = |it: Activity| it.processed - it.speculated + it.in_long_windows;
         progress.note_bounded_events(bounded(after) - bounded(before));
@@ -109,9 +114,10 @@ impl<'m> Host<'m> {
         match step {
             Step::Worked(_) => self.note_work(me),
             Step::Idle => self.idle(me, random),
-            Step::Closed(run) => {
-                run.filter(|_| self.rank == 0).into_iter().for_each(|run| progress.note_gvt(run.gvt()))
-            }
+            Step::Closed(run) => run
+                .filter(|_| self.rank == 0)
+                .into_iter()
+                .for_each(|run| progress.note_gvt(run.gvt(), run.finished)),
             Step::AwaitsFrames => {
                 self.workers[me].worker.note_wait(Duration::from_millis(1));
                 self.reach(Situation::ParkedRound, true);
@@ -121,7 +127,7 @@ impl<'m> Host<'m> {
                 if !matches!(&outcome, Outcome::Cut(cut) if Some(cut.time) != self.until) {
                     self.workers[me].state = State::Gone;
                 }
-                return Some(outcome);
+                return Some(Ok(outcome));
             }
         }
         None

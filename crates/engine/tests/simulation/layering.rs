@@ -6,6 +6,7 @@ use std::ops::Range;
 use warpsim_model::{Layers, LpId, Passage, Random, Time};
 
 use crate::dice::{Dice, LAYERS_STREAM};
+use crate::extras::Extras;
 
 /// The seeds whose designs have layers.
 pub const SEEDS: Range<u64> = 1 << 39..1 << 40;
@@ -31,7 +32,7 @@ impl Layering {
         let mut delay =
             |short| if random.chance(short) { lookahead * random.pick(&[0, 1, 1, 2]) } else { longest };
         let delays = std::array::from_fn(|_| std::array::from_fn(|_| [0.6, 0.25].map(&mut delay)));
-        SEEDS.contains(&seed).then_some(Self { places, delays, longest })
+        (SEEDS.contains(&seed) || Extras::random(seed).has_layers).then_some(Self { places, delays, longest })
     }
 
     /// Whether two LPs and all between them are in one segment and one layer.

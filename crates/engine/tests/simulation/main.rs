@@ -13,6 +13,7 @@ mod cluster;
 mod coverage;
 mod design;
 mod dice;
+mod extras;
 mod host;
 mod layering;
 mod network;
@@ -27,7 +28,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, panic, thread};
 
-use coverage::Coverage;
+use coverage::{Coverage, Situation};
 use warpsim_engine::check;
 
 const DEFAULT_SEEDS: u64 = 30_000;
@@ -35,7 +36,8 @@ const DEFAULT_SEEDS: u64 = 30_000;
 #[test]
 fn time_warp_commits_exactly_what_the_sequential_reference_does() {
     if let Some(seed) = number_in("WARPSIM_SEED") {
-        println!("{:#?}\n{}", design::Design::random(seed), trial::run(seed));
+        println!("{:#?}\n{:#?}", design::Design::random(seed), extras::Extras::random(seed));
+        println!("{}", trial::run(seed));
         return;
     }
     let seeds = number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS);
@@ -45,7 +47,7 @@ fn time_warp_commits_exactly_what_the_sequential_reference_does() {
         panic!("{} of {seeds} seeds failed; replay the first with WARPSIM_SEED={first}", failures.len());
     }
     if seeds >= DEFAULT_SEEDS {
-        coverage.assert_complete();
+        coverage.assert_complete(Situation::RollbackCascade..=Situation::Resume);
     }
 }
 
@@ -54,6 +56,19 @@ fn no_credit_is_lost_or_counted_twice() {
     let (first, seeds) = (design::FIRST_DISTINCT_SEED, number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS));
     if number_in("WARPSIM_SEED").is_none() {
         assert_eq!(try_seeds(first..first + seeds / 5).1, [0; 0], "replay one with WARPSIM_SEED");
+    }
+}
+
+#[test]
+fn no_optional_method_and_no_key_that_is_reused_on_a_wrong_guess_changes_how_a_run_ends() {
+    let (first, seeds) = (extras::SEEDS.start, number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS));
+    if number_in("WARPSIM_SEED").is_none() {
+        let (coverage, failures) = try_seeds(first..first + seeds / 5);
+        println!("{coverage}");
+        assert_eq!(failures, [0; 0], "replay one with WARPSIM_SEED");
+        if seeds >= DEFAULT_SEEDS {
+            coverage.assert_complete(Situation::Visit..=Situation::FailedFinish);
+        }
     }
 }
 
@@ -79,7 +94,10 @@ fn try_seeds_with_layers(first: u64, every: u64) {
 
 #[test]
 fn the_test_model_keeps_the_rules_of_the_model_api() {
-    for seed in (0..1000).chain(layering::SEEDS.take(100)) {
+    for seed in (0..1000)
+        .chain(layering::SEEDS.take(100))
+        .chain(extras::SEEDS.take(400).filter(|&seed| !extras::Extras::random(seed).has_flawed_fast_path()))
+    {
         let ending = check::simulate(&tangle::Tangle::new(seed));
         assert!(!matches!(ending, Err(check::Failure::Handler(_))), "seed {seed}: {:?}", ending.err());
     }

@@ -14,6 +14,7 @@ pub struct Progress {
     /// Moving past this does not count, since keep-alives can do that for ever.
     end: Key,
     gvt: Key,
+    finished: u32,
     idle_rounds: u64,
     idle_turns: usize,
 }
@@ -21,14 +22,14 @@ pub struct Progress {
 impl Progress {
     /// For a run that should be over at `end`.
     pub fn new(end: Time) -> Self {
-        Self { end: Key::at(end + Time(1)), gvt: Key::ZERO, idle_rounds: 0, idle_turns: 0 }
+        Self { end: Key::at(end + Time(1)), gvt: Key::ZERO, finished: 0, idle_rounds: 0, idle_turns: 0 }
     }
 
-    /// Takes the run's GVT, each time that the first host has computed it.
-    pub fn note_gvt(&mut self, gvt: Key) {
+    /// Takes the run's GVT and how many LPs are `finished`, each time that the first host has computed them.
+    pub fn note_gvt(&mut self, gvt: Key, finished: u32) {
         self.idle_rounds += 1;
-        if gvt.min(self.end) > self.gvt {
-            self.gvt = gvt.min(self.end);
+        if gvt.min(self.end) > self.gvt || finished > self.finished {
+            (self.gvt, self.finished) = (gvt.min(self.end), finished);
             self.note_milestone();
         }
         assert!(self.idle_rounds < PATIENCE_ROUNDS, "rounds go by and the run stays at {:?}", self.gvt);

@@ -142,6 +142,7 @@ fn random_options(end: Time, random: &mut Random) -> Options {
     let optimism = random.pick(&[Optimism::Auto, Optimism::Unbounded, Optimism::Unbounded, within]);
     Options {
         optimism: if random.chance(0.1) { Optimism::None } else { optimism },
+        is_cautious: false,
         memory: Bytes(random.pick(&[0, 1, 1 << 10, 4 << 10, 16 << 10, 16 << 10, 64 << 10, 64 << 10])),
         until: random.chance(0.2).then(|| time(random)),
         cut_at: (0..random.pick(&[0, 0, 1, 4])).map(|_| time(random)).collect(),

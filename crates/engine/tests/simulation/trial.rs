@@ -10,6 +10,7 @@ use warpsim_model::{LpId, Model, Random, TableId, Time};
 use crate::cluster::{Cluster, Deployment, Milestone};
 use crate::coverage::{Coverage, Situation};
 use crate::dice::{Dice, LOAD_STREAM, STRIDE_STREAM, TRIAL_STREAM, WINDOW_STREAM};
+use crate::extras;
 use crate::layering::MIXED_SEEDS;
 use crate::setup::Setup;
 use crate::tangle::{EVENTS, Row, STATES, Tangle, Witness};
@@ -23,10 +24,13 @@ struct Trial {
     favours_merging: bool,
     random: Random,
     expected: Result<Ledger<()>, Box<Diagnostic>>,
+    failed_finish: Option<Box<Diagnostic>>,
     /// The time of the last real event, or of the real bug.
     end: Time,
     /// Each with the rows that were committed before it.
     checkpoints: Vec<(Checkpoint, Rows)>,
+    /// When a fast path failed in the last epoch, if one did.
+    failed_by: Option<Time>,
     coverage: Coverage,
 }
 
@@ -34,6 +38,9 @@ struct Trial {
 pub fn run(seed: u64) -> Coverage {
     let expected = sequential::simulate(&Tangle::new(seed));
     let end = expected.as_ref().map_or_else(|bug| Time(bug.time_ps), |ledger| ledger.totals.end);
+    let model = &Tangle::new(seed);
+    let conclude = || sequential::simulate(model).ok()?.conclude(model).err();
+    let failed_finish = extras::SEEDS.contains(&seed).then(conclude).flatten();
     let random = Random::new(seed, TRIAL_STREAM);
     let mut trial = Trial {
         seed,
@@ -41,8 +48,10 @@ pub fn run(seed: u64) -> Coverage {
         favours_merging: false,
         random,
         expected,
+        failed_finish,
         end,
         checkpoints: Vec::new(),
+        failed_by: None,
         coverage: Coverage::default(),
     };
     (0..).find(|&epoch| trial.run_epoch(epoch < RESTARTS));
@@ -68,6 +77,11 @@ impl Trial {
         let start = from.as_ref().map_or(Time::ZERO, |checkpoint| checkpoint.time);
         self.coverage.note(Situation::Resume, from.is_some());
 
+        let has_extras = extras::SEEDS.contains(&self.seed);
+        let is_cautious = self.failed_by.is_some() || has_extras && self.random.chance(0.1);
+        if let Some(time) = self.failed_by.take() {
+            setup.options.until = may_stop.then_some(time + Time(1));
+        }
         let until = setup.options.until.map(|until| until.max(start));
         let planned = setup.options.cut_at.iter().copied().filter(|&time| time > start).chain(until);
         let mut planned: Vec<_> = planned.collect();
@@ -94,6 +108,12 @@ impl Trial {
             setup.measure_load(count_lps(&model.layout()), load_dice);
         }
         self.coverage.note(Situation::DividedByLoad, setup.profile.is_some());
+        if has_extras {
+            setup.options.tuning.least_visited = self.random.size(3);
+        }
+        if is_cautious {
+            (setup.options.optimism, setup.options.is_cautious) = (Optimism::None, true);
+        }
         let deployment = Deployment::new(&model, &setup, start);
         let mut cluster = Cluster::new(&model, &deployment, &setup, from.as_ref(), self.end);
         cluster.rows = inherited_rows.unwrap_or_default();
@@ -110,6 +130,22 @@ impl Trial {
                     if until == Some(time) || (may_stop && self.random.chance(0.15)) {
                         break false;
                     }
+                }
+                Milestone::FastPathFailed(time) => {
+                    assert!(!is_cautious, "a cautious run took a fast path");
+                    let is_real = self.expected.is_err() && self.end <= time;
+                    assert!(
+                        is_real || model.extras.has_flawed_fast_path(),
+                        "a sound fast path failed by {time}"
+                    );
+                    self.coverage.note(Situation::FailedFastPath, true);
+                    self.failed_by = Some(time);
+                    break false;
+                }
+                Milestone::Ended(ledger) if self.failed_finish.is_some() => {
+                    assert_eq!(ledger.conclude(&model).err(), self.failed_finish);
+                    self.coverage.note(Situation::FailedFinish, true);
+                    break true;
                 }
                 Milestone::Ended(ledger) => {
                     cluster.rows.extend(ledger.output.rows());

@@ -10,6 +10,8 @@ use crate::{Envelope, Impossible, Key, LpId, Model, Portable, Random, Time};
 pub struct Effects<M: Model> {
     /// The events that it sent, in order, but for those that went straight into the lanes of a [`Quantum`].
     pub sends: Vec<Envelope<M::Event>>,
+    /// In a [batch](crate::Batch), which is many events at once: when each of those was sent.
+    pub departures: Option<Vec<Time>>,
     /// What it observed, in order, if that is to be kept.
     pub observations: Vec<M::Observation>,
     /// Whether observations are kept, besides being tallied at once.
@@ -23,7 +25,24 @@ impl<M: Model> Effects<M> {
     /// No effects yet, in a model of `lps` LPs.
     pub fn new(lps: u32) -> Self {
         let (sends, observations) = (Vec::new(), Vec::new());
-        Self { sends, observations, keeps_observations: false, quantum: Quantum::default(), lps }
+        Self {
+            sends,
+            departures: None,
+            observations,
+            keeps_observations: false,
+            quantum: Quantum::default(),
+            lps,
+        }
+    }
+
+    /// Takes a send that is not routine, and that is made `now`.
+    #[inline]
+    pub(crate) fn send(&mut self, now: Time, envelope: Envelope<M::Event>) {
+        self.quantum.needs_attention = true;
+        self.sends.push(envelope);
+        if let Some(departures) = &mut self.departures {
+            departures.push(now);
+        }
     }
 
     /// Forgets them all.

@@ -21,7 +21,7 @@ pub use itinerary::{Itinerary, Thread};
 pub(crate) use lists::{TRAP, UNFILED};
 pub use narrow::{Address, Arrival, Narrow, REACH, Refund, credit_event};
 pub(crate) use narrow::{LazyKey, packet_event};
-pub use places::{Places, stage_of};
+pub use places::{Places, SWITCHES, stage_of};
 pub use quantum::{DOWNLINK, LONGEST_NARROW, Quantum};
 pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};

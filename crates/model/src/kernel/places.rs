@@ -8,6 +8,9 @@ use crate::{LpId, Model, touch};
 /// A position has so many bits.
 const POSITION_BITS: u32 = u16::BITS - 1;
 
+/// The stage of the switches. No other LP is offered a [hop](Model::hop).
+pub const SWITCHES: usize = 0;
+
 /// The stage in which an LP runs.
 #[inline(always)]
 pub fn stage_of(model: &impl Model, lp: LpId) -> usize {

@@ -116,6 +116,6 @@ impl Lanes<'_> {
     /// Sets the clock of the visit's context, to the time of one of its events.
     #[inline(always)]
     pub fn set_time(cx: &mut Context<impl Model>, time: Time) {
-        crate::kernel::move_to(cx, time);
+        cx.key = cx.key.moved_to(time);
     }
 }

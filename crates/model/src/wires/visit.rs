@@ -8,8 +8,8 @@ pub trait Visits<M: Model> {
     fn each(self, visitor: impl Visitor<M>);
 }
 
-/// The busiest parts of a handler. Each must do just what the handler would, which gets all other events. Their
-/// context does not know the event's [sender](Context::sender) or its [moment](Context::moment).
+/// The busiest parts of a handler. Each must do just what the handler would, which gets all other events. If one
+/// fails, the run goes back to its last checkpoint, and the handler takes that stretch alone.
 pub trait Visitor<M: Model>: Sized {
     /// What they work on.
     type State;
@@ -45,9 +45,9 @@ pub trait Visitor<M: Model>: Sized {
     /// Takes its alarm.
     fn on_alarm(&mut self, state: &mut Self::State, cx: &mut Context<M>);
 
-    /// Is offered all the packets of a visit that has nothing else but alarms. It may take them in any order, and ahead of
-    /// the alarms, if the LP's state after the visit and all that it sends stay the same. Otherwise it changes nothing and
-    /// returns false.
+    /// Is offered all the packets of a visit that has nothing else but alarms, not even credits. It may take them in any order,
+    /// and ahead of the alarms, if the LP's state after the visit and all that it sends stay the same. Otherwise it changes
+    /// nothing and returns false. It must [set the time](crate::Lanes::set_time) before it sends.
     #[inline]
     fn on_batch(&mut self, _state: &mut Self::State, _batch: Batch, _cx: &mut Context<M>) -> bool {
         false

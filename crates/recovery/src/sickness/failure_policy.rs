@@ -38,6 +38,8 @@ pub enum Failure {
         /// What to tell the user, if speculation is not to blame.
         why: String,
     },
+    /// A hop or a visit failed, no later than this time. Only the model's handler can tell whether the design is at fault.
+    FastPath(Time),
     /// One that every epoch would meet.
     Fatal(String),
     /// A call on one of this host's files has not returned in so long, though its disk answers.
@@ -111,6 +113,11 @@ impl FailurePolicy {
                     format!("a handler ran away at {time}, which will be passed without speculation"),
                     Vec::new(),
                 ))
+            }
+            Failure::FastPath(time) => {
+                self.runaway = Some((time, false));
+                self.speculative_runaways += 1;
+                Ok((format!("an event failed by {time}, so that stretch is run again with care"), Vec::new()))
             }
             Failure::Transient(why) | Failure::Killed(why) => Ok((why, unless_by_chance(&[host]))),
             Failure::Disconnected(peer) => {

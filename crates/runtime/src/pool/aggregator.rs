@@ -55,6 +55,7 @@ impl Aggregator {
             WorkerMessage::Load(load) => self.emit(PoolEvent::Load(load)),
             WorkerMessage::Failed(reason) => self.emit(PoolEvent::Failed { worker: None, reason }),
             WorkerMessage::HookPanicked(why) => self.emit(PoolEvent::HookPanicked(why)),
+            WorkerMessage::FastPathFailed(time) => self.emit(PoolEvent::FastPathFailed(time)),
             WorkerMessage::WorkerStats(stats) => self.lock().stats[worker] = stats,
             WorkerMessage::Rows(rows) => self.pass_rows_on(worker, rows),
             WorkerMessage::Shard(shard) => self.lock().shards[worker].push(shard),

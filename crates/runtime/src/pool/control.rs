@@ -59,6 +59,8 @@ pub(crate) enum WorkerMessage {
     Failed(String),
     /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, and it exits.
     HookPanicked(String),
+    /// A [fast path](warpsim_engine::worker::FastPathFailure) has failed by this time, and it exits.
+    FastPathFailed(Time),
     /// It has left its [seat](crate::pool::seat), and sleeps until it is given it again.
     ShiftOver,
     /// Its last message.

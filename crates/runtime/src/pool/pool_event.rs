@@ -33,6 +33,8 @@ pub enum PoolEvent {
     Done(WorkerResult),
     /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, so the run can't go on.
     HookPanicked(String),
+    /// A [fast path](warpsim_engine::worker::FastPathFailure) has failed by this time, so this epoch can't go on.
+    FastPathFailed(Time),
     /// A worker or the gateway has failed, and this epoch can't go on.
     Failed {
         /// Which worker, if it was one.

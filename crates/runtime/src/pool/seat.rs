@@ -59,7 +59,10 @@ impl SeatWorkers {
                 let message = control::read(socket).map_err(|_| *worker)?;
                 let is_last = matches!(
                     message,
-                    WorkerMessage::Done(_) | WorkerMessage::Failed(_) | WorkerMessage::HookPanicked(_)
+                    WorkerMessage::Done(_)
+                        | WorkerMessage::Failed(_)
+                        | WorkerMessage::HookPanicked(_)
+                        | WorkerMessage::FastPathFailed(_)
                 );
                 let is_shift_over = matches!(message, WorkerMessage::ShiftOver);
                 aggregator.handle(self.seat, message);

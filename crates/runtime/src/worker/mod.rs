@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use spin::mutex::SpinMutex;
 use warpsim_engine::gvt::Report;
-use warpsim_engine::worker::{Demand, Outcome, Pool, Step, Work, Worker};
+use warpsim_engine::worker::{BadInput, Demand, Outcome, Pool, Step, Work, Worker};
 use warpsim_engine::{Ledger, catch_hook_panics, on_poisoned_lock};
 use warpsim_model::{Bytes, Model, Random};
 
@@ -179,7 +179,11 @@ impl<M: Model> Seat<'_, M> {
             (WorkerTransport { region: self.region, worker: self.me }, false);
         loop {
             let step = self.worker.step(&mut transport, may_steal || self.waiter.steals_at_once());
-            match step.or_else(|error| self.fail(&WorkerMessage::Failed(error.to_string())))? {
+            let step = step.or_else(|error| match error {
+                BadInput::FastPath(failure) => self.fail(&WorkerMessage::FastPathFailed(failure.0)),
+                _ => self.fail(&WorkerMessage::Failed(error.to_string())),
+            });
+            match step? {
                 Step::Worked(work) => self.record_work(work)?,
                 Step::Idle if shift_ends.is_some_and(|end| self.stopwatch.last() >= end) => {
                     return Ok(Continue(()));

@@ -4,7 +4,6 @@ use warpsim_model::kernel::{self, Narrow};
 use warpsim_model::{Header, Hops, Impossible, Model, Wires};
 
 use super::run::Run;
-use crate::current_event::CurrentEvent;
 use crate::fetch::AHEAD;
 use crate::panics::hook;
 
@@ -58,10 +57,7 @@ impl<M: Model> Streak<'_, '_, M> {
     /// Says before which ticket it ends.
     #[inline(always)]
     fn begin(&self) -> usize {
-        let Run { tickets, in_hand, order, arrivals, events, .. } = &*self.run;
-        let place = tickets[*in_hand].place;
-        // A hop is too short to name, so one that never ends is blamed on the event before it, or on this one.
-        CurrentEvent::installed().marker()(order.key_at(place, arrivals, events), self.run.receiver(place));
+        let Run { tickets, in_hand, .. } = &*self.run;
         match self.end {
             u32::MAX => tickets.len(),
             end => {
@@ -86,14 +82,16 @@ impl<M: Model> Run<'_, M> {
         if batch.start == 0 && !self.events.is_empty() {
             self.anticipate_envelopes();
         }
-        let (arrivals, lps, first_lp) = (self.arrivals, &*self.lps, self.block.start);
+        let (arrivals, lps, first_lp, order) = (self.arrivals, &*self.lps, self.block.start, self.order);
         let batch = self.tickets[batch.clone()].iter().zip(&mut self.notes[batch]);
         hook(
             "the `route` of a hop",
             #[inline(always)]
             || {
                 for (ticket, way) in batch {
-                    if let Some(arrival) = arrivals.get(ticket.place as usize) {
+                    if let Some(arrival) = arrivals.get(ticket.place as usize)
+                        && order.may_hop(arrival.address().to())
+                    {
                         let address = arrival.address();
                         let switch = &lps[address.to().0.wrapping_sub(first_lp) as usize].process.state;
                         *way = route(switch, address.port(), &arrival.header);
@@ -118,7 +116,7 @@ impl<M: Model> Run<'_, M> {
                 self.fetch_for_hops();
             }
             let has_hopped = match self.arrivals.get(ticket.place as usize) {
-                Some(arrival) => {
+                Some(arrival) if self.order.may_hop(arrival.address().to()) => {
                     let (address, way) =
                         (arrival.address(), if IS_ROUTED { self.notes[self.in_hand] } else { 0 });
                     let switch =
@@ -126,7 +124,7 @@ impl<M: Model> Run<'_, M> {
                     let wires = &mut kernel::wires_of(arrival, self.order.base, self.call.effects);
                     hop(switch, address.port(), &arrival.header, way, wires)
                 }
-                None => {
+                _ => {
                     std::hint::cold_path();
                     false
                 }

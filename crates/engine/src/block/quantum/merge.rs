@@ -21,14 +21,15 @@ impl<M: Model> Run<'_, M> {
             self.totals.merge(Totals::of_narrow(self.arrivals, self.order.base));
         }
         if let Some((itinerary, stage, length)) = visits {
-            let Err(reason) = catch("the handler", || self.run_visits(itinerary, stage, length)).flatten()
-            else {
-                return;
-            };
-            self.fail(&reason);
-            self.abandon_visits(itinerary);
+            if catch("a visit", || self.run_visits(itinerary, stage, length)).flatten().is_err() {
+                self.abandon();
+            }
+            return;
         }
         while let Err(reason) = catch("the handler", || self.run_rest()).flatten() {
+            if let Running::Hop = self.running {
+                return self.abandon();
+            }
             self.fail(&reason);
         }
     }
@@ -37,7 +38,7 @@ impl<M: Model> Run<'_, M> {
     #[inline(never)]
     fn run_rest(&mut self) -> Result<(), Impossible> {
         let note_event = CurrentEvent::installed().marker();
-        if self.order.stage != Some(1) && !self.arrivals.is_empty() && self.run_switches(&note_event)? {
+        if self.has_hops && !self.arrivals.is_empty() && self.run_switches(&note_event)? {
             return Ok(());
         }
         if self.is_cold {
@@ -120,7 +121,7 @@ impl<M: Model> Run<'_, M> {
             let alarm =
                 self.call.effects.quantum.alarm.map(|alarm| self.order.rank(alarm.to, alarm.key.time()));
             let end = self.late.peek().map_or(u32::MAX, |late| late.0.0).min(alarm.unwrap_or(u32::MAX));
-            self.running = Running::Hop;
+            self.begin_hops();
             let (model, mut verdict) = (self.call.model, None);
             model.hop(Streak { run: self, end, verdict: &mut verdict });
             let Some(verdict) = verdict else { return Ok(false) };

@@ -11,7 +11,7 @@
 //!    A model may have a tighter loop of its own, for [hops] or for [visits].
 //! 4. What was sent to other blocks is put in the mail.
 //!
-//! Nothing here is ever undone, so a failure is a real bug.
+//! Nothing here is ever undone, so a handler's failure is a real bug. Any other is a [`FastPathFailure`](super::FastPathFailure).
 
 mod credits;
 mod fetching;
@@ -23,7 +23,7 @@ mod visits;
 
 use order::Order;
 use run::{Run, Running};
-use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES, Stub};
+use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES, SWITCHES, Stub};
 use warpsim_model::{LpId, Model, Time};
 
 use super::calendar::quanta::Taken;
@@ -38,8 +38,6 @@ const BUSY: usize = 96;
 /// What was warmed up stays so only if the LPs, and so many bytes for each event of a turn, come to no more than this.
 const WARM_BYTES: u64 = 1 << 20;
 const BYTES_AN_EVENT: u64 = 40;
-/// With fewer events than this, most visits would have only one.
-const LEAST_VISITED: usize = 32;
 
 impl<M: Model> Turn<'_, M> {
     /// Begins a turn: warms up the LPs of each stage that was busy in the last.
@@ -147,8 +145,9 @@ impl<M: Model> Turn<'_, M> {
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
         let order = Order::new(calendar, stage, events);
+        let (is_fast, least) = (!self.setup.is_cautious, self.setup.tuning.least_visited);
         let visited_stage =
-            stage.filter(|_| self.model.has_visits() && (LEAST_VISITED..=Stub::PLACES).contains(&events));
+            stage.filter(|_| is_fast && self.model.has_visits() && (least..=Stub::PLACES).contains(&events));
         let tickets = if visited_stage.is_some() { &[] } else { order.sort(due, sorter) };
 
         let mut least_delays = *lookaheads;
@@ -177,6 +176,7 @@ impl<M: Model> Turn<'_, M> {
             late,
             unusual,
             limit,
+            has_hops: is_fast && stage.is_none_or(|stage| stage == SWITCHES),
             is_cold,
             tickets,
             notes: &mut notes[..events],

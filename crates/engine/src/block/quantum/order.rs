@@ -1,6 +1,6 @@
 //! The order in which a quantum runs its events: by their keys, and first by their LPs' positions if it is staged.
 
-use warpsim_model::kernel::{Arrival, Contents, Envelope, Key, Narrow, Places};
+use warpsim_model::kernel::{Arrival, Contents, Envelope, Key, Narrow, Places, SWITCHES};
 use warpsim_model::{Event, LpId, Time};
 
 use crate::block::calendar::Calendar;
@@ -28,6 +28,12 @@ impl<'a> Order<'a> {
         let bits = stage.map_or(0, |stage| places.bits(stage));
         let (position_mask, time_scale) = (!(u64::MAX >> bits), calendar.time_scale() >> bits);
         Self { places, base, stage, events, position_mask, time_scale }
+    }
+
+    /// Whether a packet at this LP is offered to the model's hop.
+    #[inline(always)]
+    pub fn may_hop(&self, lp: LpId) -> bool {
+        self.stage.unwrap_or_else(|| self.places.stage(lp)) == SWITCHES
     }
 
     /// Gives that of the [rank](Self::rank) of an event that is due so long after the base.

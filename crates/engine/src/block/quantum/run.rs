@@ -5,13 +5,13 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use warpsim_model::kernel::{self, Arrival, Call, Envelope, Key, Narrow};
-use warpsim_model::{Event, Impossible, LpId, Model};
+use warpsim_model::{Event, Impossible, LpId, Model, Time};
 
 use super::order::Order;
-use crate::block::Lp;
 use crate::block::calendar::sorting::Ticket;
 use crate::block::quantum_room::Late;
-use crate::current_event::CurrentEvent;
+use crate::block::{Bug, FastPathFailure, Lp};
+use crate::current_event::{self, CurrentEvent};
 use crate::lookahead::Lookaheads;
 use crate::panics::attempt;
 use crate::{Diagnostic, Totals};
@@ -38,6 +38,8 @@ pub(super) struct Run<'a, M: Model> {
     pub late: &'a mut BinaryHeap<Late>,
     pub unusual: &'a mut Vec<Envelope<M::Event>>,
     pub limit: Key,
+    /// Whether any of its packets [may hop](Order::may_hop).
+    pub has_hops: bool,
     /// Whether the LPs may have left the cache.
     pub is_cold: bool,
     /// A number for each ticket: the way that its packet is to hop, for so many as are `routed`. Where there are no hops,
@@ -54,18 +56,35 @@ pub(super) struct Run<'a, M: Model> {
     /// How many of the events are counted otherwise: credits that were recalled, and envelopes that became the alarm.
     pub recalled: usize,
     /// The earliest failure so far.
-    pub bug: Option<(Key, Box<Diagnostic>)>,
+    pub bug: Option<(Key, Bug)>,
 }
 
 impl<M: Model> Run<'_, M> {
+    #[inline(always)]
+    pub fn begin_hops(&mut self) {
+        self.running = Running::Hop;
+        self.mark_stretch(CurrentEvent::installed(), LpId(self.block.start));
+    }
+
+    /// Has a call that never returns blamed on the whole quantum.
+    #[inline(always)]
+    pub fn mark_stretch(&self, current_event: CurrentEvent<'static>, lp: LpId) {
+        current_event.marker()(current_event::Call::stretch(self.limit.time()), lp);
+    }
+
     /// For an event in a streak of hops, which an alarm ends.
     #[inline(never)]
     pub fn handle_in_hand(&mut self) -> Result<(), Impossible> {
-        let had_alarm = self.call.effects.quantum.alarm.is_some();
-        self.handle(self.tickets[self.in_hand].place, &CurrentEvent::installed().marker())?;
+        let (had_alarm, place) =
+            (self.call.effects.quantum.alarm.is_some(), self.tickets[self.in_hand].place);
+        self.running = Running::At(place);
+        self.handle(place, &CurrentEvent::installed().marker())?;
         let quantum = &mut self.call.effects.quantum;
         quantum.handlers_run += 1;
         quantum.needs_attention |= quantum.alarm.is_some() != had_alarm;
+        if !quantum.needs_attention {
+            self.begin_hops();
+        }
         Ok(())
     }
 
@@ -159,6 +178,22 @@ impl<M: Model> Run<'_, M> {
     #[inline(never)]
     fn attend_to_all(&mut self) -> Result<(), Impossible> {
         self.lookaheads.check(self.call.model, &self.running_event(), &self.call.effects.sends)?;
+        self.sort_out_effects();
+        Ok(())
+    }
+
+    /// The same for a batch at an LP, whose sends were made at the times of these `departures`.
+    #[inline(never)]
+    pub fn attend_to_batch(&mut self, lp: LpId, departures: &[Time]) -> Result<(), Impossible> {
+        self.call.effects.quantum.needs_attention = false;
+        for (sent, &time) in self.call.effects.sends.iter().zip(departures) {
+            self.lookaheads.check_one(self.call.model, (lp, time), sent)?;
+        }
+        self.sort_out_effects();
+        Ok(())
+    }
+
+    fn sort_out_effects(&mut self) {
         while let Some(sent) = self.call.effects.sends.pop() {
             let is_running = |stage| self.order.places.stage(sent.to) == stage;
             if self.block.contains(&sent.to.0)
@@ -178,7 +213,6 @@ impl<M: Model> Run<'_, M> {
                 self.add_late(credit);
             }
         }
-        Ok(())
     }
 
     #[inline(always)]
@@ -189,7 +223,28 @@ impl<M: Model> Run<'_, M> {
         self.events.push(envelope);
     }
 
-    /// Describes the failure of the event in hand. Only earlier events still matter, since one of them may fail too.
+    /// After a failure in a hop or a visit. The handler might have failed otherwise, or not at all, and no state is kept
+    /// to try it on. So GVT must not pass any of these events.
+    #[cold]
+    pub fn abandon(&mut self) {
+        let places = 0..(self.arrivals.len() + self.events.len()) as u32;
+        let first = places
+            .map(|place| self.order.key_at(place, self.arrivals, self.events))
+            .fold(self.limit, Key::min);
+        self.bug = Some((first, Err(FastPathFailure(self.limit.time()))));
+        self.call.effects.quantum.refuse_alarms();
+        self.drop_effects();
+        self.late.clear();
+    }
+
+    fn drop_effects(&mut self) {
+        let effects = &mut *self.call.effects;
+        effects.clear();
+        effects.quantum.early.recalled.clear();
+        (effects.departures, effects.quantum.needs_attention) = (None, false);
+    }
+
+    /// Describes the handler's failure at the event in hand. Only earlier events still matter, since one of them may fail too.
     #[cold]
     pub fn fail(&mut self, reason: &Impossible) {
         let trigger = &self.running_event();
@@ -205,10 +260,8 @@ impl<M: Model> Run<'_, M> {
                 port.map(|port| kernel::recall(port, trigger.key, &mut effects.quantum))
             });
         }
-        effects.clear();
-        effects.quantum.early.recalled.clear();
-        effects.quantum.needs_attention = false;
-        self.bug = Some((trigger.key, Box::new(Diagnostic::of_event(*model, trigger, state, reason))));
+        self.bug = Some((trigger.key, Ok(Box::new(Diagnostic::of_event(*model, trigger, state, reason)))));
+        self.drop_effects();
         self.limit = trigger.key;
         self.late.retain(|&Reverse((_, key, _))| key < trigger.key);
         // Those are left to run as late ones.

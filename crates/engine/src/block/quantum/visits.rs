@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use warpsim_model::kernel::{self, Envelope, Itinerary, Key, Narrow, Stub};
+use warpsim_model::kernel::{self, Envelope, Itinerary, Key, Narrow, SWITCHES, Stub};
 use warpsim_model::{Event, Impossible, LpId, Model, Time, Visitor, Visits};
 
 use super::run::{Run, Running};
@@ -42,20 +42,8 @@ impl<M: Model> Run<'_, M> {
         itinerary.reset(self.lps.len(), packets + self.events.len());
         itinerary.add(0, self.arrivals.iter().map(|arrival| arrival.address().to()), self.block.start);
         itinerary.add(packets, self.events.iter().map(|envelope| envelope.to), self.block.start);
-        model.visit(stage == 0, Tour { run: self, itinerary, bucket_length, verdict: &mut verdict });
+        model.visit(stage == SWITCHES, Tour { run: self, itinerary, bucket_length, verdict: &mut verdict });
         verdict.expect("`Model::has_visits` needs `Model::visit`")
-    }
-
-    /// After a visit has failed: leaves the events that have not run, and still matter, to run as late ones.
-    #[cold]
-    pub fn abandon_visits(&mut self, itinerary: &Itinerary) {
-        let failed = self.running_event().to.0 - self.block.start;
-        let unvisited = itinerary.lps().iter().skip_while(|&&lp| lp != failed).skip(1);
-        for place in unvisited.flat_map(|&lp| itinerary.places(lp)) {
-            if self.order.key_at(place, self.arrivals, self.events) < self.limit {
-                self.make_late(place);
-            }
-        }
     }
 
     #[inline(never)]
@@ -184,20 +172,8 @@ impl<M: Model> Run<'_, M> {
         while let Some(place) = itinerary.take_from(index, arrivals.len()) {
             self.take_envelope(place);
         }
-        current_event.marker()(Key::at(base), lp);
-        let process = &mut self.lps[index as usize].process;
-        let is_taken = V::TAKES_BATCHES
-            && self.late.is_empty()
-            && visitor.select(&mut process.state).is_some_and(|state| {
-                // The batch is blamed for whatever goes wrong, as if it were one event.
-                self.running = Running::Alarm(Envelope {
-                    key: Key::at(base),
-                    to: lp,
-                    event: V::ALARM.as_alarm().unwrap_or(0),
-                });
-                let cx = &mut kernel::context(&mut self.call, lp, Key::ZERO, &mut process.counters);
-                visitor.on_batch(state, itinerary.batch(index, arrivals, [base, self.limit.time()]), cx)
-            });
+        self.mark_stretch(current_event, lp);
+        let is_taken = V::TAKES_BATCHES && self.offer_batch(index, visitor, itinerary)?;
         let mut packets =
             if is_taken { &[] } else { itinerary.sorted(index, arrivals, [base, bucket_length]) };
         loop {
@@ -211,6 +187,35 @@ impl<M: Model> Run<'_, M> {
                 packets = &packets[1..];
             }
         }
+    }
+
+    /// Offers the visitor all of an LP's packets, if it has no other events but an alarm. Says whether it has taken them.
+    #[inline(always)]
+    fn offer_batch(
+        &mut self,
+        index: u32,
+        visitor: &mut impl Visitor<M>,
+        itinerary: &mut Itinerary,
+    ) -> Result<bool, Impossible> {
+        // A credit that has been counted early may yet have to happen among the packets.
+        if !self.late.is_empty() || !self.call.effects.quantum.early.refunds.is_empty() {
+            return Ok(false);
+        }
+        let (lp, process) = (LpId(self.block.start + index), &mut self.lps[index as usize].process);
+        let Some(state) = visitor.select(&mut process.state) else { return Ok(false) };
+        let batch = itinerary.batch(index, self.arrivals, [self.order.base, self.limit.time()]);
+        self.call.effects.departures = Some(Vec::new());
+        let key = Key::of_packet(self.order.base, lp, 0);
+        let is_taken = visitor.on_batch(
+            state,
+            batch,
+            &mut kernel::context(&mut self.call, lp, key, &mut process.counters),
+        );
+        let departures = self.call.effects.departures.take().unwrap_or_default();
+        if self.call.effects.quantum.needs_attention {
+            self.attend_to_batch(lp, &departures)?;
+        }
+        Ok(is_taken)
     }
 
     /// Gives the visitor `packets` and alarms, until the next event is another or one needs attention.
@@ -238,7 +243,7 @@ impl<M: Model> Run<'_, M> {
                 (*slot, self.alarms, self.running) = (None, self.alarms + 1, Running::Alarm(alarm));
                 self.totals.count(&alarm.map(|_| V::ALARM));
                 current_event.move_to(alarm.key);
-                kernel::move_to(cx, alarm.key.time());
+                kernel::move_to(cx, alarm.key);
                 visitor.on_alarm(state, cx);
             } else if let [stub, rest @ ..] = *packets
                 && next < until
@@ -246,8 +251,9 @@ impl<M: Model> Run<'_, M> {
                 (*packets, self.running) = (rest, Running::At(stub.place()));
                 let arrival = &self.arrivals[stub.place() as usize];
                 let port = arrival.address().port();
-                current_event.move_to_packet(next, port);
-                kernel::move_to(cx, next);
+                let key = Key::of_packet(next, lp, port);
+                current_event.move_to(key);
+                kernel::move_to(cx, key);
                 visitor.on_packet(state, (port, &arrival.header), cx)?;
             } else {
                 return Ok(());

@@ -1,13 +1,13 @@
 //! Visits run a quantum's LPs one after another. The failure that halts the run must still be the earliest.
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::gvt::Grid;
-use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::sequential::simulate;
-use warpsim_engine::worker::{NoPeers, Optimism, Options, Outcome, Pool, Step, Worker};
+use warpsim_engine::worker::Optimism;
 use warpsim_model::{
     Context, Event, Header, Impossible, LpId, Model, Portable, Segment, Time, Visitor, Visits, ensure, mix,
 };
+
+use crate::{assert_named, host};
 
 const LPS: u32 = 40;
 const DELAY: Time = Time(1000);
@@ -17,6 +17,8 @@ const END: Time = Time(12_000);
 struct Tickers {
     seed: u64,
     rarity: u64,
+    /// The LP at which the handler does more than the visitor, if any.
+    odd_one: Option<LpId>,
 }
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
@@ -121,6 +123,9 @@ impl Model for Tickers {
         event: &Happening,
         cx: &mut Context<Self>,
     ) -> Result<(), Impossible> {
+        if self.odd_one == Some(cx.me()) && cx.now() >= Time(5000) {
+            *past ^= 1;
+        }
         match event {
             Happening::Tick => self.on_alarm(past, cx),
             Happening::Note => *past = mix(!*past),
@@ -132,17 +137,7 @@ impl Model for Tickers {
 
 /// Returns whether it failed.
 fn assert_ends_as_the_reference(model: &Tickers) -> bool {
-    let plan = Partition::new(&model.layout(), &ClusterShape::even(1, 1)).plan(0, 1);
-    let options = Options { optimism: Optimism::None, ..Options::default() };
-    let pool = Pool::new(&model.layout(), &plan, Grid::new(1), &options, Time::ZERO);
-    let mut worker = Worker::new(model, &pool, 0, None);
-    let outcome = loop {
-        match worker.step(&mut NoPeers, false).unwrap() {
-            Step::Outcome(Outcome::Ended(ledger)) => break Ok(ledger.totals),
-            Step::Outcome(Outcome::Halted(bug)) => break Err(Box::new(bug.unwrap())),
-            _ => {}
-        }
-    };
+    let outcome = host::simulate(model, 1, Optimism::None).map(|ledger| ledger.totals);
     assert_eq!(outcome, simulate(model).map(|ledger| ledger.totals), "seed {}", model.seed);
     outcome.is_err()
 }
@@ -150,13 +145,21 @@ fn assert_ends_as_the_reference(model: &Tickers) -> bool {
 #[test]
 fn visits_keep_the_order_of_packets_alarms_and_other_events_that_tie() {
     for seed in 0..24 {
-        assert!(!assert_ends_as_the_reference(&Tickers { seed, rarity: u64::MAX }));
+        assert!(!assert_ends_as_the_reference(&Tickers { seed, rarity: u64::MAX, odd_one: None }));
     }
 }
 
 #[test]
 fn the_earliest_failure_halts_the_run_whichever_lp_is_visited_first() {
     for seed in 0..60 {
-        assert!(assert_ends_as_the_reference(&Tickers { seed, rarity: 60 }));
+        assert!(assert_ends_as_the_reference(&Tickers { seed, rarity: 60, odd_one: None }));
     }
+}
+
+#[test]
+fn the_check_names_when_and_where_a_visitor_differs_from_the_handler() {
+    let model = Tickers { seed: 5, rarity: u64::MAX, odd_one: Some(LpId(0)) };
+    let diagnostic = assert_named(&model, "`Model::visit`");
+    assert!(diagnostic.lp == "LP 0" && (5000..5250).contains(&diagnostic.time_ps), "{diagnostic:?}");
+    assert!(warpsim_engine::check::simulate(&Tickers { odd_one: None, ..model }).is_ok());
 }

@@ -5,6 +5,9 @@
 //! Tokens earn [credit](crate::wallet) for others, any event may spend some, and a purchase that has to wait starts a token when it is paid.
 //! Tokens also send packets over wires, which a switch passes on in a hop unless it is deep in debt.
 
+mod message;
+mod visitor;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Mutex, MutexGuard};
@@ -12,11 +15,14 @@ use std::sync::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
     Cell, Context, Credit, Credits, Event, Header, Hops, Impossible, Layers, Link, LpId, Model, Output,
-    PORTS, Packed, Portable, Random, Segment, TableId, Time, Wires, ensure, impossible, mix,
+    PORTS, Portable, Random, Segment, TableId, Time, Visits, Wires, ensure, impossible, mix,
 };
 
+use self::message::{Message, Padding, header};
+use self::visitor::Visit;
 use crate::design::Design;
 use crate::dice::Dice;
+use crate::extras::{Extras, Flaw};
 use crate::wallet::{WALLETS, Wallet, random_sum};
 
 /// A row for each event: its time, sender, LP and payload, and the state that it left.
@@ -25,8 +31,12 @@ pub const EVENTS: TableId = TableId(0);
 pub const STATES: TableId = TableId(1);
 pub type Row = [Cell; 5];
 
+/// The number of the credits that [fill slots](Tangle::fill_slot).
+const SLOT_NUMBER: u16 = PORTS - 1;
+
 pub struct Tangle {
     design: Design,
+    pub extras: Extras,
     witness: Mutex<Witness>,
 }
 
@@ -47,112 +57,15 @@ pub struct Witness {
     pub failed_ahead: bool,
     /// A switch took a packet in a hop.
     pub hopped: bool,
-}
-
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
-pub enum Message {
-    Token { hops: u8, stamp: u64, padding: Padding },
-    Request(u32),
-    Acknowledgement { request: u32, stamp: u64 },
-    Deadline(u32),
-    Timer,
-    Alarm(u8),
-    Greeting { stamp: u64 },
-    Fuse { is_maintenance: bool },
-    Credit(Credit),
-    Packet { port: u16, hops: u8, stamp: u64 },
-}
-
-impl Event for Message {
-    fn is_maintenance(&self) -> bool {
-        match *self {
-            Self::Timer | Self::Greeting { .. } => true,
-            Self::Deadline(request) => request % 2 == 0,
-            Self::Fuse { is_maintenance } => is_maintenance,
-            Self::Token { .. }
-            | Self::Request(_)
-            | Self::Alarm(_)
-            | Self::Acknowledgement { .. }
-            | Self::Credit(_)
-            | Self::Packet { .. } => false,
-        }
-    }
-
-    fn as_credit(&self) -> Option<Credit> {
-        if let Self::Credit(credit) = *self { Some(credit) } else { None }
-    }
-
-    fn from_credit(credit: Credit) -> Option<Self> {
-        Some(Self::Credit(credit))
-    }
-
-    fn from_packet(port: u16, &[hops, .., low, high]: &Header) -> Option<Self> {
-        Some(Self::Packet { port, hops: hops as u8, stamp: Packed::join(low, high) })
-    }
-
-    fn as_packet(&self) -> Option<(u16, Header)> {
-        let Self::Packet { port, hops, stamp } = *self else { return None };
-        Some((port, header(hops, stamp)))
-    }
-
-    fn as_alarm(&self) -> Option<u32> {
-        if let Self::Alarm(rings) = *self { Some(rings.into()) } else { None }
-    }
-
-    fn from_alarm(rings: u32) -> Option<Self> {
-        Some(Self::Alarm(rings as u8))
-    }
-
-    /// Odd and even numbers of fields are packed, and the rest is left to serde, so that batches mix them.
-    fn pack(&self) -> Option<Packed> {
-        match *self {
-            Self::Request(request) => Some(Packed::new(0, [request]).on_link()),
-            Self::Greeting { stamp } => Some(Packed::new(1, Packed::split(stamp))),
-            Self::Token { hops, stamp, padding: Padding(0) } if hops % 2 == 0 => {
-                let [low, high] = Packed::split(stamp);
-                Some(Packed::new(2, [hops.into(), low, high]).on_link())
-            }
-            _ => None,
-        }
-    }
-
-    fn unpack(packed: &Packed) -> Option<Self> {
-        match (packed.form, packed.fields) {
-            (0, [request, ..]) => Some(Self::Request(request)),
-            (1, [low, high, ..]) => Some(Self::Greeting { stamp: Packed::join(low, high) }),
-            (2, [hops, low, high, ..]) => {
-                Some(Self::Token { hops: hops as u8, stamp: Packed::join(low, high), padding: Padding(0) })
-            }
-            _ => None,
-        }
-    }
-}
-
-fn header(hops: u8, stamp: u64) -> Header {
-    let [low, high] = Packed::split(stamp);
-    [hops.into(), 0, 0, 0, 0, 0, low, high]
+    /// A visitor took a packet by itself, and several in a batch.
+    pub visited: bool,
+    pub batched: bool,
+    pub reused_key: bool,
 }
 
 /// The first of the ports, one for each wallet, at which all LPs hear from this one. The last LPs have none.
 fn first_port(sender: LpId) -> Option<u16> {
     u16::try_from(sender.index() * WALLETS).ok().filter(|&port| port < PORTS)
-}
-
-/// This many bytes on the wire, which fill batches and frames.
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
-#[serde(into = "String", from = "String")]
-pub struct Padding(u16);
-
-impl From<Padding> for String {
-    fn from(padding: Padding) -> Self {
-        " ".repeat(padding.0.into())
-    }
-}
-
-impl From<String> for Padding {
-    fn from(text: String) -> Self {
-        Self(text.len() as u16)
-    }
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -172,6 +85,10 @@ pub struct Node {
     links: Vec<(Link, Time)>,
     /// How many credits it has numbered.
     numbered: u16,
+    /// How many of its alarms are pending.
+    alarms: u32,
+    /// When the packet and the credit that followed its last request arrive.
+    slot: Time,
 }
 
 impl Node {
@@ -182,7 +99,7 @@ impl Node {
 
 impl Tangle {
     pub fn new(seed: u64) -> Self {
-        Self { design: Design::random(seed), witness: Mutex::default() }
+        Self { design: Design::random(seed), extras: Extras::random(seed), witness: Mutex::default() }
     }
 
     pub fn has_credits(&self) -> bool {
@@ -213,14 +130,18 @@ impl Tangle {
                     self.send_token(node, hops / 4, &mut dice, cx);
                 }
                 if dice.chance(0.2) {
-                    self.set_alarm(2, &mut dice, cx);
+                    self.set_alarm(node, 2, &mut dice, cx);
                 }
                 if dice.chance(self.design.packets) {
                     self.send_packet(node, hops.min(6), &mut cx.wires());
                 }
             }
-            Message::Alarm(0) => {}
-            Message::Alarm(rings) => self.set_alarm(rings - 1, &mut dice, cx),
+            Message::Alarm(rings) => {
+                node.alarms -= 1;
+                if rings > 0 {
+                    self.set_alarm(node, rings - 1, &mut dice, cx);
+                }
+            }
             Message::Request(request) => {
                 let last = node.served.insert(cx.sender(), request).unwrap_or(0);
                 ensure!(request == last + 1, "request {request} follows {last}");
@@ -236,6 +157,11 @@ impl Tangle {
                 node.acknowledged += 1;
                 ensure!(request == node.acknowledged, "request {request} was acknowledged out of turn");
                 self.request(node, &mut dice, cx);
+            }
+            Message::Deadline(request) if self.extras.reuses_keys && node.acknowledged < request => {
+                self.witness().reused_key = true;
+                let (time, stamp) = (node.slot + Time(dice.below(2)), dice.pick(&[0, node.stamp]));
+                (0..dice.size(3)).for_each(|_| self.fill_slot(node, time, stamp, cx));
             }
             Message::Deadline(request) => ensure!(node.acknowledged >= request, "request {request} is lost"),
             Message::Timer => {
@@ -268,7 +194,7 @@ impl Tangle {
             for _ in 0..dice.size(8) {
                 let (link, delay) = (cx.link_to(to), self.design.delay(cx.me(), to, dice));
                 let sum = random_sum(self.design.largest_credit, dice);
-                match first_port(cx.me()).filter(|_| delay > Time::ZERO && node.numbered < PORTS) {
+                match first_port(cx.me()).filter(|_| delay > Time::ZERO && node.numbered < SLOT_NUMBER) {
                     Some(first) => {
                         let credit = Credit::new(first + sum.port(), sum.channel(), sum.amount()).unwrap();
                         cx.wires().return_credit(link, delay, credit, node.numbered);
@@ -297,8 +223,9 @@ impl Tangle {
         let dice = &mut Random::new(node.stamp, 0);
         let choice = dice.index(node.links.len());
         let (link, last) = &mut node.links[choice];
-        *last =
-            (wires.now() + self.design.delay(node.me, link.lp(), dice)).max(wires.now().max(*last) + Time(1));
+        let haste = Time(self.extras.has(Flaw::Lookahead, node.stamp).into());
+        let delay = self.design.delay(node.me, link.lp(), dice).saturating_sub(haste);
+        *last = (wires.now() + delay).max(wires.now().max(*last) + Time(1));
         wires.send_packet(*link, port, *last - wires.now(), &header(0, node.stamp), |header| {
             header[0] = hops.into()
         });
@@ -306,10 +233,8 @@ impl Tangle {
 
     /// Has a switch that owes so much pass a packet on, if that is all that there is to do.
     fn pass_on(&self, node: &mut Node, message: Message, owed: u64, wires: &mut Wires<Self>) -> bool {
-        let Message::Packet { hops, stamp, .. } = message else { return false };
-        let is_plain = self.design.is_switch(node.me)
-            && stamp % 4 > 0
-            && owed <= 4 * u64::from(self.design.largest_credit);
+        let Message::Packet { hops, .. } = message else { return false };
+        let is_plain = self.is_plain(node, message, owed);
         if is_plain {
             node.stamp = mix(node.stamp ^ hash(&message)).wrapping_add(wires.now().0);
             self.send_packet(node, hops, wires);
@@ -317,16 +242,35 @@ impl Tangle {
         is_plain
     }
 
-    fn request(&self, node: &Node, dice: &mut Random, cx: &mut Context<Self>) {
+    fn is_plain(&self, node: &Node, message: Message, owed: u64) -> bool {
+        self.design.is_switch(node.me)
+            && matches!(message, Message::Packet { stamp, .. } if stamp % 4 > 0)
+            && owed <= 4 * u64::from(self.design.largest_credit)
+    }
+
+    /// Sends a client's server a packet and a credit, which arrive at this `time`.
+    fn fill_slot(&self, node: &Node, time: Time, stamp: u64, cx: &mut Context<Self>) {
+        let Some(port) = first_port(node.me) else { return };
+        let (link, delay) = (cx.link_to(node.server), time - cx.now());
+        cx.send_packet(link, port + 1, delay, &header(2, stamp), |_| {});
+        cx.wires().return_credit(link, delay, Credit::truncated(port, 0, 1 + stamp as u32 % 7), SLOT_NUMBER);
+    }
+
+    fn request(&self, node: &mut Node, dice: &mut Random, cx: &mut Context<Self>) {
         let request = node.acknowledged + 1;
         if request <= self.design.requests {
             self.send(node.server, Message::Request(request), dice, cx);
             let round_trip = self.design.longest_delay(cx.me(), node.server) * 2;
             cx.schedule(round_trip + Time(1), Message::Deadline(request));
+            if self.extras.reuses_keys {
+                node.slot = node.slot.max(cx.now() + round_trip * 2 + Time(1)) + Time(1);
+                self.fill_slot(node, node.slot, 0, cx);
+            }
         }
     }
 
-    fn set_alarm(&self, rings: u8, dice: &mut Random, cx: &mut Context<Self>) {
+    fn set_alarm(&self, node: &mut Node, rings: u8, dice: &mut Random, cx: &mut Context<Self>) {
+        node.alarms += 1;
         let delay = Time(self.design.delay(cx.me(), cx.me(), dice).0 >> dice.below(8));
         cx.schedule(delay, Message::Alarm(rings));
     }
@@ -361,10 +305,13 @@ impl Model for Tangle {
         let dice = &mut Random::new(cx.random().bits(), 0);
         let others = &mut Random::new(design.seed, me.0.into());
         let neighbours = BTreeSet::from_iter((0..3).map(|_| design.destination(me, others)));
-        let node = Node {
+        self.extras.trip(Flaw::Start, design.seed + u64::from(me.0));
+        let mut node = Node {
             me,
             links: neighbours.into_iter().map(|to| (cx.link_to(to), Time::ZERO)).collect(),
             numbered: 0,
+            alarms: 0,
+            slot: Time::ZERO,
             ballast: vec![u64::MAX; dice.index(design.ballast + 1)],
             server: design.destination(me, dice),
             revivals_left: dice.pick(&[0, 1, 3]),
@@ -377,7 +324,7 @@ impl Model for Tangle {
             self.send_token(&node, design.hops, dice, cx);
         }
         if dice.chance(design.clients) {
-            self.request(&node, dice, cx);
+            self.request(&mut node, dice, cx);
         }
         if dice.chance(design.greeters) {
             cx.schedule(design.delay(me, me, dice), Message::Timer);
@@ -407,7 +354,7 @@ impl Model for Tangle {
     }
 
     fn credits<'lp>(&self, node: &'lp mut Node, port: u16) -> Option<&'lp mut Credits> {
-        Some(&mut node.wallets[usize::from(port) % WALLETS].credits)
+        self.extras.counts_credits.then_some(&mut node.wallets[usize::from(port) % WALLETS].credits)
     }
 
     fn least_delay(&self) -> Time {
@@ -431,27 +378,48 @@ impl Model for Tangle {
     }
 
     fn hop(&self, hops: impl Hops<Self>) {
+        if !self.extras.has_hops {
+            return;
+        }
         let hop = |node: &mut Node, port, header: &Header, wires: &mut Wires<Self>| {
+            assert!(self.is_switch(node.me), "a hop was offered a packet at an endpoint");
             let [owed, _] = node.wallets[0].credits.bounds(0, wires);
             let has_hopped = self.pass_on(node, Message::from_packet(port, header).unwrap(), owed, wires);
             self.witness().hopped |= has_hopped;
+            self.extras.trip(Flaw::Hop, node.stamp);
             has_hopped
         };
         if self.design.seed.is_multiple_of(3) {
             return hops.each(hop);
         }
-        let route = |node: &Node, port: u16, header: &Header| hash(&(node.me, port, header)) as u32;
+        let route = |node: &Node, port: u16, header: &Header| {
+            assert!(self.is_switch(node.me), "a packet at an endpoint was routed");
+            hash(&(node.me, port, header)) as u32
+        };
         hops.each_routed(route, |node, port, header, way, wires| {
             assert_eq!(way, route(node, port, header), "a packet was given the way of another");
             hop(node, port, header, wires)
         });
     }
 
+    fn has_visits(&self) -> bool {
+        self.extras.has_visits
+    }
+
+    fn visit(&self, are_switches: bool, visits: impl Visits<Self>) {
+        match self.extras.takes_alarms {
+            true => visits.each(Visit::<true> { model: self, are_switches, stamp: 0 }),
+            false => visits.each(Visit::<false> { model: self, are_switches, stamp: 0 }),
+        }
+    }
+
     fn tally(&self, row: Row, output: &mut Output<()>) {
+        self.extras.trip(Flaw::Tally, row[4].0);
         output.record(EVENTS, &row);
     }
 
     fn finish(&self, id: LpId, node: &Node, end: Time, output: &mut Output<()>) {
+        self.extras.trip(Flaw::Finish, node.stamp);
         let row: Row =
             [id.0.into(), end.0, node.acknowledged.into(), node.stamp, hash(&format!("{node:?}"))].map(Cell);
         output.record(STATES, &row);

@@ -1,0 +1,130 @@
+//! Checks visits, batches, routes and narrow packets, which only a worker has: one worker runs the scenario again, and must
+//! come to what the reference does.
+
+use warpsim_model::{Impossible, LpId, Model, Time, impossible};
+
+use super::output::{End, Part, Published};
+use crate::diagnostic::show;
+use crate::gvt::Grid;
+use crate::partition::{ClusterShape, Partition};
+use crate::sequential::{Pause, Sequential};
+use crate::worker::{NoPeers, Optimism, Options, Outcome, Pool, Step, Tuning, Worker};
+use crate::{Diagnostic, Ledger, Totals};
+
+/// The reference's rows are taken out after so many events.
+const EVENTS_AT_A_TIME: u64 = 1 << 14;
+
+/// What a run has come to.
+#[derive(PartialEq)]
+struct Standing {
+    totals: Totals,
+    published: Published,
+    /// The [fingerprints](Sequential::fingerprints) of its LPs, unless it has ended.
+    lps: Vec<u128>,
+}
+
+/// For a run that the reference has taken to this `end` without a failure.
+pub(super) fn check<M: Model>(model: &M, end: End) -> Result<(), Box<Diagnostic>> {
+    let usual = Options { optimism: Optimism::None, ..Options::default() };
+    // Calendars that are never tuned stage every quantum, so that each event is in a visit.
+    let tuning = Tuning { least_visited: 1, census: usize::MAX, first_bucket: Time::MAX, ..usual.tuning };
+    let all_options = [model.has_visits().then(|| Options { tuning, ..usual.clone() }), Some(usual)];
+    for until in [Some(end.time), (!end.is_partial).then_some(Time::MAX)].into_iter().flatten() {
+        let expected = by_reference(model, until);
+        for options in all_options.iter().flatten() {
+            if by_worker(model, options, until) != expected {
+                return Err(blame(model, options, until.min(end.time + Time(1))).into());
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Finds out when and where a worker goes wrong, as it has by the time `wrong`.
+fn blame<M: Model>(model: &M, options: &Options, mut wrong: Time) -> Diagnostic {
+    let mut right = Time::ZERO;
+    while right + Time(1) < wrong {
+        let middle = Time(right.0.midpoint(wrong.0));
+        let is_right = by_worker(model, options, middle) == by_reference(model, middle);
+        *if is_right { &mut right } else { &mut wrong } = middle;
+    }
+    let expected = by_reference(model, wrong);
+    let is_header = by_worker(model, &Options { is_cautious: true, ..options.clone() }, wrong) != expected;
+    let mut diagnostic =
+        Diagnostic::between_events("(the events up to that time)", right, &reason(is_header));
+    if let Some((expected, found)) = expected.zip(by_worker(model, options, wrong))
+        && let Some(lp) = expected.lps.iter().zip(&found.lps).position(|(one, other)| one != other)
+    {
+        diagnostic.lp = show(|| model.name(LpId(lp as u32)));
+    }
+    diagnostic
+}
+
+fn reason(is_header: bool) -> Impossible {
+    if is_header {
+        return impossible!(
+            "a parallel run has other events than `--sequential`. It holds a packet as the header that was sent, so \
+             `Event::as_packet` must give back every word that `Event::from_packet` was given"
+        );
+    }
+    impossible!(
+        "a parallel run fails, or differs from `--sequential` in this LP's state, in what it is sent or in what is \
+         observed. `Model::visit`, its batches and `Model::hop` must do just what the handler does, and a hop's `route` \
+         must not depend on anything that an event can change"
+    )
+}
+
+fn by_reference<M: Model>(model: &M, until: Time) -> Option<Standing> {
+    let (mut run, mut whole, tables) = (Sequential::new(model), Part::new(), model.tables());
+    loop {
+        match run.run(until, EVENTS_AT_A_TIME).ok()? {
+            Pause::BudgetSpent(_) => whole.take_rows(run.output(), &tables),
+            Pause::Reached => return Standing::of_stopped(model, whole, run, until),
+            Pause::Ended => return Standing::new(model, whole, run.finish(), Vec::new()),
+        }
+    }
+}
+
+fn by_worker<M: Model>(model: &M, options: &Options, until: Time) -> Option<Standing> {
+    let (layout, options) = (model.layout(), Options { until: Some(until), ..options.clone() });
+    let plan = Partition::new(&layout, &ClusterShape::even(1, 1)).plan(0, options.tuning.block_weight);
+    let pool = Pool::new(&layout, &plan, Grid::new(1), &options, Time::ZERO);
+    let (mut worker, mut whole, tables) = (Worker::new(model, &pool, 0, None), Part::new(), model.tables());
+    loop {
+        match worker.step(&mut NoPeers, false).ok()? {
+            // A cut would move part of the time series out of the statistics.
+            Step::Closed(_) if worker.next_cut().is_some() => whole.take_all(worker.output(), &tables),
+            Step::Outcome(Outcome::Cut(checkpoint)) => {
+                return Standing::of_stopped(
+                    model,
+                    whole,
+                    Sequential::resume(model, &checkpoint).ok()?,
+                    until,
+                );
+            }
+            Step::Outcome(Outcome::Ended(ledger)) => return Standing::new(model, whole, ledger, Vec::new()),
+            Step::Outcome(Outcome::Halted(_)) => return None,
+            _ => whole.take_rows(worker.output(), &tables),
+        }
+    }
+}
+
+impl Standing {
+    fn of_stopped<M: Model>(model: &M, whole: Part<M>, run: Sequential<M>, until: Time) -> Option<Self> {
+        let lps = run.fingerprints();
+        Self::new(model, whole, run.finish_early(until), lps)
+    }
+
+    /// There is none if `finish` has failed.
+    fn new<M: Model>(
+        model: &M,
+        mut whole: Part<M>,
+        Ledger { totals, mut output, failure }: Ledger<M::Statistics>,
+        lps: Vec<u128>,
+    ) -> Option<Self> {
+        let (tables, stop) = (model.tables(), output.stopped_at());
+        whole.take_all(&mut output, &tables);
+        let end = End { time: stop.unwrap_or(totals.end), is_partial: stop.is_some() };
+        failure.is_none().then(|| Self { totals, published: whole.publish(model, end, &tables), lps })
+    }
+}

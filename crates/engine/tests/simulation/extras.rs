@@ -1,0 +1,80 @@
+//! Which of the optional methods a [model](crate::tangle) has, and in which of its methods a failure is planted.
+
+use std::ops::Range;
+
+use warpsim_model::{Random, mix};
+
+use crate::dice::{Dice, EXTRAS_STREAM};
+
+/// The seeds that draw these. All others have hops and counted credits, and nothing more.
+pub const SEEDS: Range<u64> = 1 << 38..1 << 39;
+
+#[derive(Debug, Default)]
+pub struct Extras {
+    pub has_hops: bool,
+    pub counts_credits: bool,
+    pub has_visits: bool,
+    pub takes_batches: bool,
+    pub takes_alarms: bool,
+    pub has_layers: bool,
+    /// Whether a client that misses an acknowledgement, as it does only on a wrong guess, sends a packet or a credit with a
+    /// key that another has.
+    pub reuses_keys: bool,
+    /// What fails, in one call of so many.
+    flaw: Option<(Flaw, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    // These halt any run.
+    Start,
+    Tally,
+    Finish,
+    Lookahead,
+    // The handler does not share these, so they change no result.
+    Hop,
+    Select,
+    OnPacket,
+    OnAlarm,
+    OnBatch,
+    EndOfVisits,
+}
+
+const OF_DESIGNS: [Flaw; 4] = [Flaw::Start, Flaw::Tally, Flaw::Finish, Flaw::Lookahead];
+const OF_FAST_PATHS: [Flaw; 6] =
+    [Flaw::Hop, Flaw::Select, Flaw::OnPacket, Flaw::OnAlarm, Flaw::OnBatch, Flaw::EndOfVisits];
+
+impl Extras {
+    pub fn random(seed: u64) -> Self {
+        if !SEEDS.contains(&seed) {
+            return Self { has_hops: true, counts_credits: true, ..Self::default() };
+        }
+        let random = &mut Random::new(seed, EXTRAS_STREAM);
+        let flaw = random.pick(&[&OF_DESIGNS[..], &OF_FAST_PATHS].concat());
+        Self {
+            has_hops: random.chance(0.5),
+            counts_credits: random.chance(0.7),
+            has_visits: random.chance(0.7),
+            takes_batches: random.chance(0.7),
+            takes_alarms: random.chance(0.5),
+            // Only the check mode holds an event that really happens to the layers.
+            has_layers: random.chance(0.25) && flaw != Flaw::Lookahead,
+            reuses_keys: random.chance(0.5),
+            flaw: random.chance(0.5).then(|| (flaw, random.pick(&[3, 20, 100]))),
+        }
+    }
+
+    /// Whether a call that is told from others by this `number` has the `flaw`.
+    pub fn has(&self, flaw: Flaw, number: u64) -> bool {
+        self.flaw.is_some_and(|(planted, rarity)| planted == flaw && mix(number) % rarity == 1)
+    }
+
+    /// Panics if it has.
+    pub fn trip(&self, flaw: Flaw, number: u64) {
+        assert!(!self.has(flaw, number), "{flaw:?} has a flaw");
+    }
+
+    pub fn has_flawed_fast_path(&self) -> bool {
+        self.flaw.is_some_and(|(flaw, _)| OF_FAST_PATHS.contains(&flaw))
+    }
+}
