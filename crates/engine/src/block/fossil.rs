@@ -45,8 +45,8 @@ impl<M: Model> Turn<'_, M> {
         let quota = self.block.quota;
         self.block.history.sweep(if keeps_snapshots { quota.kept } else { 0 }, quota.spare);
         let worker = &mut *self.worker;
-        if worker.discarded.rows().cell_count() > 0 || self.plan.gvt_rounds.is_multiple_of(1024) {
-            worker.discarded = Output::default();
+        if worker.discarded.rows().cell_count() > 0 || worker.work >= worker.discarded_at + quota.discarded {
+            (worker.discarded, worker.discarded_at) = (Output::default(), worker.work);
         }
     }
 

@@ -236,7 +236,12 @@ impl<M: Model> History<M> {
     }
 
     /// Makes a stale LP's state that after its last step. Returns the work that took, in events.
-    pub fn coast_forward(&mut self, lp: &mut Lp<M>, scratch: &mut Call<M>) -> usize {
+    pub fn coast_forward(
+        &mut self,
+        lp: &mut Lp<M>,
+        scratch: &mut Call<M>,
+        enter_zone: &dyn Fn(bool),
+    ) -> usize {
         let Some(undone) = self.step(lp.mark).filter(|step| step.status == Status::Undone) else { return 0 };
         let (mut mark, mut step, mut replay) = (lp.mark, undone, Vec::new());
         while step.before.snapshot.is_none() {
@@ -244,7 +249,10 @@ impl<M: Model> History<M> {
             step = self.step(mark).expect("state is saved before the first step that can be undone");
             replay.push(&step.envelope);
         }
+        // Were the states to move out of their zone one by one, nothing could use the room that they left.
+        enter_zone(true);
         lp.process = Process::restore(self.pages[mark.slot()].snapshot(step.before));
+        enter_zone(false);
         for envelope in replay.iter().rev() {
             if let Err(reason) = lp.process.handle(envelope, scratch) {
                 panic!("a handler of {} is not deterministic: {reason}", scratch.model.name(envelope.to));

@@ -158,6 +158,7 @@ impl<M: Model> Turn<'_, M> {
         let Saved::Copy { states, pending, .. } = &own.saved else { return true };
         let mailed = self.output.mail.len();
         let events = (pending.len() + self.block.calendar.len() + mailed) * size_of::<Envelope<M::Event>>();
+        self.worker.ledger.output.spill();
         let rows = self.worker.ledger.output.rows().cell_count() * size_of::<Cell>();
         let is_over = (states.len() + events + rows) as u64 > self.block.quota.memory;
         self.worker.activity.memory_stalls += u64::from(is_over);

@@ -79,6 +79,9 @@ const TIMED_TURN: u64 = 256;
 /// The committed history that a worker keeps is small enough to stay in its cache.
 const KEPT_BYTES: u64 = 256 << 10;
 
+/// An event may add an interval to a time series, which takes a small part of so many bytes.
+const BYTES_PER_DISCARDED_EVENT: u64 = 4 << 10;
+
 /// After a turn of so many events, it pays to warm the calendar up for the next.
 const BUSY_TURN: u64 = 256;
 
@@ -161,6 +164,8 @@ pub(crate) struct Quota {
     kept: usize,
     /// What it keeps of empty pages, to spare the allocator.
     spare: usize,
+    /// After so much work, its worker throws away what speculative events have tallied.
+    discarded: usize,
     /// In one turn.
     work: usize,
     /// Whether it holds back after saving a very large state.
@@ -175,6 +180,7 @@ impl Quota {
             memory: options.memory.0 / blocks as u64,
             kept: (options.memory.0 / 4).min(KEPT_BYTES) as usize / blocks,
             spare: options.memory.0 as usize / 8 / blocks,
+            discarded: (options.memory.0 / BYTES_PER_DISCARDED_EVENT) as usize,
             work: options.tuning.speculation.div_ceil(blocks),
             limits_saving: matches!(options.optimism, Optimism::Auto | Optimism::None),
         }
@@ -300,6 +306,8 @@ pub(crate) struct Workspace<M: Model> {
     quantum_room: QuantumRoom<M::Event>,
     /// Takes the observations of speculative events, only to find out whether tallying them fails.
     discarded: Output<M::Statistics>,
+    /// How much work it had done when that was last emptied.
+    discarded_at: usize,
 }
 
 impl<M: Model> Workspace<M> {
@@ -318,6 +326,7 @@ impl<M: Model> Workspace<M> {
             calendar_room: Room::default(),
             quantum_room: QuantumRoom::default(),
             discarded: Output::default(),
+            discarded_at: 0,
         }
     }
 
@@ -337,6 +346,8 @@ pub(crate) struct Turn<'a, M: Model> {
     pub block: &'a mut Block<M>,
     pub worker: &'a mut Workspace<M>,
     pub output: &'a mut RoundOutput<M>,
+    /// Says whether what is allocated from now on will last, and so belongs in the block's zone.
+    pub enter_zone: &'a dyn Fn(bool),
 }
 
 impl<M: Model> Turn<'_, M> {

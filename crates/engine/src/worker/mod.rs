@@ -272,11 +272,12 @@ impl<'p, M: Model> Worker<'p, M> {
             block.report(0, plan, &mut output.report);
             return Ok((work, None));
         }
-        let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output };
+        let (enter_arena, zone) = (self.enter_arena, pool.setup.outgrows_cache.then_some(block.task));
+        let enter_zone = &|lasts| enter_arena(owner, zone.filter(|_| lasts));
+        let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output, enter_zone };
         if work == Work::Messaging {
             // Histories and checkpoints come and go, so they are kept out of the zones.
-            let lasts = !turn.is_optimistic() && (is_routine || plan.decision.is_none());
-            (self.enter_arena)(owner, (lasts && pool.setup.outgrows_cache).then_some(turn.block.task));
+            enter_zone(!turn.is_optimistic() && (is_routine || plan.decision.is_none()));
             self.turn_timed_from = turn
                 .worker
                 .saving_time

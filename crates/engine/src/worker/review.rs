@@ -103,8 +103,15 @@ impl<M: Model> Review<'_, M> {
         let Closing { control: Coordinator { plan, .. }, tasks, outputs } = &mut self.round;
         // With nothing to undo, the block sends nothing.
         let (block, output) = (tasks.get(task).block(), &mut RoundOutput::default());
-        let mut turn =
-            Turn { model: self.model, setup: &self.pool.setup, plan, block, worker: self.worker, output };
+        let mut turn = Turn {
+            model: self.model,
+            setup: &self.pool.setup,
+            plan,
+            block,
+            worker: self.worker,
+            output,
+            enter_zone: &|_| {},
+        };
         turn.read_mail(plan.mail_for(task, outputs))?;
         turn.drop_history();
         match std::mem::replace(tasks.get(task), Task::Vacant) {

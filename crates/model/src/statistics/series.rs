@@ -24,8 +24,9 @@ pub struct Series<S: Statistics> {
     chunks: Vec<Bytes>,
     /// Their size.
     packed_bytes: usize,
-    /// The latest start that has been packed.
+    /// The latest start that it has packed itself, and that has been packed by it or by any series that it has merged.
     packed_until: Time,
+    last_packed: Time,
     /// How many extra intervals are kept unpacked, because the model has often added to intervals that were already
     /// packed.
     extra_room: usize,
@@ -98,6 +99,7 @@ impl<S: Statistics> Series<S> {
             self.packed_until = self.packed_until.max(entry.0);
             pack(&entry, &mut chunk);
         }
+        self.last_packed = self.last_packed.max(self.packed_until);
         self.packed_bytes += chunk.len();
         self.chunks.extend((!chunk.is_empty()).then(|| chunk.into_boxed_slice().into()));
     }
@@ -120,14 +122,14 @@ impl<S: Statistics> Statistics for Series<S> {
     fn merge(&mut self, other: Self) {
         self.chunks.extend(other.chunks);
         self.packed_bytes += other.packed_bytes;
-        self.packed_until = self.packed_until.max(other.packed_until);
+        self.last_packed = self.last_packed.max(other.last_packed);
         other.open.into_entries().for_each(|(start, part)| self.at(start).merge(part));
     }
 
     fn total(mut self) -> Intervals<S> {
         let open = std::mem::take(&mut self.open);
         self.pack(open.into_entries());
-        Intervals { chunks: self.chunks, last_start: self.packed_until, statistics: PhantomData }
+        Intervals { chunks: self.chunks, last_start: self.last_packed, statistics: PhantomData }
     }
 }
 
@@ -245,6 +247,17 @@ mod tests {
             *series.at(Time(10 * start)) += 1;
         }
         assert!(series.total().iter().all(|(start, sum)| sum == if start == Time::ZERO { 999 } else { 1 }));
+    }
+
+    #[test]
+    fn few_intervals_stay_open_in_a_series_that_merges_one_long_stretch_after_another() {
+        let mut whole = Series::<Sum>::default();
+        for first in (0..100_000).step_by(1000) {
+            let mut stretch = Series::<Sum>::default();
+            (first..first + 1000).for_each(|now| *stretch.at(Time(now)) += 1);
+            whole.merge(stretch);
+        }
+        assert!(whole.open.key_count() <= OPEN_INTERVALS, "{}", whole.open.key_count());
     }
 
     #[test]

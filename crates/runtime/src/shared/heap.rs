@@ -140,7 +140,18 @@ unsafe impl GlobalAlloc for SharedOrSystem {
         unsafe {
             match current_arena() {
                 Some(arena) => {
-                    arena.allocate(layout.size(), |heap| heap.malloc(layout.size(), alignment_for(layout)))
+                    arena.allocate(layout.size(), |heap| {
+                        let wanted = alignment_for(layout);
+                        // To align a list takes spare room, so it would never fit in the hole that one of its own size has left.
+                        if wanted > layout.align() {
+                            let start = heap.malloc(layout.size(), layout.align());
+                            if start.addr().is_multiple_of(wanted) {
+                                return start;
+                            }
+                            heap.c_free(start);
+                        }
+                        heap.malloc(layout.size(), wanted)
+                    })
                 }
                 None => UndoableOrSystem.alloc(layout),
             }

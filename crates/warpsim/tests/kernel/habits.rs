@@ -133,3 +133,21 @@ fn a_panic_in_a_hook_is_reported_as_that_and_not_as_a_bug_of_the_design() {
         }
     }
 }
+
+#[test]
+fn a_panic_in_start_or_finish_halts_the_run_though_a_later_lp_would_abort_it() {
+    for game in ["fails-twice-in-start", "fails-twice-in-finish"].map(Program::habit) {
+        let expected = game.run("--sequential").json("diagnostic.json");
+        for flags in ["--workers 2", "--hosts 2 --workers 2"] {
+            assert_eq!(game.run(flags).json("diagnostic.json"), expected, "{flags}");
+        }
+    }
+}
+
+#[test]
+fn the_first_finish_that_never_returns_is_named() {
+    for flags in ["--sequential", "--workers 2"] {
+        let run = Program::habit("loops-in-finish").run(&format!("{flags} --handler-limit 300ms"));
+        assert_named(&run, &["the finish of LP 5,", "endless loop"]);
+    }
+}

@@ -5,6 +5,7 @@ mod dead_holders;
 #[path = "../deadline/mod.rs"]
 mod deadline;
 mod exactness;
+mod fast_paths;
 mod habits;
 mod isolation;
 mod limits;

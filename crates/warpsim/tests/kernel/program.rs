@@ -56,6 +56,16 @@ impl Program {
         Self { path, scenario: "tests/fixtures/habits.toml".into(), flags: format!("--set habit={habit}") }
     }
 
+    /// The one that has `hops`, or else batches.
+    pub fn ring(flaw: &str, hops: bool) -> Self {
+        let path = Path::new(WARPSIM).with_file_name("examples/ring");
+        Self {
+            path,
+            scenario: "tests/fixtures/ring.toml".into(),
+            flags: format!("--set flaw={flaw} --set hops={hops}"),
+        }
+    }
+
     pub fn command(&self, flags: &str) -> (Command, TempDir) {
         self.command_in(TempDir::new().unwrap(), flags)
     }

@@ -26,6 +26,8 @@ const LONG_ROUND: f64 = 16_384.0;
 /// With no window, a run is in a storm while more than one in so many of its events have been undone, beyond as
 /// many rounds' worth of speculation. A small run is thus never held back.
 const STORM: u64 = 16;
+/// The same within a fixed window, which may well have been chosen for more rollbacks than that.
+const STORM_IN_A_WINDOW: u64 = 4;
 
 /// A move of GVT counts only up to so many times what the round could run. The rest is a gap in the traffic, which is
 /// skipped at no cost whatever the window.
@@ -117,7 +119,12 @@ impl Window {
     /// Whether speculation must be rationed, because nothing else stops a storm of rollbacks.
     pub fn is_storm(&self, run: &Report) -> bool {
         let harmless = STORM * self.speculation * u64::from(run.pace.workers);
-        self.is_unbounded() && run.rolled_back > run.processed / STORM + harmless
+        let one_in = match self.optimism {
+            Optimism::Unbounded => STORM,
+            Optimism::Within(_) => STORM_IN_A_WINDOW,
+            Optimism::Auto | Optimism::None => return false,
+        };
+        run.rolled_back > run.processed / one_in + harmless
     }
 
     /// Takes the report of a round of GVT, whose safe events covered `span`. One that is not `is_routine`, such as a
