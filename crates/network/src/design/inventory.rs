@@ -17,7 +17,7 @@ pub struct Inventory {
     /// The input buffers of the largest router: one for each virtual channel of each class of each port. In an
     /// Ethernet switch, the room for data.
     buffer_bytes_per_router: u64,
-    /// In one direction. It is known only for topologies that have a formula for it.
+    /// In one direction. It is known only for topologies that have a formula for it, and whose links are as that assumes.
     bisection_bandwidth_bps: Option<u64>,
     #[serde(flatten)]
     cost: Option<TotalCost>,
@@ -61,9 +61,16 @@ impl Inventory {
                     .unwrap_or(0),
                 None => routers().map(|router| buffer_bytes(router, channels, network)).max().unwrap_or(0),
             },
-            bisection_bandwidth_bps: cuts.min(),
+            bisection_bandwidth_bps: cuts.min().filter(|_| has_all_links_at_full_rate(network)),
         }
     }
+}
+
+/// Whether no link between routers is dark or slow. Otherwise the narrowest cut may be any, and no formula gives it.
+fn has_all_links_at_full_rate(Network { links, circuits, .. }: &Network) -> bool {
+    let mut between_routers = links.numbers().filter(|&kind| links[kind].tier != Tier::Endpoint);
+    circuits.darkness().all(|(.., times)| times.is_empty())
+        && between_routers.all(|kind| links[kind].bandwidth == links.full_rate(kind))
 }
 
 /// The network's cost in words, if the scenario has a `[cost]`.

@@ -41,6 +41,46 @@ pub struct Expectation {
     bounds: Vec<(Relation, Value)>,
 }
 
+/// What a finished run's figures leave out.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Missing {
+    Nothing,
+    /// Some messages never arrived. The accepted load is exact all the same if the measuring window has a set end.
+    Messages {
+        is_load_exact: bool,
+    },
+    /// The traffic got stuck, in a deadlock or otherwise.
+    TheRest,
+}
+
+impl Missing {
+    /// Whether that could change a figure. Counts are of what did happen, but times, means and rates are skewed.
+    fn skews(self, figure: &str, found: &Value, result: &Value) -> bool {
+        let is_measure =
+            found.is_f64() || matches!(Unit::of(figure), Some(Unit::Picoseconds | Unit::BitsASecond));
+        match (self, &Vec::from_iter(steps(figure))[..]) {
+            (Self::Nothing, _) | (_, ["inventory", ..]) => false,
+            (Self::Messages { is_load_exact }, ["accepted_load"]) => !is_load_exact,
+            (Self::Messages { .. }, ["traffic", entry, ..]) => {
+                is_measure && find(result, &format!("traffic.{entry}.messages.failed")) != Ok(&json!(0))
+            }
+            _ => is_measure,
+        }
+    }
+}
+
+/// A finished run's `expectations`. Traffic that got stuck misses them, unless one of them says how the run must end.
+pub fn judge_all(expectations: &[Expectation], result: &Value, missing: Missing) -> Vec<Value> {
+    let is_of_the_ending =
+        |it: &Expectation| matches!(steps(&it.figure).next(), Some("outcome" | "deadlocked"));
+    let is_implied =
+        missing == Missing::TheRest && !expectations.is_empty() && !expectations.iter().any(is_of_the_ending);
+    let [.., equals] = RELATIONS;
+    let implied = is_implied
+        .then(|| Expectation { figure: "outcome".into(), bounds: vec![(equals, json!("completed"))] });
+    expectations.iter().chain(&implied).map(|expectation| expectation.judge(result, missing)).collect()
+}
+
 impl Expectation {
     /// A `blank` result shows which figures there will be, so that a slip is found before the run.
     pub fn new(given: &ExpectKeys, keys: Keys, blank: &Value) -> Result<Self, Invalid> {
@@ -79,11 +119,14 @@ impl Expectation {
         Ok(Self { figure: figure.clone(), bounds })
     }
 
-    /// Its entry in a result's `expectations`. A figure that was not measured meets no bound.
-    pub fn judge(&self, result: &Value) -> Value {
+    /// Its entry in a result's `expectations`. A figure that was not measured in full meets no bound.
+    fn judge(&self, result: &Value, missing: Missing) -> Value {
         let found = find(result, &self.figure).unwrap_or(&Value::Null);
+        let is_skewed = missing.skews(&self.figure, found, result);
+        let found = if is_skewed { &Value::Null } else { found };
         let is_met = self.bounds.iter().all(|((_, holds), bound)| compare(found, bound).is_some_and(holds));
         let show = |value: &Value| match (value, Unit::of(&self.figure).zip(value.as_f64())) {
+            (Value::Null, _) if is_skewed => "not known, since not all traffic arrived".to_owned(),
             (Value::Null, _) => "not known".to_owned(),
             (Value::String(word), _) => word.clone(),
             (_, Some((unit, number))) if number >= 0.0 => unit.show(number.round() as u64),
@@ -135,6 +178,11 @@ fn compare(found: &Value, bound: &Value) -> Option<Ordering> {
     }
 }
 
+/// The parts of a figure's path. It may have the prefix that a sweep's columns have.
+fn steps(figure: &str) -> impl Iterator<Item = &str> {
+    figure.strip_prefix("network.").unwrap_or(figure).split('.')
+}
+
 /// The plain value at a path, or else a problem and its fix.
 fn find<'a>(result: &'a Value, figure: &str) -> Result<&'a Value, (String, String)> {
     let options = |value: &Value| match value {
@@ -145,8 +193,7 @@ fn find<'a>(result: &'a Value, figure: &str) -> Result<&'a Value, (String, Strin
         _ => "end the path before it".to_owned(),
     };
     let mut value = result;
-    // A sweep's columns have the prefix.
-    for step in figure.strip_prefix("network.").unwrap_or(figure).split('.') {
+    for step in steps(figure) {
         let next = value.get(step).or_else(|| value.get(step.parse::<usize>().ok()?));
         value = next.ok_or_else(|| (format!("the result has no `{step}` there"), options(value)))?;
     }

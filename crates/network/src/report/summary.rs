@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use warpsim_model::{Bytes, Invalid, Output, Statistics, Summary, Time};
 
-use super::expectations::{ExpectKeys, Expectation, describe_verdict};
+use super::expectations::{ExpectKeys, Expectation, Missing, describe_verdict, judge_all};
 use super::series::Sample;
 use super::totals::{Messages, Tally, Totals};
 use super::utilisation::publish_as_shares;
@@ -29,7 +29,8 @@ pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Su
     let findings = Findings::new(&mut output.statistics, stopped_at, network);
     let (mut json, mut lines) = (findings.json(network), findings.lines(network));
     lines.extend(describe_cost(network).map(|cost| format!("cost             {cost}")));
-    let verdicts = Vec::from_iter(network.expectations.iter().map(|expectation| expectation.judge(&json)));
+    let verdicts =
+        findings.missing().map_or(Vec::new(), |missing| judge_all(&network.expectations, &json, missing));
     for verdict in &verdicts {
         let word = if verdict["met"] == true { "met" } else { "NOT MET" };
         lines.push(format!("{word:17}{}", describe_verdict(verdict)));
@@ -120,6 +121,16 @@ impl<'a> Findings<'a> {
             "lossy"
         } else {
             "completed"
+        }
+    }
+
+    /// What the figures leave out, if the run has ended.
+    fn missing(&self) -> Option<Missing> {
+        match self.outcome() {
+            "partial" => None,
+            "completed" => Some(Missing::Nothing),
+            "lossy" => Some(Missing::Messages { is_load_exact: self.window.to().is_some() }),
+            _ => Some(Missing::TheRest),
         }
     }
 

@@ -85,3 +85,57 @@ fn a_sweep_prints_the_price_of_each_design() {
     let table = desk.call(sweep).ends_with(0, "").stdout;
     assert!(table.contains(" price") && table.matches(" 124444").count() == 2, "{table}");
 }
+
+/// Runs the design with a bound on a figure that any value meets.
+#[track_caller]
+fn assert_loose_bound_gives(status: i32, figure: &str, design: &str) {
+    let expect = format!("--set expect=[{{figure='{figure}',at_least=0}}]");
+    Desk::new()
+        .call(&format!("run design.toml --sequential --out out {design} {expect}"))
+        .ends_with(status, "");
+}
+
+#[test]
+fn a_design_that_deadlocks_misses_its_expectations_unless_it_is_expected_to() {
+    let ring = "--set topology.kind=torus --set topology.dimensions=[8] --set router.virtual_channels=1 \
+        --set router.buffer=8320B --set traffic.0.load=0.9 --set traffic.0.messages=500 --set output.measure={}";
+    for figure in ["message_latency_ps.p99", "accepted_load", "inventory.routers"] {
+        assert_loose_bound_gives(4, figure, ring);
+    }
+    Desk::new()
+        .run(&format!("--sequential --out out {ring} --set expect=[{{figure='deadlocked',equals=true}}]"));
+}
+
+#[test]
+fn times_and_rates_that_leave_lost_messages_out_meet_no_bound() {
+    let lossy = "--set transport.kind=none --set faults=[{kind='link-down',endpoint=7,at='5us'}] \
+        --set traffic.1={kind='uniform',endpoints.count=2,size='1KiB',load=0.1,messages=9}";
+    for figure in
+        ["message_latency_ps.max", "completion_time_ps", "traffic.0.completion_time_ps", "accepted_load"]
+    {
+        assert_loose_bound_gives(4, figure, lossy);
+    }
+    for figure in ["messages.failed", "traffic.1.message_latency_ps.max", "inventory.bisection_bandwidth_bps"]
+    {
+        assert_loose_bound_gives(0, figure, lossy);
+    }
+    assert_loose_bound_gives(0, "accepted_load", &format!("{lossy} --set output.measure={{to='20us'}}"));
+}
+
+#[test]
+fn a_run_that_stops_early_has_no_verdicts() {
+    let desk = expecting_500_messages();
+    desk.run("--sequential --out out --until 10us --set expect.0.at_least=1");
+    assert_eq!(desk.json("out/partial.json")["network"].get("expectations"), None);
+}
+
+#[test]
+fn a_bisection_that_may_cross_dark_or_slow_links_meets_no_bound() {
+    for (status, design) in [
+        (4, "--set circuits=[{connect=[[0,1],[0,2],[1,3]]},{at='1s',connect=[[0,1],[0,2],[2,3]]}]"),
+        (4, "--set links.slow=[{routers=[0,1],factor=0.5}]"),
+        (0, "--set links.slow=[{endpoint=1,factor=0.5}]"),
+    ] {
+        assert_loose_bound_gives(status, "inventory.bisection_bandwidth_bps", design);
+    }
+}
