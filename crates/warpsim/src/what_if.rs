@@ -180,7 +180,7 @@ pub(crate) fn checkpoint_in(files: &[DataFile], time: Time) -> Result<Checkpoint
     Ok(Checkpoint { time, shards: shards.into_iter().flatten().collect() })
 }
 
-fn pieces_of(commit: &Commit) -> impl Iterator<Item = FileId> {
+pub(crate) fn pieces_of(commit: &Commit) -> impl Iterator<Item = FileId> {
     commit.rows.iter().copied().flat_map(PieceRange::ids).map(FileId::Piece)
 }
 

@@ -271,7 +271,11 @@ impl Nic {
         cx: &mut Context,
     ) -> Time {
         self.port.spend_credit(hop);
-        self.port.transmit(packet, hop, &mut self.counters.port, network, cx)
+        // The state must not show which way a packet took, since a what-if's later fault changes that from time zero.
+        let peak_queue = self.port.peak_queue;
+        let gone_at = self.port.transmit(packet, hop, &mut self.counters.port, network, cx);
+        self.port.peak_queue = peak_queue;
+        gone_at
     }
 
     #[inline(always)]

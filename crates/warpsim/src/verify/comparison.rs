@@ -9,15 +9,16 @@ use std::path::Path;
 use miette::miette;
 use warpsim_engine::{Diagnostic, Totals};
 use warpsim_model::Time;
-use warpsim_runtime::{Conclusion, Job, Replay, Simulation};
+use warpsim_runtime::{Conclusion, Job};
 use warpsim_store::own;
 
-use crate::directory::{PARTIAL, TABLES};
+use super::tables::ReplayedTables;
+use crate::directory::TABLES;
 use crate::failure::{Failure, While};
-use crate::{directory, display, partial, publish};
+use crate::{directory, display, publish};
 
-const EXTRA: &str = "is there, and the sequential run has none";
-const DIFFERS: &str = "differs from the sequential run's";
+pub(super) const EXTRA: &str = "is there, and the sequential run has none";
+pub(super) const DIFFERS: &str = "differs from the sequential run's";
 
 /// Compares the records of a commit with a replay, which may have halted before it `reached` their time.
 pub(super) fn compare_totals(
@@ -34,29 +35,17 @@ pub(super) fn compare_totals(
     Err(Failure::Other(miette!("the checkpoint at {time} has {wrong}; the replay has {replayed}")))
 }
 
-/// There is a `replay` unless the run ends before `until`.
-pub(super) fn compare_partial(
+pub(super) fn compare_result(
     out: &Path,
-    (until, text): (Time, &[u8]),
-    replay: Option<&dyn Replay>,
-    (job, simulation): (&Job, &dyn Simulation),
+    conclusion: &Conclusion,
+    tables: Option<ReplayedTables>,
+    job: &Job,
 ) -> Result<(), Failure> {
-    const DOING: &str = "summing up the replay";
-    let object = |problem| Err(Failure::Other(miette!("{} {problem}", out.join(PARTIAL).display())));
-    let Some(replay) = replay else { return object(EXTRA) };
-    let (ledger, _) = simulation.partial_ledger(&replay.cut(until).shards, until).while_(DOING)?;
-    match simulation.conclude_partial(&[&ledger], until).while_(DOING)? {
-        Ok(conclusion) if partial::json(&conclusion, job, until).as_bytes() == text => Ok(()),
-        Ok(_) => object(DIFFERS),
-        Err(_) => object(EXTRA),
-    }
-}
-
-pub(super) fn compare_result(out: &Path, conclusion: &Conclusion, job: &Job) -> Result<(), Failure> {
     refuse_extra(&out.join("diagnostic.json"))?;
     compare(&out.join("result.json"), publish::result_json(conclusion, job).as_bytes())?;
     display::print("result.json matches the sequential run, byte for byte");
-    compare(&out.join("summary.txt"), publish::summary_text(conclusion, job).as_bytes())
+    compare(&out.join("summary.txt"), publish::summary_text(conclusion, job).as_bytes())?;
+    tables.map_or(Ok(()), |tables| tables.compare(out, conclusion))
 }
 
 pub(super) fn compare_diagnostic(out: &Path, diagnostic: &Diagnostic) -> Result<(), Failure> {
@@ -83,7 +72,7 @@ pub(super) fn compare_tables(published: &Path, replayed: &Path) -> Result<(), Fa
     Ok(())
 }
 
-pub(super) fn list_tables(folder: &Path) -> BTreeSet<OsString> {
+fn list_tables(folder: &Path) -> BTreeSet<OsString> {
     let names = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
     names.filter(|name| name.as_encoded_bytes().ends_with(b".parquet")).collect()
 }

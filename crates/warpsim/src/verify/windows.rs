@@ -14,6 +14,8 @@ use warpsim_model::Time;
 use warpsim_runtime::{Job, Replay, Simulation, Verdict};
 
 use super::comparison::{compare_diagnostic, compare_result, compare_totals};
+use super::partial_result::PartialResult;
+use super::tables::ReplayedTables;
 use crate::failure::{Failure, While};
 use crate::records::Stores;
 use crate::{display, publish, sequential, what_if};
@@ -29,6 +31,7 @@ pub(super) struct Run<'a> {
     pub simulation: &'a Arc<dyn Simulation>,
     pub stores: Stores,
     pub has_result: bool,
+    pub partial: Option<PartialResult<'a>>,
 }
 
 /// From one checkpoint, or from zero, to the next, or to the run's end.
@@ -79,26 +82,39 @@ impl Run<'_> {
             note(work());
         });
         failure.into_inner().expect("no thread panics with it").map_or(Ok(()), Err)?;
+        if let Some(partial) = &self.partial {
+            let start = kept.iter().map(|(commit, _)| commit).rfind(|commit| commit.time() <= partial.until);
+            self.verify_partial(partial, start)?;
+        }
         display::print(&format!("{} of {} windows were replayed, and all match", chosen.len(), all.len()));
         Ok(())
     }
 
+    /// Compares the partial result with a replay from the last checkpoint up to its time.
+    fn verify_partial(&self, partial: &PartialResult, start: Option<&Commit>) -> Result<(), Failure> {
+        let mut replay = self.load(start)?;
+        let mut tables = (!self.has_result).then(|| self.tables_at(start)).transpose()?;
+        let bug = advance(&mut *replay, partial.until, &mut tables, &AtomicBool::new(false))?;
+        partial.compare(bug.is_none().then_some(&*replay), tables, (self.job, &**self.simulation))
+    }
+
     fn verify_window(&self, Window { start, end }: Window, has_failed: &AtomicBool) -> Result<(), Failure> {
-        let mut replay = start.map_or_else(|| Ok(self.simulation.replay(None)), |start| self.load(start))?;
+        let mut replay = self.load(start)?;
+        let mut tables = end.is_none().then(|| self.tables_at(start)).transpose()?;
         let (from, events_before) = (start.map_or(Time::ZERO, Commit::time), replay.totals().events());
-        let bug = advance(&mut *replay, end.map_or(Time::MAX, Commit::time), has_failed)?;
+        let bug = advance(&mut *replay, end.map_or(Time::MAX, Commit::time), &mut tables, has_failed)?;
         let events = replay.totals().events() - events_before;
         let Some(end) = end else {
             display::print(&format!("from {from} to the end: {events} events were replayed"));
             return match bug.map_or_else(|| replay.conclude(), Err) {
-                Ok(conclusion) => compare_result(self.out, &conclusion, self.job),
+                Ok(conclusion) => compare_result(self.out, &conclusion, tables, self.job),
                 Err(diagnostic) => compare_diagnostic(self.out, &diagnostic),
             };
         };
         let time = end.time();
         compare_totals(time, &[end.totals], replay.totals(), bug.is_none())?;
         let (states, figures) = (replay.fingerprints(), self.figures(replay.conclude_partial(time)));
-        let kept = self.load(end)?;
+        let kept = self.load(Some(end))?;
         let differs = |what| {
             Failure::Other(miette!(
                 "in the checkpoint at {time}, {what} not as the replay from {from} has it"
@@ -116,7 +132,18 @@ impl Run<'_> {
         Ok(())
     }
 
-    fn load(&self, commit: &Commit) -> Result<Box<dyn Replay + '_>, Failure> {
+    /// With the rows that the run had stored by a checkpoint, or with none.
+    fn tables_at(&self, commit: Option<&Commit>) -> Result<ReplayedTables, Failure> {
+        let mut tables = ReplayedTables::new(&**self.simulation)?;
+        for piece in commit.into_iter().flat_map(what_if::pieces_of) {
+            tables.add_piece(&self.stores.get(piece).while_(READING)?)?;
+        }
+        Ok(tables)
+    }
+
+    /// A replay that starts from a checkpoint, or else from zero.
+    fn load(&self, commit: Option<&Commit>) -> Result<Box<dyn Replay + '_>, Failure> {
+        let Some(commit) = commit else { return Ok(self.simulation.replay(None)) };
         let files: Vec<_> =
             self.stores.files_of(commit.checkpoint).and_then(Iterator::collect).while_(READING)?;
         self.simulation.resume(&what_if::checkpoint_in(&files, commit.time())?).while_(READING)
@@ -137,10 +164,11 @@ fn spread(count: usize, all: usize) -> impl Iterator<Item = usize> {
 fn advance(
     replay: &mut dyn Replay,
     until: Time,
+    tables: &mut Option<ReplayedTables>,
     has_failed: &AtomicBool,
 ) -> Result<Option<Box<Diagnostic>>, Failure> {
-    super::replay::advance(replay, until, |_, _| match has_failed.load(Relaxed) {
+    super::replay::advance(replay, until, |rows, _| match has_failed.load(Relaxed) {
         true => Err(Failure::Other(miette!("another window differs"))),
-        false => Ok(()),
+        false => tables.iter_mut().try_for_each(|tables| tables.add_rows(&rows)),
     })
 }

@@ -111,3 +111,28 @@ fn a_run_may_go_on_while_its_partial_result_is_verified() {
     signal(Signal::CONT);
     verify.finish().ends_with(0, "");
 }
+
+#[test]
+fn verify_compares_a_partial_result_and_its_tables_in_windows_and_after_later_commits() {
+    let flags = "--workers 2 --set output.records=['messages'] --keep-checkpoints --checkpoint-at 10us";
+    let desk = Desk::new();
+    desk.run(&format!("{flags} --until 20us --out other --set seed=2"));
+    desk.run(&format!("{flags} --until 20us --out stopped"));
+    // This is what a run leaves that goes on, and is then stopped by a signal.
+    desk.shell("cp -r stopped further");
+    desk.run(&format!("{flags} --until 30us --out further"));
+    desk.shell("cp -r stopped/partial.json stopped/tables further");
+    for (sound, windows) in
+        [("stopped", ""), ("further", ""), ("stopped", "--windows 1"), ("further", "--windows 1")]
+    {
+        desk.call(&format!("verify {sound} {windows}")).ends_with(0, "");
+        for (damage, objection) in [
+            ("cp other/partial.json out", "partial.json differs"),
+            ("rm -r out/tables", "parquet is missing"),
+            ("cp other/tables/messages.parquet out/tables", "messages.parquet differs"),
+        ] {
+            desk.shell(&format!("rm -rf out; cp -r {sound} out; {damage}"));
+            desk.call(&format!("verify out {windows}")).ends_with(1, objection);
+        }
+    }
+}

@@ -43,3 +43,32 @@ fn windows_need_checkpoints_and_find_them_in_a_store() {
     desk.call("verify out --windows 3").ends_with(1, "--keep-checkpoints");
     desk.call("verify out --windows 3 --store store").ends_with(0, "");
 }
+
+#[test]
+fn the_last_window_compares_the_tables() {
+    let desk = Desk::new();
+    desk.run(&format!("--workers 2 {KEEP} --out out --set output.records=['messages']"));
+    desk.call("verify out --windows 1").ends_with(0, "");
+    desk.shell("cp out/tables/links.parquet out/tables/messages.parquet");
+    desk.call("verify out --windows 1").ends_with(1, "messages.parquet differs");
+}
+
+#[test]
+fn windows_object_to_a_last_commit_that_has_lost_its_files() {
+    let desk = Desk::new();
+    desk.run(&format!("--workers 1 {KEEP} --out out --until 30us"));
+    desk.shell("rm out/hosts/0/*/checkpoints/*30000000-*");
+    desk.call("verify out --windows 9").ends_with(1, "lacks files");
+}
+
+#[test]
+fn windows_of_a_what_if_that_adds_a_fault_match() {
+    let desk = Desk::new();
+    desk.run(&format!("--sequential {KEEP} --out parent"));
+    for (out, fault) in [("router", "kind='router-down',router=1"), ("link", "kind='link-down',endpoint=1")] {
+        let fault = format!("--set faults=[{{{fault},at='25us',repair_at='27us'}}]");
+        let what_if = desk.run(&format!("--workers 1 {KEEP} --from parent --out {out} {fault}"));
+        assert_ne!(what_if.times("branched"), [0]);
+        desk.call(&format!("verify {out} --windows 999")).ends_with(0, "");
+    }
+}

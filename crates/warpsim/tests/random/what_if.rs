@@ -73,6 +73,9 @@ pub fn compare(trial: &Trial) -> String {
         let back =
             trial.run_variant("old", "back", &format!("--from what-if {}", any_flags(dice, store)), None);
         assert_same_files(&back, &old);
+        let windows = trial.verify_windows("what-if", store);
+        let has_none = windows.stderr.contains("no whole checkpoint");
+        assert!(windows.status == Some(0) || has_none, "verify --windows objects: {}", windows.stderr);
     }
 
     let time_in = |line| what_if.last_line(line).map_or(0, |line| line["time_ps"].as_u64().unwrap());
