@@ -33,6 +33,21 @@ impl Network {
         edges.filter(|&edge| edge != Time::MAX).max().unwrap_or(Time::ZERO)
     }
 
+    /// Whether some fault is never repaired.
+    pub fn has_lasting_fault(&self) -> bool {
+        self.faults.outages().flat_map(|(.., outages)| outages).any(|outage| outage.end == Time::MAX)
+    }
+
+    /// How long a lost packet may wait to be sent again for the first time. It is zero if none ever is.
+    pub fn timeout(&self) -> Time {
+        if self.transport.reliable { self.transport.retransmit_after } else { Time::ZERO }
+    }
+
+    /// How long routers may take to notice that a link has failed.
+    pub fn detection_time(&self) -> Time {
+        self.hello.map_or(Time::ZERO, |hello| Time(hello.every.0.saturating_mul(hello.dead_after + 1)))
+    }
+
     /// About the longest round trip while the network is empty.
     pub fn round_trip(&self) -> Time {
         round_trip::longest(self).map_or(Time::ZERO, |(time, ..)| time)

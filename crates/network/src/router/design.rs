@@ -185,7 +185,7 @@ impl RouterDesign {
 #[derive(Clone, Copy)]
 pub struct Hello {
     pub every: Time,
-    pub(super) dead_after: u64,
+    pub dead_after: u64,
     /// How far ahead of its time a greeting's event is sent.
     pub lead: Time,
 }

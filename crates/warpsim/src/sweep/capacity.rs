@@ -2,12 +2,15 @@
 //!
 //! A queue is stable below the rate at which it works off a backlog. So all requests are made to come at once, in
 //! ever greater numbers. The further requests of each run, over the further time that it takes, give that rate
-//! without the time that batches take to fill and to drain. Runs at lower rates are then left as a sweep.
+//! without the time that batches take to fill and to drain. Twice the requests can take twice as long by chance, as with
+//! half-empty batches or one long answer, so several doublings in a row must agree. Runs at lower rates are then left as a sweep.
 
 use miette::miette;
 use serde_json::{Value, json};
+use warpsim_model::Time;
 use warpsim_network::Network;
 
+use super::conditions::Conditions;
 use super::inputs::Inputs;
 use super::point::Point;
 use super::probe::{self, set};
@@ -19,10 +22,11 @@ use crate::scenario::{ModelKind, Scenario, Source};
 pub(super) const RATE: &str = "traffic.0.rate";
 const REQUESTS: &str = "traffic.0.requests";
 const AT_ONCE: f64 = 1e12;
-/// The search ends when filling and draining take no more than this share of a run.
+/// The search ends when filling and draining take no more than this share of a run, after so many doublings in a row.
 const PRECISION: f64 = 0.1;
+const AGREEING: u32 = 3;
 const FEWEST_REQUESTS: u64 = 128;
-const MOST_DOUBLINGS: usize = 12;
+const MOST_DOUBLINGS: usize = 14;
 /// The shares of the limit at which latencies are measured.
 const CURVE: [f64; 4] = [0.25, 0.5, 0.75, 0.9];
 
@@ -31,6 +35,7 @@ pub(super) struct Service<'a> {
     models: &'a [ModelKind],
     inputs: Inputs,
     requests: u64,
+    conditions: Conditions,
     pub dealer: Option<Dealer>,
 }
 
@@ -38,15 +43,18 @@ impl<'a> Service<'a> {
     /// If the scenario is valid, and its first entry serves requests.
     pub fn new(source: &'a Source, requests: Option<u32>, models: &'a [ModelKind]) -> Option<Self> {
         let scenario = Scenario::read(&source.with([set(RATE, &AT_ONCE.to_string())]), models).ok()?;
-        let given = Network::of_model(&*scenario.simulation)?.first_requests()?;
+        let network = Network::of_model(&*scenario.simulation)?;
+        let (given, conditions) = (network.first_requests()?, Conditions::of_service(network));
         scenario.print_warnings();
         let requests = requests.map_or(given.max(FEWEST_REQUESTS), u64::from);
-        Some(Self { source, models, inputs: Inputs::default(), requests, dealer: None })
+        Some(Self { source, models, inputs: Inputs::default(), requests, conditions, dealer: None })
     }
 
     pub fn search(mut self, mut study: Study) -> Result<(), Failure> {
-        let [low, limit] = self.limit(&study)?;
-        let (mut curve, mut notes) = (Vec::new(), Vec::new());
+        let [served, further] = self.limit(&study)?;
+        // What a run has served can be served.
+        let limit = further.max(served);
+        let (mut curve, mut notes) = (Vec::new(), self.conditions.notes(&[]));
         for rate in CURVE.map(|share| rounded(share * limit)) {
             let (point, entries) = self.run(rate, &study)?;
             let [first, later] = ["time_to_first_token_ps", "time_per_token_ps"].map(|key| &entries[0][key]);
@@ -60,14 +68,14 @@ impl<'a> Service<'a> {
             curve.push(probe);
             study.plan.points.push(point);
         }
-        let [rate, low, high] = [limit, low.min(limit), low.max(limit)].map(rounded);
+        let [rate, low, high] = [limit, served.min(further), limit].map(rounded);
         let answer = json!({ "rate": rate, "low": low, "high": high, "notes": notes, "curve": curve });
         study.conclude(answer, &format!("It can serve about {rate} requests a second."))
     }
 
-    /// The rate of the longest run, and that of its further requests.
+    /// The rate of the longest run, and that of its further requests. It leaves as many requests as were first seen to be enough.
     fn limit(&mut self, study: &Study) -> Result<[f64; 2], Failure> {
-        let mut earlier = None;
+        let (mut earlier, mut agreeing) = (None, 0);
         for _ in 0..=MOST_DOUBLINGS {
             let ((_, entries), requests) = (self.run(AT_ONCE, study)?, self.requests);
             if let Some(number) = first_to_end(&entries) {
@@ -83,9 +91,19 @@ impl<'a> Service<'a> {
                 &text,
             );
             let seconds = requests as f64 / served;
-            let further = earlier.replace(seconds).map(|earlier| requests as f64 / 2.0 / (seconds - earlier));
-            if let Some(further) = further.filter(|further| (served / further - 1.0).abs() <= PRECISION) {
-                return Ok([served, further]);
+            if let Some(earlier) = earlier.replace(seconds) {
+                let further = requests as f64 / 2.0 / (seconds - earlier);
+                let is_steady = (served / further - 1.0).abs() <= PRECISION;
+                let [before, after] = [earlier, seconds].map(|seconds| Time((seconds * 1e12) as u64));
+                if is_steady {
+                    self.conditions.require_settled_soon(after)?;
+                }
+                let is_settled = self.conditions.start().saturating_add(before) >= self.conditions.settled;
+                agreeing = if is_steady && is_settled { agreeing + 1 } else { 0 };
+                if agreeing == AGREEING {
+                    self.requests >>= AGREEING - 1;
+                    return Ok([served, further]);
+                }
             }
             self.requests *= 2;
         }

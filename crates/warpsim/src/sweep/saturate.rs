@@ -1,5 +1,6 @@
 //! `warpsim saturate`: a bisection for the load at which the first traffic entry saturates the network.
 //!
+//! Its runs are short, so their answer is confirmed by longer ones. If those disagree, it searches on with such runs.
 //! The loads that were carried are left as a sweep, so that `warpsim report` draws their latencies.
 
 use std::collections::VecDeque;
@@ -14,7 +15,7 @@ use serde_json::{Value, json};
 use super::capacity::{RATE, Service};
 use super::plan::{Plan, SATURATE};
 use super::point::Point;
-use super::probe::{LOAD, Probe, Stream};
+use super::probe::{Findings, LOAD, Length, Probe, Stream};
 use super::remote::{Dealer, HostFlags, Limits};
 use super::scheduler::{self, Resources, Scheduler};
 use super::status;
@@ -35,6 +36,8 @@ const LEAST_LOAD: f64 = 0.001;
 const LIGHT_LOADS: [f64; 3] = [0.25, 0.5, 0.75];
 /// So many loads are run side by side at most, which are those of three steps.
 const MOST_ABREAST: usize = 7;
+/// A bound is confirmed at so many times the search's error beyond it.
+const MARGIN: f64 = 2.0;
 
 #[derive(Args)]
 pub(crate) struct Flags {
@@ -66,7 +69,10 @@ pub(crate) struct Flags {
 struct Search<'a> {
     stream: Stream<'a>,
     study: Study,
-    tried: Vec<(Probe, Point)>,
+    length: Length,
+    tried: Vec<(Findings, Point)>,
+    /// Why the answer has not been confirmed in full.
+    doubt: Option<&'static str>,
 }
 
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
@@ -98,7 +104,7 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     }
     let mut stream = stream.expect("what is no service is a stream");
     stream.dealer = dealer;
-    let mut search = Search { stream, study, tried: Vec::new() };
+    let mut search = Search { stream, study, length: Length::Usual, tried: Vec::new(), doubt: None };
 
     let (mut low, mut high) = (0.0, 1.0);
     loop {
@@ -106,8 +112,10 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
             search.run_ahead(&loads_to_come(low, high))?;
             *if search.is_saturated(middle)? { &mut high } else { &mut low } = middle;
         }
-        search.try_light_loads(low)?;
-        // If even a lighter load was too much, the limit lies below that one.
+        if search.confirm(low, high)? {
+            search.try_light_loads(low)?;
+        }
+        // A longer run may have moved a bound, and so does a lighter load that was too much.
         match search.bounds() {
             bounds if bounds == (low, high) => return search.conclude(low, high),
             bounds => (low, high) = bounds,
@@ -122,8 +130,10 @@ fn stored_answer(out: &Path, stream: Option<&Stream>) -> Result<Option<Value>, F
         return Ok(None);
     };
     let is_of_this_search = |probe: &Value| {
-        let job = stream?.at(probe["load"].as_f64()?).ok()?.job;
-        Some(finished_by_another_release(&out.join(probe["folder"].as_str()?), job.version)? == job)
+        let (stream, load, folder) = (stream?, probe["load"].as_f64()?, out.join(probe["folder"].as_str()?));
+        let mut points =
+            [Length::Usual, Length::Double, Length::Timeouts].into_iter().flat_map(|it| stream.at(load, it));
+        Some(points.any(|Point { job, .. }| finished_by_another_release(&folder, job.version) == Some(job)))
     };
     if manifest["release"] == RELEASE {
         Ok(None)
@@ -164,7 +174,7 @@ impl Search<'_> {
     /// If the first of these `loads` is yet to be run, runs it beside as many of the others as fit in the cores that it
     /// can't use. That only fills their folders: the search takes the same steps on any machine.
     fn run_ahead(&self, loads: &[f64]) -> Result<(), Failure> {
-        let first = self.stream.at(loads[0])?;
+        let first = self.stream.at(loads[0], self.length)?;
         let each = self.study.resources_of(&first);
         let room = self
             .stream
@@ -174,16 +184,50 @@ impl Search<'_> {
         if room < 2 || Probe::is_in(&self.study.plan.path(&first)) {
             return Ok(());
         }
-        let points = loads.iter().take(room).map(|&load| Ok((load, self.stream.at(load)?)));
-        let points = points.collect::<Result<Vec<_>, Failure>>()?;
         thread::scope(|scope| {
-            for (load, point) in &points {
+            for &load in loads.iter().take(room) {
                 // A run that fails is tried again if the search comes to it, and is reported then.
-                let probe = || _ = self.stream.probe(*load, point, &self.study.plan, each);
+                let probe = move || _ = self.stream.probe((load, self.length), &self.study.plan, each);
                 _ = thread::Builder::new().spawn_scoped(scope, probe);
             }
         });
         Ok(())
+    }
+
+    /// Whether longer runs agree that the limit is between these bounds. If not, only they are believed from now on.
+    fn confirm(&mut self, low: f64, high: f64) -> Result<bool, Failure> {
+        let has_lost_packets =
+            [low, high].iter().filter_map(|&load| self.findings(load)).any(|it| it.has_lost_packets);
+        let length =
+            if has_lost_packets && self.stream.timeout.is_some() { Length::Timeouts } else { Length::Double };
+        self.doubt = (has_lost_packets && length < Length::Timeouts).then_some(
+            "Packets were lost, and `transport.retransmit_after` is too long for any run to outlast. The limit may be far from this.",
+        );
+        if length <= self.length {
+            return Ok(true);
+        }
+        let margin = 1.0 + MARGIN * self.stream.error;
+        let (below, mut above) =
+            (rounded(low / margin), Some(rounded(high * margin)).filter(|&load| load < 1.0));
+        let is_of_few_flows = self.findings(high).is_some_and(|it| it.probe.stopped_at_ps.is_none());
+        if above.take_if(|&mut load| is_of_few_flows && !self.stream.can_judge_flows(load, length)).is_some()
+        {
+            self.doubt = Some(
+                "A link or a few flows set this limit. The network is too large to follow them through many timeouts, so it may be higher.",
+            );
+        }
+        // Lost packets can also fill their windows so slowly that a short run does not see it.
+        let below = (length == Length::Timeouts && below >= LEAST_LOAD).then_some(below);
+        for (load, should_saturate) in [(above, true), (below, false)] {
+            if let Some(load) = load
+                && self.try_load(load, length)? != should_saturate
+            {
+                self.tried.retain(|(it, _)| [above, Some(load)].contains(&Some(it.probe.load)));
+                self.length = length;
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn try_light_loads(&mut self, carried: f64) -> Result<(), Failure> {
@@ -198,35 +242,45 @@ impl Search<'_> {
 
     /// The lowest load that was not carried, after the highest that was tried below it.
     fn bounds(&self) -> (f64, f64) {
-        let probes = || self.tried.iter().map(|(probe, _)| probe);
+        let probes = || self.tried.iter().map(|(findings, _)| &findings.probe);
         let high = probes().filter(|probe| probe.saturated).map(|probe| probe.load).fold(1.0, f64::min);
         (probes().map(|probe| probe.load).filter(|&load| load < high).fold(0.0, f64::max), high)
     }
 
+    fn findings(&self, load: f64) -> Option<&Findings> {
+        self.tried.iter().map(|(findings, _)| findings).find(|findings| findings.probe.load == load)
+    }
+
     fn is_saturated(&mut self, load: f64) -> Result<bool, Failure> {
-        if let Some((probe, _)) = self.tried.iter().find(|(probe, _)| probe.load == load) {
-            return Ok(probe.saturated);
+        match self.findings(load) {
+            Some(findings) => Ok(findings.probe.saturated),
+            None => self.try_load(load, self.length),
         }
-        let point = self.stream.at(load)?;
-        let probe = self.stream.probe(load, &point, &self.study.plan, self.study.resources_of(&point))?;
-        self.study.say(&json!({ "type": "probe", "probe": probe }), &describe(&probe));
-        let saturated = probe.saturated;
-        self.tried.push((probe, point));
+    }
+
+    /// Whether runs of a length are saturated. They take the place of any others at that load.
+    fn try_load(&mut self, load: f64, length: Length) -> Result<bool, Failure> {
+        let resources = self.study.resources_of(&self.stream.at(load, length)?);
+        let (findings, point) = self.stream.probe((load, length), &self.study.plan, resources)?;
+        self.study.say(&json!({ "type": "probe", "probe": findings.probe }), &describe(&findings.probe));
+        let saturated = findings.probe.saturated;
+        self.tried.retain(|(other, _)| other.probe.load != load);
+        self.tried.push((findings, point));
         Ok(saturated)
     }
 
     fn conclude(mut self, low: f64, high: f64) -> Result<(), Failure> {
-        self.tried.sort_by(|one, other| one.0.load.total_cmp(&other.0.load));
+        self.tried.sort_by(|(one, _), (other, _)| one.probe.load.total_cmp(&other.probe.load));
         let (load, curve) =
-            (rounded((low + high) / 2.0), Vec::from_iter(self.tried.iter().map(|(probe, _)| probe)));
+            (rounded((low + high) / 2.0), Vec::from_iter(self.tried.iter().map(|(it, _)| &it.probe)));
         let bounds = curve.iter().filter(|probe| [low, high].contains(&probe.load));
-        let mut notes = self.stream.conditions.notes();
-        notes.extend(bounds.flat_map(|probe| probe.notes.clone()));
+        let mut notes = self.stream.conditions.notes(self.findings(low).map_or(&[], |it| &it.past_jobs));
+        notes.extend(bounds.flat_map(|probe| probe.notes.clone()).chain(self.doubt.map(str::to_owned)));
         let answer = json!({ "load": load, "low": low, "high": high, "notes": notes, "curve": curve });
         self.study
             .plan
             .points
-            .extend(self.tried.into_iter().filter(|(probe, _)| !probe.saturated).map(|(_, point)| point));
+            .extend(self.tried.into_iter().filter(|(it, _)| !it.probe.saturated).map(|(_, point)| point));
         self.study.conclude(answer, &finding(load, low, high))
     }
 }

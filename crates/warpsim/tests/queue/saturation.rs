@@ -100,3 +100,62 @@ fn an_inference_job_serves_what_its_processors_its_link_or_its_batches_allow() {
         assert_eq!(workdir.read("out/results.csv").lines().count(), 1 + 4);
     }
 }
+
+/// Checks the answer against what a plain run serves of so many `requests` at once, and returns its notes.
+#[track_caller]
+fn assert_serves_like_a_long_run(scenario: &str, requests: u32) -> String {
+    let workdir = Workdir::new();
+    std::fs::write(workdir.path("s.toml"), scenario).unwrap();
+    let at_once =
+        format!("run s.toml --out run --set traffic.0.rate=1e12 --set traffic.0.requests={requests}");
+    for words in ["saturate s.toml --out out", &at_once] {
+        let mut command = Command::new(WARPSIM);
+        let output =
+            command.args(words.split(' ')).arg("--workers=1").current_dir(workdir.path("")).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    let [answer, run] = ["out/saturation.json", "run/result.json"]
+        .map(|it| serde_json::from_str::<Value>(&workdir.read(it)).unwrap());
+    let served = run["network"]["traffic"][0]["requests_per_second"].as_f64().unwrap();
+    assert!(
+        (answer["rate"].as_f64().unwrap() / served - 1.0).abs() < 0.12,
+        "{}, not {served}",
+        answer["rate"]
+    );
+    answer["notes"].to_string()
+}
+
+#[test]
+fn half_empty_batches_do_not_set_a_services_limit() {
+    let scenario = "topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 7 }
+        links = { bandwidth = '400Gbps', latency = { endpoint = '50ns' } }
+        router = { delay = '300ns', buffer = '8MiB' }
+        host.flops = 5.5e14
+        traffic = [{ kind = 'inference', layers = 4, hidden = 4096, requests = 100, rate = 4, batch = 32, prompt = 16, output = 200 }]";
+    assert_serves_like_a_long_run(scenario, 3584);
+}
+
+#[test]
+fn a_services_limit_is_that_after_a_late_fault() {
+    let scenario = "topology = { kind = 'clos', children = [2, 2], parents = [1, 2] }
+        links = { bandwidth = '100Gbps', latency = { endpoint = '50ns', global = '100ns' } }
+        router = { delay = '300ns', buffer = '1MiB' }
+        routing.kind = 'adaptive'
+        transport = { mtu = '64KiB', retransmit_after = '4ms' }
+        hello = { every = '100us', dead_after = 3 }
+        host.flops = 1e15
+        output.sample_every = '100ms'
+        faults = [{ kind = 'router-down', router = 3, at = '100ms' }]
+        [[traffic]]
+        kind = 'inference'
+        layers = 2
+        hidden = 1024
+        prefill.count = 2
+        decode = { first = 2, count = 2 }
+        requests = 128
+        rate = 100
+        prompt = 1024
+        output = 2";
+    let notes = assert_serves_like_a_long_run(scenario, 4000);
+    assert!(notes.contains("until 100ms") && notes.contains("never repaired"), "{notes}");
+}

@@ -229,6 +229,26 @@ fn a_limit_is_that_after_the_last_change_or_is_refused() {
 }
 
 #[test]
+fn packets_that_wait_for_a_timeout_do_not_set_the_limit() {
+    let flags = "--messages 400 --set transport.retransmit_after=1ms";
+    for losses in [
+        "--set faults=[{kind='link-down',endpoint=0,at='20us',repair_at='120us'}]",
+        "--set links.loss=0.02 --set transport.window=4MiB --set transport.backoff=false",
+    ] {
+        assert_limit(&PAIR.replace("transport.kind = \"none\"", ""), &format!("{flags} {losses}"), 0.84..1.0);
+    }
+}
+
+#[test]
+fn a_burst_that_is_slow_to_drain_does_not_set_the_limit() {
+    // Four endpoints share each direction of one link.
+    let narrow = "--set topology.dimensions=[2] --set topology.endpoints_per_router=4 \
+        --set traffic.0.kind=shift --set traffic.0.by=4";
+    let burst = "--set traffic.1={kind='shift',by=4,size='4KiB',load=1,start='50us',duration='1ms'}";
+    assert_limit(PAIR, &format!("--messages 1000 {narrow} {burst}"), 0.235..0.265);
+}
+
+#[test]
 fn a_search_in_which_another_job_ends_is_refused() {
     // The first takes half of each link for about 340 µs, as it has the higher class.
     let long = "{kind='alltoall',size='68KiB',iterations=30,compute='5us',class=1}";
@@ -248,14 +268,15 @@ fn a_search_in_which_another_job_ends_is_refused() {
 fn the_limit_beside_a_job_that_outlasts_the_runs_does_not_depend_on_their_length() {
     let job = "{kind='alltoall',size='68KiB',iterations=1500,compute='5us',class=1}";
     for messages in [400, 2000] {
-        assert_limit(PAIR, &format!("--messages {messages} --set traffic.1={job}"), 0.42..0.54);
+        let notes = assert_limit(PAIR, &format!("--messages {messages} --set traffic.1={job}"), 0.42..0.54);
+        assert!(notes.contains("beside traffic 1"), "{notes}");
     }
 }
 
 #[test]
 fn a_job_that_is_over_before_the_stream_starts_does_not_lower_the_limit() {
     let job = "--set traffic.0.start=2ms --set traffic.1={kind='allreduce',size='1MiB',class=1}";
-    assert_limit(PAIR, &format!("--messages 2000 {job}"), 0.9..1.0);
+    assert_eq!(assert_limit(PAIR, &format!("--messages 2000 {job}"), 0.9..1.0), "[]");
 }
 
 #[test]
@@ -274,10 +295,11 @@ fn a_search_whose_scenario_is_edited_between_two_loads_gives_no_answer() {
 }
 
 #[test]
-fn a_search_ends_below_every_load_that_was_not_carried() {
+fn one_chance_verdict_at_a_light_load_does_not_set_the_limit() {
     let workdir = study_of(SMALL);
     expect(0, &workdir, "saturate", "--messages 100");
-    let lightest = json(&workdir, "saturation.json")["curve"][0].take();
+    let first = json(&workdir, "saturation.json");
+    let lightest = &first["curve"][0];
     let mut saturated = lightest.clone();
     saturated["saturated"] = true.into();
     let folder = workdir.path(&format!("out/{}", lightest["folder"].as_str().unwrap()));
@@ -285,7 +307,13 @@ fn a_search_ends_below_every_load_that_was_not_carried() {
     expect(0, &workdir, "saturate", "--messages 100");
     let answer = json(&workdir, "saturation.json");
     let [low, high] = ["low", "high"].map(|bound| answer[bound].as_f64().unwrap());
-    assert!(answer["high"] == lightest["load"] && low < high && high - low <= 0.01, "{answer}");
+    assert!((high / first["high"].as_f64().unwrap() - 1.0).abs() < 0.08, "{answer}");
+    assert!(low < high && high - low <= 0.01, "{answer}");
+    let mut curve = answer["curve"].as_array().unwrap().iter();
+    assert!(
+        curve.all(|probe| probe["saturated"] == false || probe["load"].as_f64() >= Some(high)),
+        "{answer}"
+    );
 }
 
 #[test]
