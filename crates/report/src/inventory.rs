@@ -37,17 +37,19 @@ pub fn list(folder: &Path, with_timelines: bool) -> Result<Vec<Entry>, Unreadabl
     let entry = |name: String| {
         let table = Table::open(folder, &name)?;
         let is_timed = with_timelines && table.rows() > 0 && table.columns().contains(&TIME);
-        let timeline = is_timed.then(|| table.numbers([TIME])).transpose()?.map(|times| timeline(&times));
+        let timeline = is_timed.then(|| timeline(&table)).transpose()?;
         let columns = table.columns().into_iter().map(str::to_owned).collect();
         Ok(Entry { name, rows: table.rows(), columns, timeline })
     };
     names.into_iter().map(entry).collect()
 }
 
-fn timeline(times: &[[f64; 1]]) -> Timeline {
-    let times = || times.as_flattened().iter().filter(|time| time.is_finite());
-    let interval_ps = times().fold(1.0, |last, &time| time.max(last)) / INTERVALS as f64;
-    let mut rows = vec![0; INTERVALS];
-    times().for_each(|time| rows[((time / interval_ps) as usize).min(INTERVALS - 1)] += 1);
-    Timeline { interval_ps, rows }
+fn timeline(table: &Table) -> Result<Timeline, Unreadable> {
+    let mut last = 1.0;
+    table.scan([TIME], &[], |[time]| last = time.max(last))?;
+    let (interval_ps, mut rows) = (last / INTERVALS as f64, vec![0; INTERVALS]);
+    table.scan([TIME], &[], |[time]| {
+        rows[((time / interval_ps) as usize).min(INTERVALS - 1)] += u64::from(time.is_finite());
+    })?;
+    Ok(Timeline { interval_ps, rows })
 }

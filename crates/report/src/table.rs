@@ -1,4 +1,4 @@
-//! Reading a Parquet table, a column at a time.
+//! Reading a Parquet table, a group of rows at a time.
 
 use std::cell::Cell;
 use std::fs::File;
@@ -9,7 +9,7 @@ use std::sync::Once;
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::errors::{ParquetError, Result};
-use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use warpsim_store::own;
 
 use crate::unreadable::{Unreadable, exists};
@@ -44,27 +44,39 @@ impl Table {
 
     /// Some columns of numbers, row by row. A null is NaN.
     pub fn numbers<const N: usize>(&self, names: [&str; N]) -> Result<Vec<[f64; N]>, Unreadable> {
-        let columns =
-            names.iter().map(|name| self.column(name, &mut |_| f64::NAN)).collect::<Result<Vec<_>, _>>()?;
-        Ok((0..self.rows()).map(|row| std::array::from_fn(|column| columns[column][row])).collect())
+        let mut rows = Vec::new();
+        self.scan(names, &[], |row| rows.push(row)).map(|()| rows)
     }
 
     /// A column of words, each as its place among `words`.
     pub(crate) fn labels(&self, name: &str, words: &[&str]) -> Result<Vec<usize>, Unreadable> {
+        let mut places = Vec::new();
+        self.scan([name], words, |[place]| places.push(place as usize)).map(|()| places)
+    }
+
+    /// Visits some columns row by row, and keeps none of them, for a table that may be larger than memory. A null is NaN,
+    /// and a word is its place among `words`.
+    pub(crate) fn scan<const N: usize>(
+        &self,
+        names: [&str; N],
+        words: &[&str],
+        visit: impl FnMut([f64; N]),
+    ) -> Result<(), Unreadable> {
         let mut label = |word: &[u8]| {
             words.iter().position(|known| known.as_bytes() == word).map_or(f64::NAN, |place| place as f64)
         };
-        Ok(self.column(name, &mut label)?.into_iter().map(|place| place as usize).collect())
+        self.scan_with(names, &mut label, visit)
     }
 
     /// A column of text.
     pub(crate) fn texts(&self, name: &str) -> Result<Vec<String>, Unreadable> {
         let mut texts = Vec::new();
-        let places = self.column(name, &mut |text| {
+        let mut keep = |text: &[u8]| {
             texts.push(String::from_utf8_lossy(text).into_owned());
             0.0
-        })?;
-        if texts.len() == places.len() { Ok(texts) } else { Err(self.damaged()) }
+        };
+        self.scan_with([name], &mut keep, drop)?;
+        if texts.len() == self.rows() { Ok(texts) } else { Err(self.damaged()) }
     }
 
     /// The error for a table whose numbers no run can have written.
@@ -72,16 +84,31 @@ impl Table {
         Unreadable::new(&self.path, damaged())
     }
 
-    fn column(&self, name: &str, label: &mut Label) -> Result<Vec<f64>, Unreadable> {
-        let place = self.columns().iter().position(|&found| found == name);
-        let Some((file, place)) = self.file.as_ref().zip(place) else {
-            return Ok(vec![f64::NAN; self.rows()]);
-        };
-        match decode(|| read_column(file, place, label)) {
-            Ok(cells) if cells.len() == self.rows() => Ok(cells),
-            Ok(_) => Err(Unreadable::new(&self.path, format!("its column {name} is of the wrong length"))),
-            Err(error) => Err(Unreadable::new(&self.path, error)),
+    fn scan_with<const N: usize>(
+        &self,
+        names: [&str; N],
+        label: &mut Label,
+        mut visit: impl FnMut([f64; N]),
+    ) -> Result<(), Unreadable> {
+        let Some(file) = &self.file else { return Ok(()) };
+        let places = names.map(|name| self.columns().iter().position(|&found| found == name));
+        for (group, metadata) in file.metadata().row_groups().iter().enumerate() {
+            let rows = metadata.num_rows() as usize;
+            let mut read = |place| decode(|| read_column(&*file.get_row_group(group)?, place, label));
+            let column = |(name, place): (&str, Option<usize>)| match place.map(&mut read) {
+                None => Ok(Vec::new()),
+                Some(Ok(cells)) if cells.len() == rows => Ok(cells),
+                Some(Ok(_)) => {
+                    Err(Unreadable::new(&self.path, format!("its column {name} is of the wrong length")))
+                }
+                Some(Err(error)) => Err(Unreadable::new(&self.path, error)),
+            };
+            let columns = names.into_iter().zip(places).map(column).collect::<Result<Vec<_>, _>>()?;
+            for row in 0..rows {
+                visit(std::array::from_fn(|column| columns[column].get(row).copied().unwrap_or(f64::NAN)));
+            }
         }
+        Ok(())
     }
 }
 
@@ -107,28 +134,21 @@ fn damaged() -> ParquetError {
     ParquetError::General("it is damaged".into())
 }
 
-/// Room is made for as many rows as the file claims to have, so its two counts of them must agree.
+/// A file has two counts of its rows, which must agree.
 fn open_file(path: &Path) -> Result<SerializedFileReader<File>> {
     let file = SerializedFileReader::new(own::open(path)?)?;
     let in_groups: i128 = file.metadata().row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
     if in_groups == file.metadata().file_metadata().num_rows().into() { Ok(file) } else { Err(damaged()) }
 }
 
-fn read_column(file: &SerializedFileReader<File>, place: usize, label: &mut Label) -> Result<Vec<f64>> {
-    let mut cells = Vec::new();
-    for group in 0..file.num_row_groups() {
-        let group = file.get_row_group(group)?;
-        let rows = group.metadata().num_rows() as usize;
-        cells.extend(match group.get_column_reader(place)? {
-            ColumnReader::Int64ColumnReader(reader) => read_chunk(reader, rows, |value| value as u64 as f64),
-            ColumnReader::DoubleColumnReader(reader) => read_chunk(reader, rows, |value| value),
-            ColumnReader::ByteArrayColumnReader(reader) => {
-                read_chunk(reader, rows, |word| label(word.data()))
-            }
-            _ => Err(ParquetError::General("a column is of a type that warpsim does not write".into())),
-        }?);
+fn read_column(group: &dyn RowGroupReader, place: usize, label: &mut Label) -> Result<Vec<f64>> {
+    let rows = group.metadata().num_rows() as usize;
+    match group.get_column_reader(place)? {
+        ColumnReader::Int64ColumnReader(reader) => read_chunk(reader, rows, |value| value as u64 as f64),
+        ColumnReader::DoubleColumnReader(reader) => read_chunk(reader, rows, |value| value),
+        ColumnReader::ByteArrayColumnReader(reader) => read_chunk(reader, rows, |word| label(word.data())),
+        _ => Err(ParquetError::General("a column is of a type that warpsim does not write".into())),
     }
-    Ok(cells)
 }
 
 fn read_chunk<T: DataType>(

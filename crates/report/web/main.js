@@ -3,24 +3,27 @@
 /**
  * A view draws runs that have a result: `sections(run)` one, and `comparison(runs)` several. Its
  * `conditions(runs)` are the keys that say how a design was tried, and are not part of the design.
- * It may have `verdicts(runs)`, which lead the page, and `merits(runs)`, the results that matter most.
+ * It may have `verdicts(runs, resultless)`, which lead the page, and `merits(runs)`, the results that matter most.
  * A run gets the first view that `suits` it.
  */
 const VIEWS = [networkView, anyModelView];
 
 const viewOf = (run) => VIEWS.find((view) => view.suits(run));
 
-function comparisonSections(runs) {
+function comparisonSections(runs, pending) {
   const finished = runs.filter((run) => run.result);
   const views = [...new Set(finished.map(viewOf))];
-  const ask = (what) => views.flatMap((view) => view[what]?.(finished.filter((run) => viewOf(run) === view)) ?? []);
+  const ask = (what, ...more) =>
+    views.flatMap((view) => view[what]?.(finished.filter((run) => viewOf(run) === view), ...more) ?? []);
+  const resultless = [...runs.filter((run) => !run.result), ...pending.map((run) => ({ ...run, label: pendingLabel(run) }))];
   const notices = [modelsNotice(runs), failuresNotice(runs), warningsNotice(runs)];
   const cards = [differencesCard(runs), sweepCard(runs, ask("merits")), ask("comparison"), executionsCard(runs)];
-  return [ask("verdicts"), section("Side by side", notices, cards)];
+  return [ask("verdicts", resultless), section("Side by side", notices, cards)];
 }
 
+const pendingLabel = (run) => labelOf(run.name, Object.entries(run.values));
+
 function pendingSection(pending) {
-  const name = (run) => labelOf(run.name, Object.entries(run.values));
   const list = (severity, why, lines) =>
     lines.length > 0 &&
     notice(
@@ -28,8 +31,8 @@ function pendingSection(pending) {
       `Left out, as ${why}: ${plural(lines.length, "run")}.`,
       element("pre", lines.join("\n")),
     );
-  const crashed = pending.filter((run) => run.crash).map((run) => `${name(run)}: ${run.crash}`);
-  const waiting = pending.filter((run) => !run.crash).map(name);
+  const crashed = pending.filter((run) => run.crash).map((run) => `${pendingLabel(run)}: ${run.crash}`);
+  const waiting = pending.filter((run) => !run.crash).map(pendingLabel);
   return section("Still to come", list("bad", "crashed", crashed), list("wary", "not finished", waiting));
 }
 
@@ -62,7 +65,7 @@ function showStudy({ title, runs, pending }) {
   const conditions = [...VIEWS.flatMap((view) => view.conditions(runs)), ...seedKeys(runs)];
   styleRuns(runs, conditions);
   const box = element("div");
-  const several = runs.length > 1 && [comparisonSections(runs), runPicker(runs, box)];
+  const several = runs.length > 1 && [comparisonSections(runs, pending), runPicker(runs, box)];
   document.querySelector("main").replaceChildren(element("div", pendingSection(pending), several, box));
   if (runs.length) showRun(box, runs[0]);
 }

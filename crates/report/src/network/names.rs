@@ -27,3 +27,8 @@ pub fn read(table: &Table, shown: &BTreeSet<usize>) -> Result<Names, Unreadable>
     }
     Ok(names)
 }
+
+/// A router or an endpoint as a scenario gives it.
+pub fn number_or_name(given: &toml::Value) -> String {
+    given.as_str().map_or_else(|| given.to_string(), str::to_owned)
+}

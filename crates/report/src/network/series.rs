@@ -83,33 +83,61 @@ impl Interval {
 }
 
 pub fn read(table: &Table, sample_every: Time, points: usize) -> Result<Series, Unreadable> {
-    Ok(merge(&table.numbers(COLUMNS)?, sample_every.0.max(1) as f64, points))
+    let mut last = None;
+    table.scan(["time_ps"], &[], |[time]| last = Some(time.max(last.unwrap_or(0.0))))?;
+    let Some(last) = last else { return Ok(Series::default()) };
+    let mut merger = Merger::new(last, sample_every.0.max(1) as f64, points);
+    table.scan(COLUMNS, &[], |row| merger.add(&row))?;
+    Ok(merger.finish())
 }
 
-/// An interval without a row is one in which nothing happened.
-fn merge(rows: &[Row], every: f64, points: usize) -> Series {
-    let sample = |[time, ..]: &Row| (time / every).round() as u64;
-    let Some(last) = rows.iter().map(sample).max() else { return Series::default() };
-    let merged = last / points as u64 + 1;
-    let mut intervals = vec![Interval::default(); (last / merged) as usize + 1];
-    for row in rows {
-        intervals[(sample(row) / merged) as usize].add(row);
+/// Adds rows up in intervals. One without a row is one in which nothing happened.
+struct Merger {
+    /// The picoseconds of a row, and how many rows go into an interval.
+    every: f64,
+    merged: u64,
+    intervals: Vec<Interval>,
+    is_ethernet: bool,
+}
+
+impl Merger {
+    fn new(last_time: f64, every: f64, points: usize) -> Self {
+        let last = (last_time / every).round() as u64;
+        let merged = last / points as u64 + 1;
+        Self {
+            every,
+            merged,
+            intervals: vec![Interval::default(); (last / merged) as usize + 1],
+            is_ethernet: false,
+        }
     }
-    let each = |value: &dyn Fn(&Interval) -> f64| intervals.iter().map(value).collect();
-    let is_ethernet = rows.iter().any(|[.., queue]| !queue.is_nan());
-    let on_ethernet = |value: fn(&Interval) -> f64| if is_ethernet { each(&value) } else { Vec::new() };
-    Series {
-        interval_ps: every * merged as f64,
-        accepted_load: each(&|sum| rounded(sum.load / merged as f64)),
-        bytes_delivered: each(&|sum| sum.bytes),
-        dropped: each(&|sum| sum.dropped),
-        retransmitted: each(&|sum| sum.retransmitted),
-        mean_latency_ps: each(&|sum| rounded(sum.latency / sum.delivered)),
-        max_latency_ps: each(&|sum| sum.worst.unwrap_or(f64::NAN)),
-        marked: on_ethernet(|sum| sum.marked),
-        trimmed: on_ethernet(|sum| sum.trimmed),
-        pauses: on_ethernet(|sum| sum.pauses),
-        max_queue_bytes: on_ethernet(|sum| sum.longest_queue),
+
+    fn add(&mut self, row @ [time, .., queue]: &Row) {
+        self.is_ethernet |= !queue.is_nan();
+        if let Some(interval) =
+            self.intervals.get_mut(((time / self.every).round() as u64 / self.merged) as usize)
+        {
+            interval.add(row);
+        }
+    }
+
+    fn finish(self) -> Series {
+        let Self { every, merged, intervals, is_ethernet } = self;
+        let each = |value: &dyn Fn(&Interval) -> f64| intervals.iter().map(value).collect();
+        let on_ethernet = |value: fn(&Interval) -> f64| if is_ethernet { each(&value) } else { Vec::new() };
+        Series {
+            interval_ps: every * merged as f64,
+            accepted_load: each(&|sum| rounded(sum.load / merged as f64)),
+            bytes_delivered: each(&|sum| sum.bytes),
+            dropped: each(&|sum| sum.dropped),
+            retransmitted: each(&|sum| sum.retransmitted),
+            mean_latency_ps: each(&|sum| rounded(sum.latency / sum.delivered)),
+            max_latency_ps: each(&|sum| sum.worst.unwrap_or(f64::NAN)),
+            marked: on_ethernet(|sum| sum.marked),
+            trimmed: on_ethernet(|sum| sum.trimmed),
+            pauses: on_ethernet(|sum| sum.pauses),
+            max_queue_bytes: on_ethernet(|sum| sum.longest_queue),
+        }
     }
 }
 
@@ -122,7 +150,11 @@ mod tests {
         let row = |time, delivered, latency| {
             [time, 0.5, 100.0, 1.0, 0.0, delivered, latency, latency, 2.0, 0.0, 0.0, latency]
         };
-        let series = merge(&[row(0.0, 1.0, 10.0), row(10.0, 3.0, 50.0), row(50.0, 1.0, 7.0)], 10.0, 3);
+        let mut merger = Merger::new(50.0, 10.0, 3);
+        [row(0.0, 1.0, 10.0), row(10.0, 3.0, 50.0), row(50.0, 1.0, 7.0)]
+            .iter()
+            .for_each(|row| merger.add(row));
+        let series = merger.finish();
         assert_eq!(series.interval_ps, 20.0);
         assert_eq!(series.accepted_load, [0.5, 0.0, 0.25]);
         assert_eq!(series.bytes_delivered, [200.0, 0.0, 100.0]);

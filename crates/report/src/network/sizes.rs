@@ -29,32 +29,66 @@ const COLUMNS: [&str; 5] = ["bytes", "created_ps", "latency_ps", "acknowledged_p
 type Row = [f64; COLUMNS.len()];
 
 pub fn read(table: &Table) -> Result<Vec<SizeClass>, Unreadable> {
-    Ok(classify(&table.numbers(COLUMNS)?))
+    let mut classes = Classes::default();
+    table.scan(COLUMNS, &[], |row| classes.add(row))?;
+    Ok(classes.finish())
 }
 
-fn classify(rows: &[Row]) -> Vec<SizeClass> {
-    let mut classes = BTreeMap::<u64, Vec<&Row>>::new();
-    for row in rows.iter().filter(|[_, _, latency, ..]| !latency.is_nan()) {
-        classes.entry((row[0] as u64).next_power_of_two()).or_default().push(row);
+/// By the power of two.
+#[derive(Default)]
+struct Classes(BTreeMap<u64, Sums>);
+
+#[derive(Default)]
+struct Sums {
+    bytes: f64,
+    count: usize,
+    completion: Histogram,
+    slowdown: Histogram,
+}
+
+impl Classes {
+    fn add(&mut self, [bytes, created, latency, acknowledged, idle]: Row) {
+        if !latency.is_nan() {
+            let sums = self.0.entry((bytes as u64).next_power_of_two()).or_default();
+            sums.bytes += bytes;
+            sums.count += 1;
+            sums.completion.add(latency.max(acknowledged - created));
+            sums.slowdown.add(latency / idle);
+        }
     }
-    let completion = |&[_, created, latency, acknowledged, _]: &Row| latency.max(acknowledged - created);
-    let class = |rows: Vec<&Row>| SizeClass {
-        mean_bytes: rounded(rows.iter().map(|[bytes, ..]| bytes).sum::<f64>() / rows.len() as f64),
-        count: rows.len(),
-        completion_ps: Spread::of(rows.iter().copied().map(completion)),
-        slowdown: Spread::of(rows.iter().map(|[_, _, latency, _, idle]| latency / idle)),
-    };
-    classes.into_values().map(class).collect()
+
+    fn finish(self) -> Vec<SizeClass> {
+        let class = |Sums { bytes, count, completion, slowdown }| SizeClass {
+            mean_bytes: rounded(bytes / count as f64),
+            count,
+            completion_ps: completion.spread(),
+            slowdown: slowdown.spread(),
+        };
+        self.0.into_values().map(class).collect()
+    }
 }
 
-impl Spread {
-    fn of(values: impl Iterator<Item = f64>) -> Self {
-        let mut values = Vec::from_iter(values.filter(|value| value.is_finite()));
-        values.sort_unstable_by(f64::total_cmp);
-        let rank = |percent: usize| (values.len() * percent).div_ceil(100).saturating_sub(1);
-        let [p50, p99] =
-            [50, 99].map(|percent| values.get(rank(percent)).map_or(f64::NAN, |&at| rounded(at)));
-        Self { p50, p99 }
+/// How many values there are of each that a chart can tell apart. None is negative, so their bits are in their order.
+#[derive(Default)]
+struct Histogram(BTreeMap<u64, usize>);
+
+impl Histogram {
+    fn add(&mut self, value: f64) {
+        if value.is_finite() {
+            *self.0.entry(rounded(value).to_bits()).or_default() += 1;
+        }
+    }
+
+    fn spread(&self) -> Spread {
+        let [p50, p99] = [50, 99].map(|percent| {
+            let (rank, mut seen) = ((self.0.values().sum::<usize>() * percent).div_ceil(100), 0);
+            let bin = self.0.iter().find(|&(_, count)| {
+                seen += count;
+                seen >= rank
+            });
+            bin.map_or(f64::NAN, |(&bits, _)| f64::from_bits(bits))
+        });
+        Spread { p50, p99 }
     }
 }
 
@@ -71,6 +105,8 @@ mod tests {
             [2000.0, 5.0, none, none, 10.0],
         ];
         let (completion_ps, slowdown) = (Spread { p50: 20.0, p99: 40.0 }, Spread { p50: 1.0, p99: 4.0 });
-        assert_eq!(classify(&rows), [SizeClass { mean_bytes: 812.0, count: 2, completion_ps, slowdown }]);
+        let mut classes = Classes::default();
+        rows.into_iter().for_each(|row| classes.add(row));
+        assert_eq!(classes.finish(), [SizeClass { mean_bytes: 812.0, count: 2, completion_ps, slowdown }]);
     }
 }

@@ -4,6 +4,8 @@ use serde::Serialize;
 use toml::Value;
 use warpsim_model::Time;
 
+use super::names::number_or_name;
+
 /// More marks than this would hide the chart.
 const MARKED_FLAPS: i64 = 50;
 
@@ -26,11 +28,11 @@ impl Timetable {
         let faults = scenario.get("faults").and_then(Value::as_array).into_iter().flatten();
         // Only the result knows the window that a run has found. If that begins at zero, it is the whole run.
         let found = |edge: &str| result["network"]["measuring_window_ps"][edge].as_u64();
-        let is_steady =
-            scenario.get("output").and_then(|output| output.get("measure")).is_some_and(Value::is_str);
-        let edge = |edge| match is_steady {
-            true => found(edge).filter(|_| found("from") > Some(0)),
-            false => time(scenario, &["output", "measure", edge]),
+        let is_given =
+            scenario.get("output").and_then(|output| output.get("measure")).is_some_and(Value::is_table);
+        let edge = |edge| match is_given {
+            true => time(scenario, &["output", "measure", edge]),
+            false => found(edge).filter(|_| found("from") > Some(0)),
         };
         Self {
             faults: faults.filter_map(repeated_fault).flatten().collect(),
@@ -43,17 +45,18 @@ impl Timetable {
 /// A link that flaps has a fault for each outage.
 fn repeated_fault(given: &Value) -> Option<Vec<Fault>> {
     let number = |key| given.get(key).and_then(Value::as_integer);
-    let router = |given: &Value| given.as_str().map_or_else(|| given.to_string(), str::to_owned);
     let what = match (given.get("kind")?.as_str()?, given.get("routers")) {
-        ("link-down", Some(ends)) => format!("link {}–{} down", router(ends.get(0)?), router(ends.get(1)?)),
+        ("link-down", Some(ends)) => {
+            format!("link {}–{} down", number_or_name(ends.get(0)?), number_or_name(ends.get(1)?))
+        }
         ("link-down", None) if given.get("endpoint").is_some() => {
-            format!("endpoint {} down", number("endpoint")?)
+            format!("endpoint {} down", number_or_name(given.get("endpoint")?))
         }
         ("link-down", None) => match number("random")? {
             1 => "1 link down".to_owned(),
             count => format!("{count} links down"),
         },
-        ("router-down", _) => format!("router {} down", router(given.get("router")?)),
+        ("router-down", _) => format!("router {} down", number_or_name(given.get("router")?)),
         (bug, _) => bug.to_owned(),
     };
     let (at, repair, every) = (time(given, &["at"])?, time(given, &["repair_at"]), time(given, &["every"]));

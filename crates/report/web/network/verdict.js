@@ -1,6 +1,7 @@
 // What a design is signed off by: whether it can deadlock, and whether it meets its expectations.
 
-const expectationsOf = (run) => run.result.network.expectations ?? [];
+/** A run that stopped early is not judged, though the partial results of 0.2.0 have verdicts. */
+const expectationsOf = (run) => (isPartial(run) ? [] : (run.result.network.expectations ?? []));
 
 const unmetOf = (run) => expectationsOf(run).filter(({ met }) => !met);
 
@@ -65,9 +66,9 @@ function expectationsNotice(run) {
   return all.length > 0 && notice(unmet ? "bad" : "good", title, table(null, all.map(row), { words: true }));
 }
 
-/** The same for several runs: how many have each verdict, and which miss what. */
-function verdictsSection(runs) {
-  const share = (some) => `${count(some.length)} of ${plural(runs.length, "run")}`;
+/** The same for several runs: how many have each verdict, and which miss what. Those without a result count too. */
+function verdictsSection(runs, resultless) {
+  const share = (some) => `${count(some.length)} of ${plural(runs.length + resultless.length, "run")}`;
   const list = (some, line) => some.length > 0 && element("pre", some.map(line).join("\n"));
   const proofs = groupBy(runs, deadlockVerdict).map((group) => {
     const [severity, words] = deadlockVerdict(group[0]);
@@ -77,5 +78,10 @@ function verdictsSection(runs) {
   const [passed, missed] = [false, true].map((misses) => judged.filter((run) => unmetOf(run).length > 0 === misses));
   const misses = list(missed, (run) => `${run.label}: ${unmetOf(run).map(describeExpectation).join("; ")}`);
   const title = `All expectations met: ${share(passed)}`;
-  return section("Verdicts", proofs, judged.length > 0 && notice(missed.length ? "bad" : "good", title, misses));
+  const unjudged = [...resultless, ...runs.filter(isPartial)];
+  const doubt = unjudged.some((run) => run.diagnostic || run.crash) ? "bad" : "wary";
+  const reasons = list(unjudged, (run) => `${run.label}: ${failureOf(run).word}`);
+  const gaps = reasons && notice(doubt, `Not judged: ${share(unjudged)}`, reasons);
+  const severity = missed.length ? "bad" : gaps ? doubt : "good";
+  return section("Verdicts", gaps, proofs, judged.length > 0 && notice(severity, title, misses));
 }
