@@ -75,7 +75,7 @@ def test_until_gives_its_own_time_although_the_scenario_has_been_further(design,
     assert late.result["until_ps"] == 5_000_000
 
 
-@pytest.mark.parametrize("early", [{"until": "2us"}, {"flags": ["--until", "0.002ms"]}])
+@pytest.mark.parametrize("early", [{"until": "2us"}, {"until": "2e-06s"}, {"flags": ["--until", "0.002ms"]}])
 @pytest.mark.parametrize("late", ["5us", None])
 def test_until_warns_if_its_folder_is_past_that_time(design, early, late, recwarn):
     warpsim.run(design, "day1", **early, workers=1)

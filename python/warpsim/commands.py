@@ -220,7 +220,7 @@ def _warn_if_past(run: Run, options: Sequence[str]) -> None:
     """A run does not go back, so a folder that has been further than `--until` keeps its later figures."""
     for option in options:
         plain = re.sub(r"[\s_]", "", re.sub("[µμ]", "u", option))
-        found = re.fullmatch(r"--until=([\d.]+)([pnum]?)s", plain)
+        found = re.fullmatch(r"--until=([\d.]+(?:[eE][-+]?\d+)?)([pnum]?)s", plain)
         if found and any((run.folder / name).exists() for name in ("result.json", "partial.json")):
             until = Decimal(found[1]) * 1000 ** ["p", "n", "u", "m", ""].index(found[2])
             result = run.result

@@ -12,7 +12,7 @@ const FIRST_STEPS: &str =
 /// An optimistic parallel discrete-event simulator for interconnects.
 ///
 /// Exit status: 0 a result was published, or --until was reached; 2 bad input; 3 the model reached an
-/// impossible state; 1 anything else.
+/// impossible state; 4 a result was published, and misses an expectation; 1 anything else.
 #[derive(Parser)]
 #[command(version, after_help = FIRST_STEPS)]
 pub(crate) struct Arguments {

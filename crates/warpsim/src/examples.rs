@@ -66,7 +66,7 @@ pub(crate) fn command(Arguments { out }: &Arguments) -> Result<(), Failure> {
     for (name, text) in EXAMPLES {
         write(name, &text.replacen("#:schema ../schemas/", "#:schema ", 1))?;
         let purpose = text.lines().find_map(|line| line.strip_prefix("# ")).unwrap_or_default();
-        display::print(&format!("{name:20}{purpose}"));
+        display::print(&format!("{name:21} {purpose}"));
     }
     let first = out.join(EXAMPLES[0].0);
     display::print(&format!(

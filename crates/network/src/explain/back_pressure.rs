@@ -213,7 +213,8 @@ impl Links {
             root.is_some_and(|root| self.is_own_wait(root, crossing, at_head, (None, message), network));
         let (input, own) = (self.inputs.entry(input).or_default(), message.filter(|_| is_own));
         // An old blocker fades as time passes.
-        let is_worst = input.blocker.is_none_or(|old| left + wait >= old.left + old.wait);
+        let is_worst =
+            input.blocker.is_none_or(|old| left.saturating_add(wait) >= old.left.saturating_add(old.wait));
         let blocker = root.filter(|_| is_worst).map(|root| Blocker { root, wait, left, own });
         input.blocker = blocker.or(input.blocker);
         match input.blocker {
@@ -257,7 +258,9 @@ impl Links {
             if network.ethernet.is_some() { 0 } else { design.pipe.saturating_sub(design.buffer + pool) };
         let blocker = self.inputs.get(&crossing.link).and_then(|input| input.blocker);
         match blocker.filter(|blocker| blocker.wait > design.bandwidth.time_for(Bytes(lacking.into()))) {
-            Some(blocker) if lacking == 0 || blocker.left + blocker.wait >= ready => Some(blocker.root),
+            Some(blocker) if lacking == 0 || blocker.left.saturating_add(blocker.wait) >= ready => {
+                Some(blocker.root)
+            }
             _ => (lacking > 0).then(|| own(Reason::ShortOfCredit)),
         }
     }

@@ -83,7 +83,8 @@ impl Account {
         usual_queue: u64,
     ) {
         let episode = &mut self.latest;
-        episode.excess = episode.excess.saturating_sub(to.saturating_sub(episode.to) * usual_queue);
+        let usual_wait = Time(to.saturating_sub(episode.to).0.saturating_mul(usual_queue));
+        episode.excess = episode.excess.saturating_sub(usual_wait);
         if episode.excess == Time::ZERO {
             episode.from = from;
             episode.bytes.clear();

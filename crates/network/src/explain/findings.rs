@@ -183,7 +183,7 @@ impl Tracer<'_> {
 
     fn outages(&self, root: Root) -> Vec<Outage> {
         let (episode, far_end) = (&self.accounts[&root].worst, self.links.far_end(root.link));
-        let ports = self.network.faults.outages();
+        let ports = self.network.outages();
         ports
             .filter(|&(lp, port, _)| root.reason == Reason::Down && (lp, port) == far_end)
             .flat_map(|(.., outages)| outages)

@@ -132,11 +132,15 @@ pub(crate) fn kills() -> Option<u64> {
 /// How many more bytes this process can use before the kernel kills something: on the machine, or within
 /// the limit of a container or a batch job.
 pub(crate) fn headroom() -> Option<u64> {
-    let [available, swap] =
-        ["MemAvailable:", "SwapFree:"].map(|name| Some(field("/proc/meminfo", name)? << 10));
+    let swap = field("/proc/meminfo", "SwapFree:").unwrap_or(0) << 10;
+    Some(available_memory()?.saturating_add(swap))
+}
+
+/// How many more bytes this process can use without swapping: on the machine, and within the limits of its cgroups.
+pub fn available_memory() -> Option<u64> {
+    let on_machine = field("/proc/meminfo", "MemAvailable:").map(|kibibytes| kibibytes << 10);
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let least = headroom_in_groups(&groups, Path::new("/sys/fs/cgroup")).into_iter().chain(available).min();
-    Some(least?.saturating_add(swap.unwrap_or(0)))
+    headroom_in_groups(&groups, Path::new("/sys/fs/cgroup")).into_iter().chain(on_machine).min()
 }
 
 /// The least headroom of a process's cgroups and their ancestors. Cached files can be dropped, and so don't count.

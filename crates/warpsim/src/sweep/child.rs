@@ -74,6 +74,17 @@ pub(super) struct ChildProgress {
     has_exited: bool,
 }
 
+/// A flag and its folder as one word, so that a name which begins with a dash is not taken for another flag.
+pub(super) fn folder_flag(flag: &str, folder: &Path) -> OsString {
+    [flag.as_ref(), held::name_of(folder).as_os_str()].join("=".as_ref())
+}
+
+/// A name for a file that is not taken for a flag.
+fn as_operand(file: &Path) -> PathBuf {
+    let has_dash = file.as_os_str().as_encoded_bytes().starts_with(b"-");
+    if has_dash { Path::new(".").join(file) } else { file.into() }
+}
+
 impl ChildRun {
     pub fn start(
         index: usize,
@@ -102,11 +113,11 @@ impl ChildRun {
         match source {
             Some(Source { scenario, overrides, .. }) => command
                 .arg("run")
-                .arg(scenario)
+                .arg(as_operand(scenario))
                 .args(overrides.iter().map(|setting| format!("--set={setting}"))),
             None => command.args(["run", JOB, "--claimed-job"]),
         };
-        command.arg("--out").arg(held::name_of(folder));
+        command.arg(folder_flag("--out", folder));
         command.args(["--json", "--lenient", &format!("--workers={}", resources.cores)]).args(flags);
         Allocation::hide_from(&mut command);
         let log = directory::start_log(folder)?;

@@ -58,8 +58,8 @@ impl Designs {
 /// Each `KEY=VALUE` in a table. A table in braces is one value, as for `--set`, and only the text can tell which are.
 fn flatten(prefix: &str, places: &DeTable, values: &toml::Value, text: &str) -> Result<Vec<String>, String> {
     let (mut places, mut settings) = (Vec::from_iter(places), Vec::new());
-    // A list grows only at its end, so entry 2 must be set before entry 10.
-    places.sort_by_key(|(name, _)| name.get_ref().parse::<usize>().ok());
+    // A list grows only at its end, so entry 2 must be set before entry 10. Other keys keep the file's order.
+    places.sort_by_key(|(name, _)| (name.get_ref().parse::<usize>().ok(), name.span().start));
     for (name, place) in places {
         let (key, value) = (format!("{prefix}{}", name.get_ref()), &values[&**name.get_ref()]);
         match place.get_ref() {

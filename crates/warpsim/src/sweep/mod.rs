@@ -40,7 +40,7 @@ use std::ffi::OsString;
 use std::thread;
 
 use beginnings::Beginnings;
-use child::{ChildRun, Run, Setback, TICK};
+use child::{ChildRun, Run, Setback, TICK, folder_flag};
 pub(crate) use flags::Flags;
 use miette::miette;
 use plan::Plan;
@@ -50,7 +50,7 @@ use remote::{Dealer, Limits};
 use scheduler::{Resources, Scheduler};
 use status::Status;
 use table::Table;
-use warpsim_store::{Lock, held};
+use warpsim_store::Lock;
 
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
@@ -162,9 +162,14 @@ impl Sweep<'_> {
         }
     }
 
+    fn awaits_a_host(&self, index: usize) -> bool {
+        self.dealer.as_ref().is_some_and(|dealer| dealer.awaits_a_host(&self.plan.points[index]))
+    }
+
     /// Starts runs for as long as there is room.
     fn fill(&mut self) {
-        while let Some(&index) = self.waiting.front() {
+        while let Some(place) = self.waiting.iter().position(|&index| !self.awaits_a_host(index)) {
+            let index = self.waiting[place];
             let (point, waiting) = (&self.plan.points[index], self.waiting.len());
             let booked = self.dealer.as_ref().and_then(|dealer| dealer.book(index, point, waiting));
             let resources = match self.dealer {
@@ -175,16 +180,15 @@ impl Sweep<'_> {
                 }
             };
             let Some(resources) = resources else { break };
-            self.waiting.pop_front();
+            self.waiting.remove(place);
             let folder = self.plan.path(point);
             let claim = status::claim(&folder).while_(format_args!("writing in {}", folder.display()));
             let Ok(claim) = claim.inspect_err(|failure| self.leave(failure)) else { continue };
             self.taken.extend(claim.is_none().then_some(index));
             let Some(claim) = claim.filter(|_| !Status::of(&folder).is_final()) else { continue };
             self.progress.started(point, resources.cores, booked.as_ref().map(|run| run.host));
-            let from =
-                self.beginnings.of_run(index).map(|parent| ["--from".into(), held::name_of(parent).into()]);
-            let flags = Vec::from_iter(self.run_flags.iter().cloned().chain(from.into_iter().flatten()));
+            let from = self.beginnings.of_run(index).map(|parent| folder_flag("--from", parent));
+            let flags = Vec::from_iter(self.run_flags.iter().cloned().chain(from));
             let started = match booked {
                 Some(run) => run.start(point, &folder, &flags).map(|()| Box::new(run) as Box<dyn Run>),
                 None => {
@@ -232,7 +236,8 @@ impl Sweep<'_> {
         if let stored @ 1.. = self.plan.points.iter().filter(|point| point.is_of_another_release).count() {
             display::warn(&format!("Another release of warpsim made {}. {MODELS_MAY_DIFFER}", of(stored)));
         }
-        if let (0, unfinished @ 1..) = (left, table.count("unfinished")) {
+        let unfinished = table.statuses.iter().filter(|status| matches!(status, Status::Unfinished)).count();
+        if left == 0 && unfinished > 0 {
             display::warn(&format!(
                 "Other processes still have {}. The last to finish writes the whole table.",
                 of(unfinished)

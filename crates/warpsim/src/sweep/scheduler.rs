@@ -3,8 +3,6 @@
 //! Workers of one run wait for each other and workers of different runs don't, so a run gets more
 //! than one only if there are too few runs, or too little memory, to keep the cores busy otherwise.
 
-use std::fs;
-
 use serde::{Deserialize, Serialize};
 use warpsim_model::Bytes;
 
@@ -72,16 +70,7 @@ pub(super) fn cores() -> usize {
 
 /// What the machine can give without swapping, or a container's or a job's limit if that is less.
 pub(super) fn free_memory() -> Bytes {
-    let number_after = |file, label| {
-        let text = fs::read_to_string(file).ok()?;
-        text.split_once(label)?.1.split_whitespace().next()?.parse::<u64>().ok()
-    };
-    let limits = [
-        number_after("/proc/meminfo", "MemAvailable:").map(|kibibytes| kibibytes << 10),
-        number_after("/sys/fs/cgroup/memory.max", ""),
-        number_after("/sys/fs/cgroup/memory/memory.limit_in_bytes", ""),
-        crate::slurm::memory_here().map(|memory| memory.0),
-    ];
+    let limits = [warpsim_runtime::available_memory(), crate::slurm::memory_here().map(|memory| memory.0)];
     Bytes(limits.into_iter().flatten().min().unwrap_or(u64::MAX))
 }
 

@@ -207,6 +207,21 @@ fn a_host_that_can_write_no_table_fails_no_run_while_another_is_sound() {
 }
 
 #[test]
+fn runs_that_fail_on_the_only_host_that_answers_wait_for_one_that_is_away() {
+    let workdir = workdir(2);
+    fs::write(workdir.path("before-0"), "ulimit -f 2").unwrap();
+    fs::write(workdir.path("before-1"), "exit 255").unwrap();
+    let mut sweep = start(&workdir, "sweep", "--seeds 2");
+    // The second run starts only once the first has failed.
+    for _ in 0..2 {
+        sweep.wait_for(|line| line["type"] == "run_started");
+    }
+    fs::remove_file(workdir.path("before-1")).unwrap();
+    assert_eq!(sweep.finish().0, Some(0));
+    assert_is_one_machines(&workdir, "--seeds 2");
+}
+
+#[test]
 fn a_bug_on_a_host_is_a_row_and_status_3() {
     let workdir = workdir(2);
     fs::write(workdir.path("design.toml"), include_str!("../../../../examples/protocol-bug.toml")).unwrap();

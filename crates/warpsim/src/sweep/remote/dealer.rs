@@ -24,6 +24,7 @@ use crate::sweep::scheduler::Resources;
 use crate::{directory, display};
 
 /// A study gives up once no host has answered for this long, or if none has after so many tries.
+/// A run that has failed on the other hosts waits for one that has been away for less.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(120);
 const FIRST_TRIES: u32 = 3;
 /// A run has failed once it has done so on all hosts, or on this many that had not just failed another.
@@ -80,10 +81,17 @@ impl Hosts {
         self.count(|link| link.scheduler.is_some())
     }
 
-    /// Whether some host answers on which a run has not failed.
-    fn has_untried(&self, failures: &Failures) -> bool {
+    /// Whether a host on which a run has not failed passes a `test`.
+    fn any_untried(&self, failures: &Failures, test: impl Fn(&AgentLink) -> bool) -> bool {
         let mut links = self.links.iter().enumerate();
-        links.any(|(host, link)| !failures.hosts.contains(&host) && link.lock().scheduler.is_some())
+        links.any(|(host, link)| !failures.hosts.contains(&host) && test(&link.lock()))
+    }
+
+    /// Whether such a host answers, or may yet do so.
+    fn has_untried(&self, failures: &Failures) -> bool {
+        self.any_untried(failures, |link| {
+            link.scheduler.is_some() || !link.has_another_build && link.outage < LONGEST_OUTAGE
+        })
     }
 
     fn discard(&self, name: &str) {
@@ -159,6 +167,14 @@ impl Dealer {
         Err(match hosts.count(|link| !link.has_another_build) {
             0 => Failure::BadInput(miette!("every host has another build of warpsim")),
             _ => Failure::Other(miette!("no host answers; run again to go on")),
+        })
+    }
+
+    /// Whether a run has failed on all hosts that answer, and waits for one that is away. Other runs may go before it.
+    pub fn awaits_a_host(&self, point: &Point) -> bool {
+        lock(&self.hosts.failures).get(&name_of(point)).is_some_and(|failures| {
+            self.hosts.has_untried(failures)
+                && !self.hosts.any_untried(failures, |link| link.scheduler.is_some())
         })
     }
 

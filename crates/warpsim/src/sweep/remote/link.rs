@@ -22,7 +22,7 @@ use crate::sweep::scheduler::{Resources, Scheduler};
 const DEALT: &str = "dealt";
 /// A host that is silent for this long is named.
 pub(super) const WAIT_NOTICE: Duration = Duration::from_secs(5);
-/// After this long it is given up. That doubles each time, since a slow host must get on in the end.
+/// After this long it is given up. That doubles each time until it finishes a run, since a slow host must get on in the end.
 const SILENCE: Duration = Duration::from_secs(15);
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 /// The pause before a command is tried again doubles, from the first of these to the second.
@@ -77,6 +77,8 @@ pub(super) struct AgentLink {
     /// The sets of files that the agent has.
     pub files: Vec<Files>,
     pub has_ever_answered: bool,
+    /// For how long it has not answered. It is counted in heartbeats, so a pause of this process is no outage.
+    pub outage: Duration,
     pub has_another_build: bool,
     /// Whether the last run that ended there failed.
     pub is_suspect: bool,
@@ -85,7 +87,7 @@ pub(super) struct AgentLink {
     has_closed_output: bool,
     /// The last thing that the user was told of it, which is not repeated.
     pub notice: String,
-    /// Failures since it last finished a run, and how many of all its failures were silences.
+    /// Failures since it last finished a run, and how many of them were silences.
     failures: u32,
     silences: u32,
     lacks_shell: bool,
@@ -112,6 +114,7 @@ impl SharedLink {
     /// Call it at each heartbeat.
     pub fn tend(&self, study: &Arc<Study>) {
         let mut link = self.lock();
+        link.outage = if link.scheduler.is_some() { Duration::ZERO } else { link.outage + BEAT };
         if link.process.is_some() {
             link.send(&Order::Heartbeat);
             link.check();
@@ -186,12 +189,22 @@ impl AgentLink {
             self.lose(
                 "asks a question on the terminal. Log in by hand once, and use a key that needs no password",
             );
-        } else if silence > if is_up { SILENCE * (1 << self.silences.min(8)) } else { LOGIN_TIMEOUT } {
+        } else if silence > if is_up { self.longest_silence() } else { LOGIN_TIMEOUT } {
             self.silences += u32::from(is_up);
             self.lose("does not answer");
         } else if silence > WAIT_NOTICE {
             self.tell(format!("waiting for {}", self.name));
         }
+    }
+
+    fn longest_silence(&self) -> Duration {
+        SILENCE * (1 << self.silences.min(8))
+    }
+
+    /// A host that has finished a run is treated like one that has never failed.
+    fn note_success(&mut self) {
+        (self.failures, self.silences, self.is_suspect) = (0, 0, false);
+        self.notice.clear();
     }
 
     fn lose(&mut self, why: &str) {
@@ -304,12 +317,24 @@ impl Reader {
         let ending = written.map_or_else(|failure| Ending::Failed(failure.to_string()), |()| ending);
         let Some(mut link) = self.link() else { return };
         if matches!(ending, Ending::Published | Ending::Reached(_)) {
-            (link.failures, link.is_suspect) = (0, false);
-            link.notice.clear();
+            link.note_success();
         }
         if let Some(run) = link.runs.get_mut(name) {
             run.ending = Some(ending);
             run.starter.unpark();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_that_finishes_a_run_is_given_up_as_soon_as_at_first() {
+        let mut link = AgentLink { silences: 2, ..AgentLink::default() };
+        assert_eq!(link.longest_silence(), 4 * SILENCE);
+        link.note_success();
+        assert_eq!(link.longest_silence(), SILENCE);
     }
 }

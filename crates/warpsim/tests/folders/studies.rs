@@ -1,0 +1,58 @@
+//! What sweeps and what-ifs leave in their folders, and say of them.
+
+use serde_json::Value;
+
+use crate::desk::Desk;
+
+#[test]
+fn a_sweeps_folder_and_its_scenario_may_begin_with_a_dash() {
+    let desk = Desk::new();
+    let fault = "faults = [{ kind = 'router-down', router = 1, at = '1us', repair_at = '45us' }]";
+    desk.write("-3dB.toml", &(desk.read("design.toml") + fault));
+    let said =
+        desk.call("sweep ./-3dB.toml --vary faults.0.at=35us,40us --workers 1 --json").ends_with(0, "");
+    assert!(said.stdout.contains("beginning"), "{}", said.stdout);
+    desk.call("saturate --messages 16 --workers 1 -- -3dB.toml").ends_with(0, "");
+}
+
+#[test]
+fn a_job_that_never_ends_is_not_taken_for_a_run_under_way() {
+    let stuck = "--set traffic=[{kind='allreduce',size='64KiB'}] --set faults=[{kind='link-down',endpoint=0,at='1us'}]";
+    let said = Desk::new().call(&format!("sweep design.toml {stuck} --seeds 1 --workers 1")).ends_with(0, "");
+    assert!(
+        said.stdout.contains("unfinished") && !said.stderr.contains("Other processes"),
+        "{}",
+        said.stderr
+    );
+}
+
+#[test]
+fn varied_booleans_stay_booleans() {
+    let said = Desk::new()
+        .call("sweep design.toml --set links.loss=0.01 --vary links.retry=true,false --workers 1 --json");
+    let table: Value = serde_json::from_str(said.ends_with(0, "").stdout.lines().last().unwrap()).unwrap();
+    assert_eq!([0, 1].map(|row| table["rows"][row]["links.retry"].as_bool()), [Some(true), Some(false)]);
+}
+
+#[test]
+fn a_designs_quoted_keys_apply_in_the_order_given() {
+    let (desk, fault) = (Desk::new(), "{ kind = 'link-down', random = 1, at = '1s' }");
+    desk.write(
+        "designs",
+        &(0..11).fold("[flaky]".to_owned(), |text, n| format!("{text}\n'faults.{n}' = {fault}")),
+    );
+    desk.call("sweep design.toml --designs designs --workers 1").ends_with(0, "");
+}
+
+#[test]
+fn a_late_job_that_reduces_in_the_network_changes_no_earlier_row() {
+    let desk = Desk::new();
+    let flags = "--sequential --set router.reduction=true --set output.records=['messages'] \
+        --set traffic.0={kind='rpc',servers.count=4,exponent=1,requests=50,request_size='200B',response_size='4KiB'} \
+        --set traffic.1={kind='allreduce',algorithm='ring',size='64KiB',start='60us'}";
+    desk.run(&format!("{flags} --out ring --keep-checkpoints --until 30us"));
+    let changed = format!("{flags} --set traffic.1.algorithm=in-network");
+    desk.run(&format!("{changed} --out zero"));
+    assert_eq!(desk.run(&format!("{changed} --out what-if --from ring")).times("branched"), [30]);
+    assert!(desk.files("what-if/tables") == desk.files("zero/tables"));
+}
