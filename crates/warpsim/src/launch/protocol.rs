@@ -20,6 +20,7 @@ use warpsim_transport::{Hosts, Secret};
 
 use super::checkpoint_transfer::{Holdings, Transfer};
 use super::starts::Login;
+use crate::overwrite::Overwrite;
 use crate::partial::Contribution;
 use crate::preemption::StopSignal;
 
@@ -62,8 +63,7 @@ pub(super) struct HostConfig {
     pub gathered: Option<Holdings>,
     /// Whether the command is only to stop the host, if that is running.
     pub only_stop: bool,
-    /// Whether the host is to remove an earlier run of another job from its folder.
-    pub overwrite: bool,
+    pub overwrite: Overwrite,
 }
 
 /// What a launcher tells a host that is running.

@@ -20,7 +20,7 @@ use crate::failure::Failure;
 use crate::scenario::{ModelKind, Scenario, Source};
 
 pub(super) const RATE: &str = "traffic.0.rate";
-const REQUESTS: &str = "traffic.0.requests";
+pub(super) const REQUESTS: &str = "traffic.0.requests";
 const AT_ONCE: f64 = 1e12;
 /// The search ends when filling and draining take no more than this share of a run, after so many doublings in a row.
 const PRECISION: f64 = 0.1;
@@ -34,9 +34,13 @@ pub(super) struct Service<'a> {
     source: &'a Source,
     models: &'a [ModelKind],
     inputs: Inputs,
-    requests: u64,
+    pub requests: u64,
     conditions: Conditions,
     pub dealer: Option<Dealer>,
+}
+
+pub(super) fn finding(rate: f64) -> String {
+    format!("It can serve about {rate} requests a second.")
 }
 
 impl<'a> Service<'a> {
@@ -70,7 +74,7 @@ impl<'a> Service<'a> {
         }
         let [rate, low, high] = [limit, served.min(further), limit].map(rounded);
         let answer = json!({ "rate": rate, "low": low, "high": high, "notes": notes, "curve": curve });
-        study.conclude(answer, &format!("It can serve about {rate} requests a second."))
+        study.conclude(answer, &finding(rate))
     }
 
     /// The rate of the longest run, and that of its further requests. It leaves as many requests as were first seen to be enough.
