@@ -11,7 +11,7 @@ from .reference import Reference
 
 CORES = len(os.sched_getaffinity(0))
 # The seeds that `short` adds to its fixed plans.
-SHORT_WHAT_IF, SHORT_SWEEP = 517, 1
+SHORT_WHAT_IF, SHORT_SWEEP, SHORT_DEALT, SHORT_JOBS, SHORT_HAND_OVER = 517, 1, 1, 1, 1
 
 # The commands that take only seeds. Each has a function that draws a plan from a seed, and its line of help.
 CAMPAIGNS = {
@@ -101,10 +101,12 @@ def main():
         draw, _ = CAMPAIGNS[options.command]
         return campaign.run(tools, [draw(seed) for span in options.seeds for seed in span], options.jobs)
     plans = [*plan.SHORT_SET, *sites.SHORT_SET, what_ifs.draw(SHORT_WHAT_IF)]
+    plans += [plan.with_jobs(SHORT_JOBS), sites.handing_over(SHORT_HAND_OVER)]
     return (
         test_checker.run(tools)
         and campaign.run(tools, plans, options.jobs)
         and sweeps.run(tools, [SHORT_SWEEP], options.jobs, sweeps.judge)
+        and sweeps.run(tools, [SHORT_DEALT] * tools.can_isolate, options.jobs, dealt.judge)
     )
 
 

@@ -6,11 +6,12 @@ Each host sees a disk of its own in place of the study's folder, which needs roo
 
 import csv
 import json
+import re
 import shutil
 import subprocess
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from random import Random
@@ -67,6 +68,7 @@ class Study:
         self.random, self.processes, self.struck = Random(f"dealt/{seed}"), Processes(), Counter[str]()
         words, self.status, self.flags = STUDIES[seed % len(STUDIES)]
         self.command = [str(tools.program), *words, "--json", f"--workers={2 * len(HOSTS)}"]
+        self.killed_on = defaultdict[str, set[str]](set)
         self.out.parent.mkdir()
         (self.folder / "hosts").write_text("\n".join(HOSTS))
         (self.folder / "ssh").write_text(SSH.format(folder=self.folder))
@@ -79,8 +81,8 @@ class Study:
             time.sleep(self.random.uniform(0.1, 0.9))
             if running.poll() is None:
                 running = self.strike(self.random.choice(FAULTS), running)
-        # A run that has been killed on several hosts has rightly failed, and the same command runs it again.
-        if (status := running.wait(HANG_LIMIT_S)) == 1 and self.struck["kill-run"]:
+        # A run that has been killed on three hosts has rightly failed, and the same command runs it again.
+        if (status := running.wait(HANG_LIMIT_S)) == 1 and any(len(hosts) >= 3 for hosts in self.killed_on.values()):
             status = self.start().wait(HANG_LIMIT_S)
         if status != self.status:
             yield f"it exited with {status}, not {self.status}"
@@ -114,7 +116,10 @@ class Study:
             running.wait(HANG_LIMIT_S)
             return self.start()
         if fault.endswith("run"):
-            self.processes.signal([process for process in machine if process.role == "run"][:1], signal)
+            for run in [process for process in machine if process.role == "run"][:1]:
+                if fault == "kill-run" and (out := re.search("--out[=\0]([^\0]*)", read(f"/proc/{run.pid}/cmdline"))):
+                    self.killed_on[Path(out[1]).name].add(host)
+                self.processes.signal([run], signal)
         elif fault == "freeze-host":
             self.processes.signal(machine, SIGSTOP)
             time.sleep(FREEZE_S)

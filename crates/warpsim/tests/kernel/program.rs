@@ -1,5 +1,8 @@
 //! Running the program as a user would.
 
+#[path = "../recoveries/mod.rs"]
+mod recoveries;
+
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -98,12 +101,22 @@ impl Program {
     }
 
     pub fn run(&self, flags: &str) -> Finished {
-        self.start(flags).finish()
+        self.finish_undisturbed(self.start(flags))
+    }
+
+    /// Only the fixtures have handlers that run away.
+    fn finish_undisturbed(&self, running: Running) -> Finished {
+        let run = running.finish();
+        if run.status != Some(1) {
+            let planted = (self.path != Path::new(WARPSIM)).then_some("a handler ran away");
+            recoveries::assert_none_but(planted.as_slice(), &run.stderr);
+        }
+        run
     }
 
     /// Runs in the folder of an earlier run.
     pub fn run_after(&self, earlier: Finished, flags: &str) -> Finished {
-        Running::new(self.command_in(earlier.out, flags)).finish()
+        self.finish_undisturbed(Running::new(self.command_in(earlier.out, flags)))
     }
 }
 

@@ -54,7 +54,8 @@ fn jam(trial: &Trial, has_pfc: bool, dice: &mut Dice) -> Value {
             json!({ "kind": "none" }),
         ),
     };
-    let links = trial.check_variant("scenario")["inventory"]["links"].take();
+    let inventory = trial.check_variant("scenario")["inventory"].take();
+    let (links, routers) = (&inventory["links"], inventory["routers"].as_u64().unwrap());
     let links = links["local"].as_u64().unwrap() + links["global"].as_u64().unwrap();
     let has_faults = links >= 3 && dice.chance(0.5);
     let fault = |dice: &mut Dice| {
@@ -65,7 +66,12 @@ fn jam(trial: &Trial, has_pfc: bool, dice: &mut Dice) -> Value {
             "repair_at": dice.maybe(0.3, |dice| dice.time(6000..=20_000)),
         })
     };
-    let faults = has_faults.then(|| Vec::from_iter((0..dice.number(1..=3)).map(|_| fault(dice))));
+    let mut faults = has_faults.then(|| Vec::from_iter((0..dice.number(1..=3)).map(|_| fault(dice))));
+    let router_down = Dice::new(trial.seed, "router down").maybe(0.3, |dice| {
+        let router = trial.scenario.router_number(dice.index(routers));
+        merge(fault(dice), json!({ "kind": "router-down", "random": null, "router": router }))
+    });
+    faults.iter_mut().for_each(|faults| faults.extend(router_down.clone()));
     let pattern = dice.pick(&["uniform", "permutation"]);
     let mut keys = json!({
         "seed": trial.seed,

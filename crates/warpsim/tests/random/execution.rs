@@ -1,10 +1,10 @@
 //! Random ways to run a scenario. Each must leave the very files that the sequential run does.
 
 use crate::dice::Dice;
-use crate::generator::CROWDED_SEEDS;
 use crate::trial::{Run, Trial};
 
-pub fn compare(trial: &Trial, reference: &Run) {
+/// Returns whether it has checked the handlers too.
+pub fn compare(trial: &Trial, reference: &Run) -> bool {
     let dice = &mut Dice::new(trial.seed, "execution");
     if dice.chance(0.3) {
         stop_part_way(dice, trial, reference);
@@ -20,9 +20,11 @@ pub fn compare(trial: &Trial, reference: &Run) {
         assert_eq!(verified.status, Some(0), "verify objects: {}", verified.stderr);
     }
     // The check compares whole states at every event, which takes many minutes with thousands of open flows.
-    if dice.chance(0.05) && trial.seed < CROWDED_SEEDS.start {
+    let is_checked = (dice.chance(0.05) || trial.seed.is_multiple_of(12)) && trial.scenario.crowd == 0;
+    if is_checked {
         assert_same_files(&trial.run("checked", "--check-handlers"), reference);
     }
+    is_checked
 }
 
 pub fn parallel_flags(dice: &mut Dice) -> String {

@@ -21,6 +21,8 @@ mod generator;
 mod idle;
 mod other_build;
 mod probes;
+#[path = "../recoveries/mod.rs"]
+mod recoveries;
 mod table;
 mod trial;
 mod unused_link;
@@ -83,16 +85,26 @@ fn for_each_seed(check: impl Fn(&Trial) -> String + Sync) -> BTreeMap<String, u3
 
 #[test]
 fn parallel_runs_equal_sequential_runs_and_nothing_is_lost_or_made_up() {
+    let checked = Mutex::new(Vec::new());
     let outcomes = for_each_seed(|trial| {
         let reference = trial.run("sequential", "--sequential");
         conservation::check(&trial.scenario, &reference);
         conservation::check_with_more_retries(trial, &reference);
-        execution::compare(trial, &reference);
+        if execution::compare(trial, &reference) {
+            checked.lock().unwrap().push(trial.seed);
+        }
         reference.outcome()
     });
     if seeds() == DEFAULT_SEEDS {
         for outcome in ["completed", "deadlocked", "unfinished", "lossy", "design bug"] {
             assert!(outcomes.contains_key(outcome), "no scenario's outcome is {outcome}");
+        }
+        let checked = checked.into_inner().unwrap();
+        for family in DEFAULT_SEEDS.iter().filter(|&family| *family != generator::CROWDED_SEEDS) {
+            assert!(
+                checked.iter().any(|seed| family.contains(seed)),
+                "no handlers are checked in {family:?}"
+            );
         }
     }
 }

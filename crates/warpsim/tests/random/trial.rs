@@ -12,11 +12,14 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::generator::{Scenario, generate};
+use crate::recoveries;
 use crate::table::Table;
 
 const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
 /// A run hangs if it gets no further for this long. One with no lookahead between its hosts may take much longer in all.
 const STALL_TIMEOUT: Duration = Duration::from_secs(150);
+/// A sequential run that takes more has no end but for maintenance events. No seed comes near it.
+const MOST_EVENTS: u64 = 1 << 31;
 /// The folder of the sequential run of the seed's own scenario.
 const REFERENCE: &str = "sequential";
 
@@ -115,7 +118,7 @@ impl Trial {
             if last_look.elapsed() > STALL_TIMEOUT {
                 let latest =
                     json_lines(&self.read("stdout")).filter_map(|line| line["events"].as_u64()).max();
-                if latest <= events || latest > self.reference_events(reference) {
+                if !gets_on([events, latest], self.reference_events(reference)) {
                     _ = child.kill().and(child.wait());
                     panic!("the last command hangs");
                 }
@@ -124,6 +127,7 @@ impl Trial {
         }
         _ = child.kill();
         let status = child.wait().unwrap().code();
+        recoveries::assert_none_but(&[], &self.read("stderr"));
         Run {
             status,
             out: self.folder.path().join(out),
@@ -132,8 +136,7 @@ impl Trial {
         }
     }
 
-    /// How many events the same scenario's sequential run took, once it has ended. Going past them is no progress, since
-    /// maintenance events could go on for ever.
+    /// How many events the same scenario's sequential run took, once it has ended.
     fn reference_events(&self, reference: &str) -> Option<u64> {
         let text = fs::read(self.folder.path().join(reference).join("run.json")).ok()?;
         serde_json::from_slice::<Value>(&text).ok()?["events_processed"].as_u64()
@@ -142,6 +145,19 @@ impl Trial {
     fn read(&self, name: &str) -> String {
         String::from_utf8_lossy(&fs::read(self.folder.path().join(name)).unwrap()).into()
     }
+}
+
+/// By a run's events at two looks. Going past those of its `reference` is no progress, since maintenance events could go
+/// on for ever.
+fn gets_on([earlier, later]: [Option<u64>; 2], reference: Option<u64>) -> bool {
+    earlier < later && later <= Some(reference.unwrap_or(MOST_EVENTS))
+}
+
+#[test]
+fn a_slow_run_hangs_only_if_it_stands_still_or_passes_its_count_of_events() {
+    assert!(gets_on([None, Some(5)], None) && gets_on([Some(4), Some(5)], Some(5)));
+    assert!(!gets_on([None, None], None) && !gets_on([Some(5), Some(5)], None));
+    assert!(!gets_on([Some(5), Some(6)], Some(5)) && !gets_on([None, Some(MOST_EVENTS + 1)], None));
 }
 
 fn reference_of(variant: &str) -> String {
