@@ -3,7 +3,7 @@
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Time};
 
 use crate::link_layer::link::BANDWIDTHS;
-use crate::scenario::keys::{Keys, LONGEST_DELAY};
+use crate::scenario::keys::Keys;
 pub use crate::scenario::server_keys::HostCosts;
 
 impl HostCosts {
@@ -54,13 +54,13 @@ impl HostCosts {
     pub fn sending(&self, size: Bytes) -> (Time, Time) {
         match self.rendezvous.filter(|rendezvous| size >= rendezvous.from) {
             Some(rendezvous) => (self.message_overhead, rendezvous.delay),
-            None => (self.message_overhead + at(self.eager_rate, size), Time::ZERO),
+            None => (self.message_overhead.saturating_add(at(self.eager_rate, size)), Time::ZERO),
         }
     }
 
     /// How long a message takes from one of its ranks to another.
     pub fn between_ranks(&self, size: Bytes) -> Time {
-        (self.message_overhead + self.copying(size)).max(Time(1))
+        self.message_overhead.saturating_add(self.copying(size)).max(Time(1))
     }
 
     pub fn reducing(&self, size: Bytes) -> Time {
@@ -83,5 +83,5 @@ impl HostCosts {
 }
 
 fn at(rate: Option<Bandwidth>, size: Bytes) -> Time {
-    rate.map_or(Time::ZERO, |rate| rate.time_for(size).min(LONGEST_DELAY))
+    rate.map_or(Time::ZERO, |rate| rate.time_for(size))
 }

@@ -318,7 +318,7 @@ impl Port {
         let was_free_at = self.free_at;
         self.free_at = start + length;
         self.bytes_sent += u64::from(bytes);
-        self.meter.update(&mut self.end, was_free_at, bytes, network);
+        self.meter.update(&mut self.end, was_free_at, bytes.into(), network);
     }
 
     /// Random numbers that depend only on the port, the kind of draw and the `occasion`. So one packet more or less changes

@@ -35,9 +35,8 @@ pub fn cross(
         // The link counts as busy meanwhile, with as many whole bytes as it could have carried.
         let (was_free_at, nearest) = (end.free_at, link.bytes_in(each));
         let wasted = nearest - u64::from(link.bandwidth.time_for(Bytes(nearest)) > each);
-        let wasted = u32::try_from(wasted).unwrap_or(u32::MAX);
         end.free_at += each;
-        end.bytes_sent += u64::from(wasted);
+        end.bytes_sent += wasted;
         meter.update(end, was_free_at, wasted, network);
         cx.observe(Observation::Replayed { far_end: end.far_end(), took: each });
         replays += 1;

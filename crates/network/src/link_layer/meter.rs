@@ -29,7 +29,7 @@ pub struct Meter(u64);
 impl Meter {
     /// Reads the count at the edges that the port's latest packet, of so many `bytes`, has passed.
     #[inline(always)]
-    pub fn update(&mut self, port: &mut LinkEnd, was_free_at: Time, bytes: u32, network: &Network) {
+    pub fn update(&mut self, port: &mut LinkEnd, was_free_at: Time, bytes: u64, network: &Network) {
         if port.free_at > network.recording.window.edge(port.edges_passed) {
             self.read(port, was_free_at, bytes, network);
         }
@@ -37,9 +37,9 @@ impl Meter {
 
     #[cold]
     #[inline(never)]
-    fn read(&mut self, port: &mut LinkEnd, was_free_at: Time, bytes: u32, network: &Network) {
+    fn read(&mut self, port: &mut LinkEnd, was_free_at: Time, bytes: u64, network: &Network) {
         let count_at = |edge: Time| {
-            let unsent = || network.links[port.link].bytes_in(port.free_at - edge).min(bytes.into());
+            let unsent = || network.links[port.link].bytes_in(port.free_at - edge).min(bytes);
             if passes(edge, was_free_at, port.free_at) { port.bytes_sent - unsent() } else { 0 }
         };
         let window = network.recording.window;

@@ -256,7 +256,7 @@ impl Port {
         network: &Network,
     ) {
         self.note_queue(was_free_at.saturating_sub(now), bytes, network.links[self.link].rate);
-        counters.meter.update(&mut self.end, was_free_at, bytes, network);
+        counters.meter.update(&mut self.end, was_free_at, bytes.into(), network);
     }
 
     /// Counts the packet that was just booked as lost. Its credit comes back as if it had been forwarded at once.

@@ -1,6 +1,6 @@
 //! Chakra traces: what their nodes mean, and which traces are refused.
 
-use crate::chakra_writer::{Node, file};
+use crate::chakra_writer::{Node, file, file_of};
 use crate::study::*;
 
 pub const ALLREDUCE: u64 = 0;
@@ -10,8 +10,11 @@ const BARRIER: u64 = 9;
 pub const LATENCY_PS: u64 = 50_000;
 
 pub fn trace(ranks: &[&[Node]]) -> Study {
-    let study =
-        switch(4).with(UNRELIABLE).with("host.flops = 1e12").traffic("kind = 'trace', file = 'x.0.et'");
+    let endpoints = ranks.len().next_power_of_two() as u32;
+    let study = switch(endpoints)
+        .with(UNRELIABLE)
+        .with("host.flops = 1e12")
+        .traffic("kind = 'trace', file = 'x.0.et'");
     (0..)
         .zip(ranks)
         .fold(study, |study, (rank, nodes)| study.named_file(&format!("x.{rank}.et"), file(nodes)))
@@ -98,7 +101,10 @@ fn an_incomplete_trace_is_refused_with_what_is_missing() {
     assert_refused(trace(&[&[Node::collective(0, 8, "7")]]), "its group, 7, is not in x.json");
     assert_refused(trace(&[&sum]).named_file("x.json", r#"{"7": [0, 1]}"#), "there is no x.1.et");
     assert_refused(trace(&[&sum, &[Node::collective(ALLREDUCE, 9, "")]]), "its counterpart (x.0.et, node 0)");
-    assert_refused(trace(&[&sum, &sum, &sum, &sum, &sum]), "more ranks than the 4 endpoints");
+    assert_refused(
+        trace(&[&sum[..]; 5]).with("topology.endpoints_per_router = 4"),
+        "more ranks than the 4 endpoints",
+    );
 }
 
 #[test]
@@ -130,9 +136,9 @@ fn a_trace_with_no_groups_must_have_a_file_for_each_endpoint() {
 }
 
 #[test]
-fn a_trace_with_no_groups_that_lacks_its_last_file_is_refused() {
+fn a_trace_with_no_groups_that_lacks_its_last_files_is_refused() {
     let sum = [Node::collective(ALLREDUCE, 8, "")];
-    for (files, endpoints) in [(3, 4), (1, 2), (7, 64)] {
+    for (files, endpoints) in [(3, 4), (1, 2), (7, 64), (4, 8), (8, 64)] {
         let study =
             trace(&vec![&sum[..]; files]).with(&format!("topology.endpoints_per_router = {endpoints}"));
         assert_refused(study, &format!("there is no x.{files}.et"));
@@ -140,11 +146,28 @@ fn a_trace_with_no_groups_that_lacks_its_last_file_is_refused() {
 }
 
 #[test]
-fn a_trace_that_takes_an_even_share_of_the_network_runs_with_a_warning() {
-    let sum = [Node::collective(ALLREDUCE, 8, "")];
-    let mut study = trace(&[&sum, &sum]);
-    study.build().unwrap();
-    assert!(study.warnings.iter().any(|warning| warning.problem.contains("x.2.et")));
+fn an_all_to_all_of_uneven_sizes_has_the_algorithm_of_its_largest() {
+    const ALLTOALL: u64 = 6;
+    let messages = |size_of: &dyn Fn(usize) -> u64| {
+        let nodes =
+            Vec::from_iter((0..16).map(|rank| vec![Node::collective(ALLTOALL, size_of(rank), ""); 2]));
+        let study =
+            trace(&Vec::from_iter(nodes.iter().map(Vec::as_slice))).with("host.message_overhead = '1us'");
+        let run = study.run();
+        assert_eq!(run.json["outcome"], "completed");
+        run.count("messages/sent")
+    };
+    let of_large = messages(&|_| 1 << 20);
+    assert_ne!(messages(&|_| 128), of_large, "the two sizes have one default");
+    for large in [0, 9] {
+        assert_eq!(messages(&|rank| if rank == large { 1 << 20 } else { 128 }), of_large);
+    }
+}
+
+#[test]
+fn a_trace_that_outlasts_virtual_time_is_refused() {
+    let nodes = vec![Node::compute(3_000_000_000, 0); 7000];
+    assert_refused(trace(&[&nodes[..]; 4]), "hours");
 }
 
 #[test]
@@ -216,4 +239,17 @@ fn each_rank_may_put_its_own_amount_into_an_all_to_all() {
 fn a_message_in_the_file_of_another_rank_is_refused() {
     let send = Node::send(1, 8).with_number("comm_src", 2);
     assert_refused(trace(&[&[send], &[Node::receive(0, 8)]]), "its `comm_src` is 2, in the file of rank 0");
+}
+
+#[test]
+fn ties_and_streams_go_by_the_nodes_ids_and_not_by_the_order_of_the_file() {
+    for stream in [None, Some(7)] {
+        let kernel =
+            |micros| stream.iter().fold(Node::compute(micros, 0), |node, &it| node.with_number("stream", it));
+        let first = [kernel(1), kernel(100), Node::send(1, 1200).after(0)];
+        let second = [Node::receive(0, 1200), Node::compute(100, 0).after(0)];
+        let study = trace(&[&first, &second]);
+        let reversed = file_of((0..3).map(|id| (id as u64, &first[id])).rev());
+        assert_eq!(time(&study.clone().named_file("x.0.et", reversed)), time(&study));
+    }
 }

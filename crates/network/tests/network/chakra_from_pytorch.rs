@@ -53,6 +53,8 @@ fn the_group_of_all_ranks_tells_how_many_files_there_must_be() {
     let nodes = |size| [groups(&[("0", &[], size)]), Node::collective(ALLREDUCE, 8, "0")];
     assert_eq!(trace(&[&nodes(3)[..]; 3]).check().count("traffic/0/ranks"), 3);
     assert_refused(trace(&[&nodes(5)[..]; 4]), "group 0 has rank 4, but there is no x.4.et");
+    let (new, old) = (nodes(2), nodes(4));
+    assert_refused(trace(&[&new, &new, &old, &old]), "the job has 2 ranks, but there is also x.2.et");
 }
 
 #[test]

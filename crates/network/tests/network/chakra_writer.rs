@@ -92,8 +92,13 @@ impl Node {
 
 /// One rank's file. A node's id is its place in it.
 pub fn file(nodes: &[Node]) -> Vec<u8> {
+    file_of((0..).zip(nodes))
+}
+
+/// The same from each node with its id.
+pub fn file_of<'a>(nodes: impl Iterator<Item = (u64, &'a Node)>) -> Vec<u8> {
     let record = |(id, node): (u64, &Node)| {
         delimited(&[number(1, id), number(3, node.kind), node.fields.clone()].concat())
     };
-    delimited(&nested(1, b"0.0.4")).into_iter().chain((0..).zip(nodes).flat_map(record)).collect()
+    delimited(&nested(1, b"0.0.4")).into_iter().chain(nodes.flat_map(record)).collect()
 }

@@ -379,7 +379,9 @@ impl Collective {
         };
         // Halving receives no more than half of the vector, and its later steps use the same pages.
         let halves = matches!(self.algorithm, Rabenseifner | HalvingDoubling);
-        costs.allocating(temporary, Bytes(temporary.0 >> u32::from(halves))) + costs.copying(copied)
+        costs
+            .allocating(temporary, Bytes(temporary.0 >> u32::from(halves)))
+            .saturating_add(costs.copying(copied))
     }
 }
 

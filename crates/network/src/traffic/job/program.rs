@@ -166,7 +166,7 @@ impl Bookings {
     pub fn book(&mut self, resource: Option<Resource>, now: Time, time: Time) -> Time {
         let free_at = &mut self.0[resource.map_or(0, |resource| resource as usize + 1)];
         let start = now.max(*free_at);
-        *free_at = start + time;
+        *free_at = start.saturating_add(time);
         start
     }
 }

@@ -64,14 +64,7 @@ impl Files {
         let fix = format!(
             "if the trace has just {ranks} ranks, select so many, as with `endpoints = {{ count = {ranks} }}`"
         );
-        let doubt = entry.keys.invalid("file", problem, fix);
-        // A job is often given a half or a quarter of a network. One that has lost a file seldom comes to such a share.
-        let is_even_share = endpoints.is_multiple_of(ranks) && ranks + 1 < endpoints;
-        if entry.is_counted || !is_even_share {
-            return Err(doubt);
-        }
-        entry.inputs.warn(doubt);
-        Ok(())
+        Err(entry.keys.invalid("file", problem, fix))
     }
 
     pub fn path(&self, rank: u32) -> String {

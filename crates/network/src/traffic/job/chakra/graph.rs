@@ -13,7 +13,7 @@ use crate::traffic::volume::Volume;
 
 const NONE: u32 = u32::MAX;
 
-/// Nodes are numbered rank by rank, and within a rank in the order of its file.
+/// Nodes are numbered rank by rank, and within a rank in the order of their ids.
 ///
 /// A send has two: one hands the message over, and the next lasts while that leaves.
 ///

@@ -78,6 +78,13 @@ impl<'a> Groups<'a> {
         for (node, group) in groups {
             let is_whole = group.ranks.is_empty();
             let last = group.group_size.filter(|_| is_whole).and_then(|size| size.checked_sub(1));
+            if let Some(ranks) =
+                group.group_size.filter(|&ranks| is_whole && (1..self.files.ranks).contains(&ranks))
+            {
+                let problem =
+                    format!("the job has {ranks} ranks, but there is also {}", self.files.path(ranks));
+                return Err((node, Flaw::new(problem, "take the files of other exports out of the folder")));
+            }
             let checked = self.files.check_group(&group.pg_name, last.as_slice());
             checked
                 .and_then(|()| self.files.check_group(&group.pg_name, &group.ranks))

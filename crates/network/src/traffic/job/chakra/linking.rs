@@ -19,7 +19,7 @@ use super::{cycles, turns};
 use crate::traffic::batches;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::choice::{self, quoted};
-use crate::traffic::job::collective::{Algorithm, Operation};
+use crate::traffic::job::collective::{Algorithm, Collective, Operation};
 use crate::traffic::job::program::Task;
 
 /// How many nodes of a cycle a refusal names.
@@ -51,6 +51,10 @@ struct Meeting {
     present: usize,
 }
 
+/// By a group and the number of one of its all-to-alls: the collective of the member that has most to send, and
+/// whether another would choose another algorithm.
+type Alltoalls = BTreeMap<(GroupId, usize), (Collective, bool)>;
+
 struct Linker<'a> {
     files: &'a Files,
     algorithm: Option<Algorithm>,
@@ -59,36 +63,24 @@ struct Linker<'a> {
     graph: Graph,
     /// Each node's number in its file.
     ids: Vec<u64>,
+    /// The node that is being matched.
+    current: u32,
     meetings: BTreeMap<Channel, Vec<Meeting>>,
     /// How many nodes each rank has listed on a channel, and whether they are receives.
     listed: BTreeMap<(Channel, u32, bool), usize>,
     next_tag: u32,
+    alltoalls: Alltoalls,
 }
 
 pub fn link(files: &Files, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Graph, Invalid> {
     let keys = entry.keys;
-    let mut linker = Linker {
-        files,
-        algorithm: given.algorithm,
-        work: Work::new(given, *entry.host_costs(), keys)?,
-        groups: Groups::new(files, given.dimensions.as_deref(), keys)?,
-        graph: Graph::default(),
-        ids: Vec::new(),
-        meetings: BTreeMap::new(),
-        listed: BTreeMap::new(),
-        next_tag: 0,
-    };
-    let (work, entry) = (linker.work, RefCell::new(entry));
-    batches::map(
-        (0..files.ranks).map(|rank| (rank, files.bytes(rank, &mut entry.borrow_mut()))),
-        |(_, bytes)| SWELLING * bytes.as_ref().map_or(0, Vec::len),
-        |(rank, bytes)| {
-            RankTrace::new(rank, &files.path(rank), &bytes?, files.ranks == 1, work)
-                .map_err(|flaw| flaw.refusal(keys))
-        },
-        |trace| linker.add_rank(trace, &entry.borrow()).map_err(|flaw| flaw.refusal(keys)),
-    )?;
-    let entry = entry.into_inner();
+    let mut linker = Linker::read(files, given, Alltoalls::new(), entry)?;
+    // Only the last file tells which member has most.
+    if linker.alltoalls.values().any(|&(_, is_disputed)| is_disputed) {
+        let alltoalls = std::mem::take(&mut linker.alltoalls);
+        drop(linker);
+        linker = Linker::read(files, given, alltoalls, entry)?;
+    }
     let checked = linker.check_meetings().and_then(|()| match turns::assign(&mut linker.graph, entry) {
         true => Ok(()),
         false => linker.check_cycles(),
@@ -100,35 +92,70 @@ pub fn link(files: &Files, given: &ChakraKeys, entry: &mut Blueprint) -> Result<
     Ok(linker.graph)
 }
 
-impl Linker<'_> {
+impl<'a> Linker<'a> {
+    fn read(
+        files: &'a Files,
+        given: &'a ChakraKeys,
+        alltoalls: Alltoalls,
+        entry: &mut Blueprint,
+    ) -> Result<Self, Invalid> {
+        let keys = entry.keys;
+        let mut linker = Linker {
+            files,
+            algorithm: given.algorithm,
+            work: Work::new(given, *entry.host_costs(), keys)?,
+            groups: Groups::new(files, given.dimensions.as_deref(), keys)?,
+            graph: Graph::default(),
+            ids: Vec::new(),
+            current: 0,
+            meetings: BTreeMap::new(),
+            listed: BTreeMap::new(),
+            next_tag: 0,
+            alltoalls,
+        };
+        let (work, entry) = (linker.work, RefCell::new(entry));
+        batches::map(
+            (0..files.ranks).map(|rank| (rank, files.bytes(rank, &mut entry.borrow_mut()))),
+            |(_, bytes)| SWELLING * bytes.as_ref().map_or(0, Vec::len),
+            |(rank, bytes)| {
+                RankTrace::new(rank, &files.path(rank), &bytes?, files.ranks == 1, work)
+                    .map_err(|flaw| flaw.refusal(keys))
+            },
+            |trace| linker.add_rank(trace, &entry.borrow()).map_err(|flaw| flaw.refusal(keys)),
+        )?;
+        Ok(linker)
+    }
+
     fn add_rank(&mut self, trace: RankTrace, entry: &Blueprint) -> Result<(), Flaw> {
-        let (RankTrace { rank, steps, dependencies, groups, work }, files) = (trace, self.files);
+        let (RankTrace { rank, steps, listed, dependencies, groups, work }, files) = (trace, self.files);
         let blame = |node: String, flaw: Flaw| flaw.at(&format!("{}, {node}", files.path(rank)));
         self.groups.begin_rank(groups).map_err(|(node, flaw)| blame(node, flaw))?;
         self.work.merge(&work);
-        // By place in the file: the number of its first vertex.
-        let mut next = self.ids.len() as u32;
+        // For each step, the number of its first vertex. A send has two.
         let starts = Vec::from_iter(steps.iter().map(|step| {
-            let start = next;
-            next += 1 + u32::from(matches!(&step.part, Part::Communication(it) if it.0.kind == format::SEND));
+            let start = self.ids.len() as u32;
+            let is_send = matches!(&step.part, Part::Communication(it) if it.0.kind == format::SEND);
+            self.ids.extend(std::iter::repeat_n(step.id, 1 + usize::from(is_send)));
             start
         }));
-        let mut dependencies = dependencies.into_iter().peekable();
-        for (place, Step { id, inputs, part }) in (0..).zip(steps) {
-            self.ids.push(id);
-            let task = match part {
-                Part::Local(task) => task,
-                Part::Communication(call) => match *call {
-                    (ref node, _) if node.kind == format::COLLECTIVE => self.collective(rank, node, entry),
-                    (ref node, peer) => self.message(rank, node, peer, entry),
+        let mut tasks = vec![None; steps.len()];
+        for place in listed.into_iter().map(|place| place as usize) {
+            self.current = starts[place];
+            tasks[place] = Some(match &steps[place].part {
+                Part::Local(task) => *task,
+                Part::Communication(call) => match &**call {
+                    (node, _) if node.kind == format::COLLECTIVE => self.collective(rank, node, entry),
+                    (node, peer) => self.message(rank, node, peer.clone(), entry),
                 }
                 .map_err(|flaw| blame(call.0.describe(), flaw))?,
-            };
+            });
+        }
+        let mut dependencies = dependencies.into_iter().peekable();
+        for ((place, Step { inputs, .. }), task) in (0..).zip(steps).zip(tasks.into_iter().flatten()) {
             let waiters = std::iter::from_fn(|| dependencies.next_if(|&(on, _)| on == place));
             let waiters = waiters.map(|(_, waiter)| starts[waiter as usize]);
             if let Task::Send { to, size, .. } = task {
-                self.graph.add(task, inputs, [self.ids.len() as u32]);
-                self.ids.push(id);
+                self.graph.add(task, inputs, [starts[place as usize] + 1]);
                 self.graph.add(Work::sending([rank, to], size, entry), 1, waiters);
             } else {
                 self.graph.add(task, inputs, waiters);
@@ -186,13 +213,22 @@ impl Linker<'_> {
             _ => (self.algorithm, self.work.size(node, 1)?),
         };
         let choose = || choice::preferring(algorithm, operation, vector, layout, entry);
-        let collective = *chosen.entry((comm_type, vector)).or_insert_with(choose);
+        let mut collective = *chosen.entry((comm_type, vector)).or_insert_with(choose);
         let own = (Channel::Group(id), rank, false);
+        if operation == Operation::Alltoall {
+            let nth = self.listed.get(&own).copied().unwrap_or(0);
+            let (largest, is_disputed) = self.alltoalls.entry((id, nth)).or_insert((collective, false));
+            *is_disputed |= Collective { vector, ..*largest } != collective;
+            if vector > largest.vector {
+                *largest = collective;
+            }
+            collective = Collective { vector, ..*largest };
+        }
         let first_tag = self.meet(own, (Some(operation), collective.input()), collective.steps().max(1))?;
         Ok(Task::Collective { collective, group, place, first_tag })
     }
 
-    /// Adds the latest node to the next meeting of its channel, and returns the first of that one's `tags`.
+    /// Adds the current node to the next meeting of its channel, and returns the first of that one's `tags`.
     fn meet(
         &mut self,
         own: (Channel, u32, bool),
@@ -202,7 +238,7 @@ impl Linker<'_> {
         let meetings = self.meetings.entry(own.0).or_default();
         let listed = self.listed.entry(own).or_default();
         if *listed == meetings.len() {
-            let (first_node, (operation, size)) = (self.ids.len() as u32 - 1, what);
+            let (first_node, (operation, size)) = (self.current, what);
             meetings.push(Meeting { first_node, operation, size, tag: self.next_tag, present: 0 });
             self.next_tag = self.next_tag.checked_add(tags).ok_or("the trace has over four billion steps")?;
         }

@@ -10,8 +10,10 @@ use crate::traffic::job::program::Task;
 
 pub struct RankTrace {
     pub rank: u32,
-    /// In the order of the file.
+    /// In the order of their ids, which settles ties and orders the kernels of a stream.
     pub steps: Vec<Step>,
+    /// Their places in the order of the file, by which those of different ranks are matched.
+    pub listed: Vec<u32>,
     /// Each has the places of a node and of one that waits for it. They are in order.
     pub dependencies: Vec<(u32, u32)>,
     /// The groups that it declares, each with the [name](Node::describe) of the node that does.
@@ -35,8 +37,10 @@ pub enum Part {
 
 impl RankTrace {
     pub fn new(rank: u32, path: &str, bytes: &[u8], is_alone: bool, mut work: Work) -> Result<Self, Flaw> {
-        let nodes = format::decode(bytes)
+        let mut nodes = format::decode(bytes)
             .map_err(|problem| Flaw::new(problem, "copy or export the trace again").at(path))?;
+        let ids = Vec::from_iter(nodes.iter().map(|node| node.id));
+        nodes.sort_by_key(|node| node.id);
         let blame = |node: &Node, flaw: Flaw| flaw.at(&format!("{path}, {}", node.describe()));
         let mut file = RankFile { nodes: &nodes, places: HashMap::with_capacity(nodes.len()) };
         for (place, node) in nodes.iter().enumerate() {
@@ -73,12 +77,13 @@ impl RankTrace {
             ));
         }
         dependencies.sort_unstable();
+        let listed = ids.iter().map(|id| file.places[id] as u32).collect();
         let steps = nodes.into_iter().zip(found).map(|(node, (inputs, task, peer))| Step {
             id: node.id,
             inputs,
             part: task.map_or_else(|| Part::Communication(Box::new((node, peer.flatten()))), Part::Local),
         });
-        Ok(Self { rank, steps: steps.collect(), dependencies, groups, work })
+        Ok(Self { rank, steps: steps.collect(), listed, dependencies, groups, work })
     }
 }
 

@@ -22,7 +22,7 @@ struct Play<'a> {
     graph: &'a Graph,
     /// By node: how many inputs it lacks, and when it had the latest.
     missing: Vec<(u32, Time)>,
-    /// By time. Collectives go after all else of their moment, so that those of one moment keep the order of the file.
+    /// By time. Collectives go after all else of their moment, so that those of one moment keep the order of their ids.
     ready: BinaryHeap<Reverse<(Time, bool, u32)>>,
 }
 
@@ -48,9 +48,10 @@ pub fn assign(graph: &mut Graph, entry: &Blueprint) -> bool {
         match task {
             Task::Compute(time) | Task::Occupy(_, time) => {
                 let start = bookings[play.graph.rank_of(node) as usize].book(task.resource(), now, time);
-                play.finish(node, start + time);
+                let end = start.saturating_add(time);
+                play.finish(node, end);
                 if let Some(Task::Send { tag, .. }) = node.checked_sub(1).map(|it| play.graph.task(it)) {
-                    play.give_input(receives[&tag], start + time);
+                    play.give_input(receives[&tag], end);
                 }
             }
             Task::Collective { collective, group, first_tag, .. } => {

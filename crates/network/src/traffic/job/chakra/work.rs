@@ -103,7 +103,7 @@ impl Work {
                 (Resource::Nic, entry.bandwidth_of(from).time_for(Bytes(size.0.saturating_add(headers))))
             }
         };
-        Task::Occupy(port, time.min(LONGEST_DELAY))
+        Task::Occupy(port, time)
     }
 
     /// Notes the rates that a copy of it has needed.

@@ -5,7 +5,6 @@ use warpsim_model::{Bytes, Portable, Random, Time};
 
 use super::instances::{Instances, Role};
 use super::requests::Request;
-use crate::scenario::keys::LONGEST_DELAY;
 use crate::traffic::job::collective::Collective;
 use crate::traffic::job::program::{Group, Planned, Program, Task, take_tags};
 use crate::traffic::job::transformer::Transformer;
@@ -193,7 +192,7 @@ impl Passes {
     fn compute(&self, operations: f64, elements: f64) -> Task {
         let time = (operations * self.operation_time).max(elements * self.element_time);
         let time = time / f64::from(self.instances.grid.degree(Tensor));
-        Task::Compute(Time(time.round() as u64).clamp(Time(1), LONGEST_DELAY))
+        Task::Compute(Time(time.round() as u64).max(Time(1)))
     }
 }
 

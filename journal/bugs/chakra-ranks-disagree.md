@@ -1,0 +1,20 @@
+# A Chakra trace hung, or ran as another job
+
+**Found by** independent tests of traces.
+
+**How it showed.** An all-to-all with another size at each rank ended `unfinished`, or halted as a design bug. Four files beside four of an older export ran as a job of eight.
+A trace that had lost four of eight files ran with a warning.
+
+**Cause.** Each rank chose the default algorithm by its own size. PyTorch's count of ranks was only an upper bound. An even share of the endpoints was excused.
+
+**Fix.** An all-to-all has the algorithm of its largest member. Ranks are linked one by one, so a trace whose members disagree is linked a second time. Going by the first rank would have
+saved that, but would let a rank with nothing to send choose for all. The count of ranks must be exact, and the excuse is gone.
+Every other job chooses once for a group.
+
+**Tests.** `an_all_to_all_of_uneven_sizes_has_the_algorithm_of_its_largest`, `the_group_of_all_ranks_tells_how_many_files_there_must_be` and
+`a_trace_with_no_groups_that_lacks_its_last_files_is_refused`. All failed before the fix.
+
+**Also found,** by a later test of traces: a graph took 1,010 or 2,010 µs by the order of its file, and was refused as a cycle if a stream's kernels were listed backwards. Nodes were numbered
+by their places. They are now numbered by id, and only matched between ranks by place, as documented. Test: `ties_and_streams_go_by_the_nodes_ids_and_not_by_the_order_of_the_file`.
+
+**Cost.** Such a trace takes twice as long to compile. A trace without metadata on a part of a network needs `endpoints = { count = N }`.
