@@ -27,6 +27,20 @@ pub fn lines(text: &str) -> impl Iterator<Item = (u32, &str)> {
     (1..).zip(bare).filter(|(_, line)| !line.is_empty())
 }
 
+/// Where a text's lines end.
+#[derive(Default)]
+pub(crate) struct LineIndex(Vec<usize>);
+
+impl LineIndex {
+    pub fn new(text: &str) -> Self {
+        Self(text.match_indices('\n').map(|(offset, _)| offset).collect())
+    }
+
+    pub fn line_at(&self, offset: usize) -> u32 {
+        self.0.partition_point(|&end| end < offset) as u32 + 1
+    }
+}
+
 /// Something wrong in a line of a file.
 pub(crate) struct Flaw {
     pub line: u32,

@@ -126,7 +126,7 @@ impl FromScenario for Network {
             None => hello,
         });
         let placement = Placement::new(&*topology, names, planes, &servers, &links, overhead, slicing);
-        servers.bridge(&*topology, &placement.numbering, inputs);
+        servers.bridge(&*topology, &placement.numbering, inputs)?;
         let least_delays = router.least_delays(&links, transport.wire_bytes(0), overhead);
         let [least_delay, least_delay_except_downlinks] =
             least_delays.map(|least| servers.scale_up.map_or(least, |switch| switch.latency.min(least)));

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
+use foldhash::HashMap;
 use warpsim_model::Invalid;
 
 use crate::ids::{EndpointId, RouterId};
@@ -19,12 +20,21 @@ pub struct Names {
     /// By their numbers in the file.
     routers: BTreeMap<u32, String>,
     endpoints: BTreeMap<u32, String>,
+    /// The numbers of the routers' names, and of the endpoints'.
+    by_name: OnceLock<[HashMap<String, u32>; 2]>,
     words: OnceLock<&'static [&'static str]>,
 }
 
 impl Names {
     pub fn new(numbers: Vec<u32>, [routers, endpoints]: [BTreeMap<u32, String>; 2]) -> Self {
-        Self { numbers, routers, endpoints, words: OnceLock::new() }
+        Self { numbers, routers, endpoints, ..Self::default() }
+    }
+
+    fn by_name(&self) -> &[HashMap<String, u32>; 2] {
+        let invert = |names: &BTreeMap<u32, String>| {
+            names.iter().rev().map(|(&number, name)| (name.clone(), number)).collect()
+        };
+        self.by_name.get_or_init(|| [&self.routers, &self.endpoints].map(invert))
     }
 
     /// Each plane's numbers begin after the highest of the plane before.
@@ -69,10 +79,7 @@ impl Names {
             NumberOrText::Text(_) if self.routers.is_empty() => {
                 return Err(unknown("give its number, without quotes"));
             }
-            NumberOrText::Text(name) => {
-                let found = self.routers.iter().find(|(_, known)| *known == name);
-                u64::from(*found.ok_or_else(in_the_file)?.0)
-            }
+            NumberOrText::Text(name) => u64::from(*self.by_name()[0].get(name).ok_or_else(in_the_file)?),
         };
         let Some(per_plane) = self.per_plane().filter(|&numbers| numbers > self.numbers.len() as u64) else {
             return keys.member(key, number, "router", count).map(RouterId);
@@ -93,8 +100,7 @@ impl Names {
             NumberOrText::Number(number) => return Ok(*number),
             NumberOrText::Text(name) => name,
         };
-        let found = self.endpoints.iter().find(|(_, known)| *known == name);
-        found.map(|(&number, _)| number.into()).ok_or_else(|| {
+        self.by_name()[1].get(name).map(|&number| number.into()).ok_or_else(|| {
             let fix = match self.endpoints.values().next() {
                 Some(first) => format!("use one that `topology.file` names, such as \"{first}\""),
                 None => "give its number, without quotes".into(),

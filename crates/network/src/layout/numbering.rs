@@ -11,6 +11,7 @@ use crate::layout::divisor::SmallDivisor;
 use crate::scenario::keys::Keys;
 use crate::topology::Topology;
 
+#[derive(Clone)]
 pub enum Numbering {
     /// Router by router, where the routers that have endpoints come first and have equally many.
     Regular {
@@ -23,6 +24,7 @@ pub enum Numbering {
 /// An endpoint's router, and its place among that router's endpoints.
 type Home = (RouterId, u32);
 
+#[derive(Clone)]
 pub struct Listing {
     ascending: Vec<EndpointId>,
     /// By endpoint, for the numbers that are below [`SPREAD`] times the count of endpoints.

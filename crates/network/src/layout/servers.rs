@@ -1,5 +1,7 @@
 //! Servers: runs of consecutive endpoints, with a switch of their own or a rail for each endpoint.
 
+use std::sync::Arc;
+
 use foldhash::HashSet;
 use warpsim_model::{Inputs, Invalid};
 
@@ -16,6 +18,9 @@ const KEYS: Keys = Keys("servers");
 /// The kinds of topology whose endpoints hang on leaves.
 const TREES: [&str; 3] = ["fat-tree", "clos", "dragonfly-plus"];
 
+/// A manifest has no room for a source whose number is further from that of its relay.
+const FURTHEST_RELAY: u32 = i16::MAX as u32;
+
 #[derive(Clone)]
 pub struct Servers {
     /// The endpoints in each. Without `[servers]`, an endpoint is a server by itself.
@@ -24,6 +29,8 @@ pub struct Servers {
     pub scale_up: Option<ScaleUp>,
     /// If their switches have to forward.
     islands: Option<Islands>,
+    /// If the endpoints' numbers are not their positions.
+    numbering: Option<Arc<Numbering>>,
 }
 
 impl Servers {
@@ -51,33 +58,56 @@ impl Servers {
                 return Err(KEYS.invalid("rails", problem, "have a multiple of `servers.endpoints` leaves"));
             }
         }
-        Ok(Self { size, has_rails: given.rails, scale_up: given.scale_up, islands: None })
+        Ok(Self { size, has_rails: given.rails, scale_up: given.scale_up, islands: None, numbering: None })
     }
 
-    /// Finds out whether their switches have to forward, and warns if that does not join all endpoints.
-    pub fn bridge(&mut self, topology: &dyn Topology, numbering: &Numbering, inputs: &mut dyn Inputs) {
+    /// Learns the endpoints' numbers and whether the switches have to forward, and warns if that does not join all endpoints.
+    pub fn bridge(
+        &mut self,
+        topology: &dyn Topology,
+        numbering: &Numbering,
+        inputs: &mut dyn Inputs,
+    ) -> Result<(), Invalid> {
+        self.numbering = numbering.has_gaps().then(|| Arc::new(numbering.clone()));
         self.islands = self.scale_up.and_then(|_| Islands::new(topology, numbering));
-        if self.islands.as_ref().is_some_and(|islands| !islands.are_all_bridged(self.size)) {
+        let Some(islands) = &self.islands else { return Ok(()) };
+        let span = |server| self.endpoint_at(server, self.size - 1).0 - self.endpoint_at(server, 0).0;
+        if (0..numbering.count() / self.size).any(|server| span(server) > FURTHEST_RELAY) {
+            let problem = format!(
+                "a server can't forward between endpoints whose numbers are over {FURTHEST_RELAY} apart"
+            );
+            return Err(KEYS.invalid("endpoints", problem, "use smaller servers, or join the routers"));
+        }
+        if !islands.are_all_bridged(self) {
             let problem =
                 "the routers are not all connected, and not every server has an endpoint on every part";
             inputs.warn(KEYS.invalid("scale_up", problem, "packets that have no path will be dropped"));
         }
+        Ok(())
+    }
+
+    /// How many endpoints have lower numbers.
+    fn position(&self, endpoint: EndpointId) -> u32 {
+        self.numbering.as_ref().map_or(endpoint.0, |it| it.position(endpoint).expect("the endpoint exists"))
     }
 
     pub fn server_of(&self, endpoint: EndpointId) -> u32 {
-        endpoint.0 / self.size
+        self.position(endpoint) / self.size
     }
 
     /// An endpoint's place in its server, which is also its rail.
     pub fn place_of(&self, endpoint: EndpointId) -> u32 {
-        endpoint.0 % self.size
+        self.position(endpoint) % self.size
+    }
+
+    pub fn endpoint_at(&self, server: u32, place: u32) -> EndpointId {
+        let position = server * self.size + place;
+        self.numbering.as_ref().map_or(EndpointId(position), |it| it.nth(position))
     }
 
     /// Where a message goes through its source's switch, if it does: to its destination, or to the endpoint that forwards it.
     pub fn through_switch(&self, from: EndpointId, to: EndpointId) -> Option<EndpointId> {
-        self.switch_between(from, to)
-            .map(|_| to)
-            .or_else(|| self.islands.as_ref()?.relay(from, to, self.size))
+        self.switch_between(from, to).map(|_| to).or_else(|| self.islands.as_ref()?.relay(from, to, self))
     }
 
     /// Whether a message among these endpoints may go through a switch.

@@ -106,7 +106,7 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
     output.statistics.capacity += u128::from(sender.bandwidth(network).0);
     let row = [
         id.0.into(),
-        network.placement.home(id).0.0.into(),
+        network.placement.names.number(network.placement.home(id).0).into(),
         endpoint.host.messages_sent(sender.messages_sent).into(),
         endpoint.host.messages_received.into(),
         endpoint.host.bytes_received.into(),

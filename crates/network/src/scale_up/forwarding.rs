@@ -8,6 +8,7 @@ use foldhash::HashMap;
 
 use crate::ids::{EndpointId, RouterId};
 use crate::layout::numbering::Numbering;
+use crate::layout::servers::Servers;
 use crate::topology::{Topology, wires};
 
 /// Each endpoint's part, which is named after its first router.
@@ -39,19 +40,22 @@ impl Islands {
         self.0.get(&a) == self.0.get(&b)
     }
 
-    /// The endpoint that forwards a message for another part, in servers of this `size`: the one that has the destination's
+    /// The endpoint that forwards a message for another part: the one that has the destination's
     /// place if it can, and otherwise the next that can.
-    pub fn relay(&self, from: EndpointId, to: EndpointId, size: u32) -> Option<EndpointId> {
-        let mates = (0..size).map(|nth| EndpointId(from.0 / size * size + (to.0 % size + nth) % size));
-        // A manifest has no room for a source that is further from its relay.
-        mates
-            .take_while(|_| !self.join(from, to))
-            .find(|&mate| self.join(mate, to) && mate.0.abs_diff(from.0) >> 15 == 0)
+    pub fn relay(&self, from: EndpointId, to: EndpointId, servers: &Servers) -> Option<EndpointId> {
+        if self.join(from, to) {
+            return None;
+        }
+        let (server, place) = (servers.server_of(from), servers.place_of(to));
+        let mut mates =
+            (0..servers.size).map(|nth| servers.endpoint_at(server, (place + nth) % servers.size));
+        mates.find(|&mate| self.join(mate, to))
     }
 
-    /// Whether every server of this `size` has an endpoint on every part.
-    pub fn are_all_bridged(&self, size: u32) -> bool {
-        let links = BTreeSet::from_iter(self.0.iter().map(|(endpoint, &part)| (endpoint.0 / size, part)));
+    /// Whether every server has an endpoint on every part.
+    pub fn are_all_bridged(&self, servers: &Servers) -> bool {
+        let links =
+            BTreeSet::from_iter(self.0.iter().map(|(&endpoint, &part)| (servers.server_of(endpoint), part)));
         let (servers, parts): (BTreeSet<_>, BTreeSet<_>) = links.iter().copied().unzip();
         links.len() == servers.len() * parts.len()
     }

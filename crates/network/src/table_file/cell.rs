@@ -11,11 +11,11 @@ pub fn is_numeric(cell: &str) -> bool {
         || cell.parse::<f64>().is_ok()
 }
 
-/// The cell with a point for any decimal comma. Where semicolons part the cells, a point may part thousands too.
-pub fn with_point(cell: &str, has_semicolons: bool) -> Result<Cow<'_, str>, String> {
+/// The cell with a point for any decimal comma. In a table that `doubts_points`, a point may part thousands too.
+pub fn with_point(cell: &str, doubts_points: bool) -> Result<Cow<'_, str>, String> {
     let digits = |text: &str| text.bytes().take_while(u8::is_ascii_digit).count();
     let (whole, rest) = cell.split_at(digits(cell));
-    let is_doubtful = rest.starts_with(',') || has_semicolons && rest.starts_with('.');
+    let is_doubtful = rest.starts_with(',') || doubts_points && rest.starts_with('.');
     if !is_doubtful {
         return Ok(cell.into());
     }

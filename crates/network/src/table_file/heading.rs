@@ -55,7 +55,7 @@ impl Column {
     }
 
     /// The cells that name it best: in the documents' own words, or else with a unit that is known or none.
-    pub(super) fn candidates(&self, cells: &[&str]) -> Vec<(usize, Naming)> {
+    pub fn candidates(&self, cells: &[&str]) -> Vec<(usize, Naming)> {
         let found = cells.iter().enumerate().filter_map(|(place, cell)| Some((place, self.naming(cell)?)));
         let mut found = Vec::from_iter(found);
         let doubt = |&(place, naming): &(usize, Naming)| {
@@ -65,10 +65,19 @@ impl Column {
         found.retain(|candidate| Some(doubt(candidate)) == least);
         found
     }
+
+    /// The only one of its candidates among these cells. Two are an error.
+    pub fn sole(&self, found: &[(usize, Naming)], cells: &[&str]) -> Result<Option<(usize, Naming)>, String> {
+        if let [(one, _), (other, _), ..] = *found {
+            let (one, other, name) = (cells[one], cells[other], self.names[0]);
+            return Err(format!("both `{one:.40}` and `{other:.40}` may be the column `{name}`"));
+        }
+        Ok(found.first().copied())
+    }
 }
 
 /// Parts `srcRank`, `node_1` and `Size (KiB)` into two words each.
-fn words(cell: &str) -> Vec<&str> {
+pub fn words(cell: &str) -> Vec<&str> {
     let mut words = Vec::new();
     for mut run in cell.split(|c: char| !c.is_alphanumeric()).filter(|run| !run.is_empty()) {
         let is_seam = |run: &str, place: usize, c: char| {
@@ -103,12 +112,7 @@ impl<const N: usize> Heading<N> {
         if lacks_one || cells.iter().any(|cell| cell.starts_with(|c: char| c.is_ascii_digit())) {
             return Ok(None);
         }
-        for (column, found) in columns.iter().zip(&found) {
-            if let [(one, _), (other, _), ..] = found[..] {
-                let (one, other, name) = (cells[one], cells[other], column.names[0]);
-                return Err(format!("both `{one:.40}` and `{other:.40}` may be the column `{name}`"));
-            }
-        }
+        columns.iter().zip(&found).try_for_each(|(column, found)| column.sole(found, cells).map(drop))?;
         let cells = cells.iter().map(|&cell| cell.to_owned()).collect();
         Ok(Some(Self { line, is_comment: false, cells, columns: found.map(|found| found.first().copied()) }))
     }

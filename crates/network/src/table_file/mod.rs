@@ -12,7 +12,7 @@ mod comments;
 mod heading;
 mod rows;
 
-pub use self::heading::{Column, Heading, Naming};
+pub use self::heading::{Column, Heading, Naming, words};
 use self::rows::{BLANK, LOOK_AHEAD, Title, heading_cells};
 pub use self::rows::{Row, Rows, is_spreadsheet_error};
 use crate::text_file::{Flaw, at};
@@ -106,7 +106,13 @@ impl<'t, const N: usize> Table<'t, N> {
         unknown.map_or(Ok(()), |cell| Err(at(heading.line, fix)(format!("`{cell:.40}` has no known unit"))))
     }
 
-    pub fn has_semicolons(&self) -> bool {
-        self.rows.separator == b';'
+    /// Whether a point may part thousands: semicolons part the cells, or one that is read has a decimal comma.
+    pub fn doubts_points(&self) -> bool {
+        self.rows.separator == b';' || self.rows.have_a_decimal_comma(&self.places())
+    }
+
+    /// The same for a whole number, which has no use for decimals. Spreadsheets of any language part cells by tabs.
+    pub fn doubts_points_in_counts(&self) -> bool {
+        self.rows.separator == b'\t' || self.doubts_points()
     }
 }

@@ -16,6 +16,8 @@ pub type Cells<'a> = SmallVec<[&'a str; 8]>;
 pub struct Row<'a> {
     pub line: u32,
     pub cells: Cells<'a>,
+    /// Its comment, if that may as well be the rest of a name in its last cell, as in `Leaf #1`.
+    pub cut_off: Option<&'a str>,
 }
 
 impl<'a> Row<'a> {
@@ -41,11 +43,12 @@ pub struct Title {
 
 impl Title {
     pub fn row(&self) -> Row<'_> {
-        Row { line: self.line, cells: self.cells.iter().map(String::as_str).collect() }
+        Row { line: self.line, cells: self.cells.iter().map(String::as_str).collect(), cut_off: None }
     }
 }
 
 pub struct Rows<'t> {
+    text: &'t str,
     lines: std::str::Lines<'t>,
     /// The number of the last line that was read.
     line: u32,
@@ -77,7 +80,23 @@ impl<'t> Rows<'t> {
         let reader =
             |delimiter| ReaderBuilder::new().delimiter(delimiter).terminator(Terminator::Any(b'\n')).build();
         let (readers, [free_text, ends]) = ([separator, BLANK].map(reader), Default::default());
-        Self { lines: text.lines(), line: 0, separator, free_text, readers, bytes: Vec::new(), ends }
+        Self { text, lines: text.lines(), line: 0, separator, free_text, readers, bytes: Vec::new(), ends }
+    }
+
+    /// Whether any row that is left has one at one of these places.
+    pub fn have_a_decimal_comma(&self, places: &[Option<usize>]) -> bool {
+        if !self.text.contains(if self.separator == b',' { '"' } else { ',' }) {
+            return false;
+        }
+        let has_one =
+            |cell: &str| cell.split_once(',').is_some_and(|(whole, _)| whole.parse::<f64>().is_ok());
+        let mut rows = Rows { lines: self.lines.clone(), ..self.continued(self.text, self.line) };
+        while let Ok(Some(row)) = rows.next() {
+            if places.iter().any(|&place| has_one(row.cell(place))) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Passes over all lines before this one.
@@ -89,12 +108,12 @@ impl<'t> Rows<'t> {
 
     pub fn next(&mut self) -> Result<Option<Row<'_>>, Flaw> {
         let is_empty = |byte: u8| byte == self.separator || byte == b'"' || byte.is_ascii_whitespace();
-        let text = loop {
-            let Some(text) = self.lines.next() else { return Ok(None) };
+        let (text, comment) = loop {
+            let Some(whole) = self.lines.next() else { return Ok(None) };
             self.line += 1;
-            let text = uncommented(text, self.separator, &self.free_text);
+            let text = uncommented(whole, self.separator, &self.free_text);
             if !text.trim().bytes().all(is_empty) {
-                break text;
+                break whole.split_at(text.len());
             }
         };
         // Rows of numbers that were typed by hand may have tabs on one line and spaces on the next.
@@ -112,7 +131,11 @@ impl<'t> Rows<'t> {
         let all = str::from_utf8(&self.bytes[..ends[ends.len() - 1]]).expect("only ASCII was taken out");
         let mut start = 0;
         let cells = ends.iter().map(|&end| unpadded(&all[std::mem::replace(&mut start, end)..end]));
-        Ok(Some(Row { line, cells: cells.filter(|cell| !(has_blanks && cell.is_empty())).collect() }))
+        let cells: Cells = cells.filter(|cell| !(has_blanks && cell.is_empty())).collect();
+        let is_cut = !comment.is_empty()
+            && cells.last().is_some_and(|last| last.starts_with(char::is_alphabetic))
+            && may_go_on(text, &comment[1..], self.separator);
+        Ok(Some(Row { line, cells, cut_off: is_cut.then_some(comment) }))
     }
 
     /// Counts the cells of the row that begins with `first`, and that goes on while a quote is open.
@@ -137,6 +160,16 @@ impl<'t> Rows<'t> {
             self.line += 1;
         }
     }
+}
+
+/// Whether the text `after` a `#` reads like the rest of the cell `before` it: it follows without a space, or is a
+/// number, or has further cells.
+fn may_go_on(before: &str, after: &str, separator: u8) -> bool {
+    let (rest, next) = after.split_once(char::from(separator)).unwrap_or((after, " "));
+    let is_attached = !before.ends_with(char::is_whitespace) && after.starts_with(char::is_alphanumeric);
+    !before.trim_end().ends_with('"')
+        && (is_attached
+            || separator != BLANK && (rest.trim().parse::<u64>().is_ok() || !next.starts_with(' ')))
 }
 
 /// Quotes are left over if a space stands before them.

@@ -57,6 +57,8 @@ pub struct Graph {
 struct Vertex {
     wires: Vec<Wire>,
     endpoints: u32,
+    /// The ports that the file says it is built with, or 0.
+    radix: u32,
     rank: u32,
     /// The connected part that it is in.
     component: u32,
@@ -174,6 +176,7 @@ impl Graph {
             blueprint.custom_link(tier, latency, bandwidth)
         };
         let mut routers: Vec<Vertex> = (0..wiring.routers).map(|_| Vertex::default()).collect();
+        wiring.radices.iter().for_each(|(&router, &radix)| routers[router as usize].radix = radix);
         for cable in &wiring.cables {
             let ports = cable.ends.map(|end| routers[end as usize].wires.len() as u32);
             for (near, far) in [(0, 1), (1, 0)] {
@@ -309,6 +312,11 @@ impl Topology for Graph {
 
     fn endpoints_at(&self, router: RouterId) -> u32 {
         self.routers[router.index()].endpoints
+    }
+
+    fn radix(&self, router: RouterId) -> u32 {
+        let Vertex { wires, endpoints, radix, .. } = &self.routers[router.index()];
+        (wires.len() as u32 + endpoints).max(*radix)
     }
 
     fn rank(&self, router: RouterId) -> u32 {

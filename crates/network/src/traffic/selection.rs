@@ -150,9 +150,9 @@ impl<'a> Pool<'a> {
 
     fn draw(&self, count: u32, keys: Keys, random: &mut Random) -> Result<Members, Invalid> {
         let together = if count.is_multiple_of(self.per_server) { self.per_server } else { 1 };
-        let free = Vec::from_iter(self.endpoints().filter(|endpoint| !self.taken.contains(endpoint)));
-        let units = free.chunk_by(|a, b| a.0 / together == b.0 / together);
-        let units = Vec::from_iter(units.filter(|unit| unit.len() == together as usize));
+        let all = Vec::from_iter(self.endpoints());
+        let is_free = |unit: &&[EndpointId]| unit.iter().all(|endpoint| !self.taken.contains(endpoint));
+        let units = Vec::from_iter(all.chunks_exact(together as usize).filter(is_free));
         let available = units.len() as u32 * together;
         if count > available {
             let whole = if together > 1 { " in whole servers" } else { "" };

@@ -2,12 +2,28 @@
 
 use warpsim_model::Bytes;
 
-use crate::table_file::{Column, Naming, Table, cell};
+use crate::table_file::{Column, Table, cell, words};
 use crate::text_file::{Flaw, at};
 
 pub const FORM: &str = "write a size in bytes and the share of messages that are no larger, as in `4096 0.5`, \
                         in ascending order and ending at 1 or 100";
+const UNIT: &str = "give the distribution a `unit`, such as \"1460B\" for packets or \"1B\" for bytes";
 const HEADING: &str = "begin with a heading that calls one column `size` and one `cdf`";
+
+/// Units whose bytes only the scenario can tell.
+const OTHER_UNITS: [&str; 11] = [
+    "packets",
+    "pkts",
+    "flits",
+    "cells",
+    "segments",
+    "frames",
+    "bits",
+    "kbytes",
+    "kilobytes",
+    "mbytes",
+    "megabytes",
+];
 
 const SIZE: usize = 0;
 const COLUMNS: [Column; 2] = [
@@ -53,21 +69,21 @@ pub struct Point {
 pub fn parse(text: &str, unit: Option<Bytes>) -> Result<Points, Flaw> {
     let mut table = Table::open(text, &COLUMNS)?;
     if unit.is_none() {
-        table.check_units(&[SIZE], "give the distribution a `unit`, such as \"1460B\" for packets")?;
+        table.check_units(&[SIZE], UNIT)?;
     }
-    // A heading that is not understood as a whole may still have the unit.
-    let above = table
-        .titles
-        .last()
-        .and_then(|title| COLUMNS[SIZE].naming(title.cells.first()?))
-        .and_then(Naming::unit);
-    let unit = unit.map(|unit| unit.0).or(table.heading.as_ref().map_or(above, |heading| heading.unit(SIZE)));
-    let (places, has_semicolons) = (table.places(), table.has_semicolons());
+    let unit = match (unit, &table.heading) {
+        (Some(Bytes(unit)), _) => Some(unit),
+        (None, Some(heading)) => heading.unit(SIZE),
+        (None, None) => unit_above(text, &table)?,
+    };
+    let (places, doubts_points) = (table.places(), table.doubts_points());
+    let doubts_sizes = doubts_points || unit.is_none_or(|unit| unit == 1) && table.doubts_points_in_counts();
     let (mut file, mut middles) =
         (Points { points: Vec::new(), is_in_steps: false, has_unit: unit.is_some() }, Vec::new());
     while let Some(row) = table.rows.next()? {
         let (line, first) = (row.line, file.points.len());
-        let number = |word: &str| number(word, has_semicolons).map_err(at(line, FORM));
+        let count = |word: &str| number(word, doubts_sizes).map_err(at(line, FORM));
+        let number = |word: &str| number(word, doubts_points).map_err(at(line, FORM));
         let [size, share] = match (&table.heading, &Vec::from_iter(row.filled())[..]) {
             (_, [mean]) if first == 0 && !file.is_in_steps && row.cells.len() == 1 => {
                 number(mean)?;
@@ -95,7 +111,7 @@ pub fn parse(text: &str, unit: Option<Bytes>) -> Result<Points, Flaw> {
         };
         let size = match size.parse() {
             Ok(Bytes(size)) => size,
-            Err(_) => (number(size)? * unit.unwrap_or(1) as f64).round() as u64,
+            Err(_) => (count(size)? * unit.unwrap_or(1) as f64).round() as u64,
         };
         file.points.push(Point { line, size, cumulative: number(share.trim_end_matches(['%', ' ']))? });
     }
@@ -106,8 +122,34 @@ pub fn parse(text: &str, unit: Option<Bytes>) -> Result<Points, Flaw> {
     Ok(file)
 }
 
-fn number(word: &str, has_semicolons: bool) -> Result<f64, String> {
-    let number = cell::with_point(word, has_semicolons)?.parse().ok();
+/// The line above the rows may have their unit, though it is not understood as a heading.
+fn unit_above(text: &str, table: &Table<2>) -> Result<Option<u64>, Flaw> {
+    let last_title = table.titles.last();
+    let is_above =
+        |&(line, text): &(u32, &str)| text.starts_with('#') || last_title.is_some_and(|it| line <= it.line);
+    let lines =
+        (1..).zip(text.lines().map(str::trim)).filter(|(_, text)| text.contains(char::is_alphanumeric));
+    let Some((line, above)) = lines.take_while(is_above).last() else { return Ok(None) };
+    // As in `Flow length (KB),F(x)`.
+    let first = last_title.filter(|title| title.row().width() > 1).map(|title| words(&title.cells[0]));
+    if let Some(unit) = first.and_then(|words| cell::size_unit(words.last()?)) {
+        return Ok(Some(unit));
+    }
+    let is_unit = |word: &str| {
+        word.starts_with(char::is_alphabetic) && cell::size_unit(word).is_some_and(|bytes| bytes > 1)
+            || OTHER_UNITS.iter().any(|unit| unit.eq_ignore_ascii_case(word))
+    };
+    // One that follows a number is that number's, as in `mean 3 kB`.
+    let words = words(above);
+    let mut pairs = [""].iter().chain(&words).zip(&words);
+    match pairs.find(|(before, word)| !cell::is_numeric(before) && is_unit(word)) {
+        Some((_, word)) => Err(at(line, UNIT)(format!("`{word}` may be the unit of the sizes"))),
+        None => Ok(None),
+    }
+}
+
+fn number(word: &str, doubts_points: bool) -> Result<f64, String> {
+    let number = cell::with_point(word, doubts_points)?.parse().ok();
     let number = number.filter(|number: &f64| number.is_finite() && *number >= 0.0);
     number.ok_or_else(|| format!("`{word:.40}` is not a number, from 0 up"))
 }

@@ -98,7 +98,7 @@ fn packets_between_the_pieces_of_a_broken_graph_are_dropped() {
 #[test]
 fn a_bad_line_is_named() {
     let files = [
-        "0,1\n1,1",
+        "0,1\ne1,e2",
         "0,1\n1,2,5",
         "0,1\n1,x",
         "0,1\n1,99999999999",

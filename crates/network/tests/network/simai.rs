@@ -137,3 +137,12 @@ fn a_malformed_workload_or_list_of_flows_is_refused_with_its_line() {
         );
     }
 }
+
+#[test]
+fn a_workload_may_have_the_keys_of_aicbs_other_generators() {
+    let layers = ["500 ALLTOALL_EP 4800 0 NONE 0 0 NONE 0 100"];
+    let plain = sent(&workload("1 ep: 4 all_gpus: 4", &layers));
+    for header in ["1 ep: 4 all_gpus: 4 mode: 1", "1 expert_parallel_npu_group: 4 all_gpus: 4"] {
+        assert_eq!(sent(&workload(header, &layers)), plain);
+    }
+}

@@ -185,7 +185,7 @@ fn an_edge_list_that_might_be_misread_is_refused() {
             ("from,to,latency\n0,1,5", 2, "has no known unit"),
             ("from,to,latency_cycles\n0,1,5", 1, "`latency_cycles` has no known unit"),
             ("from,to,round_trip_latency_us\n0,1,5", 2, "`round_trip_latency_us` may be the link's latency"),
-            ("from,to,lat_ns\n0,1,5", 2, "`lat_ns` may be the link's latency"),
+            ("from,to,rtt_ns\n0,1,5", 2, "`rtt_ns` may be the link's latency"),
             ("from,to,Throughput (Gb/s)\n0,1,5", 2, "may be the link's bandwidth"),
             ("from,to,speed (gb/s)\n0,1,5", 1, "has no known unit"),
         ],
@@ -272,4 +272,48 @@ fn a_list_of_endpoints_that_might_be_misread_is_refused() {
     assert_refused(|text| ring("file = 'list'", text), &cases);
     let refusal = ring("list = ['0-99999999999999']", "").build().err().unwrap();
     assert_eq!(refusal.problem, "there is no endpoint 8");
+}
+
+#[test]
+fn a_point_that_may_part_thousands_is_refused_whatever_parts_the_cells() {
+    let doubt = "may part thousands or decimals";
+    assert_refused(
+        trace,
+        &[
+            ("time_us\tsrc\tdst\tsize_kB\n1\t0\t1\t4.000\n12,5\t0\t1\t4", 2, doubt),
+            ("time_us,src,dst,bytes\n\"12,5\",0,1,64\n1.000,0,1,64", 3, doubt),
+            ("0\t0\t1\t64.000", 1, doubt),
+        ],
+    );
+    assert_refused(distribution, &[("1.000\t0\n64.000\t1", 1, doubt)]);
+    assert_eq!(messages(&trace("time_ns\tsrc\tdst\tbytes\n1.500\t0\t1\t64")), [[1500, 0, 1, 64]]);
+    assert_eq!(messages(&distribution("10\t0.000\n90\t1.000")), messages(&distribution("10 0\n90 1")));
+}
+
+#[test]
+fn a_unit_above_a_distribution_is_read_or_refused() {
+    let clean = messages(&distribution("1000 0\n5000 1"));
+    for text in ["KB,CDF\n1,0\n5,1", "Flow length (KB),F(x)\n1,0\n5,1", "# Mean: 3 kB\n1000 0\n5000 1"] {
+        assert_eq!(messages(&distribution(text)), clean, "{text}");
+    }
+    let doubt = "may be the unit of the sizes";
+    assert_refused(
+        distribution,
+        &[
+            ("packets,cdf\n1,0\n5,1", 1, doubt),
+            ("Sizes in KB\n\n1 0\n5 1", 1, doubt),
+            ("# MB,F\n1,0\n5,1", 1, doubt),
+        ],
+    );
+}
+
+#[test]
+fn flows_that_may_have_a_start_and_a_stop_for_a_size_and_a_start_are_refused() {
+    let flows = |text: &str| trace(text).traffic("kind = 'trace', file = 'flow.txt', format = 'ns3'");
+    let doubt = "or a start and a stop";
+    assert_refused(
+        flows,
+        &[("1\n1 0 3 500000 2 7.5", 2, doubt), ("2\n1 0 3 50 2 7\n2 0 3 50 3 7", 2, doubt)],
+    );
+    assert_eq!(flows("2\n1 0 3 100 1 2.0\n2 0 3 100 900 2.0").run().count("bytes_delivered"), 901);
 }

@@ -5,14 +5,14 @@ use warpsim_network::with_model;
 
 use crate::study::Study;
 
-fn graph(text: &str) -> Study {
+pub fn graph(text: &str) -> Study {
     Study::new("topology = { kind = 'graph', file = 'wiring' }")
         .traffic("kind = 'alltoall', size = '9000B'")
         .file(text)
 }
 
 /// The links, and when each message arrives.
-fn behaviour(study: &Study) -> (Vec<[u64; 3]>, Vec<[u64; 3]>) {
+pub fn behaviour(study: &Study) -> (Vec<[u64; 3]>, Vec<[u64; 3]>) {
     let outcome = study.with("output.records = ['messages']").check();
     (
         outcome.rows("links", ["router", "kind", "to"]),
@@ -21,11 +21,11 @@ fn behaviour(study: &Study) -> (Vec<[u64; 3]>, Vec<[u64; 3]>) {
 }
 
 #[track_caller]
-fn assert_same(text: &str, edge_list: &str) {
+pub fn assert_same(text: &str, edge_list: &str) {
     assert_eq!(behaviour(&graph(text)), behaviour(&graph(&edge_list.replace(' ', "\n"))));
 }
 
-fn names(study: &Study) -> Vec<String> {
+pub fn names(study: &Study) -> Vec<String> {
     let network = study.clone().build().unwrap();
     let lps: u32 = network.layout().iter().map(|segment| segment.lps).sum();
     let mut names = Vec::from_iter((0..lps).map(|lp| with_model!(network, |model| model.name(LpId(lp)))));
@@ -33,13 +33,19 @@ fn names(study: &Study) -> Vec<String> {
     names
 }
 
-fn warnings(text: &str) -> String {
+pub fn warnings(text: &str) -> String {
     let mut study = graph(text);
     study.build().unwrap();
     study.warnings.iter().map(|warning| warning.to_string()).collect()
 }
 
-const INFINIBAND: &str = r#"ibwarn: [1] a warning
+#[track_caller]
+pub fn assert_refused(text: &str, cause: &str) {
+    let refusal = graph(text).build().err().expect(cause);
+    assert!(refusal.key == "topology.file" && refusal.problem.contains(cause), "{cause}: {refusal}");
+}
+
+pub const INFINIBAND: &str = r#"ibwarn: [1] a warning
 #
 # Topology file
 #
@@ -83,7 +89,7 @@ fn infiniband_nodes_that_share_a_description_go_by_their_ids() {
     assert_eq!(names(&graph(&text))[3..], ["router 0 (S-0a)", "router 1 (S-0b)"]);
 }
 
-const HPCC: &str = "5 2 4\n3 4\n0 3 100Gbps 500ns 0\n1 3 25Gb/s 1us 0.000\n4 2 100Gbps 500ns 0\n3 4 400Gbps 0.001ms 0\n\nA note.\n";
+pub const HPCC: &str = "5 2 4\n3 4\n0 3 100Gbps 500ns 0\n1 3 25Gb/s 1us 0.000\n4 2 100Gbps 500ns 0\n3 4 400Gbps 0.001ms 0\n\nA note.\n";
 
 #[test]
 fn an_ns3_topology_has_only_its_switches_as_routers() {
@@ -127,7 +133,7 @@ fn edges_there_and_back_in_a_directed_graph_are_one_link() {
     assert_same("strict graph { 1 -- 2 -- 1 }", "1,2");
 }
 
-const GRAPHML: &str = r#"<?xml version="1.0" encoding="UTF-8"?>
+pub const GRAPHML: &str = r#"<?xml version="1.0" encoding="UTF-8"?>
 <graphml xmlns="http://graphml.graphdrawing.org/xmlns">
   <key id="d0" for="node" attr.name="type"><default>switch</default></key>
   <key id="d1" for="node" attr.name="name"/>
@@ -218,15 +224,11 @@ fn a_topology_that_is_cut_short_or_malformed_is_refused_with_the_cause() {
         (GRAPHML.replace("target=\"n3\"", "target=\"n4\""), "line 15: its target, `n4`, is not a node"),
         (GRAPHML.replace("5GB/s", "5"), "line 12: its `bandwidth`: \"5\" has no known unit"),
         (GRAPHML.replace("</graphml>", ""), "it is not XML"),
-        ("graph {\n a -- ;\n}".into(), "2:7"),
+        ("graph {\n a -- ;\n}".into(), "line 2: "),
         ("graph { a -- b [latency=5] }".into(), "the edge from `a` to `b`: its `latency`"),
         (format!("graph {}", "{".repeat(100_000)), "nested more than 8 deep"),
     ] {
-        let refusal = graph(&text).build().err().expect(expected);
-        assert!(
-            refusal.key == "topology.file" && refusal.problem.contains(expected),
-            "{expected}: {refusal}"
-        );
+        assert_refused(&text, expected);
     }
 }
 

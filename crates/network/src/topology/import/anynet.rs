@@ -19,35 +19,35 @@ pub fn parse(text: &str, cycle: Time) -> Result<Builder, Flaw> {
     let (mut builder, mut cables) = (Builder::default(), HashMap::default());
     builder.wiring.fallback = Some(cycle);
     for (line, text) in text_file::lines(text) {
-        read(text, cycle, &mut cables, &mut builder).map_err(at(line, FORM))?;
+        read((line, text), cycle, &mut cables, &mut builder).map_err(at(line, FORM))?;
     }
     Ok(builder)
 }
 
 /// `cables` has the place of the cable of each pair of routers so far, the lesser first.
 fn read(
-    line: &str,
+    (line, text): (u32, &str),
     cycle: Time,
     cables: &mut HashMap<[u32; 2], usize>,
     builder: &mut Builder,
 ) -> Result<(), String> {
-    let mut words = line.split_whitespace().peekable();
+    let mut words = text.split_whitespace().peekable();
     let head = node(words.next().unwrap_or_default(), words.next())?;
-    let from = builder.add(head);
+    let from = builder.declare(head, line);
     while let Some(word) = words.next() {
         let (other, mut rating) = (node(word, words.next())?, Rating::default());
         if let Some(cycles) = words.next_if(|word| word.parse::<u64>().is_ok()) {
             rating.read_latency(cycles, Some(cycle.0))?;
         }
-        if [head.kind, other.kind] != [Kind::Router; 2] {
-            builder.link([head, other], rating)?;
+        let to = builder.add(other);
+        if [head.kind, other.kind] != [Kind::Router; 2] || from == to {
+            builder.link([head, other], rating, line)?;
             continue;
         }
-        let to = builder.add(other);
         let ends = [from.min(to), from.max(to)];
         let place = *cables.entry(ends).or_insert(builder.wiring.cables.len());
         if place == builder.wiring.cables.len() {
-            builder.link(ends.map(Node::router), Rating::default())?;
+            builder.link(ends.map(Node::router), Rating::default(), line)?;
         }
         builder.wiring.cables[place].ratings[usize::from(from > to)] = rating;
     }

@@ -1,51 +1,80 @@
 //! What the attributes of nodes and edges mean, in DOT and in GraphML.
 
-use super::builder::{Builder, Id, Kind, Node};
-use super::rating::{BANDWIDTH, LATENCY, Rating};
+use foldhash::HashMap;
 
-/// A name and a value. Of two with the same name, the later holds.
-pub type Attribute = (String, String);
+use super::builder::{Builder, Id, Kind, Node};
+use super::fields::Fields;
+
+/// A name and a value. One whose value is empty is as good as absent.
+pub type Attribute<'a> = (&'a str, &'a str);
 
 const KIND_KEYS: [&str; 4] = ["kind", "type", "role", "function"];
 const ENDPOINT_KINDS: [&str; 6] = ["endpoint", "host", "server", "gpu", "nic", "compute"];
+const ROUTER_KINDS: [&str; 4] = ["router", "switch", "leaf", "spine"];
 
-pub fn node<'a>(
-    name: &'a str,
-    attributes: &[Attribute],
-    endpoint_prefix: Option<&str>,
-) -> Result<Node<'a>, String> {
-    let is_in = |list: &[&str], word: &str| list.iter().any(|known| known.eq_ignore_ascii_case(word));
-    if name.contains(char::is_control) {
-        return Err(format!("the name `{:.40}` has a control character", name.escape_debug().to_string()));
+/// A graph whose nodes are declared, and whose edges refer to them by their places.
+#[derive(Default)]
+pub struct Graph<'a> {
+    pub builder: Builder,
+    endpoint_prefix: Option<&'a str>,
+    nodes: Vec<Node<'a>>,
+    /// What the file calls each node, by its kind and its key.
+    names: HashMap<(Kind, u32), &'a str>,
+}
+
+impl<'a> Graph<'a> {
+    pub fn new(endpoint_prefix: Option<&'a str>) -> Self {
+        Self { endpoint_prefix, ..Self::default() }
     }
-    let node = Node::parse(name, endpoint_prefix)?;
-    let Some((_, kind)) = attributes.iter().rfind(|(key, _)| is_in(&KIND_KEYS, key)) else { return Ok(node) };
-    let kind = if is_in(&ENDPOINT_KINDS, kind) { Kind::Endpoint } else { Kind::Router };
-    Ok(match endpoint_prefix {
-        Some(_) => node,
-        // An edge switch may be called `e0`.
-        None if kind != node.kind && name.starts_with(char::is_alphabetic) => {
-            Node { kind, id: Id::Name(name) }
+
+    pub fn add_node(&mut self, name: &'a str, attributes: &[Attribute], line: u32) -> Result<(), String> {
+        if name.contains(char::is_control) {
+            return Err(format!(
+                "the name `{:.40}` has a control character",
+                name.escape_debug().to_string()
+            ));
         }
-        None => Node { kind, ..node },
-    })
-}
-
-/// A router that a file declares exists, even if it has no link.
-pub fn add_routers(nodes: &[Node], builder: &mut Builder) {
-    nodes.iter().filter(|node| node.kind == Kind::Router).for_each(|&node| _ = builder.add(node));
-}
-
-pub fn rating(attributes: &[Attribute]) -> Result<Rating, String> {
-    let mut rating = Rating::default();
-    for (key, value) in attributes.iter().filter(|(_, value)| !value.is_empty()) {
-        let read = match (LATENCY.naming(key), BANDWIDTH.naming(key)) {
-            (Some(naming), _) => rating.read_latency(value, naming.unit()),
-            (_, Some(naming)) => rating.read_bandwidth(value, naming.unit()),
-            _ => Ok(()),
+        let node = Node::parse(name, self.endpoint_prefix)?;
+        let node = match if self.endpoint_prefix.is_some() { None } else { kind(name, attributes)? } {
+            None => node,
+            // An edge switch may be called `e0`.
+            Some(kind) if kind != node.kind && name.starts_with(char::is_alphabetic) => {
+                Node { kind, id: Id::Name(name) }
+            }
+            Some(kind) => Node { kind, ..node },
         };
-        read.map_err(|problem| format!("its `{key:.40}`: {problem}"))?;
+        self.nodes.push(node);
+        match self.names.insert((node.kind, self.builder.declare(node, line)), name) {
+            Some(other) => {
+                Err(format!("`{other:.40}` and `{name:.40}` would be one node, so rename one of them"))
+            }
+            None => Ok(()),
+        }
     }
-    attributes.iter().try_for_each(|(key, value)| rating.check_unread(key, value))?;
-    Ok(rating)
+
+    pub fn add_edge(
+        &mut self,
+        ends: [usize; 2],
+        attributes: &[Attribute],
+        is_directed: bool,
+        line: u32,
+    ) -> Result<(), String> {
+        let (names, values): (Vec<_>, Vec<_>) =
+            attributes.iter().copied().filter(|it| !it.1.is_empty()).unzip();
+        let rating = Fields::new(&names)?.read(&values, |word| Ok(word.into()), line, &mut self.builder)?;
+        let link = if is_directed { Builder::one_way_link } else { Builder::link };
+        link(&mut self.builder, ends.map(|end| self.nodes[end]), rating, line)
+    }
+}
+
+fn kind(name: &str, attributes: &[Attribute]) -> Result<Option<Kind>, String> {
+    let is_in = |list: &[&str], word: &str| list.iter().any(|known| known.eq_ignore_ascii_case(word));
+    let given = || attributes.iter().filter(|it| is_in(&KIND_KEYS, it.0) && !it.1.is_empty()).map(|it| it.1);
+    match [&ENDPOINT_KINDS[..], &ROUTER_KINDS].map(|kinds| given().find(|kind| is_in(kinds, kind))) {
+        [Some(one), Some(other)] => Err(format!(
+            "`{name:.40}` is called both `{one}` and `{other}`, so give `topology.endpoint_prefix`"
+        )),
+        [Some(_), None] => Ok(Some(Kind::Endpoint)),
+        [None, _] => Ok(given().next().map(|_| Kind::Router)),
+    }
 }

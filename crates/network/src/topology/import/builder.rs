@@ -1,6 +1,6 @@
 //! Gathers the nodes and links of a file, and numbers them. Only the routers that it names exist.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::{HashMap, HashSet};
 use warpsim_model::LpId;
@@ -9,6 +9,12 @@ use super::rating::Rating;
 use super::wiring::{Cable, Wiring};
 use crate::layout::names::Names;
 use crate::table_file::cell;
+use crate::text_file::at;
+
+/// An edge back is compared with so many parallel edges, to find the one that it belongs to.
+const MOST_COMPARED: usize = 64;
+/// For one file.
+const MOST_WARNINGS: usize = 20;
 
 /// A router or an endpoint, as a file calls it.
 #[derive(Clone, Copy)]
@@ -17,7 +23,7 @@ pub struct Node<'a> {
     pub id: Id<'a>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Kind {
     Router,
     Endpoint,
@@ -72,8 +78,11 @@ pub struct Builder {
     names: [HashMap<String, u32>; 2],
     /// The links of named endpoints after their first, as for [`Wiring::endpoints`].
     more_links: BTreeMap<u32, Vec<(u32, Rating)>>,
-    /// The cables of a directed graph whose way back has yet to be named, by the ends of that.
-    one_way: HashMap<[u32; 2], Vec<usize>>,
+    /// The links of a directed graph whose way back has yet to be named, by the ends of that. Each has its place
+    /// among the cables, or among its endpoint's links.
+    one_way: HashMap<[(Kind, u32); 2], VecDeque<(usize, Rating)>>,
+    /// The key and the line of each endpoint that was declared, with or without a link.
+    declared: Vec<(u32, u32)>,
 }
 
 impl Builder {
@@ -94,12 +103,29 @@ impl Builder {
         key
     }
 
+    /// The same for a node that the file declares apart from its links.
+    pub fn declare(&mut self, node: Node, line: u32) -> u32 {
+        let key = self.add(node);
+        self.declared.extend((node.kind == Kind::Endpoint).then_some((key, line)));
+        key
+    }
+
+    /// Of several problems that have the same fix, only the first is told.
+    pub fn warn(&mut self, line: u32, problem: String, fix: &str) {
+        let warnings = &mut self.wiring.warnings;
+        if warnings.len() < MOST_WARNINGS && warnings.iter().all(|warning| warning.fix != fix) {
+            warnings.push(at(line, fix)(problem));
+        }
+    }
+
     /// Adds a link. Naming the same routers again adds a parallel one.
-    pub fn link(&mut self, nodes: [Node; 2], rating: Rating) -> Result<(), String> {
+    pub fn link(&mut self, nodes: [Node; 2], rating: Rating, line: u32) -> Result<(), String> {
         let ends = nodes.map(|node| self.add(node));
         match nodes.map(|node| node.kind) {
             [Kind::Router, Kind::Router] if ends[0] == ends[1] => {
-                return Err(format!("router {} is joined to itself", self.describe(ends[0])));
+                let problem =
+                    format!("a link joins router {} to itself", self.describe(Kind::Router, ends[0]));
+                self.warn(line, problem, "such links carry nothing, and are left out");
             }
             [Kind::Router, Kind::Router] => self.wiring.cables.push(Cable { ends, ratings: [rating; 2] }),
             [Kind::Router, Kind::Endpoint] => self.attach(ends[1], ends[0], rating)?,
@@ -112,25 +138,31 @@ impl Builder {
     }
 
     /// Adds one direction of a link. It and a link back are one cable.
-    pub fn one_way_link(&mut self, nodes: [Node; 2], rating: Rating) -> Result<(), String> {
-        let [from, to] = nodes.map(|node| self.add(node));
-        let is_attached = |endpoint, router| {
-            let more = self.more_links.get(&endpoint).into_iter().flatten();
-            self.wiring.endpoints.get(&endpoint).into_iter().chain(more).any(|link| link.0 == router)
-        };
-        match nodes.map(|node| node.kind) {
-            [Kind::Router, Kind::Endpoint] if is_attached(to, from) => return Ok(()),
-            [Kind::Endpoint, Kind::Router] if is_attached(from, to) => return Ok(()),
-            [Kind::Router, Kind::Router] => {
-                if let Some(cable) = self.one_way.get_mut(&[from, to]).and_then(Vec::pop) {
-                    self.wiring.cables[cable].ratings[1] = rating;
-                    return Ok(());
-                }
-                self.one_way.entry([to, from]).or_default().push(self.wiring.cables.len());
+    pub fn one_way_link(&mut self, nodes: [Node; 2], rating: Rating, line: u32) -> Result<(), String> {
+        let [from, to] = nodes.map(|node| (node.kind, self.add(node)));
+        let endpoint = [from, to].into_iter().find(|end| end.0 == Kind::Endpoint).map(|end| end.1);
+        let forth = self.one_way.get_mut(&[from, to]).and_then(|waiting| {
+            waiting.remove(waiting.iter().take(MOST_COMPARED).position(|it| it.1 == rating).unwrap_or(0))
+        });
+        match (forth, endpoint) {
+            (Some((place, _)), None) => self.wiring.cables[place].ratings[1] = rating,
+            (Some((place, forth)), Some(endpoint)) => {
+                let both =
+                    forth.merged(rating).ok_or("an endpoint's link must be alike in both directions")?;
+                self.links_of(endpoint).nth(place).expect("it was attached").1 = both;
             }
-            _ => {}
+            (None, _) => {
+                let place = endpoint.map_or(self.wiring.cables.len(), |it| self.links_of(it).count());
+                self.one_way.entry([to, from]).or_default().extend((from != to).then_some((place, rating)));
+                self.link(nodes, rating, line)?;
+            }
         }
-        self.link(nodes, rating)
+        Ok(())
+    }
+
+    fn links_of(&mut self, endpoint: u32) -> impl Iterator<Item = &mut (u32, Rating)> {
+        let more = self.more_links.get_mut(&endpoint).map(Vec::as_mut_slice).unwrap_or_default();
+        self.wiring.endpoints.get_mut(&endpoint).into_iter().chain(more)
     }
 
     fn attach(&mut self, endpoint: u32, router: u32, rating: Rating) -> Result<(), String> {
@@ -142,14 +174,26 @@ impl Builder {
             return Ok(());
         };
         Err(format!(
-            "endpoint {endpoint} already hangs on router {}, and can have more links only with `topology.planes`",
-            self.describe(other)
+            "endpoint {endpoint} already hangs on router {}, and one that has a number has only one link: \
+             cut the file down to one plane, and give their number as `topology.planes`",
+            self.describe(Kind::Router, other)
         ))
     }
 
-    fn describe(&self, router: u32) -> String {
-        let name = self.names[Kind::Router as usize].iter().find(|(_, key)| **key == router);
-        name.map_or(router.to_string(), |(name, _)| format!("`{name:.40}`"))
+    fn describe(&self, kind: Kind, node: u32) -> String {
+        let name = self.names[kind as usize].iter().find(|(_, key)| **key == node);
+        name.map_or(node.to_string(), |(name, _)| format!("`{name:.40}`"))
+    }
+
+    fn warn_of_loose_endpoints(&mut self) {
+        let mut loose = self.declared.iter().filter(|(key, _)| !self.wiring.endpoints.contains_key(key));
+        let Some(&(key, line)) = loose.next() else { return };
+        let others = match loose.count() {
+            0 => String::new(),
+            count => format!(", and nor have {count} more"),
+        };
+        let problem = format!("endpoint {} has no link{others}", self.describe(Kind::Endpoint, key));
+        self.warn(line, problem, "such endpoints are left out, and no others take their numbers");
     }
 
     pub fn has_name(&self, name: &str) -> bool {
@@ -161,17 +205,21 @@ impl Builder {
     }
 
     /// Nodes keep their numbers. Those with names follow, in the order of their names. It is `None` if there are no routers.
-    pub fn finish(self) -> Option<Wiring> {
+    pub fn finish(mut self) -> Option<Wiring> {
+        self.warn_of_loose_endpoints();
         let Self { mut wiring, routers, names: [router_names, host_names], more_links, .. } = self;
         let endpoint_names = split_hosts(host_names, more_links, &mut wiring);
         let (router_number, router_names) = number_names(Vec::from_iter(router_names), &mut routers.iter());
-        let (endpoint_number, endpoint_names) = number_names(endpoint_names, &mut wiring.endpoints.keys());
+        let (endpoint_number, mut endpoint_names) =
+            number_names(endpoint_names, &mut wiring.endpoints.keys());
         let mut keys = Vec::from_iter(routers);
         keys.sort_unstable_by_key(|&key| router_number(key));
         let places: HashMap<u32, u32> = keys.iter().copied().zip(0..).collect();
         wiring.cables.iter_mut().for_each(|cable| cable.ends = cable.ends.map(|key| places[&key]));
         let renumber = |(key, (router, rating))| (endpoint_number(key), (places[&router], rating));
         wiring.endpoints = wiring.endpoints.into_iter().map(renumber).collect();
+        endpoint_names.retain(|number, _| wiring.endpoints.contains_key(number));
+        wiring.radices = wiring.radices.into_iter().map(|(key, radix)| (places[&key], radix)).collect();
         wiring.routers = keys.len() as u32;
         wiring.names =
             Names::new(keys.into_iter().map(router_number).collect(), [router_names, endpoint_names]);

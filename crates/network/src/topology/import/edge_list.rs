@@ -4,7 +4,8 @@ use foldhash::{HashMap, HashSet};
 use unicode_normalization::UnicodeNormalization;
 
 use super::builder::{Builder, Id, Kind, Node};
-use super::rating::{BANDWIDTH, LATENCY, Rating};
+use super::fields::{BANDWIDTH, Fields, LATENCY};
+use super::rating::Rating;
 use crate::table_file::{Column, Row, Table, cell, is_spreadsheet_error};
 use crate::text_file::{Flaw, at};
 
@@ -71,7 +72,9 @@ fn is_numbered(cell: &str) -> bool {
 struct Reader<'a> {
     builder: Builder,
     endpoint_prefix: Option<&'a str>,
-    has_semicolons: bool,
+    doubts_points: bool,
+    /// For each pair of nodes, the lesser first: how many more rows go from that one than to it.
+    balance: HashMap<[(Kind, u32); 2], i32>,
     /// The line and the ends of the first link, and whether it has nothing else.
     first: Option<(u32, [String; 2], bool)>,
     /// Whether a later link has an end that is like one of those.
@@ -84,16 +87,20 @@ struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     fn read(table: &mut Table<4>, endpoint_prefix: Option<&'a str>) -> Result<Builder, Flaw> {
-        let mut reader = Self { endpoint_prefix, has_semicolons: table.has_semicolons(), ..Self::default() };
+        let mut reader = Self { endpoint_prefix, doubts_points: table.doubts_points(), ..Self::default() };
         let (places, mut links) = (table.places(), 0);
-        let others = Vec::from_iter(table.heading.iter().flat_map(|heading| heading.others()));
-        let is_doubtful = |name: &str| {
-            (2..4).any(|column| places[column].is_none() && COLUMNS[column].is_suggested_by(name))
-        };
-        let names = table.heading.iter().flat_map(|it| it.others().map(|place| (place, &it.cells[place])));
-        let doubtful = Vec::from_iter(names.filter(|(_, name)| is_doubtful(name)));
+        let headings = table.heading.iter().flat_map(|heading| heading.cells.iter().map(String::as_str));
+        let (others, names): (Vec<_>, Vec<_>) =
+            headings.enumerate().filter(|&(place, _)| !places[..2].contains(&Some(place))).unzip();
+        let fields = Fields::new(&names).map_err(at(table.heading.as_ref().map_or(1, |it| it.line), FORM))?;
         while let Some(row) = table.rows.next()? {
             let cell = |column: usize| row.cell(places[column]);
+            if let Some(rest) = row.cut_off.filter(|_| places[..2].contains(&Some(row.cells.len() - 1))) {
+                let fix = "put the name in quotes, or reword the comment";
+                return Err(at(row.line, fix)(format!(
+                    "`{rest:.40}` may be a comment, or the rest of a name"
+                )));
+            }
             let rating = match &table.heading {
                 Some(heading) if row.width() > heading.cells.len().max(4) => {
                     Err(format!("it has {} fields, and the heading has {}", row.width(), heading.cells.len()))
@@ -101,18 +108,11 @@ impl<'a> Reader<'a> {
                 Some(heading) if heading.cells[..] == row.cells[..row.width()] => {
                     Err("it repeats the heading, which may therefore be a link".into())
                 }
-                Some(heading) => {
-                    let named = [2, 3].map(|column| (cell(column), heading.unit(column)));
-                    reader.rating(named, &others, &row.cells, heading.cells.len())
+                heading => {
+                    let values = Vec::from_iter(others.iter().map(|&place| row.cell(Some(place))));
+                    reader.rating(&fields, &values, &row, heading.as_ref().map_or(2, |it| it.cells.len()))
                 }
-                None => reader.rating([("", None); 2], &[], &row.cells, 2),
             };
-            let rating = rating.and_then(|rating| {
-                doubtful
-                    .iter()
-                    .try_for_each(|&(place, name)| rating.check_unread(name, row.cell(Some(place))))?;
-                Ok(rating)
-            });
             reader.link([cell(0), cell(1)], rating, &row).map_err(at(row.line, FORM))?;
             links += 1;
         }
@@ -130,31 +130,25 @@ impl<'a> Reader<'a> {
                 ));
             }
         }
-        warn_of_mirrored_links(&mut reader.builder);
+        if links > 2 {
+            warn_of_mirrored_links(&reader.balance, &mut reader.builder);
+        }
         Ok(reader.builder)
     }
 
-    /// From the cells that a heading has `named`, with their units. Any `others` count if their own units tell what
-    /// they are, and those from `unheaded` on must.
+    /// From the `values` that have a heading. The cells from `unheaded` on must tell by their units what they are.
     fn rating(
-        &self,
-        named: [(&str, Option<u64>); 2],
-        others: &[usize],
-        cells: &[&str],
+        &mut self,
+        fields: &Fields,
+        values: &[&str],
+        row: &Row,
         unheaded: usize,
     ) -> Result<Rating, String> {
-        let mut rating = Rating::default();
-        for ((word, unit), read) in named.into_iter().zip([Rating::read_latency, Rating::read_bandwidth]) {
-            if !word.is_empty() {
-                read(&mut rating, &cell::with_point(word, self.has_semicolons)?, unit)?;
-            }
-        }
-        for word in others.iter().filter_map(|&place| cells.get(place)) {
-            rating.read_either(word)?;
-        }
+        let with_point = |word| cell::with_point(word, self.doubts_points);
+        let mut rating = fields.read(values, with_point, row.line, &mut self.builder)?;
         // networkx writes `{}` for a link that has no attributes.
-        for word in cells.iter().skip(unheaded).filter(|word| !["", "{}"].contains(word)) {
-            if !rating.read_either(&cell::with_point(word, self.has_semicolons)?)? {
+        for word in row.cells.iter().skip(unheaded).filter(|word| !["", "{}"].contains(word)) {
+            if !rating.read_either(&with_point(word)?)? {
                 return Err(format!("`{word:.40}` is not the link's latency or bandwidth, with its unit"));
             }
         }
@@ -177,7 +171,11 @@ impl<'a> Reader<'a> {
                     first.iter().any(|first| ends.iter().any(|end| is_like(first, end)));
             }
         }
-        self.builder.link(nodes, rating?)
+        let [from, to] = nodes.map(|node| (node.kind, self.builder.add(node)));
+        if from != to {
+            *self.balance.entry([from.min(to), from.max(to)]).or_default() += if from < to { 1 } else { -1 };
+        }
+        self.builder.link(nodes, rating?, row.line)
     }
 
     fn node<'c>(&mut self, word: &'c str) -> Result<Node<'c>, String> {
@@ -208,7 +206,9 @@ fn counts_the_rest(ends: &[String; 2], builder: &Builder) -> bool {
     let [Some(first), Some(second)] = ends.each_ref().map(|end| cell::integer::<usize>(end)) else {
         return false;
     };
-    let (cables, endpoints) = (builder.wiring.cables.iter().skip(1), builder.wiring.endpoints.len());
+    // A link from a router to itself is not among the cables.
+    let cables = builder.wiring.cables.iter().skip(usize::from(first != second));
+    let endpoints = builder.wiring.endpoints.len();
     let (links, attached) = (cables.len(), builder.wiring.endpoints.values().map(|link| link.0));
     let routers = HashSet::from_iter(cables.flat_map(|cable| cable.ends).chain(attached));
     let counts_nodes = |count| [routers.len(), routers.len() + endpoints].contains(&count);
@@ -244,17 +244,17 @@ fn check_name(name: &str) -> Result<(), String> {
 }
 
 /// A list that has each cable from both of its ends would give twice the bandwidth.
-fn warn_of_mirrored_links(builder: &mut Builder) {
-    let cables = &builder.wiring.cables;
-    let (mut forth, mut back) = (Vec::new(), Vec::new());
-    for &[a, b] in cables.iter().map(|cable| &cable.ends) {
-        if a < b { forth.push([a, b]) } else { back.push([b, a]) }
-    }
-    if forth.len() > 1 && forth.len() == back.len() {
-        forth.sort_unstable();
-        back.sort_unstable();
-        let fix = "if the two rows are the ends of one cable, keep only one";
-        let problem = "every link is also listed the other way round, which makes two parallel links of it";
-        builder.wiring.warnings.extend((forth == back).then(|| at(1, fix)(problem.into())));
-    }
+fn warn_of_mirrored_links(balance: &HashMap<[(Kind, u32); 2], i32>, builder: &mut Builder) {
+    let are_mirrored = |kind| {
+        let mut pairs = balance.iter().filter(|([_, far], _)| far.0 == kind).peekable();
+        pairs.peek().is_some() && pairs.all(|(_, &surplus)| surplus == 0)
+    };
+    let which = match [Kind::Router, Kind::Endpoint].map(are_mirrored) {
+        [true, true] => "link",
+        [true, false] => "link between routers",
+        [false, true] => "link of a host",
+        [false, false] => return,
+    };
+    let problem = format!("every {which} is also listed the other way round, which makes two links of it");
+    builder.warn(1, problem, "if the two rows are the ends of one cable, keep only one");
 }

@@ -1,20 +1,28 @@
 //! Reads GraphML, as networkx, igraph, yEd and the Internet Topology Zoo write it.
 
 use foldhash::{HashMap, HashSet};
-use roxmltree::{Document, Node as Element};
+use roxmltree::{Document, Node as Element, ParsingOptions};
 
-use super::attributed::{self, Attribute};
+use super::attributed::{Attribute, Graph};
 use super::builder::{Builder, number};
-use crate::text_file::{Flaw, at};
+use crate::text_file::{Flaw, LineIndex, at};
 
 const FORM: &str = "give one `graph` of `node`s and `edge`s, whose `latency` and `bandwidth` have units, \
                     or are named as in `latency_ns`";
 
+/// The bytes that a file's own entities may stand for, all together.
+const MOST_EXPANDED: usize = 1 << 26;
+/// The parser lets one reference lead to so many.
+const MOST_NESTED_REFERENCES: usize = 256;
+
 pub fn parse(text: &str, endpoint_prefix: Option<&str>) -> Result<Builder, Flaw> {
-    let document = Document::parse(text)
-        .map_err(|error| at(error.pos().row, FORM)(format!("it is not XML: {error}")))?;
-    let blame =
-        |element: Element, problem| at(document.text_pos_at(element.range().start).row, FORM)(problem);
+    check_entities(text)?;
+    let document =
+        Document::parse_with_options(text, ParsingOptions { allow_dtd: true, ..Default::default() })
+            .map_err(|error| at(error.pos().row, FORM)(format!("it is not XML: {error}")))?;
+    let lines = LineIndex::new(text);
+    let line = |element: Element| lines.line_at(element.range().start);
+    let blame = |element: Element, problem| at(line(element), FORM)(problem);
     let root = document.root_element();
     let all = |tag: &'static str| root.descendants().filter(move |element| element.has_tag_name(tag));
     if let Some(other) = children(root, "graph").nth(1).or(all("hyperedge").next()) {
@@ -29,61 +37,89 @@ pub fn parse(text: &str, endpoint_prefix: Option<&str>) -> Result<Builder, Flaw>
     // Ids such as `n0` are the writer's, and the labels are the user's.
     let are_labelled =
         HashSet::from_iter(&labels).len() == ids.len() && ids.iter().any(|id| number(id).is_err());
-    let node = |place: usize| {
-        let name = if are_labelled { labels[place] } else { ids[place] };
-        attributed::node(name, &data[place], endpoint_prefix)
-            .map_err(|problem| blame(elements[place], problem))
-    };
-    let nodes = (0..ids.len()).map(node).collect::<Result<Vec<_>, _>>()?;
-    let (mut builder, by_id) = (Builder::default(), HashMap::from_iter(ids.into_iter().zip(&nodes)));
-    attributed::add_routers(&nodes, &mut builder);
+    let mut graph = Graph::new(endpoint_prefix);
+    for (place, &node) in elements.iter().enumerate() {
+        let name = if are_labelled { &labels[place] } else { ids[place] };
+        graph.add_node(name, &borrowed(&data[place]), line(node)).map_err(|problem| blame(node, problem))?;
+    }
+    let places = HashMap::from_iter(ids.iter().copied().zip(0..));
     for edge in all("edge") {
         let end = |key| {
             let id = edge.attribute(key).unwrap_or_default();
-            by_id.get(id).map(|&&node| node).ok_or_else(|| format!("its {key}, `{id:.40}`, is not a node"))
+            places
+                .get(id)
+                .copied()
+                .ok_or_else(|| blame(edge, format!("its {key}, `{id:.40}`, is not a node")))
         };
-        let default = edge.parent().and_then(|graph| graph.attribute("edgedefault"));
-        let is_directed =
-            edge.attribute("directed").map_or(default == Some("directed"), |given| given == "true");
-        let link = if is_directed { Builder::one_way_link } else { Builder::link };
-        let mut add = || {
-            link(
-                &mut builder,
-                [end("source")?, end("target")?],
-                attributed::rating(&attributes(edge, &keys))?,
-            )
+        let is_directed = match edge.attribute("directed") {
+            Some(given) => ["true", "1"].iter().any(|yes| yes.eq_ignore_ascii_case(given.trim())),
+            None => edge.parent().and_then(|graph| graph.attribute("edgedefault")) == Some("directed"),
         };
-        add().map_err(|problem| blame(edge, problem))?;
+        let data = with_one_speed(attributes(edge, &keys));
+        graph
+            .add_edge([end("source")?, end("target")?], &borrowed(&data), is_directed, line(edge))
+            .map_err(|problem| blame(edge, problem))?;
     }
-    Ok(builder)
+    Ok(graph.builder)
+}
+
+/// The parser bounds what one reference leads to, but not how many there are.
+fn check_entities(text: &str) -> Result<(), Flaw> {
+    let values = text.split("<!ENTITY").skip(1).map(|rest| {
+        let quote = rest.chars().find(|&c| c == '"' || c == '\'');
+        quote.and_then(|quote| rest.split_once(quote)?.1.split_once(quote)).map_or(text, |(value, _)| value)
+    });
+    let references = if values.clone().any(|value| value.contains('&')) { MOST_NESTED_REFERENCES } else { 1 };
+    let longest = values.map(str::len).max().unwrap_or(0) * references;
+    if longest.saturating_mul(text.matches('&').count()) > MOST_EXPANDED {
+        let problem = format!("its entities may stand for over {} MiB", MOST_EXPANDED >> 20);
+        return Err(at(1, "write them out")(problem));
+    }
+    Ok(())
 }
 
 fn children<'a, 't>(element: Element<'a, 't>, tag: &'static str) -> impl Iterator<Item = Element<'a, 't>> {
     element.children().filter(move |child| child.has_tag_name(tag))
 }
 
+/// Without its comments.
+fn text_of(element: Element) -> String {
+    let parts = element.children().filter(Element::is_text).filter_map(|part| part.text());
+    String::from_iter(parts).trim().into()
+}
+
 /// Those of a node or an edge, with the defaults of their `keys`.
-fn attributes(element: Element, keys: &[Element]) -> Vec<Attribute> {
-    let attribute = |&key: &Element| {
+fn attributes<'a>(element: Element, keys: &[Element<'a, '_>]) -> Vec<(&'a str, String)> {
+    let attribute = |key: &Element<'a, '_>| {
         let applies = key.attribute("for").is_none_or(|tag| tag == "all" || element.has_tag_name(tag));
         let given = children(element, "data").find(|data| data.attribute("key") == key.attribute("id"));
-        let value = given.or(children(key, "default").next()).filter(|_| applies)?.text()?;
-        let name = match key.attribute("attr.name").or(key.attribute("id"))? {
-            // The Topology Zoo has each speed twice, once in parts.
-            "LinkSpeedRaw" => "bandwidth_bps",
-            "LinkSpeed" | "LinkSpeedUnits" => return None,
-            name => name,
-        };
-        Some((name.to_owned(), value.trim().to_owned()))
+        let value = given.map(text_of).or_else(|| children(*key, "default").next().map(text_of));
+        key.attribute("attr.name")
+            .or(key.attribute("id"))
+            .zip(value.filter(|value| applies && !value.is_empty()))
     };
     keys.iter().filter_map(attribute).collect()
 }
 
-fn label<'a>(node: Element<'a, '_>, data: &'a [Attribute]) -> Option<&'a str> {
-    let given = data
-        .iter()
-        .find(|(key, _)| ["name", "label"].contains(&key.as_str()))
-        .map(|(_, value)| value.as_str());
-    let in_yed = || node.descendants().find(|element| element.has_tag_name("NodeLabel"))?.text();
-    given.or_else(in_yed).map(str::trim).filter(|label| !label.is_empty() && !label.contains('\n'))
+/// The Topology Zoo has a speed in bits a second, or as a number and a prefix, or in both ways.
+fn with_one_speed(mut data: Vec<(&str, String)>) -> Vec<(&str, String)> {
+    let mut take = |name| data.iter().position(|it| it.0 == name).map(|place| data.remove(place).1);
+    match ["LinkSpeedRaw", "LinkSpeed", "LinkSpeedUnits"].map(&mut take) {
+        [Some(raw), ..] => data.push(("bandwidth_bps", raw)),
+        [None, Some(count), Some(prefix)] => {
+            data.push(("LinkSpeed", format!("{count}{}bps", prefix.replace('K', "k"))))
+        }
+        [None, whole, _] => data.extend(whole.map(|whole| ("LinkSpeed", whole))),
+    }
+    data
+}
+
+fn borrowed<'a>(data: &'a [(&str, String)]) -> Vec<Attribute<'a>> {
+    data.iter().map(|(name, value)| (*name, value.as_str())).collect()
+}
+
+fn label(node: Element, data: &[(&str, String)]) -> Option<String> {
+    let given = data.iter().find(|(key, _)| ["name", "label"].contains(key)).map(|(_, value)| value.clone());
+    let in_yed = || node.descendants().find(|element| element.has_tag_name("NodeLabel")).map(text_of);
+    given.or_else(in_yed).filter(|label| !label.is_empty() && !label.contains('\n'))
 }

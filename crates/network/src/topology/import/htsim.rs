@@ -9,6 +9,7 @@ use warpsim_model::LpId;
 use super::builder::{Builder, Node, number};
 use super::rating::Rating;
 use crate::text_file::{self, Flaw, at};
+use crate::topology::shape::Size;
 
 const FORM: &str = "begin with `Nodes`, `Tiers` and `Podsize`, and give each `Tier` its `Radix_Down`, `Radix_Up`, \
                     `Downlink_speed_Gbps` and `Downlink_Latency_ns`";
@@ -67,9 +68,12 @@ pub fn parse(text: &str) -> Result<Builder, Flaw> {
             ("downlink_speed_gbps", _) => section.downlink.read_bandwidth(value, Some(1_000_000_000)),
             ("downlink_latency_ns", _) => section.downlink.read_latency(value, Some(1000)),
             (_, Some((_, ours))) => {
-                let fix = format!("`{ours}` holds in its place");
-                if value != "0" && builder.wiring.warnings.iter().all(|warning| warning.fix != fix) {
-                    builder.wiring.warnings.push(at(line, &fix)(format!("`{text}` is left out")));
+                if value != "0" {
+                    builder.warn(
+                        line,
+                        format!("`{text}` is left out"),
+                        &format!("`{ours}` holds in its place"),
+                    );
                 }
                 Ok(())
             }
@@ -116,10 +120,22 @@ fn wire(head: &Section, tiers: &[Section], builder: &mut Builder) -> Result<(), 
     {
         return Err(at(1, "make it smaller")(format!("the tree has over {} links", LpId::LIMIT)));
     }
+    let radix = |(tier, section): (u64, &Section)| {
+        let used = ["radix_down", "radix_up"].into_iter().take(if tier + 1 < declared { 2 } else { 1 });
+        used.filter_map(|key| section.counts.get(key)).sum::<u64>()
+    };
+    let size = Size {
+        routers: (leaves + middles + middles_in_pod * tops_each) as f64,
+        endpoints: nodes as f64,
+        most_ports: (0..declared).zip(tiers).map(radix).max().unwrap_or(0) as f64,
+        most_endpoints: 0,
+    };
+    size.check("topology.file").map_err(|invalid| at(1, &invalid.fix)(invalid.problem))?;
     let router = |number: u64| Node::router(number as u32);
     let mut link = |tier: usize, ends: [Node; 2]| {
+        let Section { line, downlink, .. } = tiers[tier];
         (0..tiers[tier].count("bundle")?)
-            .try_for_each(|_| builder.link(ends, tiers[tier].downlink).map_err(at(tiers[tier].line, FORM)))
+            .try_for_each(|_| builder.link(ends, downlink, line).map_err(at(line, FORM)))
     };
     for node in 0..nodes {
         link(0, [router(node / per_leaf), Node::endpoint(node as u32)])?;

@@ -7,6 +7,7 @@ mod attributed;
 mod builder;
 mod dot;
 mod edge_list;
+mod fields;
 mod graphml;
 mod htsim;
 mod ibnetdiscover;
@@ -70,17 +71,16 @@ impl Format {
         cycle: Time,
         endpoint_prefix: Option<&str>,
     ) -> Result<Wiring, Invalid> {
-        let in_a_line = |flaw: text_file::Flaw| flaw.blame(KEYS, "file", path);
         let builder: Builder = match self {
-            Self::Csv => edge_list::parse(text, endpoint_prefix).map_err(in_a_line),
-            Self::Anynet => anynet::parse(text, cycle).map_err(in_a_line),
-            Self::Ibnetdiscover => ibnetdiscover::parse(text).map_err(in_a_line),
-            Self::Ns3 => ns3::parse(text).map_err(in_a_line),
-            Self::Graphml => graphml::parse(text, endpoint_prefix).map_err(in_a_line),
-            Self::Htsim => htsim::parse(text).map_err(in_a_line),
-            Self::Dot => dot::parse(text, endpoint_prefix)
-                .map_err(|problem| KEYS.invalid("file", format!("{path}: {problem}"), dot::FORM)),
-        }?;
+            Self::Csv => edge_list::parse(text, endpoint_prefix),
+            Self::Anynet => anynet::parse(text, cycle),
+            Self::Ibnetdiscover => ibnetdiscover::parse(text),
+            Self::Ns3 => ns3::parse(text),
+            Self::Graphml => graphml::parse(text, endpoint_prefix),
+            Self::Htsim => htsim::parse(text),
+            Self::Dot => dot::parse(text, endpoint_prefix),
+        }
+        .map_err(|flaw| flaw.blame(KEYS, "file", path))?;
         builder
             .finish()
             .ok_or_else(|| KEYS.invalid("file", format!("{path} names no routers"), edge_list::FORM))

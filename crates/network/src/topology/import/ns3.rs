@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use warpsim_model::Bandwidth;
+use warpsim_model::{Bandwidth, Time};
 
 use super::builder::{Builder, Node, number};
 use super::rating::Rating;
@@ -29,8 +29,14 @@ struct Counts {
 
 /// Whether a file and its `first` line are such a file's. Three numbers alone might be a link and its weight.
 pub fn begins(first: &str, text: &str) -> bool {
-    let is_link =
-        |line: &str| line.split_whitespace().nth(2).is_some_and(|word| word.parse::<Bandwidth>().is_ok());
+    let is_link = |line: &str| {
+        let mut words = line.split_whitespace().skip(2);
+        words.next().is_some_and(|rate| {
+            rate.parse::<Bandwidth>().is_ok()
+                || rate.parse::<f64>().is_ok()
+                    && words.next().is_some_and(|delay| delay.parse::<Time>().is_ok())
+        })
+    };
     counts(first).is_ok() && text.lines().any(is_link)
 }
 
@@ -78,21 +84,18 @@ pub fn parse(text: &str) -> Result<Builder, Flaw> {
                 return Err("a link has two nodes, a rate and a delay".to_owned());
             };
             let (ends, mut rating) = ([node(a)?, node(b)?], Rating::default());
-            rating.read_bandwidth(bandwidth, None)?;
+            rating.read_bandwidth(bandwidth, Some(1))?;
             rating.read_latency(latency, None)?;
-            if rest.iter().any(|word| word.parse() != Ok(0.0)) && builder.wiring.warnings.is_empty() {
+            if rest.iter().any(|word| word.parse() != Ok(0.0)) {
                 let fix = "`links.loss` gives all links one, and [[faults]] takes links down";
-                builder
-                    .wiring
-                    .warnings
-                    .push(at(line, fix)("the error rates of single links are left out".into()));
+                builder.warn(line, "the error rates of single links are left out".into(), fix);
             }
             if let Some(nvswitch) = ends.iter().position(|end| nvswitches.contains(end)) {
                 nvlinks.push(NvLink { line, gpu: ends[1 - nvswitch], nvswitch: ends[nvswitch], rating });
                 return Ok(());
             }
             let kind = |end| if switches.contains(&end) { Node::router(end) } else { Node::endpoint(end) };
-            builder.link(ends.map(kind), rating)
+            builder.link(ends.map(kind), rating, line)
         };
         read().map_err(at(line, LINK))?;
         found += 1;
@@ -103,7 +106,10 @@ pub fn parse(text: &str) -> Result<Builder, Flaw> {
     }
     if let Some((line, _)) = lines.next().filter(|(_, text)| text.starts_with(|c: char| c.is_ascii_digit())) {
         let problem = format!("as in ns-3, all after the {found} links that the file declares is left out");
-        builder.wiring.warnings.push(at(line, "correct the count, if these links exist")(problem));
+        builder.warn(line, problem, "correct the count, if these links exist");
+    }
+    for host in (0..counts.nodes).filter(|node| !switches.contains(node) && !nvswitches.contains(node)) {
+        builder.declare(Node::endpoint(host), head);
     }
     builder.wiring.servers = servers(&nvlinks, counts.per_server, &builder)?;
     Ok(builder)
@@ -119,26 +125,29 @@ struct NvLink {
 /// A GPU's port has the bandwidth of all its NVLinks, and a message crosses two of them.
 fn servers(links: &[NvLink], size: u32, builder: &Builder) -> Result<ServerKeys, Flaw> {
     let Some(first) = links.first() else { return Ok(ServerKeys::default()) };
-    let (mut server_of, mut counts) = (BTreeMap::new(), BTreeMap::<u32, u64>::new());
+    let gpus = Vec::from_iter(builder.wiring.endpoints.keys().copied());
+    let (mut server_of, mut ports) = (BTreeMap::new(), vec![(Bandwidth(0), Time::ZERO); gpus.len()]);
     for &NvLink { line, gpu, nvswitch, rating } in links {
-        let server = gpu / size.max(1);
-        let fits = *server_of.entry(nvswitch).or_insert(server) == server && rating == first.rating;
-        if !fits || !builder.wiring.endpoints.contains_key(&gpu) {
+        let fits = |position: &usize| {
+            let server = position / size.max(1) as usize;
+            *server_of.entry(nvswitch).or_insert(server) == server
+        };
+        let Some(position) = gpus.binary_search(&gpu).ok().filter(fits) else {
             return Err(at(line, SERVERS)(format!(
                 "this NVLink does not fit servers of {size} GPUs, each with a NIC"
             )));
-        }
-        *counts.entry(gpu).or_default() += 1;
+        };
+        let (bandwidth, latency) = &mut ports[position];
+        *bandwidth = rating.bandwidth.map_or(*bandwidth, |own| bandwidth.saturating_add(own));
+        *latency = rating.latency.map_or(*latency, |own| own.max(*latency));
     }
-    let each = counts[&first.gpu];
-    if let Some(gpu) = builder.wiring.endpoints.keys().find(|gpu| counts.get(gpu) != Some(&each)) {
+    let (bandwidth, latency) = ports[0];
+    if let Some((gpu, (own, delay))) = gpus.iter().zip(&ports).find(|(_, port)| **port != ports[0]) {
         return Err(at(first.line, SERVERS)(format!(
-            "GPU {gpu} has not as many NVLinks as GPU {}",
-            first.gpu
+            "GPU {gpu} has NVLinks of {own} in all and {delay}, and GPU {} of {bandwidth} and {latency}",
+            gpus[0]
         )));
     }
-    let scale_up = first.rating.bandwidth.zip(first.rating.latency).map(|(Bandwidth(rate), latency)| {
-        ScaleUp { bandwidth: Bandwidth(rate.saturating_mul(each)), latency: latency * 2 }
-    });
+    let scale_up = Some(ScaleUp { bandwidth, latency: latency * 2 });
     Ok(ServerKeys { endpoints: Some(size.into()), scale_up, ..ServerKeys::default() })
 }

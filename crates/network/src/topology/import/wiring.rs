@@ -17,6 +17,8 @@ pub struct Wiring {
     pub cables: Vec<Cable>,
     /// By the file's own number for each endpoint: its router, and its link.
     pub endpoints: BTreeMap<u32, (u32, Rating)>,
+    /// How many ports a router is built with, where the file says so.
+    pub radices: BTreeMap<u32, u32>,
     pub names: Names,
     /// The latency of a link for which neither the file nor the scenario has one.
     pub fallback: Option<Time>,

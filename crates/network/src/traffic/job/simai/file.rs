@@ -91,13 +91,15 @@ fn header(line: u32, text: &str) -> Result<(File, Option<u32>), String> {
     while let Some(key) = words.next() {
         match key {
             "model_parallel_NPU_group" => file.tensor = degree(words.next())?,
-            "ep" => file.expert = degree(words.next())?,
+            "ep" | "expert_parallel_npu_group" => file.expert = degree(words.next())?,
             "pp" => file.stages = degree(words.next())?,
             "all_gpus" => ranks = Some(degree(words.next())?),
             "checkpoints" => file.checkpoints = list_of_layers(&mut words)?,
             "checkpoint_initiates" => file.recomputing = list_of_layers(&mut words)?,
             // They serve only SimAI's formula for the bubble.
             "vpp" | "ga" | "pp_comm" => _ = words.next(),
+            // It tells inference from training, which the layers do too.
+            "mode" => _ = words.next(),
             _ => return Err(format!("a workload has no `{key:.40}`")),
         }
     }

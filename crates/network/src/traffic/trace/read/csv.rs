@@ -59,12 +59,17 @@ pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
     } else {
         table.titles.iter().rev().try_for_each(|title| check_title(&title.row()))?;
     }
+    let mut doubts_points = [table.doubts_points_in_counts(); 4];
+    doubts_points[TIME] = table.doubts_points();
+    if size_unit.is_some_and(|unit| unit > 1) {
+        doubts_points[SIZE] = doubts_points[TIME];
+    }
     let reader = Reader {
         terms: Terms { time_unit: time_unit.map_or(terms.time_unit, Time), ..*terms },
         places: table.places().map(|place| place.expect("all columns are required")),
         width,
         size_unit: size_unit.unwrap_or(1),
-        has_semicolons: table.has_semicolons(),
+        doubts_points,
         heading: table.heading.as_ref().map(|heading| heading.cells.clone()),
     };
     let mut flows = Flows::new(terms.endpoints);
@@ -108,7 +113,8 @@ struct Reader {
     places: [usize; 4],
     width: usize,
     size_unit: u64,
-    has_semicolons: bool,
+    /// For each column.
+    doubts_points: [bool; 4],
     heading: Option<Vec<String>>,
 }
 
@@ -133,7 +139,7 @@ impl Reader {
         }
         let cell = |column: usize| match row.cells[self.places[column]] {
             "" => Err(format!("its `{}` is empty", COLUMNS[column].names[0])),
-            cell => cell::with_point(cell, self.has_semicolons),
+            cell => cell::with_point(cell, self.doubts_points[column]),
         };
         let rank = |column| whole(Some(&cell(column)?), "a rank", 0..=u32::MAX - 1);
         let (not_before, from, to) = (self.terms.time(Some(&cell(TIME)?))?, rank(1)?, rank(2)?);

@@ -14,6 +14,16 @@ const HEAD: &str = "begin with a line that has only the number of flows";
 const FORM: &str = "write a flow as `2 1 3 100 4096 2.0`: its source, destination, priority group, port, bytes and \
                     start in seconds";
 
+const COLUMNS: &str = "give each flow's bytes and its start, and leave out the fourth field";
+
+struct Line {
+    from: u32,
+    flow: Flow,
+    group: u32,
+    /// Whether it also fits HPCC's ancestor, which has packets, a start and a stop for the port, the size and the start.
+    may_have_a_stop: bool,
+}
+
 pub fn parse(text: &mut Text, terms: &Terms, numbering: &Numbering) -> Result<Draft, Flaw> {
     let (first, others) = text.pieces(at_any_line);
     let (head, count) = first.lines().next().map_or((1, None), |(line, text)| (line, Some(text)));
@@ -25,13 +35,16 @@ pub fn parse(text: &mut Text, terms: &Terms, numbering: &Numbering) -> Result<Dr
     };
     let (mut flows, mut found, mut first_group) = (Flows::new(terms.endpoints), 0, None);
     let (mut surplus, mut other_group) = (None, None);
+    let (mut first_line, mut may_all_have_stops) = (None, !terms.is_time_unit_given);
     batches::map([first].into_iter().chain(others), Piece::bytes, read, |lines| {
         for line in lines {
             if found == declared {
-                surplus = surplus.or(line.ok().map(|(_, flow, _)| flow.line));
+                surplus = surplus.or(line.ok().map(|line| line.flow.line));
                 continue;
             }
-            let (from, flow, group) = line.map_err(|flaw| *flaw)?;
+            let Line { from, flow, group, may_have_a_stop } = line.map_err(|flaw| *flaw)?;
+            first_line.get_or_insert(flow.line);
+            may_all_have_stops &= may_have_a_stop;
             other_group = other_group.or((*first_group.get_or_insert(group) != group).then_some(flow.line));
             flows.extend([(from, flow)]);
             found += 1;
@@ -41,6 +54,10 @@ pub fn parse(text: &mut Text, terms: &Terms, numbering: &Numbering) -> Result<Dr
     if found < declared {
         let fix = "add the lines that are missing, or correct the number";
         return Err(at(head, fix)(format!("the file declares {declared} flows but has {found}")));
+    }
+    if let Some(line) = first_line.filter(|_| may_all_have_stops) {
+        let problem = "each flow's last two fields may be a size and a start, or a start and a stop";
+        return Err(at(line, COLUMNS)(problem.into()));
     }
     let mut draft = flows.compile(terms.mtu)?;
     draft.warnings.extend(surplus.map(|line| {
@@ -56,8 +73,7 @@ pub fn parse(text: &mut Text, terms: &Terms, numbering: &Numbering) -> Result<Dr
     Ok(draft)
 }
 
-/// A line's source, flow and priority group.
-fn flow(line: u32, text: &str, terms: &Terms, numbering: &Numbering) -> Result<(u32, Flow, u32), Flaw> {
+fn flow(line: u32, text: &str, terms: &Terms, numbering: &Numbering) -> Result<Line, Flaw> {
     let blame = at(line, FORM);
     // Some of HPCC's descendants leave the port out.
     let words = SmallVec::<[_; 6]>::from_iter(text.split_whitespace());
@@ -67,11 +83,9 @@ fn flow(line: u32, text: &str, terms: &Terms, numbering: &Numbering) -> Result<(
             words.len()
         )));
     };
-    // Its ancestor has packets, a start and a stop, and no other sign of that.
-    if words.len() == 6
-        && size.contains('.')
-        && size.parse().is_ok_and(|size: f64| start.parse().is_ok_and(|start| size < start))
-    {
+    let may_have_a_stop =
+        words.len() == 6 && size.parse().is_ok_and(|size: f64| start.parse().is_ok_and(|start| size < start));
+    if may_have_a_stop && (size.contains('.') || words[3].parse::<u16>().is_err()) {
         return Err(blame(format!(
             "`{size:.40} {start:.40}` may be a size and a start, or a start and a stop"
         )));
@@ -88,5 +102,6 @@ fn flow(line: u32, text: &str, terms: &Terms, numbering: &Numbering) -> Result<(
     terms.seat(from.max(to) + 1, line)?;
     let group = whole(Some(group), "a priority group", 0..=u32::MAX).map_err(&blame)?;
     let size = terms.size(Some(size), 1).map_err(&blame)?;
-    Ok((from, Flow { to, size, not_before: terms.time(Some(start)).map_err(&blame)?, line }, group))
+    let flow = Flow { to, size, not_before: terms.time(Some(start)).map_err(&blame)?, line };
+    Ok(Line { from, flow, group, may_have_a_stop })
 }
