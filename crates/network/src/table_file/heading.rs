@@ -54,15 +54,14 @@ impl Column {
             || (words.len().saturating_sub(2)..words.len()).any(|first| is_unit(words[first..].join("/")))
     }
 
-    /// The cells that name it best: in the documents' own words, or else with a unit that is known or none.
+    /// The cells that name it best: with a unit that is known or none, if any do.
     pub fn candidates(&self, cells: &[&str]) -> Vec<(usize, Naming)> {
         let found = cells.iter().enumerate().filter_map(|(place, cell)| Some((place, self.naming(cell)?)));
         let mut found = Vec::from_iter(found);
-        let doubt = |&(place, naming): &(usize, Naming)| {
-            (naming == Naming::InUnknownUnit, !cells[place].eq_ignore_ascii_case(self.names[0]))
-        };
-        let least = found.iter().map(doubt).min();
-        found.retain(|candidate| Some(doubt(candidate)) == least);
+        let is_clear = |&(_, naming): &(usize, Naming)| naming != Naming::InUnknownUnit;
+        if found.iter().any(is_clear) {
+            found.retain(is_clear);
+        }
         found
     }
 

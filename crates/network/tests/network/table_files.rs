@@ -40,7 +40,7 @@ fn a_list_of_messages_is_the_same_however_it_was_saved() {
         "# columns: srcRank dstRank bytes time (ps)\n1 2 3072 500\n0 3 1024 5000000",
         "# the time and the source and the destination and the size of each\n500 1 2 3072\n5000000 0 3 1024",
         ",note,Port #,TIME_PS,SOURCE,DESTINATION,BYTES\n0,cable #4,,500,1,2,3072\n1,\"a, \"\"b\"\"\n# c\",#N/A,5000000,0,3,1024",
-        "time_ps,source,destination,bytes,size\n500ps,1,2,3KiB,large\ntime_ps,source,destination,bytes,size\n5 us,0,3,1024,",
+        "time_ps,source,destination,bytes,size_class\n500ps,1,2,3KiB,large\ntime_ps,source,destination,bytes,size_class\n5 us,0,3,1024,",
         "500,1,2,3072 # an open \"quote\n#7,7,7,7\n########\n5000000,0,3,1024",
     ] {
         assert_eq!(messages(&trace(text)), [[500, 1, 2, 3072], [5_000_000, 0, 3, 1024]], "{text}");
@@ -80,6 +80,8 @@ fn a_list_of_messages_that_might_be_misread_is_refused() {
             ("time_cycles,src,dst,size\n1,2,3,4", 1, "nor a time in another known unit"),
             ("time_ps,src,dst,size_flits\n1,2,3,4", 1, "`size_flits` has no known unit"),
             ("time_ps,src,from,dst,size\n1,2,3,4,5", 1, "both `src` and `from`"),
+            ("start_ps,source,destination,bytes,time_ps\n1,2,3,4,5", 1, "both `start_ps` and `time_ps`"),
+            ("time_ps,source,destination,bytes,size\n1,2,3,4,5", 1, "both `bytes` and `size`"),
         ],
     );
 }
