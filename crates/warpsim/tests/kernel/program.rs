@@ -1,5 +1,8 @@
 //! Running the program as a user would.
 
+#[path = "../recoveries/mod.rs"]
+mod recoveries;
+
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -56,6 +59,16 @@ impl Program {
         Self { path, scenario: "tests/fixtures/habits.toml".into(), flags: format!("--set habit={habit}") }
     }
 
+    /// The one that has `hops`, or else batches.
+    pub fn ring(flaw: &str, hops: bool) -> Self {
+        let path = Path::new(WARPSIM).with_file_name("examples/ring");
+        Self {
+            path,
+            scenario: "tests/fixtures/ring.toml".into(),
+            flags: format!("--set flaw={flaw} --set hops={hops}"),
+        }
+    }
+
     pub fn command(&self, flags: &str) -> (Command, TempDir) {
         self.command_in(TempDir::new().unwrap(), flags)
     }
@@ -98,12 +111,22 @@ impl Program {
     }
 
     pub fn run(&self, flags: &str) -> Finished {
-        self.start(flags).finish()
+        self.finish_undisturbed(self.start(flags))
+    }
+
+    /// Only the fixtures have handlers that run away.
+    fn finish_undisturbed(&self, running: Running) -> Finished {
+        let run = running.finish();
+        if run.status != Some(1) {
+            let planted = (self.path != Path::new(WARPSIM)).then_some("a handler ran away");
+            recoveries::assert_none_but(planted.as_slice(), run.status, &run.stderr);
+        }
+        run
     }
 
     /// Runs in the folder of an earlier run.
     pub fn run_after(&self, earlier: Finished, flags: &str) -> Finished {
-        Running::new(self.command_in(earlier.out, flags)).finish()
+        self.finish_undisturbed(Running::new(self.command_in(earlier.out, flags)))
     }
 }
 
