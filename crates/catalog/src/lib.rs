@@ -14,6 +14,21 @@ use warpsim_model::Time;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunId(pub u64);
 
+impl RunId {
+    /// The bits that a launcher's folder hands down to its copies, and those to theirs.
+    const INHERITED: u64 = u64::MAX << 32;
+
+    /// Makes it the id of a copy of the folder that has the `original`.
+    pub fn as_copy_of(self, original: Self) -> Self {
+        Self(original.0 & Self::INHERITED | self.0 & !Self::INHERITED)
+    }
+
+    /// Whether two launchers' folders go back to one.
+    pub fn is_related_to(self, other: Self) -> bool {
+        self.as_copy_of(other) == self
+    }
+}
+
 /// Names a checkpoint. Two of the same time hold the same state, but may divide it differently among
 /// their files, so the files of different epochs are never mixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
 use warpsim_catalog::EpochId;
-use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, Plan, Roster, timeouts};
+use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, Note, Plan, Roster, timeouts};
 use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Hosts, Network, PendingLinks};
@@ -52,6 +52,8 @@ pub enum Status {
     EpochOver,
     /// The others are taking this host's work and files over.
     HandingOver,
+    /// This host's folder is to remember this of a store or an etcd, and so is its launcher's.
+    Remember(Note),
     /// The roster that this host goes by, for a launcher that may have an earlier one.
     Roster(Hosts, Edits),
     /// The files of a run that is over, for a launcher that can't see this host's disk.

@@ -20,7 +20,9 @@ mod slow_start;
 mod storage;
 mod trial;
 
-pub use authority::{LauncherId, admit_start, last_recorded, may_lack_a_commit, note_first_launch};
+pub use authority::{
+    LauncherId, LaunchersMemory, admit_start, last_recorded, may_lack_a_commit, note_first_launch,
+};
 pub use build::{build_hash, saved_name, set_source_hash};
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};
 pub use host::{Host, StopHandle};

@@ -9,7 +9,7 @@ use warpsim_catalog::RunId;
 use warpsim_engine::Scaling;
 use warpsim_engine::worker::Options;
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, Config, HostId, HostsFile, Location};
+use warpsim_recovery::{AuthorityKind, Config, HostId, HostsFile, Location, Memory};
 use warpsim_runtime::{Job, PausePoint, Simulation, WatchdogLimits};
 use warpsim_transport::{Guest, Hosts, Identity, Secret};
 
@@ -72,6 +72,8 @@ pub struct Place {
     pub launch: Option<Launch>,
     /// What that has changed in its hosts file.
     pub edits: Edits,
+    /// What that launcher's folder remembers.
+    pub launchers_memory: Memory,
     /// Who this host is, if no file lists it.
     pub guest: Option<Guest>,
 }
@@ -100,6 +102,7 @@ impl Place {
             completion: None,
             launch: None,
             edits: Edits::default(),
+            launchers_memory: Memory::default(),
             guest: None,
         }
     }
@@ -109,7 +112,7 @@ impl Settings {
     /// The protocol's settings for one host, short of what its disk remembers.
     pub(crate) fn config(
         &self,
-        Place { me, cluster, launch, edits, guest, .. }: &Place,
+        Place { me, cluster, launch, edits, launchers_memory, guest, .. }: &Place,
         simulation: &dyn Simulation,
     ) -> Config {
         let hosts = cluster.as_ref().map(|(hosts, _)| hosts);
@@ -156,7 +159,7 @@ impl Settings {
             floor,
             launchers: run.filter(|_| floor > Time::ZERO).into_iter().collect(),
             copy_of,
-            memory: Default::default(),
+            memory: launchers_memory.clone(),
         }
     }
 

@@ -147,7 +147,11 @@ impl Display {
             Status::Announcement(Announcement::Commit(commit)) => self.commit(commit.time(), commit.totals),
             Status::Announcement(Announcement::Moving(reason)) => self.moving(reason),
             Status::Announcement(Announcement::Notice(text)) => self.warn(&text),
-            Status::Files(_) | Status::EpochOver | Status::HandingOver | Status::Roster(..) => {}
+            Status::Files(_)
+            | Status::EpochOver
+            | Status::HandingOver
+            | Status::Remember(_)
+            | Status::Roster(..) => {}
         }
     }
 

@@ -136,7 +136,11 @@ impl Stores {
     pub fn for_writing(out: &Path, host: HostId, job: &Job, shared: Option<Store>) -> Result<Self, Failure> {
         let store = match shared {
             Some(store) => Ok(store),
-            None => Store::folder(&Folder::make(out, host)?.join(saved_name(job))),
+            None => {
+                let folder = Folder::make(out, host)?;
+                Folder::note_used_here(&folder);
+                Store::folder(&folder.join(saved_name(job)))
+            }
         };
         Ok(Self {
             stores: vec![store.while_("preparing to store checkpoints")?],

@@ -68,7 +68,8 @@ impl LauncherId {
     pub fn draw(out: &Path) -> Self {
         let text = own::read_to_string(&Folder::of_launcher(out).join(FILE)).unwrap_or_default();
         let copy_of = text.lines().nth(1).and_then(Self::parse).map(|original| original.run);
-        Self { run: RunId(warpsim_transport::random()), copy_of }
+        let run = RunId(warpsim_transport::random());
+        Self { run: copy_of.map_or(run, |original| run.as_copy_of(original)), copy_of }
     }
 
     fn parse(line: &str) -> Option<Self> {

@@ -92,6 +92,40 @@ pub(crate) fn note_copied(folder: &Path, job: &str) -> io::Result<()> {
     if contents.memory.is_empty() { Ok(()) } else { contents.write(folder) }
 }
 
+/// What a launcher's folder remembers of a store or an etcd, in which other launchers may have committed more than its record has.
+pub struct LaunchersMemory {
+    folder: PathBuf,
+    contents: Contents,
+}
+
+impl LaunchersMemory {
+    /// Reads it.
+    pub fn read(out: &Path, job: &str, notify: impl Fn(String)) -> Self {
+        let folder = Folder::of_launcher(out);
+        Self { contents: Contents::read(&folder, job, notify), folder }
+    }
+
+    /// What its hosts are to be told, since they may be new to the run.
+    pub fn memory(&self) -> Memory {
+        self.contents.memory.clone()
+    }
+
+    /// Syncs it before a commit, with what the hosts have `noted` since the last. A run that has neither authority has taken over by now.
+    pub fn update(&mut self, noted: Option<&[Note]>) -> io::Result<()> {
+        let mut next = self.contents.clone();
+        match noted {
+            Some(notes) => notes.iter().for_each(|&note| next.memory.note(note)),
+            None => next.memory = Memory::default(),
+        }
+        next.memory.note_copied();
+        if next.memory != self.contents.memory {
+            next.write(&self.folder)?;
+            self.contents = next;
+        }
+        Ok(())
+    }
+}
+
 /// Whether the run has had an authority that may have committed more than its folder here knows of.
 pub fn may_lack_a_commit(settings: &Settings, simulation: &dyn Simulation) -> Result<bool, Error> {
     let mut config = settings.config(&Place::alone(), simulation);
@@ -111,6 +145,7 @@ impl MemoryFile {
         let (launcher, announced) = (LauncherId::read(out), last_recorded(&Folder::of_launcher(out), job)?);
         config.launchers.extend(launcher.filter(|_| announced > Time::ZERO).map(|id| id.run));
         config.floor = config.floor.max(announced);
+        config.memory.merge(&Contents::read(&Folder::of_launcher(out), job, &notify).memory);
         let folders = persist(|| Folder::all(out))
             .map_err(|error| Error::Other(format!("can't list {}: {error}", out.display())))?;
         let folder = Folder::of(out, config.me);

@@ -37,6 +37,7 @@ pub fn join(contact: Hosts, secret: Secret, own: &Settings) -> Result<(Settings,
         completion: None,
         launch,
         edits,
+        launchers_memory: Default::default(),
         guest: Some(guest),
     };
     Ok((Settings { job: job.clone(), out: out.into(), cores: Vec::new(), ..settings }, place))

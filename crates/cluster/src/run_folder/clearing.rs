@@ -13,7 +13,7 @@ use crate::run_folder::removal::{INODE, MARK};
 use crate::{Folder, LOCK, drafted_name};
 
 const HOSTS_FILES: &[&str] = &[LOCK, "authority.json", "log", "machine", "peers", "probe", "uses-store"];
-const LAUNCHERS_FILES: &[&str] = &["first-until", "launched", "run-id", "secret"];
+const LAUNCHERS_FILES: &[&str] = &["authority.json", "first-until", "launched", "run-id", "secret"];
 
 /// Removes the checkpoints, logs and notes in a run's folder, and the folders that this leaves empty.
 pub fn remove_working_files(out: &Path) {

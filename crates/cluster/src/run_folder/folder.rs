@@ -116,6 +116,13 @@ impl Folder {
         }
     }
 
+    /// Notes that a folder's checkpoints were made on this machine, so that its next host finds them whatever its number is.
+    pub fn note_used_here(folder: &Path) {
+        if !folder.join(MACHINE).exists() {
+            _ = write_atomically(folder, MACHINE, b"");
+        }
+    }
+
     /// Leaves the note which shows that a host's or a launcher's folder was not made by a record alone.
     pub fn note_inode(path: &Path) -> io::Result<()> {
         if is_absent(&path.join(INODE)) {

@@ -32,7 +32,7 @@ pub(super) struct Run {
 }
 
 /// What a host is to add to its folder's [`Memory`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Note {
     /// The run's id.
     pub run: RunId,

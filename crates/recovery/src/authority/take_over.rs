@@ -29,8 +29,8 @@ pub(super) fn check(
             && remembered.committed() > Time::ZERO;
         found.contains(&run.id) && !may_be_old
             || heard.hosts.values().any(|it| it.launchers.contains(&run.id))
-            // A copy of its folder may be old, so all its hosts must be asked.
-            || config.copy_of == Some(run.id) && run.lines == config.roster.lines && heard.are_all(config)
+            // A copy of its folder, or of one that it was copied from, may be old, so all its hosts must be asked.
+            || config.copy_of.is_some_and(|original| original.is_related_to(run.id)) && run.lines == config.roster.lines && heard.are_all(config)
             // The authority has lost the id while they were running.
             || heard.have_most_caught_up(run.id, config)
     };

@@ -25,7 +25,7 @@ pub struct Launcher {
 
 impl Launcher {
     pub fn run(&self) -> RunId {
-        RunId(self.folder + 1)
+        RunId((self.folder + 1) << 32)
     }
 }
 

@@ -156,6 +156,7 @@ fn serve(
         edits,
         guest: None,
         launch: Some(config.launch),
+        launchers_memory: config.memory,
     };
     let on_start = |stop_handle: StopHandle| {
         grace_period.stop_handle.get_or_init(|| stop_handle.clone());

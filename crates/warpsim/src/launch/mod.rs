@@ -147,10 +147,11 @@ pub(crate) fn run(
         let written = id.renew(out, "", Time::ZERO);
         written.while_(format_args!("writing in {}", directory::of_launcher(out).display()))?;
     }
-    let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job, id)).transpose()?;
+    let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings, id)).transpose()?;
     drop(starting);
     let floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.synced().max(recorder.hosts_floor));
     config.launch.floor = floor;
+    config.memory = recorder.as_ref().map(|recorder| recorder.remembered.clone()).unwrap_or_default();
     if !fleet.is_local() {
         config.overwrite = claim.overwrite.clone();
     }
@@ -221,6 +222,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         hosts: fleet.hosts.clone(),
         edits: Default::default(),
         gathered: None,
+        memory: Default::default(),
         start: warpsim_transport::random(),
         secret: launch_secret,
         run_secret: secret,
@@ -369,6 +371,10 @@ impl<'a> Launcher<'a> {
                         file.note_roster_of_host(hosts, edits.version);
                     }
                 }
+                ProcessEvent::Message(HostMessage::Status(StatusEvent {
+                    status: Status::Remember(note),
+                    ..
+                })) => self.recorder.iter().for_each(|recorder| recorder.remember(note)),
                 ProcessEvent::Message(HostMessage::Status(status)) => {
                     // Hosts that remember another folder would only wait for it.
                     if let Status::Announcement(Announcement::Started { last_commit, .. }) = status.status

@@ -14,7 +14,7 @@ use serde_bytes::ByteBuf;
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{Edits, Error, Launch, Settings, StatusEvent};
 use warpsim_model::Time;
-use warpsim_recovery::Ending;
+use warpsim_recovery::{Ending, Memory};
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
@@ -59,6 +59,7 @@ pub(super) struct HostConfig {
     pub cpu: Duration,
     /// What the launcher knows of the run's past.
     pub launch: Launch,
+    pub memory: Memory,
     /// The checkpoint that it has, if the hosts may lack it.
     pub gathered: Option<Holdings>,
     /// Whether the command is only to stop the host, if that is running.

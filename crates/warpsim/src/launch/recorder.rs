@@ -8,10 +8,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use warpsim_catalog::{Commit, CommitDelta};
-use warpsim_cluster::{Folder, LauncherId, last_recorded, note_removal, saved_name};
+use warpsim_cluster::{
+    Folder, LauncherId, LaunchersMemory, Settings, last_recorded, note_removal, saved_name,
+};
 use warpsim_model::Time;
-use warpsim_recovery::timeouts;
-use warpsim_runtime::Job;
+use warpsim_recovery::{Memory, Note, timeouts};
 use warpsim_runtime::start_thread;
 use warpsim_store::{Error, Store, is_absent, unless_absent};
 
@@ -51,13 +52,16 @@ pub(super) struct Recorder {
     /// The last commit in the hosts' folders on this disk, when it was opened. An earlier run on this machine may have
     /// announced it, though no host is here now.
     pub hosts_floor: Time,
+    /// What the folder remembered of a store or an etcd then, and where to send what it is to remember by the next commit.
+    pub remembered: Memory,
+    notes: mpsc::Sender<Note>,
     /// Whether the user has been told that lines are held back, and not yet that they no longer are.
     has_complained: bool,
 }
 
 impl Recorder {
-    pub fn open(out: &Path, job: &Job, id: LauncherId) -> Result<Self, Failure> {
-        let name = saved_name(job);
+    pub fn open(out: &Path, settings: &Settings, id: LauncherId) -> Result<Self, Failure> {
+        let name = saved_name(&settings.job);
         let folder = directory::of_launcher(out).join(&name);
         let store = Store::folder(&folder).while_("preparing to record commits")?;
         let synced = last_recorded(&directory::of_launcher(out), &name)?;
@@ -73,13 +77,18 @@ impl Recorder {
         let (runtime, scrubber, scrubbed) = (records::runtime()?, records::runtime()?, store.clone());
         start_thread(thread::Builder::new(), move || scrubber.block_on(discard_damaged(&scrubbed)))
             .while_("starting")?;
-        let out = out.to_owned();
-        let record = move |commit: &Commit| {
+        let mut memory = LaunchersMemory::read(out, &name, |text| display::warn(&text));
+        let (remembered, (notes, to_note), mut noted) = (memory.memory(), mpsc::channel(), Vec::new());
+        let (out, has_other_authority) = (out.to_owned(), settings.can_be_overtaken());
+        let mut record = move |commit: &Commit| {
             // Only a launcher that starts makes the secret, so the folder has been removed since.
             if is_absent(&directory::secret(&out)) {
                 note_removal(&out).map_err(|error| error.to_string())?;
             }
             runtime.block_on(store.record(commit)).map_err(|error| error.to_string())?;
+            noted.extend(to_note.try_iter());
+            memory.update(has_other_authority.then_some(&noted)).map_err(|error| error.to_string())?;
+            noted.clear();
             // If the folder is being removed, the next commit gives it the id again.
             unless_absent(id.renew(&out, &name, commit.time())).map(drop).map_err(|error| error.to_string())
         };
@@ -107,8 +116,14 @@ impl Recorder {
             answers,
             synced,
             hosts_floor,
+            remembered,
+            notes,
             has_complained: false,
         })
+    }
+
+    pub fn remember(&self, note: Note) {
+        _ = self.notes.send(note);
     }
 
     /// The time of the last commit that is recorded.
@@ -183,6 +198,8 @@ mod tests {
             answers: mpsc::channel().1,
             synced: Time::ZERO,
             hosts_floor: Time::ZERO,
+            remembered: Memory::default(),
+            notes: mpsc::channel().0,
             has_complained: false,
         };
         assert!((0..100).filter_map(|_| recorder.look()).count() < 100);

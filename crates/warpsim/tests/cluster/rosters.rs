@@ -1,12 +1,15 @@
 //! All hosts go by one roster, whoever has told them of it.
 
 use std::fs;
+use std::process::Command;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
+use crate::bucket::Bucket;
 use crate::launcher::{launch, launched, pid_of};
 use crate::membership::{guest_command, guest_of_launcher, list};
-use crate::site::{Site, signal};
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::Wiring;
 
 #[test]
@@ -70,5 +73,34 @@ fn a_guest_whose_flags_name_another_run_is_refused() {
         assert_eq!(site.await_exit(3), Some(2));
         assert!(site.stderr().contains(flag), "{}", site.stderr());
     }
+    site.finish();
+}
+
+#[test]
+fn a_launched_host_hands_over_at_sigterm_though_the_checkpoint_takes_over_ten_seconds() {
+    let (mut site, bucket) = (Site::new(Wiring::loopback(1)), Bucket::start());
+    let mut command = Command::new(WARPSIM);
+    bucket.name_to(command.args([
+        "run",
+        SCENARIO,
+        "--hosts",
+        "3",
+        "--workers",
+        "3",
+        "--store",
+        "s3://bucket/runs",
+    ]));
+    site.spawn(command, site.disk(0));
+    site.await_commit();
+    let mut delay = Duration::from_secs(12);
+    bucket.fail(move |request| {
+        if request.starts_with("PUT") && request.contains("/checkpoints/") {
+            std::thread::sleep(std::mem::take(&mut delay));
+        }
+        None
+    });
+    signal(&pid_of(&mut site, 2), Signal::TERM);
+    site.wait_until("it has gone", |site| site.stderr().contains("host 2 has ").then_some(()));
+    assert!(site.stderr().contains("host 2 has handed over"), "{}", site.stderr());
     site.finish();
 }

@@ -7,8 +7,8 @@ use rustix::process::Signal;
 use crate::files::files_in;
 use crate::launcher::{launch, launch_on_own_disks, pid_of};
 use crate::membership::list;
-use crate::site::{Site, has_root, signal};
-use crate::wiring::Wiring;
+use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
+use crate::wiring::{Wiring, shell};
 
 fn resumes_on_other_machines(flags: &str, stop: impl FnOnce(&mut Site)) {
     if !has_root() {
@@ -66,4 +66,65 @@ fn a_host_that_reads_an_earlier_launchers_order_to_stop_does_not_end_the_next_la
     signal(&late, Signal::CONT);
     (0..3).for_each(|_| site.await_commit());
     site.finish();
+}
+
+#[test]
+fn a_new_launcher_is_not_told_of_a_commit_that_was_made_before_it_came() {
+    let mut site = Site::new(Wiring::loopback(3));
+    site.checkpoint_every = "3s";
+    launch(&mut site, "6", "");
+    site.await_commit();
+    site.kill(0);
+    site.skip_lines();
+    let last = site.committed();
+    launch(&mut site, "6", "");
+    assert!(site.await_line("commit", |_| true)["time_ps"].as_u64() > Some(last));
+    site.finish();
+}
+
+#[test]
+fn one_backup_of_a_launchers_folder_can_be_restored_twice() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let (folder, backup) = (site.disk(0).join("launcher"), site.path("backup"));
+    for until in [20, 40, 60] {
+        site.flags = format!("--until {until}us");
+        launch(&mut site, "6", "");
+        assert_eq!(site.await_exit(0), Some(0));
+        shell(&format!(
+            "[ -e {backup:?} ] || cp -a {folder:?} {backup:?}; rm -r {folder:?}; cp -a {backup:?} {folder:?}"
+        ));
+    }
+}
+
+#[test]
+fn a_launchers_folder_remembers_its_store_though_no_host_shares_it() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(4));
+    list(&site, 0..2);
+    site.flags = format!("--until 20us --store {}", site.path("store").display());
+    launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(0));
+    site.flags.clear();
+    list(&site, 2..4);
+    for start in [launch_on_own_disks, |site: &mut Site| site.run(&["--workers", "1"])] {
+        let earlier = site.stderr().len();
+        start(&mut site);
+        site.wait_until("it misses the store", |site| {
+            assert_eq!(site.committed(), 20_000_000);
+            site.stderr()[earlier..].contains("the store that keeps").then_some(())
+        });
+        site.kill(0);
+    }
+}
+
+#[test]
+fn a_sequential_runs_checkpoint_is_found_though_its_machine_is_not_listed_first() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let out = site.disk(1);
+    shell(&format!("{WARPSIM:?} run {SCENARIO:?} --sequential --until 20us --out {out:?}"));
+    site.start_all();
+    site.finish();
+    assert!(!site.has_recomputed());
 }
