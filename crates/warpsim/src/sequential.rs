@@ -120,7 +120,7 @@ pub(crate) fn run(
                 claim.confirm()?;
                 checkpoints.keep(replay.cut(stop), replay.totals()).while_("storing a checkpoint")?;
                 if stop >= floor {
-                    Folder::note_sequential_commit(&out);
+                    Folder::note_no_store(&out);
                 }
             }
         }

@@ -35,7 +35,7 @@ const USES_STORE: &str = "uses-store";
 const PEERS: &str = "peers";
 const COMPLETION: &str = "completion";
 /// How far below a host's folder the folders of its checkpoints are.
-const STORE_LEVELS: u32 = 2;
+pub(crate) const STORE_LEVELS: u32 = 2;
 
 /// How long to wait for a folder's lock. A run may be started right after another was killed, which may not have exited
 /// yet.
@@ -177,15 +177,9 @@ impl Folder {
         };
     }
 
-    /// Notes that a sequential run has made the last commit, whose files are in the first host's folder. That is marked as
-    /// this machine's, so that its host finds them under any number.
-    pub fn note_sequential_commit(out: &Path) {
-        let folder = Self::of(out, HostId(0));
-        _ = fs::remove_file(folder.join(USES_STORE));
-        if Self::last_machine(&folder).is_none() {
-            let name = Self::all(out).iter().flatten().find_map(|(_, other)| Self::last_machine(other));
-            _ = write_atomically(&folder, MACHINE, name.unwrap_or_default().as_bytes());
-        }
+    /// Notes that a sequential run has made the last commit, whose files are in the first host's folder.
+    pub fn note_no_store(out: &Path) {
+        _ = fs::remove_file(Self::of(out, HostId(0)).join(USES_STORE));
     }
 
     /// Whether any host here has noted so that may have recorded a commit as late as this.

@@ -12,8 +12,8 @@ use warpsim_recovery::{Action, Failure, Input, Plan};
 use warpsim_store::{Error, Store};
 
 use crate::context::{Context, offload};
-use crate::storage::other_names;
 use crate::storage::shared_store::{self, persist};
+use crate::storage::{idle_folders, other_names};
 
 /// How often the run's id is written again, if the folder is removed in the middle of that.
 const MOST_TRIES: u32 = 10;
@@ -26,6 +26,8 @@ pub(crate) async fn serve(
 ) {
     let (context, mut plan, mut all_runs) = (&context, None, context.all_runs.as_ref());
     let (mut is_complete, mut run, mut renamed) = (false, RunId::default(), BTreeMap::new());
+    // A damaged file would be linked again and again, so idle folders are looked into only once.
+    let mut may_salvage = context.shared.is_none();
     let notice = |error: Error| context.notice(error);
     let (mut again, mut tries, mut could_prune) = (None, 0, true);
     while let Some((action, is_shared)) = if again.is_some() { again.take() } else { actions.recv().await } {
@@ -80,8 +82,12 @@ pub(crate) async fn serve(
                 if let Some(shared) = shared.as_ref().filter(|_| started.leader == context.me) {
                     keep_origin(context, shared, &started).await.unwrap_or_else(notice);
                 }
-                plan = Some(started);
-                None
+                let started = plan.insert(started);
+                let has_more = started.lost().is_some()
+                    && std::mem::take(&mut may_salvage)
+                    && idle_folders::salvage(context, started).await;
+                let why = "it has found checkpoint files in other hosts' folders on its disk";
+                has_more.then(|| Input::Failed(started.epoch, Failure::Transient(why.into())))
             }
             (Action::Record(commit), _) => {
                 let (written, id) =

@@ -3,6 +3,7 @@
 pub(crate) mod disk_probe;
 pub(crate) mod disk_queue;
 pub(crate) mod hangs;
+pub(crate) mod idle_folders;
 pub(crate) mod other_names;
 pub(crate) mod recent_reads;
 pub(crate) mod record_transfer;

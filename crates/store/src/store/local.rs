@@ -77,8 +77,17 @@ impl Store {
 
     /// Gives another folder all the files of one, the commit records last. It fails unless they are on one file system.
     pub fn link_files(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
+        Self::link_parts(from, into, &name::FOLDERS)
+    }
+
+    /// The same, but without its [claims](Self::claim).
+    pub fn link_checkpoints(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
+        Self::link_parts(from, into, &[name::KEPT, name::CHECKPOINTS, name::ROWS, name::COMMITS])
+    }
+
+    fn link_parts(from: &std::path::Path, into: &std::path::Path, parts: &[&str]) -> io::Result<()> {
         make_folder_with(into, &name::FOLDERS)?;
-        for part in name::FOLDERS {
+        for part in parts {
             for entry in fs::read_dir(from.join(part))? {
                 let entry = entry?;
                 let link = into.join(part).join(entry.file_name());

@@ -77,6 +77,8 @@ use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, StopSignals};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How often hosts are started again for parts of a partial result that have not come.
+const PARTIAL_RETRIES: u32 = 2;
 
 struct Launcher<'a> {
     fleet: Fleet,
@@ -282,6 +284,7 @@ impl<'a> Launcher<'a> {
         simulation: &dyn Simulation,
         launch: Instant,
     ) -> Result<(), Failure> {
+        let mut retries = 0..PARTIAL_RETRIES;
         loop {
             (config.age, config.launch.floor) = (launch.elapsed(), config.launch.floor.max(self.floor()));
             // `--take-over` is used up by the first commit, so a host that is started again must not have it.
@@ -304,6 +307,7 @@ impl<'a> Launcher<'a> {
                 self.claim.confirm()?;
                 if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
                     let parts = self.await_partial_result(checkpoint)?;
+                    let is_whole = parts.ledgers(checkpoint).is_some() && parts.pieces(checkpoint).is_some();
                     self.gather(checkpoint);
                     self.check_not_overtaken(checkpoint.time)?;
                     let published = partial::publish_checkpoint(
@@ -313,8 +317,16 @@ impl<'a> Launcher<'a> {
                         simulation,
                         self.display,
                     );
-                    // A signal cuts the wait for the parts short, but all the work has been committed.
                     if let Err(Failure::Other(_)) = published {
+                        // The hosts that were to read a part from the store have died. They are started again.
+                        let may_come = !is_whole && !config.is_local && config.settings.store.is_some();
+                        if may_come
+                            && self.preemption.signals.strongest().is_none()
+                            && retries.next().is_some()
+                        {
+                            continue;
+                        }
+                        // A signal cuts the wait for the parts short, but all the work has been committed.
                         self.preemption.signals.answer(self.display, Some(checkpoint.time));
                     }
                     published?;

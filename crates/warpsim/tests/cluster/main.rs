@@ -24,6 +24,7 @@ mod full_pipes;
 mod handing_on;
 mod hung_files;
 mod keepers;
+mod last_files;
 mod latecomers;
 mod launch_commands;
 mod launcher;

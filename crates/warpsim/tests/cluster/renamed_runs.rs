@@ -49,6 +49,18 @@ fn a_sequential_runs_checkpoint_is_found_though_its_machine_is_not_listed_first(
     assert!(!site.has_recomputed());
 }
 
+#[test]
+fn a_shared_folder_that_only_one_machine_still_sees_gives_all_its_hosts_files() {
+    let mut site = Site::new(Wiring::loopback(5));
+    (0..5).for_each(|host| site.spawn(site.host_command(host), site.disk(0)));
+    site.await_commit();
+    site.cut_power();
+    let committed = site.committed();
+    site.skip_lines();
+    site.start_all();
+    assert!(site.logged_start(0) >= committed);
+}
+
 /// Expected to fail: a clone of a whole disk keeps its inodes' numbers, so it is taken for the original.
 #[test]
 #[should_panic(expected = "its checkpoint was removed")]

@@ -54,6 +54,18 @@ fn a_passing_shortage_of_threads_does_not_end_a_launch() {
     end_shortage_and_finish(run, &folder);
 }
 
+/// Expected to fail: a run does not wait at the limit on processes.
+#[test]
+#[should_panic(expected = "it gave up")]
+fn a_passing_shortage_of_threads_does_not_end_a_run_on_one_machine() {
+    let folder = TempDir::new().unwrap();
+    begin_shortage(&folder);
+    let mut run = start(&scenario(), "--workers 2", "after 2", &folder);
+    await_complaints(&mut run, "thread", 1);
+    fs::remove_file(folder.path().join(SHORTAGE)).unwrap();
+    assert!(run.finish().file("result.json").is_some(), "it gave up");
+}
+
 #[test]
 fn a_launcher_leaves_no_child_behind_for_which_it_could_start_no_threads() {
     let folder = TempDir::new().unwrap();

@@ -103,6 +103,19 @@ fn without_no_kill_a_job_that_loses_a_node_is_requeued_and_resumes() {
     assert_completes(&slurm, &job);
 }
 
+/// Expected to fail: Slurm only shrinks such a job, and the hosts do not requeue it for their launcher.
+#[test]
+#[should_panic(expected = "it has not been requeued")]
+fn with_no_kill_a_job_that_loses_the_node_of_its_script_is_requeued() {
+    let slurm = Slurm::start();
+    slurm.workdir.hold_back();
+    let job = slurm.submit("--nodes=3 --no-kill", "run", HELD_BACK);
+    wait_for_hosts(&slurm, 0, 3);
+    let first = slurm.output_of(&format!("squeue -h -j {job} -o %B"));
+    slurm.must_run(&format!("scontrol update NodeName={first} State=DOWN Reason=test"));
+    assert!(slurm.output_of(&format!("squeue -h -j {job} -o %T")) != "RUNNING", "it has not been requeued");
+}
+
 #[test]
 fn a_preempted_job_commits_and_resumes_on_other_nodes() {
     let slurm = Slurm::start();
