@@ -1,6 +1,6 @@
 //! This host's work in one epoch. It is one task, and dropping it ends the workers and the links.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -357,6 +357,7 @@ async fn store_checkpoints(
     for rows in plan.inherited_rows().iter().filter(|rows| !rows.is_in_store) {
         replication::repair(context, plan, rows.pieces.ids().map(FileId::Piece), &rows.holders).await?;
     }
+    copy_kept_checkpoints(context, plan).await;
     let mut next = tokio::time::timeout(timeouts::REPAIR, checkpoints.recv()).await.ok().flatten();
     for (id, holders) in plan.origin.iter().flat_map(|origin| &origin.files) {
         if next.is_none() && context.shared.is_none() {
@@ -389,6 +390,35 @@ async fn store_checkpoints(
         context.tell(Input::Stored(checkpoint, Stored { totals, rows, cost: pause + packing }));
     }
     Ok(())
+}
+
+/// Hosts that are leaving are let go at the epoch's first checkpoint. The run can do without their old ones, so no failure ends it.
+async fn copy_kept_checkpoints(context: &Context, plan: &Plan) {
+    let mut copied = BTreeSet::from_iter(
+        plan.handed_over
+            .first()
+            .into_iter()
+            .flat_map(|_| plan.inherited_rows())
+            .flat_map(|rows| rows.pieces.ids()),
+    );
+    for kept in plan.handed_over.iter().filter(|_| context.shared.is_none()) {
+        let mut groups =
+            Vec::from_iter(kept.files.iter().map(|(id, holders)| (vec![FileId::Checkpoint(*id)], holders)));
+        for rows in &kept.rows {
+            groups.push((
+                rows.pieces.ids().filter(|&id| copied.insert(id)).map(FileId::Piece).collect(),
+                &rows.holders,
+            ));
+        }
+        for (ids, holders) in groups {
+            if replication::repair(context, plan, ids.into_iter(), holders).await.is_err() {
+                context.notice(format!(
+                    "a file of the checkpoint at {} could not be handed over",
+                    kept.commit.time()
+                ));
+            }
+        }
+    }
 }
 
 fn diagnose(context: &Context, plan: &Plan, failure: ProcessFailure) -> Failure {

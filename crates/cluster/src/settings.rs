@@ -153,6 +153,7 @@ impl Settings {
             authority,
             takes_over: self.takes_over,
             shared_store: self.store.is_some(),
+            keeps_checkpoints: self.keeps_checkpoints,
             checkpoint_every: self.checkpoint_every,
             until: self.options.until,
             is_launched: launch.is_some(),

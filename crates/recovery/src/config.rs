@@ -94,6 +94,8 @@ pub struct Config {
     pub takes_over: bool,
     /// Whether checkpoints go to one store that all hosts reach, and not to the hosts' disks.
     pub shared_store: bool,
+    /// Whether old checkpoints stay.
+    pub keeps_checkpoints: bool,
     /// Wall time between checkpoints. With none, it follows from their cost.
     pub checkpoint_every: Option<Duration>,
     /// The virtual time to stop at.

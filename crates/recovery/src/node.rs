@@ -176,6 +176,7 @@ impl Node {
         self.out.lease.clock = clock;
         if let Input::Gone(host) = input {
             self.out.lease.note_gone(host);
+            self.laggards.settle(host);
         }
         let is_tick = matches!(input, Input::Tick);
         match (input, &mut self.role) {
@@ -212,6 +213,9 @@ impl Node {
         let is_beat = self.now >= self.next_heartbeat;
         if is_beat {
             self.next_heartbeat = self.now + heartbeat;
+            if let Role::Leading(_) = self.role {
+                self.laggards.probe_removed(&self.config, &mut self.out);
+            }
         }
         match &mut self.role {
             Role::Following(leader, told) => {
@@ -266,7 +270,7 @@ impl Node {
         if roster.version <= self.config.roster.version {
             return;
         }
-        self.out.roster = roster.version;
+        (self.out.roster, self.laggards) = (roster.version, Laggards::default());
         self.out.act(Action::Adopt(roster.clone()));
         self.config.adopt(roster);
         if !self.config.is_voter(self.config.me) && self.out.guest.is_none() {

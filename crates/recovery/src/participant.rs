@@ -297,7 +297,14 @@ impl Participant {
         out.act(Action::Start(plan.clone(), self.suspicion(config) * timeouts::LINK_FACTOR));
         out.lease.note_plan(plan);
         // A disk that was lost or away catches up on the records that the others have.
-        let mut known = Vec::from_iter(plan.origin.iter().map(|origin| &origin.commit).chain(&plan.latest));
+        let mut known = Vec::from_iter(
+            plan.handed_over
+                .iter()
+                .rev()
+                .chain(&plan.origin)
+                .map(|origin| &origin.commit)
+                .chain(&plan.latest),
+        );
         known.dedup_by_key(|commit| commit.checkpoint);
         known.retain(|commit| !self.listed_records.contains(&commit.checkpoint));
         known.into_iter().for_each(|commit| out.act(Action::Record(commit.clone())));

@@ -34,6 +34,8 @@ pub struct Plan {
     pub guests: BTreeMap<HostId, String>,
     /// The checkpoint to load. With none, work begins at zero.
     pub origin: Option<Origin>,
+    /// The earlier ones that are kept for good, and of which a host that is leaving has a file.
+    pub handed_over: Vec<Origin>,
     /// The latest commit whose record can be read.
     pub latest: Option<Commit>,
     /// The time and the totals of the latest commit that a record or etcd tells of.
@@ -94,8 +96,8 @@ pub(crate) struct History {
 }
 
 impl Origin {
-    /// The latest recorded checkpoint of which every file is somewhere. The shared store has no host.
-    pub(crate) fn latest_whole(inventories: &[(Option<HostId>, &Inventory)]) -> Option<Self> {
+    /// The recorded checkpoints of which every file is somewhere, the latest first. The shared store has no host.
+    pub(crate) fn all_whole(inventories: &[(Option<HostId>, &Inventory)]) -> impl Iterator<Item = Self> {
         let mut holders: BTreeMap<_, BTreeMap<CheckpointFileId, Vec<HostId>>> = BTreeMap::new();
         let mut commits = BTreeMap::new();
         for (host, inventory) in inventories {
@@ -106,7 +108,7 @@ impl Origin {
             }
         }
         let pieces = Vec::from_iter(inventories.iter().map(|(host, inventory)| (*host, &inventory.rows[..])));
-        commits.into_values().rev().find_map(|commit| {
+        commits.into_values().rev().filter_map(move |commit| {
             let files = Vec::from_iter(holders.remove(&commit.checkpoint)?);
             let count = files.len() as u32;
             let is_whole = (0..).zip(&files).all(|(rank, (file, _))| file.rank == rank && file.of == count);
@@ -240,8 +242,9 @@ impl Plan {
             return Some("it is ill-formed".into());
         }
         let replicas = self.members.iter().flat_map(|member| &member.replicas);
-        let file_holders = self.origin.iter().flat_map(|origin| &origin.files).flat_map(|(_, hosts)| hosts);
-        let row_holders = self.inherited_rows().iter().flat_map(|rows| &rows.holders);
+        let checkpoints = self.origin.iter().chain(&self.handed_over);
+        let file_holders = checkpoints.clone().flat_map(|origin| &origin.files).flat_map(|(_, hosts)| hosts);
+        let row_holders = checkpoints.flat_map(|origin| &origin.rows).flat_map(|rows| &rows.holders);
         let mut named = members.chain(replicas.chain(file_holders).chain(row_holders).copied());
         let unknown =
             named.find(|host| !config.locations.contains_key(host) && !self.guests.contains_key(host))?;

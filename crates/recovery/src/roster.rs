@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::message::Body;
+use crate::message::{Body, Signal};
 use crate::outbox::Outbox;
 use crate::{Config, HostId, Location, timeouts};
 
@@ -41,11 +41,30 @@ impl RosterVersion {
     }
 }
 
-/// The hosts that have an earlier roster, each with when it is to be sent this one.
+/// Which hosts have an earlier roster than this one.
 #[derive(Default)]
-pub(crate) struct Laggards(BTreeMap<HostId, Duration>);
+pub(crate) struct Laggards {
+    /// Those that are known to, each with when it is to be sent this one.
+    due: BTreeMap<HostId, Duration>,
+    /// Those that are known not to, or not to be running.
+    settled: BTreeSet<HostId>,
+}
 
 impl Laggards {
+    pub fn settle(&mut self, host: HostId) {
+        self.due.remove(&host);
+        self.settled.insert(host);
+    }
+
+    /// Has the removed hosts answer that may not know of their removal. They might otherwise go on by themselves for ever.
+    pub fn probe_removed(&self, config: &Config, out: &mut Outbox) {
+        let removed =
+            config.roster.locations.keys().filter(|&&host| !config.is_voter(host) && host != config.me);
+        removed
+            .filter(|host| !self.settled.contains(host))
+            .for_each(|&host| out.send(host, Body::Signal(Signal::Probe)));
+    }
+
     /// A roster is large, so the launcher first gets a moment to tell the host itself.
     pub fn note(
         &mut self,
@@ -56,9 +75,9 @@ impl Laggards {
         out: &mut Outbox,
     ) {
         if its >= config.roster.version {
-            self.0.remove(&host);
-        } else if now >= *self.0.entry(host).or_insert(now + timeouts::heartbeat(config.size)) {
-            self.0.insert(host, now + timeouts::suspicion(config.size));
+            self.settle(host);
+        } else if now >= *self.due.entry(host).or_insert(now + timeouts::heartbeat(config.size)) {
+            self.due.insert(host, now + timeouts::suspicion(config.size));
             out.send(host, Body::Roster(config.roster.clone()));
         }
     }

@@ -34,8 +34,8 @@ pub(crate) struct Hello {
     pub port: u16,
     /// Where it takes the receiver to listen.
     pub to_port: u16,
-    /// The sender's line, since it may be a guest, or have been listed later than the receiver knows.
-    pub line: Host,
+    /// The sender's line, since it may be a guest, or have been listed later than the receiver knows. One that only asks to join has none.
+    pub line: Option<Host>,
 }
 
 /// How the program at an address differs from the host that was looked for.

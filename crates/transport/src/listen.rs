@@ -137,8 +137,10 @@ impl Network {
         let ours = self.hello(theirs.from, theirs.port, theirs.channel);
         let is_of_run =
             theirs.from != self.me && theirs.channel != Channel::Join && ours.check(&theirs).is_ok();
-        if is_of_run && !theirs.line.ports.is_empty() && self.known_peer(theirs.from).is_none() {
-            self.add_peer(theirs.from, &theirs.line);
+        if let Some(line) = theirs.line.as_ref().filter(|line| is_of_run && !line.ports.is_empty())
+            && self.known_peer(theirs.from).is_none()
+        {
+            self.add_peer(theirs.from, line);
         }
         let is_peer = is_of_run && self.known_peer(theirs.from).is_some();
         // This comes before the answer, upon which a peer that calls back says that it has.

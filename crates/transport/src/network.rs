@@ -171,7 +171,7 @@ impl Network {
             channel,
             port,
             to_port,
-            line: self.line.clone(),
+            line: (channel != Channel::Join).then(|| self.line.clone()),
         }
     }
 }

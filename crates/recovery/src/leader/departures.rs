@@ -26,8 +26,11 @@ impl Leader {
             self.recall_leaving_hosts(cx);
         }
         let Phase::Epoch(epoch) = &mut self.phase else { return };
+        // A spare may have files of kept checkpoints, which only a new epoch looks for.
+        let has_kept_files =
+            |host| cx.config.keeps_checkpoints && !cx.config.shared_store && epoch.attendance.counts(host);
         let (needed, others): (Vec<_>, Vec<_>) =
-            leaving.iter().map(|it| it.0).partition(|&host| epoch.plan.needs(host));
+            leaving.iter().map(|it| it.0).partition(|&host| epoch.plan.needs(host) || has_kept_files(host));
         if !needed.is_empty() && !std::mem::replace(&mut epoch.is_handing_over, true) {
             epoch.end_at_next_checkpoint(cx.now);
             if !are_all {

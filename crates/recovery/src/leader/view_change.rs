@@ -127,7 +127,7 @@ impl ViewChange {
     }
 
     /// Whether hosts whose lines were removed may still bring their files. A leader that has been in no epoch can't tell
-    /// which of them run, and they must find it, since it calls only the listed ones.
+    /// which of them run.
     fn awaits_former_hosts(&self, followers: &Followers, cx: &Context) -> bool {
         let Context { now, me, config, .. } = *cx;
         me.plan.is_none()
@@ -278,6 +278,11 @@ impl ViewChange {
             });
         let last = history(reports);
         let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));
+        let mut whole = Origin::all_whole(&inventories);
+        let is_leaving = |host: &HostId| evictions.penalty(*host) == Some(Penalty::Leaving);
+        let are_any_leaving = reports.keys().any(is_leaving);
+        let has_leaving_holder =
+            |kept: &Origin| kept.files.iter().flat_map(|(_, holders)| holders).any(is_leaving);
         let mut plan = Plan {
             epoch: self.epoch,
             leader: config.me,
@@ -287,7 +292,11 @@ impl ViewChange {
                 .keys()
                 .filter_map(|&host| Some((host, config.guests.get(&host)?.clone())))
                 .collect(),
-            origin: Origin::latest_whole(&inventories),
+            origin: whole.next(),
+            handed_over: whole
+                .take_while(|_| config.keeps_checkpoints && are_any_leaving)
+                .filter(has_leaving_holder)
+                .collect(),
             floor: latest_totals.map_or(recorded, |(time, _)| time.max(recorded)),
             recoveries: last.map_or(latest_totals.is_some().into(), |last| {
                 last.recoveries.saturating_add((!is_move).into())

@@ -81,7 +81,7 @@ impl World {
     /// Mends everything that is not lost for good.
     pub fn heal(&mut self) {
         self.log(format_args!("all is mended"));
-        self.launcher.lost_logins.clear();
+        self.hosts().for_each(|host| self.log_in(host));
         (self.cuts, self.one_way_cuts, self.loss, self.is_etcd_down) = Default::default();
         for machine in &mut self.machines {
             (machine.paused_until, machine.is_starved, machine.disk_delay) = Default::default();

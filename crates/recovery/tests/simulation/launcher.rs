@@ -50,6 +50,17 @@ impl World {
             && !self.launcher.lost_logins.contains(&host)
     }
 
+    /// Logs in again where that was lost, and sends the roster first.
+    pub fn log_in(&mut self, host: HostId) {
+        let roster = self.roster();
+        if self.launcher.lost_logins.remove(&host)
+            && self.has_login(host)
+            && let Some(process) = self.process(host)
+        {
+            process.inbox.push_front(Input::Roster(roster));
+        }
+    }
+
     pub fn greet(&mut self, host: HostId) {
         if self.has_login(host) {
             self.tell(

@@ -118,6 +118,17 @@ impl Promises {
             .unwrap_or_default()
     }
 
+    /// A checkpoint that has all its copies and records by now may have been committed, though its line comes after the edit.
+    pub fn before_edit(&mut self) {
+        let has_copies = |id: CheckpointId| {
+            self.files.range((id, 0)..=(id, u32::MAX)).all(|(_, holders)| self.is_durable(Some(holders)))
+        };
+        let durable =
+            self.records.iter().filter(|&(&id, holders)| self.is_durable(Some(holders)) && has_copies(id));
+        let durable = Vec::from_iter(durable.map(|(&id, _)| id));
+        self.checked.extend(durable);
+    }
+
     pub fn check_commit(&mut self, commit: &CommitDelta, has_etcd: bool) {
         let (id, time) = (commit.checkpoint, commit.time());
         assert_eq!(commit.totals, totals(time, 0, 1), "wrong totals at {time}");

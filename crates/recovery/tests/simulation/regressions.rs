@@ -24,8 +24,8 @@ fn commits_afresh(world: &mut World, seconds: u32) -> bool {
 }
 
 /// A run in which these hosts have missed the last commits.
-fn leaving_behind(count: usize, behind: &[HostId]) -> World {
-    let mut world = under_way(Setup { starter: Starter::Hand, ..short(count) });
+fn leaving_behind(starter: Starter, count: usize, behind: &[HostId]) -> World {
+    let mut world = under_way(Setup { starter, ..short(count) });
     world.cut_off(behind);
     assert!(commits_afresh(&mut world, 4));
     world
@@ -56,25 +56,30 @@ fn a_slow_host_of_a_hundred_is_left_out_in_one_epoch_and_still_gets_the_result()
 }
 
 #[test]
-fn a_wiped_host_and_two_that_missed_commits_announce_nothing() {
-    let mut world = leaving_behind(5, &hosts([3, 4]));
-    world.destroy(HostId(2));
-    world.cuts.clear();
-    world.cut_off(&hosts([0, 1]));
-    world.boot(HostId(2));
-    assert!(!commits_afresh(&mut world, 15));
-    finish(world);
+fn a_wiped_host_and_two_that_missed_commits_announce_nothing_unless_they_have_a_launcher() {
+    for starter in Starter::ALL {
+        let mut world = leaving_behind(starter, 5, &hosts([3, 4]));
+        world.destroy(HostId(2));
+        world.cuts.clear();
+        world.cut_off(&hosts([0, 1]));
+        world.boot(HostId(2));
+        // A launcher that has been running all along knows the last commit.
+        assert_eq!(commits_afresh(&mut world, 15), starter != Starter::Hand);
+        finish(world);
+    }
 }
 
 #[test]
 fn a_minority_that_a_restarted_host_joins_does_not_claim_to_resume() {
-    let mut world = leaving_behind(5, &hosts([3, 4]));
-    world.crash(HostId(3));
-    world.boot(HostId(3));
-    world.run_for(12 * SECOND);
-    let plan = world.last_plan();
-    assert!(plan.members.len() == 2 && plan.start() < world.promises.announced);
-    finish(world);
+    for starter in Starter::ALL {
+        let mut world = leaving_behind(starter, 5, &hosts([3, 4]));
+        world.crash(HostId(3));
+        world.boot(HostId(3));
+        world.run_for(12 * SECOND);
+        let plan = world.last_plan();
+        assert!(plan.members.len() == 2 && plan.start() < world.promises.announced);
+        finish(world);
+    }
 }
 
 #[test]
@@ -127,13 +132,15 @@ fn a_host_that_went_on_alone_after_a_power_cut_does_not_silence_the_majority_tha
 
 #[test]
 fn three_hosts_of_four_begin_the_work_and_announce_it_when_the_fourth_has_come() {
-    let mut world = World::new(1, Setup { starter: Starter::Hand, ..short(4) });
-    (1..4).for_each(|host| world.boot(HostId(host)));
-    assert!(!commits_afresh(&mut world, 10));
-    world.boot(HostId(0));
-    assert!(commits_afresh(&mut world, 3));
-    assert!(world.run_until(3 * SECOND, |world| world.working().len() == 4));
-    assert!(world.last_plan().start() > Time(200));
+    for starter in Starter::ALL {
+        let mut world = World::new(1, Setup { starter, ..short(4) });
+        (1..4).for_each(|host| world.boot(HostId(host)));
+        assert!(!commits_afresh(&mut world, 10));
+        world.boot(HostId(0));
+        assert!(commits_afresh(&mut world, 3));
+        assert!(world.run_until(3 * SECOND, |world| world.working().len() == 4));
+        assert!(world.last_plan().start() > Time(200));
+    }
 }
 
 #[test]
@@ -192,15 +199,17 @@ fn the_time_to_stop_at_is_committed_only_once_it_can_have_three_copies() {
 
 #[test]
 fn a_wiped_host_that_has_caught_up_remembers_the_time_of_a_damaged_record() {
-    let mut world = leaving_behind(5, &hosts([3, 4]));
-    world.run_for(8 * SECOND);
-    world.cut_power();
-    world.damage_records(usize::MAX);
-    world.destroy(HostId(2));
-    world.heal();
-    world.run_for(SECOND);
-    world.cut_off(&hosts([0, 1]));
-    assert!(commits_afresh(&mut world, 15));
+    for starter in Starter::ALL {
+        let mut world = leaving_behind(starter, 5, &hosts([3, 4]));
+        world.run_for(8 * SECOND);
+        world.cut_power();
+        world.damage_records(usize::MAX);
+        world.destroy(HostId(2));
+        world.heal();
+        world.run_for(SECOND);
+        world.cut_off(&hosts([0, 1]));
+        assert!(commits_afresh(&mut world, 15));
+    }
 }
 
 #[test]

@@ -72,6 +72,16 @@ fn a_guest_hears_from_the_hosts_of_a_machine_that_is_added() {
     }
 }
 
+/// No launcher gives two rosters one version, but it is the only way to a plan that a member can't use.
+#[test]
+fn a_member_says_why_it_refuses_a_plan_and_the_others_go_on_without_it() {
+    let mut world = with_guests(1, 4, launched(5));
+    world.boot(HostId(3));
+    world.guests.clear();
+    world.boot_all();
+    assert!(world.commits_again_within(20 * SECOND) && world.has_said("host 3 refuses the plan"));
+}
+
 #[test]
 fn guests_keep_no_copy_that_listed_hosts_have_room_for() {
     let mut world = with_guests(1, 3, launched(12));
@@ -176,7 +186,7 @@ fn no_mix_of_edits_guests_lost_logins_and_relaunches_takes_a_commit_back_or_stop
                 _ => world.boot_wanted(),
             }
         }
-        world.launcher.lost_logins.retain(|host| world.removed.contains(host));
+        world.roster().voters.iter().for_each(|&host| world.log_in(host));
         for _ in 0..2 {
             let before = world.promises.announced;
             let commits = |world: &mut World| {
@@ -191,6 +201,7 @@ fn no_mix_of_edits_guests_lost_logins_and_relaunches_takes_a_commit_back_or_stop
 
 /// Lists some of the first so many machines, and may move them to other racks.
 fn edit_at_random(world: &mut World, known: usize) {
+    world.promises.before_edit();
     if world.random.chance(0.3) {
         world.setup.racks = world.hosts().map(|_| world.random.below(3) as u32).collect();
         world.promises.locations = world.setup.locations();

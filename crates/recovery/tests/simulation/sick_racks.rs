@@ -75,15 +75,17 @@ fn one_of_two_racks_that_cannot_reach_each_other_sits_out() {
 
 #[test]
 fn hosts_that_sit_out_return_at_once_when_commits_need_them() {
-    let mut world = under_way(Setup { starter: Starter::Hand, end: Time::MAX, ..Setup::of(9) });
-    world.infect(5..9, Some(Sickness::WorkersCrash));
-    world.kill_worker(HostId(0));
-    assert!(world.commits_steadily(5, 20));
-    assert_eq!(world.working(), [0, 1, 2, 3, 4]);
-    world.infect([7], None);
-    world.crash(HostId(1));
-    assert!(world.commits_steadily(3, 10));
-    assert_eq!(world.working(), [0, 2, 3, 4, 7]);
+    for starter in Starter::ALL {
+        let mut world = under_way(Setup { starter, end: Time::MAX, ..Setup::of(9) });
+        world.infect(5..9, Some(Sickness::WorkersCrash));
+        world.kill_worker(HostId(0));
+        assert!(world.commits_steadily(5, 20));
+        assert_eq!(world.working(), [0, 1, 2, 3, 4]);
+        world.infect([7], None);
+        world.crash(HostId(1));
+        assert!(world.commits_steadily(3, 10));
+        assert_eq!(world.working(), [0, 2, 3, 4, 7]);
+    }
 }
 
 #[test]

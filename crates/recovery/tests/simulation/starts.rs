@@ -1,6 +1,6 @@
 //! What is true of one start of a host or a launcher is not believed of the next.
 
-use warpsim_recovery::HostId;
+use warpsim_recovery::{HostId, Input};
 
 use crate::membership::endless;
 use crate::world::{Setup, Starter, World};
@@ -94,4 +94,40 @@ fn a_start_names_the_hosts_that_it_never_heard_and_listens_for_them_only_once() 
     assert!(world.has_said("host 5 never answered"));
     world.crash(HostId(0));
     assert!(world.commits_again_within(3 * SECOND));
+}
+
+/// Expected to fail: with no record anywhere, this is a new run.
+#[test]
+#[should_panic(expected = " announced ")]
+fn a_commit_outlives_every_record_of_it() {
+    let mut world = under_way(endless(Starter::ForgetfulLauncher, 3));
+    world.hosts().for_each(|host| world.destroy(host));
+    world.run_for(SECOND);
+    world.boot_all();
+    world.run_for(10 * SECOND);
+}
+
+/// Expected to fail: nobody is left to tell it.
+#[test]
+#[should_panic(expected = "hosts could be reached")]
+fn a_host_that_first_starts_after_the_others_have_finished_learns_of_the_result() {
+    let mut world =
+        World::new(1, Setup { starter: Starter::Hand, end: warpsim_model::Time(100), ..Setup::of(3) });
+    hosts([0, 1]).into_iter().for_each(|host| world.boot(host));
+    world.run_for(30 * SECOND);
+    world.boot(HostId(2));
+    assert!(world.publishes_within(130 * SECOND, HostId(2)), "{:?}", world.failures);
+}
+
+#[test]
+fn checkpoints_keep_their_interval_again_once_a_launcher_that_was_stopping_is_succeeded() {
+    let mut world =
+        World::new(1, Setup { checkpoint_every: Some(5 * SECOND), ..endless(Starter::Launcher, 3) });
+    world.boot_all();
+    for (input, expected) in [(Input::PrepareToStop, 10..100), (Input::CarryOn, 3..6)] {
+        world.tell(HostId(0), input);
+        let before = world.promises.records.len();
+        world.run_for(20 * SECOND);
+        assert!(expected.contains(&(world.promises.records.len() - before)));
+    }
 }

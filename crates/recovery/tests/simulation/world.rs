@@ -29,6 +29,10 @@ pub enum Starter {
     ForgetfulLauncher,
 }
 
+impl Starter {
+    pub const ALL: [Self; 3] = [Self::Hand, Self::Launcher, Self::ForgetfulLauncher];
+}
+
 /// What a run is started with.
 #[derive(Clone)]
 pub struct Setup {
@@ -252,6 +256,7 @@ impl World {
             authority,
             takes_over: self.setup.takes_over,
             shared_store: self.setup.has_store,
+            keeps_checkpoints: false,
             checkpoint_every: self.setup.checkpoint_every,
             until: self.setup.until,
             is_launched,

@@ -46,6 +46,10 @@ impl LaunchedHosts {
         launched.add(hosts).map(|()| launched)
     }
 
+    pub(super) fn has_earlier_hosts(&self) -> bool {
+        !self.earlier.is_empty()
+    }
+
     pub(super) fn add(&mut self, hosts: &Hosts) -> Result<(), Failure> {
         self.all.extend((0..).map(HostId).zip(hosts.0.iter().map(|host| host.name.as_str().to_owned())));
         self.write()

@@ -90,8 +90,6 @@ pub(super) enum HostMessage {
     TableChunk { index: u64, bytes: ByteBuf },
     /// Once it has reached `--until`: what one of the files on its disk adds to the partial result.
     Partial(Contribution),
-    /// About the files of the checkpoint that the run has stopped at, or is to resume from.
-    Transfer(Transfer),
     /// A signal has told it to stop.
     Signalled(StopSignal),
     /// A line without the marker, such as an error of `ssh`.
@@ -102,6 +100,8 @@ pub(super) enum HostMessage {
     Clock(Duration),
     /// The answer to a [`PING`], with its number.
     Pong(u64),
+    /// About the files of the checkpoint that the run has stopped at, or is to resume from.
+    Transfer(Transfer),
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> String {

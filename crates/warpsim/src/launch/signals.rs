@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use super::Launcher;
 use super::grace_period::ANSWER_TIMEOUT;
 use super::supervisor::Supervisor;
-use crate::preemption::{STOPPING, StopAction};
+use super::{LaunchedHosts, Launcher};
+use crate::preemption::{LAST_COMMIT_TIMEOUT, STOPPING, StopAction};
 
 /// A signal may come before hosts that are still at work for an earlier launcher have been heard. It waits for their logins
 /// for this long at most, and then so long for what they have to say.
@@ -44,7 +44,10 @@ impl Launcher<'_> {
         if self.supervisors.iter().any(Supervisor::is_logging_in) {
             *last_login = now;
         }
-        now < (*since + ATTACH_TIMEOUT).min(*last_login + ATTACH_PAUSE)
+        // Hosts that are not known to have stopped are worth a longer wait.
+        let were_left_running = self.launched.as_ref().is_some_and(LaunchedHosts::has_earlier_hosts);
+        let timeout = if were_left_running { LAST_COMMIT_TIMEOUT } else { ATTACH_TIMEOUT };
+        now < (*since + timeout).min(*last_login + ATTACH_PAUSE)
     }
 
     /// Whether a signal was for the whole run. One that only a minority of the hosts got is a failure of those hosts,

@@ -71,6 +71,15 @@ fn ctrl_c_also_stops_a_host_that_outlived_an_earlier_launcher_and_has_not_been_r
 
 #[test]
 fn a_signal_that_comes_before_the_launcher_has_attached_still_brings_a_checkpoint() {
+    signal_during_a_login_of(std::time::Duration::from_millis(500));
+}
+
+#[test]
+fn a_signal_waits_for_a_login_of_over_ten_seconds_to_hosts_that_were_left_running() {
+    signal_during_a_login_of(std::time::Duration::from_secs(12));
+}
+
+fn signal_during_a_login_of(login: std::time::Duration) {
     let mut site = Site::new(Wiring::loopback(1));
     site.checkpoint_every = "1h";
     let script = r#"shift; touch in; while [ -e slow ]; do sleep 0.1; done; exec "$@""#;
@@ -81,7 +90,7 @@ fn a_signal_that_comes_before_the_launcher_has_attached_still_brings_a_checkpoin
     launch_with(&mut site, Command::new(WARPSIM), script);
     site.wait_until("it logs in", |site| site.path("in").exists().then_some(()));
     signal(&site.pid(0), Signal::TERM);
-    std::thread::sleep(std::time::Duration::from_millis(500));
+    std::thread::sleep(login);
     fs::remove_file(site.path("slow")).unwrap();
     assert!(site.await_line("preempted", |_| true)["time_ps"].is_u64());
     site.assert_no_process_is_left();

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use crate::bucket::Bucket;
+use crate::files::files_in;
 use crate::launcher::{launch, launched, pid_of};
 use crate::membership::{guest_command, guest_of_launcher, list};
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
@@ -102,5 +103,30 @@ fn a_launched_host_hands_over_at_sigterm_though_the_checkpoint_takes_over_ten_se
     signal(&pid_of(&mut site, 2), Signal::TERM);
     site.wait_until("it has gone", |site| site.stderr().contains("host 2 has ").then_some(()));
     assert!(site.stderr().contains("host 2 has handed over"), "{}", site.stderr());
+    site.finish();
+}
+
+#[test]
+fn a_host_that_leaves_hands_over_the_checkpoints_that_are_kept() {
+    let mut site = Site::new(Wiring::loopback(4));
+    site.flags = "--keep-checkpoints".into();
+    site.start_all();
+    let first = format!("{:020}", site.committed());
+    (0..3).for_each(|_| site.await_commit());
+    signal(&site.pid(3), Signal::TERM);
+    assert_eq!(site.await_exit(3), Some(1));
+    let [files @ .., handed_over] = [0, 1, 2, 3].map(|host| {
+        let folder = site.disk(host).join(format!("hosts/{host}"));
+        let names = files_in(&folder)
+            .into_iter()
+            .map(|file| file.strip_prefix(&folder).unwrap().display().to_string());
+        std::collections::BTreeSet::from_iter(
+            names.filter(|name| name.contains("checkpoints/") && name.contains(&first)),
+        )
+    });
+    assert!(
+        !handed_over.is_empty() && files.iter().all(|files| files.is_superset(&handed_over)),
+        "{files:?}"
+    );
     site.finish();
 }
