@@ -9,3 +9,5 @@
 **Test.** `launch_commands::a_signal_that_comes_before_the_launcher_has_attached_still_brings_a_checkpoint`.
 
 **Cost.** An early stop of such a launch takes that much longer. Hosts that can't be reached within the 10 s still stop without a checkpoint.
+
+**Since then,** the wait is 60 s if the folder's `launched` file lists hosts that are not known to have stopped. Test: `launch_commands::a_signal_waits_for_a_login_of_over_ten_seconds_to_hosts_that_were_left_running`.

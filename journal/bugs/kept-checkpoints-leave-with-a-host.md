@@ -1,0 +1,11 @@
+# Kept checkpoints left with the hosts that had them
+
+**How it showed.** It was a stated limit: under `--keep-checkpoints`, a host handed over only the newest checkpoint.
+
+**Cause.** A plan named no checkpoint but its origin.
+
+**Fix.** It also names the kept ones of which a leaving host has a file. The members record those and make up their copies before their first checkpoint, at which that host is let go.
+
+**Test.** `rosters::a_host_that_leaves_hands_over_the_checkpoints_that_are_kept`.
+
+**Cost.** With that flag a hand-over copies more, still within 60 s, and a spare that leaves ends the epoch.

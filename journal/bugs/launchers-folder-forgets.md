@@ -1,0 +1,11 @@
+# A launcher's folder forgot its store, and could be restored only once
+
+**How it showed.** An independent test of the operator's tools launched a run with a store from two folders. In the first, a command without `--store` then printed lower commits. And after a second restore of one backup, a run never committed.
+
+**Cause.** Only hosts remembered the run's authority. And a copy named only the id that it came with, which the hosts had forgotten.
+
+**Fix.** The launcher syncs what its hosts note of a store or an etcd before each commit line, and tells the hosts of its next launch. A copy's id keeps the upper half of its original's, so all copies of one folder know each other.
+
+**Test.** `stops::a_launchers_folder_remembers_its_store_though_no_host_shares_it` and `one_backup_of_a_launchers_folder_can_be_restored_twice`, which fail with 0d4f9f07.
+
+**Cost.** One more file in `DIR/launcher`.

@@ -1,0 +1,13 @@
+# A run that was stopped, and launched on fewer machines, computed from zero
+
+**How it showed.** It was a known issue. An independent test stopped a run on 16 machines, and launched it on 4.
+
+**Cause.** Only the former machines had the checkpoint's files.
+
+**Fix.** At a signal or at `--until`, hosts offer their files, and the launcher asks for one copy of each. If the next launch lacks three of those machines, or all, two of its hosts fetch each file before they start.
+
+**Test.** `stops::a_run_that_was_stopped_by_a_signal_resumes_on_other_machines` and `a_run_that_has_reached_until_…`, which fail with 0d4f9f07.
+
+**Cost.** A stop sends the checkpoint and its rows through the logins, after the `preempted` line, and they take room in `DIR/launcher` until the next commit. That was not timed on a large run. Nothing is copied with a store or a shared folder.
+
+**Not built.** The next launcher could have started the former machines as removed hosts. That is less code, but it logs in to machines that the user has taken off the list, and fails if they are gone.
