@@ -7,10 +7,11 @@
 //! kept/<epoch>                                              says that this epoch's checkpoints are never pruned
 //! epochs/<epoch>                                            says that this epoch is of the run that has this disk
 //! announced/<time>-<author>                                 in a shared store, says that a line of this time may be printed
+//! holdings                                                  which files of its last commit this disk was given, for `verify`
 //! joined                                                    says that this disk's host has worked with others
 //! ```
 //!
-//! Every file is checksummed, and has its name only once it is synced. None changes, except that a pruned checkpoint's
+//! Every file is checksummed, and has its name only once it is synced. None changes, except `holdings`, and that a pruned checkpoint's
 //! record may be [abridged](Store::prune). There is no index to go stale: a listing says all there is to know.
 
 #[cfg(feature = "s3")]

@@ -22,15 +22,6 @@ const OPENING: &str = "opening the checkpoints";
 /// The totals recorded for each time. Each host has a record of its own.
 pub(crate) type Commits = BTreeMap<Time, Vec<Totals>>;
 
-/// Reads every commit record, and checks every checkpoint file and piece against its checksum.
-pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
-    let (runtime, mut commits) = (runtime()?, Commits::new());
-    for folder in stores(out, job)? {
-        runtime.block_on(audit_store(&folder, &mut commits)).while_("checking the checkpoints")?;
-    }
-    Ok(commits)
-}
-
 /// Whether hosts have recorded commits here, and every checkpoint file is gone. That can't be said of a run that may keep
 /// them on machines that a launcher reached, or in a shared store.
 pub(crate) fn has_lost_checkpoints(out: &Path, job: &Job) -> Result<bool, Failure> {
@@ -39,19 +30,28 @@ pub(crate) fn has_lost_checkpoints(out: &Path, job: &Job) -> Result<bool, Failur
     Ok(last.is_some_and(|last| !may_be_elsewhere(out, job, last.time)) && files.is_empty())
 }
 
-/// Whether any file of the last commit is gone, although the run has no store and all its hosts have their folders here.
+/// Whether any file of the last commit is gone, although the run has no store. Unless all its hosts have their folders
+/// here, only the files that these were given count.
 pub(crate) fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failure> {
     // A run that is going on may commit meanwhile, so the last commit is read first.
     let stores = Stores::of_run(out, job, None)?;
     let Some(last) = stores.last_commit().while_(OPENING)? else { return Ok(false) };
-    if Folder::any_has_store(out, job, last.time) || !Folder::has_all_hosts_of(out, job, last.time) {
+    if Folder::any_has_store(out, job, last.time) {
         return Ok(false);
     }
-    let whole = stores.whole_checkpoints().while_(OPENING)?;
-    let pieces = stores.pieces().while_(OPENING)?;
+    let given = stores.in_any(async |store| store.holdings(last).await).while_(OPENING)?;
+    let (files, pieces) = (stores.listing().while_(OPENING)?, stores.pieces().while_(OPENING)?);
     let has_rows =
         |commit: &Commit| commit.rows.iter().flat_map(|rows| rows.ids()).all(|id| pieces.contains(&id));
-    let is_whole = whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit));
+    let is_whole = if Folder::has_all_hosts_of(out, job, last.time) {
+        let whole = stores.whole_checkpoints().while_(OPENING)?;
+        whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit))
+    } else {
+        given.iter().all(|id| match id {
+            FileId::Checkpoint(file) => files.contains(file),
+            FileId::Piece(piece) => pieces.contains(piece),
+        })
+    };
     // If it has, it may have pruned that one too.
     Ok(!is_whole && stores.last_commit().while_(OPENING)?.is_some_and(|now| now.time == last.time))
 }
@@ -60,8 +60,7 @@ fn may_be_elsewhere(out: &Path, job: &Job, commit: Time) -> bool {
     directory::secret(out).exists() || Folder::any_has_store(out, job, commit)
 }
 
-async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> {
-    let store = Store::existing(folder)?;
+async fn audit_store(store: &Store, commits: &mut Commits) -> Result<(), Error> {
     for checkpoint in store.checkpoints().await? {
         commits.entry(checkpoint.time).or_default().push(store.commit(checkpoint).await?.totals);
     }
@@ -119,6 +118,15 @@ impl Stores {
             all.stores.extend(runs.into_iter().filter(|run| run.is_own() || run.belongs_to(owner)));
         }
         Ok(all)
+    }
+
+    /// Checks every record, checkpoint file and piece against its checksum.
+    pub fn audit(&self) -> Result<Commits, Failure> {
+        let mut commits = Commits::new();
+        for store in self.stores.iter().chain(&self.launcher) {
+            self.runtime.block_on(audit_store(store, &mut commits)).while_("checking the checkpoints")?;
+        }
+        Ok(commits)
     }
 
     /// Just one host's own.

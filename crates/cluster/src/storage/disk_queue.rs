@@ -139,7 +139,14 @@ async fn record(
     if let Some(shared) = shared {
         context.check_write(persist(context, || write(shared)).await)?;
     }
-    context.check_write(write(&context.disk).await).inspect(|()| context.hangs.note_record())
+    let note_holdings = async {
+        // Only `verify` reads them, and only where the other hosts' files are out of its reach.
+        if context.hands_on_files && context.shared.is_none() {
+            _ = context.disk.note_holdings(commit).await;
+        }
+    };
+    let (written, ()) = tokio::join!(write(&context.disk), note_holdings);
+    context.check_write(written).inspect(|()| context.hangs.note_record())
 }
 
 /// Gives the store the record of a checkpoint that is to be kept, if its leader failed once only others had recorded it.

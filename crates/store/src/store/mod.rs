@@ -1,5 +1,6 @@
 //! Reading, writing and listing. A host's own disk and a shared store go through the same code.
 
+mod holdings;
 mod inventory;
 mod local;
 mod marks;

@@ -38,7 +38,8 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     let job = claim::require_job(out)?;
     claim::require_this_build(out)?;
     let simulation = scenario::rebuild(&job, models)?;
-    let mut commits = records::audit(out, &job)?;
+    let stores = records::Stores::for_reading(out, &job, arguments.store.as_deref())?;
+    let mut commits = stores.audit()?;
     let has_result = Publication::look_in(out).while_("looking for a result")?;
     let partial = PartialResult::read(out)?;
     if !has_result && records::has_lost_checkpoints(out, &job)? {
@@ -54,7 +55,6 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
         return Err(Failure::Other(miette!(help = help, "{folder} lacks files of its last commit")));
     }
     if let Some(count) = arguments.windows {
-        let stores = records::Stores::for_reading(out, &job, arguments.store.as_deref())?;
         let jobs = arguments.jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
         let run = windows::Run { out, job: &job, simulation: &simulation, stores, has_result, partial };
         return run.verify(count, jobs, arguments.handler_limit);

@@ -44,6 +44,8 @@ struct Window<'a> {
 impl Run<'_> {
     /// Replays so many windows, and at most `jobs` at once.
     pub fn verify(&self, count: NonZero<usize>, jobs: usize, handler_limit: Duration) -> Result<(), Failure> {
+        // A run that is going on may commit meanwhile, so the last commit is read first.
+        let last = self.stores.last_commit().while_(READING)?.filter(|_| !self.has_result);
         let mut kept = self.stores.whole_checkpoints().while_(READING)?;
         kept.dedup_by_key(|(commit, _)| commit.time());
         if kept.is_empty() {
@@ -53,6 +55,15 @@ impl Run<'_> {
                 "{} has no whole checkpoint",
                 self.out.display()
             )));
+        }
+        if let Some((last, (whole, _))) = last.zip(kept.last()) {
+            let pieces = self.stores.pieces().while_(READING)?;
+            if whole.time() < last.time
+                || !whole.rows.iter().flat_map(|rows| rows.ids()).all(|id| pieces.contains(&id))
+            {
+                let (help, time) = ("give the run's --store, or put its hosts' folders in one", last.time);
+                return Err(Failure::Other(miette!(help = help, "the last commit, at {time}, lacks files")));
+            }
         }
         let ends = kept.iter().map(|(commit, _)| Some(commit)).chain(self.has_result.then_some(None));
         let starts = [None].into_iter().chain(ends.clone());

@@ -99,6 +99,24 @@ fn later_records_take_the_place_of_a_launchers_damaged_ones() {
 }
 
 #[test]
+fn verify_objects_to_a_file_that_one_hosts_folder_has_lost() {
+    let mut site = Site::new(Wiring::loopback(5));
+    site.flags = "--until 10us".into();
+    site.start_all();
+    (0..5).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
+    let last = |host| {
+        checkpoint_files_in(&site.disk(host))
+            .into_iter()
+            .max_by_key(|file| file.file_name().unwrap().to_owned())
+    };
+    let holders = (0..5).filter_map(|host| Some((host, last(host)?)));
+    let (host, file) = holders.max_by_key(|(_, file)| file.file_name().unwrap().to_owned()).unwrap();
+    assert!(is_verified(&site.disk(host)));
+    fs::remove_file(file).unwrap();
+    assert!(!is_verified(&site.disk(host)));
+}
+
+#[test]
 fn verify_objects_to_lost_files_where_all_hosts_have_their_folders() {
     let mut site = Site::new(Wiring::loopback(5));
     site.start_all();

@@ -55,10 +55,19 @@ fn the_last_window_compares_the_tables() {
 
 #[test]
 fn windows_object_to_a_last_commit_that_has_lost_its_files() {
-    let desk = Desk::new();
-    desk.run(&format!("--workers 1 {KEEP} --out out --until 30us"));
-    desk.shell("rm out/hosts/0/*/checkpoints/*30000000-*");
-    desk.call("verify out --windows 9").ends_with(1, "lacks files");
+    for (store, damage, objection) in [
+        ("", "rm out/hosts/0/*/checkpoints/*30000000-*", "lacks files"),
+        ("--store store", "rm $(find store -path '*/checkpoints/*30000000-*')", "lacks files"),
+        ("--store store", "truncate -s 9 $(find store -path '*/rows/*')", "damaged"),
+        ("--store store", "truncate -s 9 $(find store -path '*/commits/*30000000-*')", "damaged"),
+    ] {
+        let desk = Desk::new();
+        desk.run(&format!(
+            "--workers 1 {KEEP} {store} --out out --until 30us --set output.records=['messages']"
+        ));
+        desk.shell(damage);
+        desk.call(&format!("verify out --windows 9 {store}")).ends_with(1, objection);
+    }
 }
 
 #[test]
