@@ -4,6 +4,7 @@
 //! processes can work on one sweep, each taking the runs that no other has claimed.
 
 mod axis;
+mod backlog;
 mod beginnings;
 #[cfg(feature = "network")]
 mod capacity;

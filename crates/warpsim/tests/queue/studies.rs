@@ -230,7 +230,7 @@ fn a_limit_is_that_after_the_last_change_or_is_refused() {
 
 #[test]
 fn packets_that_wait_for_a_timeout_do_not_set_the_limit() {
-    let flags = "--messages 400 --set transport.retransmit_after=1ms";
+    let flags = "--messages 400 --set transport.retransmit_after=500us";
     for losses in [
         "--set faults=[{kind='link-down',endpoint=0,at='20us',repair_at='120us'}]",
         "--set links.loss=0.02 --set transport.window=4MiB --set transport.backoff=false",
@@ -243,7 +243,7 @@ fn packets_that_wait_for_a_timeout_do_not_set_the_limit() {
 fn a_burst_that_is_slow_to_drain_does_not_set_the_limit() {
     // Four endpoints share each direction of one link.
     let narrow = "--set topology.dimensions=[2] --set topology.endpoints_per_router=4 \
-        --set traffic.0.kind=shift --set traffic.0.by=4";
+        --set traffic.0.kind=shift --set traffic.0.by=4 --set links.latency.local=25ns";
     let burst = "--set traffic.1={kind='shift',by=4,size='4KiB',load=1,start='50us',duration='1ms'}";
     assert_limit(PAIR, &format!("--messages 1000 {narrow} {burst}"), 0.235..0.265);
 }
