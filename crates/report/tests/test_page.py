@@ -526,6 +526,14 @@ def test_a_sweep_draws_its_figure_of_merit_against_what_was_varied_and_against_c
     press_every_button(page)
 
 
+def test_a_run_that_met_a_bug_counts_in_a_sweeps_verdicts(warpsim, report, tmp_path):
+    flags = ["--set=faults=[{kind='duplicate-ack',endpoint=1,at='1s'}]", "--vary=faults.0.at=1us,1s"]
+    warpsim("sweep", ROOT / "crates/report/tests/design.toml", *flags, "--workers=2", "--out=sweep", status=3)
+    verdicts = report(tmp_path / "sweep").locator("section").first.locator("strong").all_inner_texts()
+    assert verdicts[0] == "Not judged: 1 of 2 runs"
+    assert all(verdict.endswith("1 of 2 runs") for verdict in verdicts)
+
+
 def test_probes_are_drawn_with_the_values_of_their_table(run, report):
     folder = run("out", scenario=ROOT / "examples/probes.toml")
     page, rows = report(folder), table(folder, "probes")

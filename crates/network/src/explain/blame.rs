@@ -13,8 +13,8 @@ const USUAL_QUEUE: u64 = 2;
 
 #[derive(Default)]
 pub struct Account {
-    /// The delay of all the messages that it held up.
-    pub delay: Time,
+    /// The delay of all the messages that it held up, in picoseconds. Many messages' can exceed virtual time.
+    pub delay: u128,
     pub messages: u64,
     pub undelivered: u64,
     /// The packets that it dropped or trimmed.
@@ -55,7 +55,7 @@ impl Account {
             Charge::Victim(link) => _ = self.victims.insert(link),
             Charge::Loss(packet, time) => self.note_loss(packet, time),
             Charge::Message { delay, arrived } => {
-                self.delay = self.delay.saturating_add(delay);
+                self.delay += u128::from(delay.0);
                 self.messages += 1;
                 self.undelivered += u64::from(!arrived);
             }

@@ -15,7 +15,7 @@ use crate::link_layer::link::Tier;
 
 /// So many causes are listed at most, and none that is so many times smaller than the worst.
 const MOST_CAUSES: usize = 10;
-const NEGLIGIBLE: u64 = 100;
+const NEGLIGIBLE: u128 = 100;
 
 /// The links to blame for a run's delays, and the way that its slowest messages took.
 #[derive(Serialize)]
@@ -57,7 +57,8 @@ pub struct Cause {
     /// The entry with the largest of the `shares`.
     traffic: Option<u16>,
     pub shares: Vec<Share>,
-    pub delay_ps: u64,
+    #[serde(serialize_with = "as_json_number")]
+    pub delay_ps: u128,
     /// Its part of the delay that all causes are charged with.
     pub delay_share: f64,
     pub messages: u64,
@@ -124,7 +125,7 @@ impl Tracer<'_> {
     /// Sums up a run whose last event was at `end`, and that it has watched all LPs of `since` some time.
     pub fn finish(mut self, since: Time, end: Time) -> Findings {
         let undelivered = self.close(end);
-        let delays = self.accounts.iter().map(|(&root, account)| (Reverse(account.delay.0), root));
+        let delays = self.accounts.iter().map(|(&root, account)| (Reverse(account.delay), root));
         let mut ranking = Vec::from_iter(delays.filter(|&(Reverse(delay), _)| delay > 0));
         ranking.sort_unstable();
         let all = ranking.iter().map(|(delay, _)| delay.0 as f64).sum();
@@ -202,8 +203,8 @@ impl Tracer<'_> {
             outages: self.outages(root),
             traffic: shares.first().map(|largest| largest.traffic),
             shares,
-            delay_ps: account.delay.0,
-            delay_share: account.delay.0 as f64 / all_delay,
+            delay_ps: account.delay,
+            delay_share: account.delay as f64 / all_delay,
             messages: account.messages,
             undelivered: account.undelivered,
             packets_lost: account.lost,
@@ -240,5 +241,13 @@ impl Tracer<'_> {
             cause: journey.root.map(|root| self.culprit(root)),
             hops: hops.collect(),
         }
+    }
+}
+
+/// Few readers of JSON take an integer of over 64 bits.
+fn as_json_number<S: serde::Serializer>(&count: &u128, serializer: S) -> Result<S::Ok, S::Error> {
+    match u64::try_from(count) {
+        Ok(count) => serializer.serialize_u64(count),
+        Err(_) => serializer.serialize_f64(count as f64),
     }
 }

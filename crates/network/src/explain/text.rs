@@ -47,8 +47,11 @@ impl Display for Findings {
 impl Display for Cause {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let Self { link, reason, .. } = self;
-        let [from, to, delay, longest] =
-            [self.from_ps, self.to_ps, self.delay_ps, self.longest_wait_ps].map(time);
+        let [from, to, longest] = [self.from_ps, self.to_ps, self.longest_wait_ps].map(time);
+        let delay = match u64::try_from(self.delay_ps) {
+            Ok(picoseconds) => time(picoseconds).to_string(),
+            Err(_) => format!("{:.3e}s", self.delay_ps as f64 / 1e12),
+        };
         writeln!(f, "{} was {reason}", link.name)?;
         if self.outages.is_empty() {
             writeln!(f, "     worst    from {from} to {to}")?;

@@ -62,3 +62,9 @@ impl Meter {
 fn passes(edge: Time, was_free_at: Time, free_at: Time) -> bool {
     edge.0.wrapping_sub(was_free_at.0) < free_at.0.wrapping_sub(was_free_at.0)
 }
+
+/// All the bytes that a port has sent, without those that it has booked past the time at which the run was `stopped`.
+pub fn bytes_sent(port: &LinkEnd, stopped: Option<Time>, network: &Network) -> u64 {
+    let ahead = port.free_at.saturating_sub(stopped.unwrap_or(Time::MAX));
+    port.bytes_sent.saturating_sub(network.links[port.link].bytes_in(ahead))
+}

@@ -16,6 +16,7 @@ use crate::ethernet::port::Port;
 use crate::ethernet::switch::Switch;
 use crate::ids::{Channel, PortId};
 use crate::layout::placement::Node;
+use crate::link_layer::meter::bytes_sent;
 use crate::probe::occupancy::Side;
 use crate::topology::far_end;
 
@@ -62,7 +63,7 @@ fn finish_switch(lp: LpId, switch: &Switch, end: Time, network: &Network, output
             Cell(number.0.into()),
             Cell(link.tier as u64),
             to,
-            port.bytes_sent.into(),
+            bytes_sent(port, output.stopped_at(), network).into(),
             utilisation::cell(link.bandwidth, measured, network, output),
             counters.pauses.into(),
             port.peak_queue.into(),
@@ -111,7 +112,7 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
         endpoint.host.messages_received.into(),
         endpoint.host.bytes_received.into(),
         sender.retransmitted.into(),
-        sender.ports.iter().map(|port| port.bytes_sent).sum::<u64>().into(),
+        sender.ports.iter().map(|port| bytes_sent(port, output.stopped_at(), network)).sum::<u64>().into(),
         utilisation::cell(sender.bandwidth(network), measured, network, output),
         sender.counters.iter().map(|counters| counters.pauses).sum::<u64>().into(),
         mean_latency.into(),

@@ -17,6 +17,7 @@ use crate::ids::EndpointId;
 use crate::ids::PortId;
 use crate::layout::placement::Node;
 use crate::link_layer::link::Tier;
+use crate::link_layer::meter::bytes_sent;
 use crate::link_layer::port::{Far, Port, PortCounters};
 use crate::probe::occupancy::{SIDES, Side};
 use crate::probe::readings::Quantity;
@@ -177,7 +178,7 @@ pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut
             Cell(number),
             Cell(port.tier(network) as u64),
             to,
-            port.bytes_sent.into(),
+            bytes_sent(port, output.stopped_at(), network).into(),
             super::utilisation::cell(network.links[port.link].bandwidth, measured, network, output),
             counters.stalls.into(),
             port.peak_queue.into(),
@@ -206,7 +207,7 @@ fn record_endpoint<'a>(
     let (mut wire_bytes, mut measured, mut stalls) = (0, 0, 0);
     for (number, (port, counters)) in (0..).map(PortId).zip(ports) {
         count_credits(port, output);
-        wire_bytes += port.bytes_sent;
+        wire_bytes += bytes_sent(port, output.stopped_at(), network);
         measured += measure((Node::Endpoint(id), number), (port, counters), network, output);
         stalls += u64::from(counters.stalls);
     }

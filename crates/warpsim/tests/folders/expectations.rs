@@ -139,3 +139,9 @@ fn a_bisection_that_may_cross_dark_or_slow_links_meets_no_bound() {
         assert_loose_bound_gives(status, "inventory.bisection_bandwidth_bps", design);
     }
 }
+
+#[test]
+fn the_help_lists_the_status_of_an_unmet_expectation() {
+    let help = Desk::new().call("--help").stdout;
+    assert!(Vec::from_iter(help.split_whitespace()).join(" ").contains("4 a result was published"), "{help}");
+}

@@ -12,6 +12,7 @@ mod held_ports;
 mod other_runs;
 mod other_users;
 mod overwrite;
+mod partial_bookings;
 mod partial_tables;
 mod readers;
 mod refused_locks;

@@ -1,8 +1,8 @@
-//! `report` and `explain` show the faults and the measuring window that a run had.
+//! `report` and `explain` show the faults and the measuring window that a run had, however long it was.
 
 use serde_json::{Value, json};
 
-use crate::desk::Desk;
+use crate::desk::{Desk, WARPSIM};
 
 fn page_of(flags: &str) -> String {
     let desk = Desk::new();
@@ -72,5 +72,15 @@ fn explain_copes_with_waits_in_the_later_half_of_virtual_time() {
          --set links={bandwidth='800Gbps',latency={endpoint='25ns',local='3600s'},loss=0.9,retry=true} \
          --set transport.kind=none --set traffic=[{kind='shift',by=2,arrivals='together',messages=100,size='4KiB'}]",
     );
-    assert!(explanation["causes"][0]["delay_ps"].as_u64() > Some(1 << 63));
+    assert!(explanation["causes"][0]["delay_ps"].as_f64() > Some(u64::MAX as f64));
+}
+
+#[test]
+fn a_reports_memory_does_not_grow_with_its_samples() {
+    let desk = Desk::new();
+    desk.run(
+        "--sequential --out out --set traffic=[{kind='allreduce',size='1KiB',iterations=2,compute='1s'}] \
+         --set output.probes=[{routers=[0,1],every='1us'}]",
+    );
+    desk.shell(&format!("ulimit -d 120000; {WARPSIM} report out"));
 }

@@ -12,7 +12,7 @@ fn a_sweeps_folder_and_its_scenario_may_begin_with_a_dash() {
     let said =
         desk.call("sweep ./-3dB.toml --vary faults.0.at=35us,40us --workers 1 --json").ends_with(0, "");
     assert!(said.stdout.contains("beginning"), "{}", said.stdout);
-    desk.call("saturate --messages 16 --workers 1 -- -3dB.toml").ends_with(0, "");
+    desk.start("saturate --messages 16 --workers 1 --json -- -3dB.toml").await_line("probe");
 }
 
 #[test]
