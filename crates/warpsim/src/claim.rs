@@ -379,15 +379,17 @@ pub(crate) fn job_in(out: &Path) -> io::Result<Job> {
 ///
 /// Stored results outlive an upgrade. Another build of this release is no upgrade but an edit, whose author wants new ones.
 pub(crate) fn job_of_another_release(out: &Path) -> Option<Job> {
+    directory::require_own(out, &[&[JOB, RECEIPTS], VERDICT].concat()).ok()?;
+    (release_in(out).ok()?.as_deref() != Some(RELEASE)).then(|| job_in(out).ok())?
+}
+
+/// The release that the folder's job names, as all but 0.1.0 do. This holds none of the job's files, which may be large.
+pub(crate) fn release_in(out: &Path) -> io::Result<Option<String>> {
     #[derive(Deserialize)]
     struct Released {
         release: Option<String>,
     }
-    directory::require_own(out, &[&[JOB, RECEIPTS], VERDICT].concat()).ok()?;
-    // This holds none of the job's files, which may be large.
-    let Released { release } =
-        serde_json::from_reader(BufReader::new(own::open(&out.join(JOB)).ok()?)).ok()?;
-    (release.as_deref() != Some(RELEASE)).then(|| job_in(out).ok())?
+    Ok(serde_json::from_reader::<_, Released>(BufReader::new(own::open(&out.join(JOB))?))?.release)
 }
 
 /// Likewise, if its run is over.

@@ -8,7 +8,7 @@ use clap::Args;
 use miette::miette;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use warpsim_cluster::write_output;
+use warpsim_cluster::{withdraw_output, write_output};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::retrace::{OnProgress, PastEvent};
 use warpsim_model::Time;
@@ -19,10 +19,11 @@ use warpsim_runtime::{Job, Progress, Simulation};
 use crate::display::{self, Display};
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
+use crate::provenance::Subjects;
 use crate::scenario::{self, ModelKind};
 #[cfg(feature = "network")]
 use crate::traced_replay;
-use crate::{claim, directory, provenance, sequential};
+use crate::{claim, directory, sequential};
 
 const EXPLANATION: &str = "explanation.json";
 const TRACE: &str = "explanation.trace.json";
@@ -62,9 +63,9 @@ impl Arguments {
 
 pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
+    let subjects = Subjects::open(&[out.into()])?;
     let job = claim::require_job(out)?;
     claim::require_this_build(out)?;
-    provenance::require_own_figures(out)?;
     let simulation = scenario::rebuild(&job, models)?;
     let mut bar = Display::new(false, Forecast::new(&*simulation, None));
     let progress = &mut |time, events| {
@@ -84,9 +85,9 @@ pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(),
         }
     };
     drop(bar);
-    let saved = trace.map_or(Ok(()), |trace| save(out, TRACE, &trace));
+    let saved = trace.map_or(Ok(()), |trace| save(&subjects, out, TRACE, &trace));
     let explanation = directory::pretty(&explanation);
-    let saved = saved.and(save(out, EXPLANATION, &explanation));
+    let saved = saved.and(save(&subjects, out, EXPLANATION, &explanation));
     display::print(if arguments.json { explanation } else { text }.trim_end());
     saved
 }
@@ -169,8 +170,9 @@ fn read<T: DeserializeOwned>(out: &Path, name: &str) -> Result<Option<T>, Failur
 }
 
 /// In a folder that is someone else's, or can only be read, the printed answer is all that can be expected.
-fn save(out: &Path, name: &str, contents: &str) -> Result<(), Failure> {
-    let written = write_output(out, name, contents.as_bytes());
+fn save(subjects: &Subjects, out: &Path, name: &str, contents: &str) -> Result<(), Failure> {
+    let written =
+        subjects.add(|| write_output(out, name, contents.as_bytes()), || withdraw_output(out, name))?;
     let is_refused =
         written.as_ref().is_err_and(|it| matches!(it.kind(), PermissionDenied | ReadOnlyFilesystem));
     match directory::blame_users_file(out, written, format_args!("writing {}", out.join(name).display())) {

@@ -1,7 +1,8 @@
 //! Whose the figures in a folder are, for the commands that read anybody's.
 
+use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use miette::miette;
 use serde_json::Value;
@@ -12,9 +13,41 @@ use crate::directory::{self, JOB, SWEEP};
 use crate::display;
 use crate::failure::{Failure, While};
 
+/// The runs that a command reads. It holds no lock, so `run --overwrite` may replace them meanwhile.
+pub(crate) struct Subjects(Vec<(File, PathBuf)>);
+
+impl Subjects {
+    /// Call it before anything else is read from the folders.
+    pub fn open(folders: &[PathBuf]) -> Result<Self, Failure> {
+        let jobs = folders.iter().map(|folder| folder.join(JOB));
+        let subjects = Self(jobs.filter_map(|job| Some((own::open(&job).ok()?, job))).collect());
+        folders.iter().try_for_each(|folder| require_own_figures(folder)).map(|()| subjects)
+    }
+
+    /// Adds something about them to a folder, unless one has been replaced. If that happens meanwhile, it is taken back.
+    pub fn add<T>(
+        &self,
+        write: impl FnOnce() -> T,
+        take_back: impl FnOnce() -> io::Result<()>,
+    ) -> Result<T, Failure> {
+        self.confirm()?;
+        let written = write();
+        self.confirm().map(|()| written).inspect_err(|_| _ = take_back())
+    }
+
+    fn confirm(&self) -> Result<(), Failure> {
+        match self.0.iter().find(|(file, path)| own::has_lost_name(file, path)) {
+            Some((_, job)) => {
+                Err(Failure::Other(miette!("{} was replaced or removed meanwhile", job.display())))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
 /// Refuses a run, or a sweep's runs, if a verdict is not the one that the run wrote, or a part of it is a link. A copy that
 /// lacks its receipts can't show whose its verdict is, and only gets a warning.
-pub(crate) fn require_own_figures(folder: &Path) -> Result<(), Failure> {
+fn require_own_figures(folder: &Path) -> Result<(), Failure> {
     let manifest: Value = directory::read_json(&folder.join(SWEEP)).unwrap_or_default();
     let mut runs = directory::listed_runs(folder, &manifest["runs"]).chain([Ok(folder.to_owned())]);
     match runs.try_fold(true, |are_proven, run| Ok(is_proven(&run?)? && are_proven)) {

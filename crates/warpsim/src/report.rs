@@ -16,21 +16,23 @@ use warpsim_runtime::{Job, Simulation};
 
 use crate::directory::{PARTIAL, TABLES};
 use crate::failure::{Failure, While};
+use crate::provenance::Subjects;
 use crate::publish::summary_text;
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
-use crate::{claim, directory, display, partial, provenance, tables};
+use crate::{claim, directory, display, partial, tables};
 
 /// A run that is going on removes old checkpoints, perhaps while one is being read. Then a newer one is tried.
 const ATTEMPTS: usize = 3;
 
 pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Failure> {
-    folders.iter().try_for_each(|folder| provenance::require_own_figures(folder))?;
+    let subjects = Subjects::open(folders)?;
     let scratch = directory::scratch().while_("making a temporary folder, which TMPDIR chooses")?;
     let study = Study::read(folders, &|out| snapshot(out, scratch.path(), models))
         .map_err(|error| Failure::BadInput(miette!("{error}")))?;
     if is_read_only(&folders[0]) || keeps_anothers_page(&folders[0]) {
-        let page = write_elsewhere(&study.page()).while_("writing the page in another folder")?;
+        let page = write_elsewhere(&report_page::with_receipt(&study.page()))
+            .while_("writing the page in another folder")?;
         display::warn(&format!(
             "{} can't be written, so the page is in another folder.",
             folders[0].join(REPORT).display()
@@ -41,7 +43,8 @@ pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Fa
     let page = folders[0].join(REPORT);
     let written = {
         let _slow = directory::warn_if_file_is_slow(page.display().to_string());
-        report_page::publish(&folders[0], &study.page())
+        subjects
+            .add(|| report_page::publish(&folders[0], &study.page()), || report_page::withdraw(&folders[0]))?
     };
     directory::blame_users_file(&folders[0], written, format_args!("writing {}", page.display()))?;
     display::print(&page.display().to_string());

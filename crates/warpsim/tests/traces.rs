@@ -293,3 +293,24 @@ fn a_what_if_notices_that_files_of_a_trace_have_come_or_gone() {
         assert_ne!(what_if.result(), parent.result());
     }
 }
+
+#[test]
+fn a_chakra_trace_that_comes_before_a_very_large_one_is_a_part_of_the_job() {
+    let (program, folder) = workload(1);
+    let write = |stem: &str, bytes, padding: &[u8]| {
+        let file = [&chakra_writer::file(&[chakra_writer::Node::collective(0, bytes, "")]), padding].concat();
+        (0..2).for_each(|rank| fs::write(folder.path().join(format!("{stem}.{rank}.et")), &file).unwrap());
+    };
+    // A node of 2²⁷ + 9 bytes: the id 1, the type of a computation, and a name of 2²⁷ bytes.
+    let long_node =
+        [&[0x89, 0x80, 0x80, 0x40, 0x08, 1, 0x18, 4, 0x12, 0x80, 0x80, 0x80, 0x40][..], &vec![b'n'; 1 << 27]];
+    write("first", 4096, &[]);
+    write("second", 4096, &long_node.concat());
+    let flags =
+        "--set traffic=[{kind='trace',file='first.0.et'},{kind='trace',file='second.0.et'}] --sequential";
+    let run = program.run(flags);
+    assert!(run.file("result.json").is_some(), "{}", run.stderr);
+    write("first", 8192, &[]);
+    let refusal = program.run_after(run, flags);
+    assert!(refusal.stderr.contains("the file first.0.et has changed"), "{}", refusal.stderr);
+}

@@ -25,6 +25,11 @@ fn receipt_of(page: &str) -> String {
     format!("{RECEIPT}{} -->\n", blake3::hash(page.as_bytes()))
 }
 
+/// The page as it is written.
+pub fn with_receipt(page: &str) -> String {
+    [page, &receipt_of(page)].concat()
+}
+
 fn examine(out: &Path) -> io::Result<Page> {
     let bytes = match unless_absent(own::read(&out.join(REPORT))) {
         Err(error) if own::is_refusal(&error) => return Err(in_the_way(REPORT.as_ref())),
@@ -62,5 +67,5 @@ pub fn publish(out: &Path, page: &str) -> io::Result<()> {
     if let Page::Unproven(_) = examine(out)? {
         withdraw(out)?;
     }
-    write_atomically(out, REPORT, [page, &receipt_of(page)].concat().as_bytes())
+    write_atomically(out, REPORT, with_receipt(page).as_bytes())
 }

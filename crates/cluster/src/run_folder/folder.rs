@@ -94,6 +94,11 @@ impl Folder {
             && !entries.any(|entry| Store::is_in(&entry.path()))
     }
 
+    /// Whether a file in a host's folder is that of another folder, from which this one was copied by hard links.
+    pub fn has_from_original(path: &Path, file: &Path) -> bool {
+        fs::symlink_metadata(file).is_ok_and(|found| found.nlink() > 1) && is_copy(path)
+    }
+
     /// The name of the machine that last used a host's folder.
     pub fn last_machine(path: &Path) -> Option<String> {
         own::read_to_string(&path.join(MACHINE)).ok()

@@ -60,6 +60,10 @@ impl ControlSocket {
         login: Option<Login>,
         timeout: Option<Duration>,
     ) -> io::Result<BufReader<UnixStream>> {
+        // That host is another run's, and would stop.
+        if Folder::has_from_original(&self.folder.with_file_name(""), &self.folder.join("socket")) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
         let mut host = self.with_short_path(|path| UnixStream::connect(path))?;
         require_own_peer(&host)?;
         host.set_read_timeout(timeout)?;

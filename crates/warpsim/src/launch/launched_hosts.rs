@@ -8,10 +8,11 @@ use std::path::{Path, PathBuf};
 use miette::miette;
 use warpsim_cluster::Folder;
 use warpsim_recovery::HostId;
-use warpsim_store::{own, unless_absent};
+use warpsim_store::{held, own, unless_absent};
 use warpsim_transport::Hosts;
 
 use super::supervisor::Supervisor;
+use crate::claim::release_in;
 use crate::directory;
 use crate::failure::{Failure, While};
 
@@ -75,22 +76,31 @@ impl LaunchedHosts {
     /// Refuses a folder whose run may be going on. A host that shares this disk has ended if its own folder `is_idle`.
     pub fn require_ended(out: &Path, is_idle: impl Fn(&Path) -> bool) -> Result<(), Failure> {
         let folder = directory::of_launcher(out);
-        let Some(lines) = read(&folder)? else { return Ok(()) };
+        let (lines, sign) = match read(&folder)? {
+            Some(lines) => (lines, folder.join(FILE)),
+            // 0.1.0 left no word of whether its hosts had ended.
+            None if directory::secret(out).exists()
+                && release_in(out).while_("reading the job")?.is_none() =>
+            {
+                (Lines::new(), directory::secret(out))
+            }
+            None => return Ok(()),
+        };
         let may_be_at_work = |(host, machine): &&(HostId, String)| {
             let folder = Folder::of(out, *host);
             !is_idle(&folder) || Folder::last_machine(&folder).as_ref() != Some(machine)
         };
         let machines = BTreeSet::from_iter(lines.iter().filter(may_be_at_work).map(|line| &*line.1));
         let place = match Vec::from_iter(machines.into_iter().take(MACHINES_SHOWN)).join(", ") {
-            // The file of an earlier release names none.
+            // An earlier release names none.
             _ if lines.is_empty() => String::new(),
             none if none.is_empty() => return Ok(()),
             some => format!(", as on {some}"),
         };
         let help = format!(
             "give that run's command again and stop it with Ctrl-C, or give --out another folder. If you know that they \
-             have all ended, remove {}/{FILE}",
-            directory::LAUNCHER
+             have all ended, remove {}",
+            held::name_of(&sign).display()
         );
         let problem = format!("{} holds a run whose hosts may still be at work{place}", out.display());
         Err(Failure::BadInput(miette!(help = help, "{problem}")))

@@ -10,7 +10,7 @@ use crate::failure::Failure;
 use crate::scenario::{Override, read_text};
 
 /// The column that has a design's name, where others have a key's value.
-const KEY: &str = "design";
+pub(super) const KEY: &str = "design";
 
 /// Each name with its overrides, in the file's order.
 #[derive(Default)]

@@ -10,9 +10,9 @@ use serde_json::Value;
 use super::child::TICK;
 use super::plan::Plan;
 use super::table::Table;
-use crate::directory;
 use crate::failure::{Failure, While};
 use crate::tables::field;
+use crate::{directory, display};
 
 impl Table {
     pub const FILES: [&str; 3] = ["results.csv", "results.parquet", "summary.csv"];
@@ -32,18 +32,28 @@ impl Table {
             }
         };
         let table = Self::read(plan);
-        let contents = [
-            csv(&table).while_(&doing)?,
-            parquet(&table).while_(&doing)?,
-            csv(&table.summary(plan)).while_(&doing)?,
-        ];
+        match plan.successor() {
+            Some(later) => {
+                display::warn(
+                    "A later command has swept other values in this folder, and its files have that one's table.",
+                );
+                Self::read(&later).write(&later, &doing)?
+            }
+            None => table.write(plan, &doing)?,
+        }
+        Ok(table)
+    }
+
+    fn write(&self, plan: &Plan, doing: &str) -> Result<(), Failure> {
+        let contents =
+            [csv(self).while_(doing)?, parquet(self).while_(doing)?, csv(&self.summary(plan)).while_(doing)?];
         if !warpsim_store::own::read(&plan.out.join(Self::FILES[0])).is_ok_and(|old| old == contents[0]) {
             warpsim_cluster::Publication::withdraw_report(&plan.out);
         }
         for (name, contents) in Self::FILES.iter().zip(contents) {
             directory::publish(&plan.out, name, contents)?;
         }
-        Ok(table)
+        Ok(())
     }
 }
 

@@ -11,7 +11,7 @@ use warpsim_cluster::{Error, RECEIPTS, REPORT};
 use warpsim_store::{held, own};
 
 use super::axis::{Axis, MOST_RUNS, combinations};
-use super::designs::Designs;
+use super::designs::{self, Designs};
 use super::flags::Flags;
 use super::inputs::Inputs;
 use super::point::{Point, RUNS, short_hash};
@@ -191,6 +191,26 @@ impl Plan {
             "varied": self.keys,
             "seeds": self.seeds,
             "runs": Vec::from_iter(self.points.iter().map(|point| self.entry(point))),
+        })
+    }
+
+    /// The plan of a later command, if that has listed other runs in the folder. It is only for reading them.
+    pub fn successor(&self) -> Option<Self> {
+        let manifest: Value = directory::read_json(&self.out.join(SWEEP)).ok()?;
+        let own = self.points.first().filter(|_| manifest["runs"] != self.manifest()["runs"])?;
+        let keys: Vec<String> = serde_json::from_value(manifest["varied"].clone()).ok()?;
+        let point = |run: &Value| {
+            let folder = run["folder"].as_str().filter(|folder| own::inside(&self.out, folder).is_ok())?;
+            let values =
+                Option::from_iter(keys.iter().map(|key| run["values"][key].as_str().map(str::to_owned)))?;
+            let mut point = Point::stored(own.source.with([]), &keys, values, folder.into());
+            point.job.version = own.job.version;
+            Some(point)
+        };
+        Some(Self {
+            points: Option::from_iter(manifest["runs"].as_array()?.iter().map(point))?,
+            has_designs: keys.first().is_some_and(|key| key == designs::KEY),
+            ..Self::empty(&own.source, self.out.clone(), keys)
         })
     }
 

@@ -77,7 +77,7 @@ impl Point {
         })
     }
 
-    /// One that another release has finished in a `folder`. It is never run, so its scenario is not even read.
+    /// One in a `folder` that another release or command has run. It is only looked at, so its scenario is not even read.
     pub fn stored(source: Source, keys: &[String], values: Vec<String>, folder: PathBuf) -> Self {
         Self {
             label: label(keys, &values),

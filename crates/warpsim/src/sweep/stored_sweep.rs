@@ -49,9 +49,12 @@ struct Row {
 impl StoredSweep {
     /// There is none unless another release has written a table in the folder.
     pub fn find(out: &Path) -> Result<Option<Self>, Failure> {
-        let read = |name| match out.is_dir().then(|| unless_absent(own::read(&out.join(name)))) {
-            Some(Err(error)) if own::is_refusal(&error) => Ok(None),
-            read => read.unwrap_or(Ok(None)).while_(format_args!("reading {}", out.join(name).display())),
+        if directory::first_taken(out, &[SWEEP])?.is_none() {
+            return Ok(None);
+        }
+        let read = |name| match unless_absent(own::read(&out.join(name))) {
+            Err(error) if own::is_refusal(&error) => Ok(None),
+            read => read.while_(format_args!("reading {}", out.join(name).display())),
         };
         let manifest = read(SWEEP)?.and_then(|text| serde_json::from_slice::<Value>(&text).ok());
         let Some(manifest) = manifest.filter(|manifest| manifest["release"] != RELEASE) else {

@@ -33,7 +33,7 @@ impl Table {
             };
             // Another command may have replaced the run since the sweep began.
             let status = match status.is_final().then(|| point.require_folder(&folder)) {
-                Some(Err(failure)) => Status::Failed(held::named(&failure.to_string())),
+                Some(Err(failure)) => Status::Failed(held::named(&failure.to_string()).replace("\n  ", " ")),
                 _ => status,
             };
             (row(plan, point, &status, metrics.unwrap_or_default()), status)
@@ -86,7 +86,11 @@ fn row(plan: &Plan, point: &Point, status: &Status, metrics: Value) -> Row {
     let published =
         if let Status::Published(result, assessment) = status { Some((result, assessment)) } else { None };
     let stored_version = || json!(published.map(|(result, _)| &result[MODEL_VERSION]));
-    let version = if point.is_of_another_release { stored_version() } else { json!(point.job.version) };
+    let version = if point.is_of_another_release && published.is_some() {
+        stored_version()
+    } else {
+        json!(point.job.version)
+    };
     row.insert(MODEL_VERSION.into(), version);
     let warnings = |part: fn(&Warning) -> &str| Vec::from_iter(status.warnings().iter().map(part));
     row.insert("outcome".into(), json!(published.map(|(_, assessment)| &assessment.outcome)));

@@ -208,6 +208,50 @@ fn overwriting_also_clears_the_disks_of_launched_hosts() {
 }
 
 #[test]
+fn overwriting_clears_a_disk_whose_files_are_dated_in_the_future() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    for flags in ["--set seed=77", "--overwrite"] {
+        site.flags = flags.into();
+        launch_on_own_disks(&mut site);
+        site.remove_pause_file();
+        assert_eq!(site.await_exit(0), Some(0), "{}", site.stderr());
+        let mut touch = Command::new("sh");
+        touch.args(["-c", "touch -d tomorrow disk-of-*/job.json"]).current_dir(site.path(""));
+        assert!(touch.status().unwrap().success());
+    }
+}
+
+#[test]
+fn overwriting_spares_hosts_that_a_relaunch_has_not_reached_whatever_else_the_folder_holds() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    launch_on_own_disks(&mut site);
+    site.await_commit();
+    site.kill(0);
+    fs::write(site.path("ssh"), "exit 255").unwrap();
+    launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(1));
+    fs::remove_file(site.path("ssh")).unwrap();
+    // As is left by a first try on the launcher's machine.
+    fs::create_dir_all(site.disk(0).join("hosts/0")).unwrap();
+    let before = files_in(&site.disk(0));
+    site.flags = "--set seed=77 --overwrite".into();
+    launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(2));
+    assert_eq!(files_in(&site.disk(0)), before);
+
+    site.flags.clear();
+    launch_on_own_disks(&mut site);
+    site.remove_pause_file();
+    assert_eq!(site.await_exit(0), Some(0), "{}", site.stderr());
+}
+
+#[test]
 fn overwriting_spares_a_run_whose_hosts_have_outlived_their_launcher_until_it_is_stopped() {
     const OTHER_RUN: &str = "--set seed=77 --overwrite";
     if !has_root() {

@@ -1,18 +1,31 @@
-//! What warpsim 0.1.0 has stored opens whole. `fixtures/stored-by-0.1.0` holds its files, and must never be renewed.
+//! What warpsim 0.1.0 and 0.2.0 have stored opens whole. `fixtures/stored-by-*` hold their files, and must never be renewed.
 
 use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 
-use crate::desk::Desk;
+use crate::desk::{Desk, Finished};
 
-const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/stored-by-0.1.0");
+const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/stored-by");
 const SWEEP: &str = "sweep design.toml --vary traffic.0.load=0.2 --workers 1 --out sweep";
 
 fn desk() -> Desk {
+    desk_of("0.1.0")
+}
+
+fn desk_of(release: &str) -> Desk {
     let desk = Desk::new();
-    desk.shell(&format!("cp -r '{STORED}'/* ."));
+    desk.shell(&format!("cp -r '{STORED}-{release}'/* ."));
     desk
+}
+
+/// Gives a command, which must leave its folder as it is.
+#[track_caller]
+fn look(desk: &Desk, command: &str, out: &str) -> Finished {
+    let before = desk.files(out);
+    let finished = desk.call(&format!("{command} --workers 1 --out {out}"));
+    assert!(desk.files(out) == before, "{command} has changed {out}");
+    finished
 }
 
 fn rows(desk: &Desk, file: &str) -> Vec<BTreeMap<String, String>> {
@@ -110,4 +123,69 @@ fn a_stripped_copy_of_the_program_goes_on_with_its_run() {
     let run = desk.spawn(stripped, "run design.toml --json --workers 1 --out out").finish().ends_with(0, "");
     assert_eq!(run.times("resumed"), [5]);
     desk.call("verify out").ends_with(0, "");
+}
+
+#[test]
+fn all_that_the_last_release_stored_opens_and_stays_untouched() {
+    let desk = desk_of("0.2.0");
+    for (command, out, words) in [
+        ("run design.toml", "run", "run/result.json"),
+        ("sweep design.toml --vary traffic.0.load=0.2 --seeds 2", "sweep", "2 of them finished before"),
+        ("saturate design.toml --messages 400", "search", "0.734 was carried, and 0.742 was not"),
+        ("saturate service.toml", "service", "about 2490 requests"),
+    ] {
+        let opened = look(&desk, command, out).ends_with(0, "Another release");
+        assert!(opened.stdout.contains(words), "{}", opened.stdout);
+        look(&desk, &format!("{command} --set router.delay=90ns"), out).ends_with(2, "another folder");
+    }
+    desk.call("report run sweep").ends_with(0, "");
+}
+
+#[test]
+fn a_stored_search_does_not_answer_one_of_another_length() {
+    let desk = desk_of("0.2.0");
+    for messages in [100, 1600] {
+        look(&desk, &format!("saturate design.toml --messages {messages}"), "search")
+            .ends_with(2, "another search");
+        look(&desk, &format!("saturate service.toml --messages {messages}"), "service")
+            .ends_with(2, "another search");
+    }
+}
+
+/// One trace has a byte order mark, which 0.1.0 kept. The other has times with no unit, which are now refused.
+#[test]
+fn stored_runs_open_though_their_files_are_now_read_otherwise_or_refused() {
+    for (command, out) in [("run traces.toml", "traces-run"), ("sweep traces.toml --seeds 2", "traces-sweep")]
+    {
+        let desk = desk();
+        desk.call("check traces.toml").ends_with(2, "time_unit");
+        look(&desk, command, out).ends_with(0, "Another release");
+        look(&desk, &format!("{command} --set traffic.1.time_unit=ps"), out).ends_with(2, "another folder");
+        desk.shell("echo 0,1,2,64 >>marked.csv");
+        look(&desk, command, out).ends_with(2, "");
+    }
+}
+
+#[test]
+fn the_tables_of_an_earlier_release_lose_no_row_and_are_copied_before_they_gain_one() {
+    for desk in ["0.1.0", "0.2.0"].map(desk_of) {
+        look(&desk, "sweep design.toml --vary traffic.0.load=0.2 --seeds 1", "sweep")
+            .ends_with(2, "another folder");
+        desk.shell("cp -r sweep before");
+        desk.call(&format!("{SWEEP} --seeds 3")).ends_with(0, "made 2 of the 3 runs");
+        desk.shell("for it in results.csv results.parquet summary.csv; do cmp before/$it sweep/earlier-tables-*/$it; done");
+    }
+}
+
+#[test]
+fn overwriting_spares_a_launched_run_of_an_earlier_release_that_may_be_going_on() {
+    // The first is all that 0.1.0 leaves, and 0.2.0 leaves the second empty.
+    for sign in ["stopped/launcher/secret", "stopped/launcher/launched"] {
+        let desk = desk();
+        desk.write(sign, "");
+        desk.write("stopped/.lock", "");
+        look(&desk, "run design.toml --overwrite", "stopped").ends_with(2, "may still be at work");
+        desk.shell(&format!("rm {sign}"));
+        desk.run("--workers 1 --overwrite --out stopped");
+    }
 }

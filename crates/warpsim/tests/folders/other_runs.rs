@@ -210,3 +210,23 @@ fn no_checkpoint_of_another_scenario_is_loaded_from_a_stores_folder_that_was_ren
         assert_eq!(desk.read(&format!("{name}/result.json")), desk.read("right/result.json"));
     }
 }
+
+/// Launches a run in a copy of hard links, while the original is held up. Returns how the copy's and the original's end.
+fn launch_in_a_linked_copy() -> [crate::desk::Finished; 2] {
+    let (desk, launch) = (Desk::new(), "run design.toml --json --hosts hosts.txt --launch env --workers 1");
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.write("pause_file", "10us");
+    let original = desk.start(&format!("{launch} --out out --pause-file pause_file"));
+    original.await_line("started");
+    // Drafts come and go meanwhile.
+    desk.shell("until rm -rf copy && cp -al out copy; do :; done");
+    let copy = desk.call(&format!("{launch} --out copy"));
+    desk.shell("rm pause_file");
+    [copy, original.finish()]
+}
+
+#[test]
+fn a_launch_in_a_copy_of_hard_links_leaves_the_originals_hosts_alone() {
+    let [_, original] = launch_in_a_linked_copy();
+    original.ends_with(0, "");
+}

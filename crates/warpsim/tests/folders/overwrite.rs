@@ -59,3 +59,87 @@ fn overwriting_resumes_the_scenarios_own_run() {
     desk.run("--out out --workers 1 --until 20us");
     assert_eq!(desk.run("--out out --workers 1 --overwrite").times("resumed"), [20]);
 }
+
+#[test]
+fn an_edited_report_is_neither_replaced_nor_removed() {
+    let desk = Desk::new();
+    desk.run("--out out --workers 1 --until 20us");
+    desk.call("report out").ends_with(0, "");
+    let edited = desk.read("out/report.html").replacen("<title>", "<title>Signed off: ", 1);
+    desk.write("out/report.html", &edited);
+    for command in ["report out", AGAIN] {
+        desk.call(command).ends_with(2, "report.html is not as warpsim wrote it");
+    }
+    desk.run("--out out --workers 1");
+    assert!(desk.read("out/report.html") == edited);
+}
+
+#[test]
+fn a_report_from_before_pages_had_receipts_is_set_aside() {
+    for command in ["report out", AGAIN] {
+        let (desk, page) = (Desk::new(), format!(r#"<span class="brand">warpsim</span>{WORK}"#));
+        desk.run("--out out --sequential");
+        desk.write("out/report.html", &page);
+        desk.call(command).ends_with(0, "");
+        assert!(desk.files("out").values().any(|file| file == page.as_bytes()), "{command}");
+    }
+}
+
+#[test]
+fn overwriting_leaves_users_files_that_are_named_like_a_hosts_or_a_launchers() {
+    let desk = Desk::new();
+    desk.run("--out out --workers 1 --until 20us");
+    let hash = "0123456789abcdef".repeat(2);
+    let own = [
+        "launcher/log/monday.txt",
+        "launcher/secret",
+        "hosts/0/control/plan.txt",
+        "hosts/7/peers",
+        &format!("hosts/0/{hash}.txt"),
+        &format!("warpsim-receipts/{hash}.txt"),
+    ];
+    own.iter().for_each(|name| desk.write(&format!("out/{name}"), WORK));
+    desk.call(AGAIN).ends_with(0, "");
+    own.iter().for_each(|name| assert_eq!(desk.read(&format!("out/{name}")), WORK));
+}
+
+#[test]
+fn a_launch_is_refused_if_a_users_file_has_the_name_of_a_launchers() {
+    let desk = Desk::new();
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.write("out/launcher/run-id", WORK);
+    desk.call("run design.toml --out out --hosts hosts.txt --launch env --workers 1")
+        .ends_with(2, "did not write");
+    assert_eq!(desk.read("out/launcher/run-id"), WORK);
+}
+
+#[test]
+fn a_search_on_several_machines_leaves_the_users_files_there() {
+    let (desk, own) = (Desk::new(), ["out/dealt/0/measurements/data.csv", "out/dealt/0/probe"]);
+    desk.write("hosts.txt", "127.0.0.1\n");
+    own.iter().for_each(|name| desk.write(name, WORK));
+    desk.call("saturate design.toml --messages 16 --workers 1 --out out --hosts hosts.txt --launch env")
+        .ends_with(0, "");
+    own.iter().for_each(|name| assert_eq!(desk.read(name), WORK));
+}
+
+#[test]
+fn overwriting_removes_nothing_for_a_run_that_cannot_begin() {
+    let desk = Desk::new();
+    desk.run("--out out --sequential");
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.another_build();
+    desk.shell(r#"printf '#!/bin/sh\nshift; exec ./rebuilt "$@"' >other; chmod +x other"#);
+    let before = desk.files("out");
+    for flags in [
+        "--store design.toml/store",
+        "--store unknown://bucket",
+        "--hosts hosts.txt --launch ./mistyped",
+        "--hosts hosts.txt --launch false",
+        "--hosts hosts.txt --launch ./other",
+    ] {
+        let status = desk.call(&format!("run design.toml --set seed=2 --out out --overwrite {flags}")).status;
+        assert!(desk.files("out") == before, "{flags}");
+        assert_eq!(status, Some(2), "{flags}");
+    }
+}

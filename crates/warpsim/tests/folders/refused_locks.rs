@@ -7,7 +7,7 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 
 use crate::desk::{Desk, WARPSIM};
 
-const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders/refused_locks.c");
+pub const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders/refused_locks.c");
 
 #[test]
 fn a_run_that_may_lock_no_file_does_not_make_new_ones_for_ever() {
