@@ -72,7 +72,7 @@ fn receive(frame: Vec<u8>) -> Result<(), Malformed> {
     peer.inbox.push_back(frame);
     peer.run(&mut worker).map_err(|error| match error {
         BadInput::Frame(malformed) => malformed,
-        BadInput::Checkpoint(_) => unreachable!("there is no checkpoint"),
+        other => unreachable!("{other}"),
     })
 }
 
@@ -179,7 +179,7 @@ fn a_packet_in_the_past_or_at_the_end_of_time_is_refused() {
 
 #[test]
 fn an_anti_message_for_no_event_is_refused() {
-    assert_refused::<Flag>(Malformed::Unmatched, Entry::AntiMessage(sound_event().map(drop)));
+    assert_refused::<Flag>(Malformed::Unmatched, Entry::AntiMessage(sound_event().map(|_| 0)));
 }
 
 #[test]

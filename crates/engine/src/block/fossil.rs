@@ -45,8 +45,8 @@ impl<M: Model> Turn<'_, M> {
         let quota = self.block.quota;
         self.block.history.sweep(if keeps_snapshots { quota.kept } else { 0 }, quota.spare);
         let worker = &mut *self.worker;
-        if worker.discarded.rows().cell_count() > 0 || self.plan.gvt_rounds.is_multiple_of(1024) {
-            worker.discarded = Output::default();
+        if worker.discarded.rows().cell_count() > 0 || worker.work >= worker.discarded_at + quota.discarded {
+            (worker.discarded, worker.discarded_at) = (Output::default(), worker.work);
         }
     }
 
@@ -76,15 +76,5 @@ impl<M: Model> Turn<'_, M> {
         self.cancel_unconfirmed();
         self.commit_final_events();
         self.free_pages(false);
-    }
-
-    /// Leaves every LP as it was just after the run's `last` event, and adds what it knows to the ledger.
-    pub fn finish(&mut self, last: Key) {
-        // What comes after the end never happens, so nobody needs to hear that it was undone.
-        self.roll_all_back(last.next());
-        self.commit_before(last.next());
-        assert!(self.block.history.is_empty(), "the run ended with events uncommitted");
-        let states = self.block.ids.clone().zip(self.block.lps.iter().map(|lp| &lp.process.state));
-        self.worker.ledger.finish(self.model, states, last.time());
     }
 }

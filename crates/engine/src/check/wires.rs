@@ -2,15 +2,19 @@
 
 use std::collections::HashSet;
 
-use warpsim_model::kernel::{self, Arrival, Call, Envelope, Key, Narrow};
+use warpsim_model::kernel::{Arrival, Call, Envelope, Key, Narrow, SWITCHES, stage_of};
 use warpsim_model::{Impossible, Model, ensure};
 
 use super::behaviour::{Behaviour, reload};
-use crate::panics::{catch, hook};
+use crate::panics::hook;
 
 /// The keys of the events that are on links.
 #[derive(Default)]
-pub(super) struct OnLinks(HashSet<Key>);
+pub(super) struct OnLinks {
+    keys: HashSet<Key>,
+    /// Whether there has ever been one.
+    pub are_used: bool,
+}
 
 impl OnLinks {
     /// Takes note of what has been sent, by an event that is no longer pending or else by `start`.
@@ -20,10 +24,11 @@ impl OnLinks {
         cause: Option<&Envelope<M::Event>>,
         sends: impl Iterator<Item = &'a Envelope<M::Event>>,
     ) -> Result<(), Impossible> {
-        cause.map(|cause| self.0.remove(&cause.key));
+        cause.map(|cause| self.keys.remove(&cause.key));
         for Envelope { key, event, .. } in sends.filter(|sent| sent.key.is_on_link()) {
+            self.are_used = true;
             ensure!(
-                self.0.insert(*key),
+                self.keys.insert(*key),
                 "{event:?} comes to its port at the same time as another packet, or as a credit with the same number"
             );
             let sender = hook("`far_end`", || key.sender(model));
@@ -36,21 +41,20 @@ impl OnLinks {
     }
 }
 
-/// The handler must behave as `expected` on the `saved` LP, where an engine would try a hop first.
+/// A hop must behave as the handler did on the `saved` LP, which is as `expected`.
 pub(super) fn check_hop<M: Model>(
     (envelope, saved): (&Envelope<M::Event>, &[u8]),
     call: &mut Call<M>,
     expected: &Behaviour,
 ) -> Result<(), Impossible> {
-    if Arrival::of(envelope).is_none() || !hook("`is_switch`", || call.model.is_switch(envelope.to)) {
+    let stage = || hook("`is_switch`", || stage_of(call.model, envelope.to));
+    if Arrival::of(envelope).is_none() || stage() != SWITCHES {
         return Ok(());
     }
     let mut lp = reload::<M>(saved)?;
     call.effects.clear();
-    let cx = &mut kernel::context(call, envelope.to, envelope.key, &mut lp.counters);
-    let verdict = catch("the handler", || kernel::deliver(&mut lp.state, &envelope.event, cx)).flatten();
     ensure!(
-        Behaviour::new(verdict, call.effects, &lp)? == *expected,
+        Behaviour::of_hop(&mut lp, envelope, call)? == *expected,
         "`Model::hop` must do just what the handler does, or else change nothing and return false"
     );
     Ok(())
