@@ -1,0 +1,92 @@
+//! Collectives come near the time that their links need, wherever their ranks are.
+
+use crate::study::*;
+
+const SERVERS: &str = "servers = { endpoints = 8, scale_up = { bandwidth = '3600Gbps', latency = '500ns' } }";
+
+/// Of a vector of so many packets, in units of the time that it takes on one link.
+fn time(study: &Study, operation: &str, packets: u64, more: &str) -> f64 {
+    let entry =
+        format!("kind = 'collective', operation = '{operation}', size = '{}B' {more}", packets * 1200);
+    study.traffic(&entry).run().real("traffic/0/iteration_time_ps") / (packets * PACKET_PS) as f64
+}
+
+// Expected to fail: all rings take the ranks of one NIC.
+#[test]
+#[should_panic(expected = "is not within")]
+fn rings_use_every_nic_however_many_ranks_an_endpoint_has() {
+    let study = switch(12).with(SERVERS).with("servers.endpoints = 4");
+    for each in [1, 2, 4] {
+        let (ranks, keys) =
+            (f64::from(12 * each), format!(", algorithm = 'multi-ring', ranks_per_endpoint = {each}"));
+        assert_near(time(&study, "allreduce", 9600, &keys), 2.0 * (ranks - 1.0) / ranks / 4.0, 0.1);
+    }
+}
+
+// Expected to fail: the estimate takes a ring to leave each endpoint once.
+#[test]
+#[should_panic(expected = "is not within")]
+fn the_default_allreduce_suits_ranks_that_are_dealt_round_their_endpoints() {
+    // Among four endpoints, each link must carry three quarters of the vector twice.
+    let dealt = format!(", endpoints.list = {:?}", [0, 1, 2, 3].repeat(4));
+    assert_near(time(&switch(4), "allreduce", 3200, &dealt), 1.5, 0.3);
+}
+
+// Expected to fail: the estimate counts links, and not their bandwidth.
+#[test]
+#[should_panic(expected = "is not within")]
+fn the_default_takes_no_tree_with_few_fast_uplinks_for_a_tapered_one() {
+    let study = Study::new("topology = { kind = 'clos', children = [16, 4], parents = [1, 1] }")
+        .with("links.bandwidth = { endpoint = '100Gbps', global = '1600Gbps' }\nrouter.buffer = '1MiB'");
+    assert_near(
+        time(&study, "allgather", 27, ""),
+        time(&study, "allgather", 27, ", algorithm = 'direct'"),
+        0.5,
+    );
+}
+
+// Expected to fail: above 128 ranks `direct` is no candidate, as in libraries, which keep fewer connections.
+#[test]
+#[should_panic(expected = "is not within")]
+fn the_default_allreduce_of_a_small_vector_is_near_direct_among_130_ranks() {
+    let study = Study::new("topology = { kind = 'clos', children = [13, 10], parents = [1, 13] }")
+        .with("routing.kind = 'adaptive'");
+    assert_near(
+        time(&study, "allreduce", 2, ""),
+        time(&study, "allreduce", 2, ", algorithm = 'direct'"),
+        0.5,
+    );
+}
+
+// Expected to fail: both trees go in lockstep, so chunks meet at a rank.
+#[test]
+#[should_panic(expected = "is not within")]
+fn a_large_double_tree_takes_the_time_of_its_formula() {
+    // (C + 2H − 1) × 2βn / C, with 60 chunks and a height of 4.
+    assert_near(
+        time(&switch(30), "allreduce", 12_400, ", algorithm = 'double-tree'"),
+        67.0 * 2.0 / 60.0,
+        0.2,
+    );
+}
+
+// Expected to fail: the estimate makes `pairwise` seem quicker than it is, and `direct` slower.
+#[test]
+#[should_panic(expected = "is not within")]
+fn the_default_alltoall_among_servers_takes_the_time_of_what_leaves_a_server() {
+    let study = ethernet(&switch(16)).with(SERVERS);
+    assert_near(time(&study, "alltoall", 6400, ""), 0.5, 0.2);
+}
+
+// Expected to fail: all of a server's ranks send to the same far rank first.
+#[test]
+#[should_panic(expected = "is not within")]
+fn a_direct_alltoall_among_servers_takes_the_time_of_what_leaves_a_server() {
+    for (ranks, share) in [(16, 0.5), (32, 0.75)] {
+        assert_near(
+            time(&switch(ranks).with(SERVERS), "alltoall", 6400, ", algorithm = 'direct'"),
+            share,
+            0.1,
+        );
+    }
+}

@@ -1,0 +1,81 @@
+//! A reduction in the network takes the time of its own links, whatever else the scenario has.
+
+use crate::study::*;
+
+/// A vector of a thousand packets, which crosses a link in [`VECTOR_PS`].
+const SUM: &str = "kind = 'allreduce', algorithm = 'in-network', size = '1200kB'";
+const VECTOR_PS: f64 = 1000.0 * PACKET_PS as f64;
+
+fn time(study: &Study) -> f64 {
+    let run = study.with("router.reduction = true").run();
+    run.json["traffic"][0]["iteration_time_ps"].as_f64().unwrap_or(f64::INFINITY)
+}
+
+/// Eight ranks on a switch, with all of Ultra Ethernet's defaults. One more endpoint is beyond a link of this latency.
+fn ultra_ethernet(latency: &str) -> Study {
+    let links = String::from_iter((0..8).map(|endpoint| format!("0,e{endpoint},50ns\n")));
+    Study::whole(
+        "topology = { kind = 'graph', file = 'wiring.csv' }
+         links.bandwidth = '400Gbps'
+         router = { kind = 'ethernet', delay = '300ns', trimming = true }
+         transport.kind = 'uet'",
+    )
+    .file(&format!("{links}0,1,{latency}\n1,e8,50ns\n"))
+    .traffic(&format!("{SUM}, endpoints.count = 8"))
+}
+
+// Expected to fail: it has the 8 retries of `reliable`.
+#[test]
+#[should_panic(expected = "is not within")]
+fn a_reduction_has_as_many_retries_as_its_transport() {
+    let flap =
+        ultra_ethernet("50ns").fault("kind = 'link-down', endpoint = 3, at = '5us', repair_at = '400us'");
+    // The outage, and then a timeout and the vector's 24 µs at most.
+    assert_near(time(&flap), 430e6, 0.07);
+    assert_eq!(time(&flap), time(&flap.with("transport.max_retries = 100")));
+}
+
+// Expected to fail: it has the timeout of the network's longest path.
+#[test]
+#[should_panic(expected = "is not within")]
+fn a_long_link_that_a_reduction_does_not_take_leaves_its_timeout_alone() {
+    let [near, far] =
+        ["500ns", "500us"].map(|latency| time(&ultra_ethernet(latency).with("links.loss = 0.001")));
+    assert_near(far, near, 0.0);
+}
+
+// Expected to fail: its packets wait behind all that a credit router has booked.
+#[test]
+#[should_panic(expected = "is not within")]
+fn a_reduction_gets_every_other_turn_of_a_link_with_a_backlog() {
+    let flood = "kind = 'incast', to = [0], endpoints.first = 8, arrivals = 'together', messages = 1, size = '1200kB'";
+    let study = switch(16)
+        .with(&format!("traffic = [{{ {SUM}, endpoints.count = 8, start = '50us' }}, {{ {flood} }}]"));
+    assert_near(time(&study), 2.0 * VECTOR_PS, 0.05);
+}
+
+// Expected to fail: the first two ranks choose the spine.
+#[test]
+#[should_panic(expected = "is not within")]
+fn trees_take_spines_of_their_own_in_whatever_order_their_ranks_are() {
+    for turn in 0..3 {
+        let groups = (0..4).flat_map(|group| {
+            let mut ranks = [8 * group, 8 * group + 4, 32 + group];
+            ranks.rotate_left(turn);
+            ranks
+        });
+        let study = Study::new("topology = { kind = 'clos', children = [4, 9], parents = [1, 4] }")
+            .traffic(&format!("{SUM}, group_size = 3, endpoints.list = {:?}", Vec::from_iter(groups)));
+        assert_near(time(&study), VECTOR_PS, 0.05);
+    }
+}
+
+// Expected to fail: in servers with no switch, each rank sends the whole vector.
+#[test]
+#[should_panic(expected = "is not within")]
+fn the_ranks_of_an_endpoint_send_the_vector_over_its_link_once() {
+    let study = switch(8).traffic(&format!("{SUM}, ranks_per_endpoint = 4"));
+    for servers in ["", "servers.endpoints = 2"] {
+        assert_near(time(&study.with(servers)), VECTOR_PS, 0.05);
+    }
+}
