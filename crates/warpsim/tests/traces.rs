@@ -307,7 +307,8 @@ fn a_chakra_trace_that_comes_before_a_very_large_one_is_a_part_of_the_job() {
     write("first", 4096, &[]);
     write("second", 4096, &long_node.concat());
     let flags =
-        "--set traffic=[{kind='trace',file='first.0.et'},{kind='trace',file='second.0.et'}] --sequential";
+        "--set traffic=[{kind='trace',file='first.0.et',endpoints.count=2},\
+                 {kind='trace',file='second.0.et',endpoints.count=2}] --sequential";
     let run = program.run(flags);
     assert!(run.file("result.json").is_some(), "{}", run.stderr);
     write("first", 8192, &[]);

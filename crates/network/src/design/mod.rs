@@ -41,7 +41,7 @@ use crate::routing::{Deadlock, Detours, Routing};
 use crate::scale_up::Contention;
 use crate::scenario::keys::Keys;
 use crate::scenario::kinds::Kinds;
-use crate::scenario::{FaultKind, Queueing, RouterKind};
+use crate::scenario::{Connections, FaultKind, LoadBalancing, Queueing, RouterKind};
 use crate::topology::lattice::LatticeKeys;
 use crate::topology::slicing::Slicing;
 use crate::topology::{PlaneKeys, Planes};
@@ -185,12 +185,12 @@ impl FromScenario for Network {
         }
         network.routing.detours.is_forgetful = inputs.is_for_witness();
         let reducing = network.add_traffic(&given, inputs)?;
-        network.forest = Forest::new(reducing, &given, network.parts(), inputs)?;
         network.contention =
             Contention::new(&network.servers, &network.traffic, &network.traffic_scopes, &network.classes);
         if let Some(protocol) = protocol {
             network.add_nics(&given, protocol, inputs)?;
         }
+        network.forest = Forest::new(reducing, &given, (network.parts(), network.nic.as_ref()), inputs)?;
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
         network.traffic_often_reacts = often_reacts(&network.traffic);
@@ -358,6 +358,7 @@ impl Network {
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,
+                paths: self.paths_of_a_message(given),
             };
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);
@@ -373,6 +374,17 @@ impl Network {
         }
         self.host.ignore_unused(has_job, needs_flops, inputs);
         Ok(reducing.into_inner())
+    }
+
+    fn paths_of_a_message(&self, Scenario { transport, .. }: &Scenario) -> u64 {
+        let balancing =
+            transports::of(transport.kind).map(|it| transport.load_balancing.unwrap_or(it.load_balancing()));
+        match (balancing, transport.connections) {
+            (Some(LoadBalancing::Ecmp), Some(Connections::Count(count))) => count,
+            (Some(LoadBalancing::Ecmp), _) => 1,
+            (None, _) if self.routing.keeps_flows_together() => 1,
+            _ => u64::MAX,
+        }
     }
 
     fn total(&self, part: impl Fn(Volume) -> f64) -> f64 {

@@ -47,7 +47,14 @@ impl HostState {
         let entries = (0..).map(EntryId).zip(&network.traffic);
         let roles = entries.filter_map(|(entry, pattern)| {
             start_entry(entry, (nic.id(), nic.bandwidth(network)), network, cx, |cx| {
-                pattern.start(&mut HostView { entry, nic, chassis: &mut chassis, network, cx })
+                pattern.start(&mut HostView {
+                    entry,
+                    pause: Time::ZERO,
+                    nic,
+                    chassis: &mut chassis,
+                    network,
+                    cx,
+                })
             })
         });
         Self {
@@ -70,7 +77,7 @@ impl HostState {
         cx: &mut Context<M>,
     ) -> Result<(), Impossible> {
         let role = role(&mut self.roles, entry)?;
-        let host = &mut HostView { entry, nic, chassis: &mut self.chassis, network, cx };
+        let host = &mut HostView { entry, pause: Time::ZERO, nic, chassis: &mut self.chassis, network, cx };
         network.traffic[entry.index()].on_timer(role, tag, host)
     }
 
@@ -177,7 +184,7 @@ impl HostState {
             role,
             manifest.source(sender),
             tag,
-            &mut HostView { entry, nic, chassis: &mut self.chassis, network, cx },
+            &mut HostView { entry, pause: Time::ZERO, nic, chassis: &mut self.chassis, network, cx },
         )
     }
 
@@ -191,7 +198,14 @@ impl HostState {
         cx: &mut Context<M>,
     ) -> Result<(), Impossible> {
         for (entry, role) in &mut self.roles {
-            let host = &mut HostView { entry: *entry, nic, chassis: &mut self.chassis, network, cx };
+            let host = &mut HostView {
+                entry: *entry,
+                pause: Time::ZERO,
+                nic,
+                chassis: &mut self.chassis,
+                network,
+                cx,
+            };
             let pattern = &network.traffic[entry.index()];
             packets.clone().try_for_each(|sequence| pattern.on_acknowledged(role, sequence, host))?;
         }

@@ -35,6 +35,8 @@ pub trait HostInterface<M: AnyNetwork = CreditModel> {
 
 pub struct HostView<'a, 'cx, N, M: AnyNetwork> {
     pub entry: EntryId,
+    /// It is added to each timer, while a follower is being started.
+    pub pause: Time,
     pub nic: &'a mut N,
     pub chassis: &'a mut Option<Box<Chassis>>,
     pub network: &'a Network,
@@ -87,7 +89,7 @@ impl<N: HostInterface<M>, M: AnyNetwork> Host for HostView<'_, '_, N, M> {
     }
 
     fn set_timer(&mut self, delay: Time, tag: u32) {
-        self.cx.schedule(delay, Event::Traffic { entry: self.entry, tag });
+        self.cx.schedule(delay.saturating_add(self.pause), Event::Traffic { entry: self.entry, tag });
     }
 
     fn tell(&mut self, to: EndpointId, tag: u32) {
@@ -102,10 +104,10 @@ impl<N: HostInterface<M>, M: AnyNetwork> Host for HostView<'_, '_, N, M> {
     fn start_followers(&mut self) {
         let Self { entry: own, network, .. } = *self;
         for follower in followers(own, self.me(), network) {
-            self.entry = follower;
-            network.traffic[follower.index()].start(self);
+            (self.entry, self.pause) = follower;
+            network.traffic[self.entry.index()].start(self);
         }
-        self.entry = own;
+        (self.entry, self.pause) = (own, Time::ZERO);
     }
 
     fn must_let_time_pass(&self) -> bool {

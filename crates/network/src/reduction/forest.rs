@@ -7,7 +7,7 @@ use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Time, impossible};
 
 use super::signal::TreeId;
 use super::tree::{Branch, Planner};
-use crate::endpoint::transport::DEFAULT_RETRIES;
+use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::parts::Parts;
 use crate::ids::{EndpointId, EntryId, RouterId};
 use crate::link_layer::link::LinkKind;
@@ -30,6 +30,8 @@ pub struct Tree {
     pub group: Group,
     /// The most packets that a rank may have unanswered.
     pub window: usize,
+    /// Under a transport with connections: that of the one from its first rank to its furthest.
+    pub timeout: Option<Time>,
     /// In the first plane. Every plane has the same.
     branches: HashMap<RouterId, Branch>,
 }
@@ -47,7 +49,7 @@ impl Forest {
     pub fn new(
         groups: Vec<Group>,
         given: &Scenario,
-        network: Parts,
+        (network, nic): (Parts, Option<&NicDesign>),
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
         let (mtu, is_enabled) = (Bytes(network.transport.mtu.into()), given.router.reduction);
@@ -73,13 +75,14 @@ impl Forest {
                     "give each group whole servers, or use another algorithm",
                 )
             })?;
-            let tree = Tree { group, branches, window: 0 };
+            let pairs = group.endpoints.iter().map(|&other| [group.endpoints[0], other]);
+            let timeout = pairs.filter_map(|ends| Some(nic?.terms(ends, ends[0], network).timeout)).max();
+            let tree = Tree { group, branches, timeout, window: 0 };
             let packets =
                 buffer.map_or_else(|| ROUND_TRIPS * tree.packets_in_flight(network), |it| it.0 / mtu.0);
             Ok(Tree { window: (packets * u64::from(network.placement.planes)) as usize, ..tree })
         });
-        let retries = given.transport.max_retries.unwrap_or(DEFAULT_RETRIES);
-        let max_retries = if network.transport.reliable { retries as u32 } else { 0 };
+        let max_retries = nic.map_or(network.transport.max_retries, |nic| nic.max_retries.into());
         Ok(Self { trees: trees.collect::<Result<_, Invalid>>()?, is_enabled, max_retries })
     }
 

@@ -94,7 +94,8 @@ impl<D: Lender> Outlet<'_, '_, D> {
         } else if let Some(retries) = piece.retries.checked_add(1)
             && u32::from(retries) <= network.forest.max_retries
         {
-            let timeout = wait + transport.rto(piece.retries.into());
+            let timeout =
+                wait + network.forest[piece.tree].timeout.unwrap_or(transport.rto(piece.retries.into()));
             cx.schedule(timeout, Event::Reduction(Signal::Resend(Piece { retries, ..piece })));
             cx.observe(Observation::ReductionLoss { is_final: false });
         } else {

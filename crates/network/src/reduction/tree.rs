@@ -1,14 +1,20 @@
 //! Choosing a group's tree, in any topology.
 //!
 //! Each rank's switch joins the tree at the nearest place on a shortest path to the first rank's, by the links that the fewest
-//! other trees use. The root is then the tree's centre.
+//! other trees use. The first ranks may so leave a later one only a busy link. Then further trees are tried, each avoiding the links of
+//! those before it, and the one whose busiest link has the fewest trees is kept. The root is then the tree's centre.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 
 use crate::ids::{PortId, RouterId};
 use crate::topology::{Topology, Trip};
+
+/// So many trees are tried for a group at most.
+const MOST_TRIES: u16 = 32;
+/// A link that has been tried counts as if so many more trees used it.
+const TRIED: u32 = 1 << 12;
 
 /// A switch's place in a tree.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,10 +32,12 @@ type Neighbours = HashMap<RouterId, Vec<(PortId, RouterId)>>;
 /// Some links in a row, each by the port that sends on it.
 type Path = Vec<(RouterId, PortId)>;
 
+/// How many trees use each port.
+type Uses = HashMap<(RouterId, PortId), u32>;
+
 pub struct Planner<'a> {
     topology: &'a dyn Topology,
-    /// How many trees use each port.
-    uses: HashMap<(RouterId, PortId), u32>,
+    uses: Uses,
 }
 
 impl<'a> Planner<'a> {
@@ -39,24 +47,42 @@ impl<'a> Planner<'a> {
 
     /// The tree for ranks at these switches. It fails with a rank that has no path to the first.
     pub fn plan(&mut self, homes: &[RouterId]) -> Result<HashMap<RouterId, Branch>, usize> {
-        let mut tree = Neighbours::from_iter([(homes[0], Vec::new())]);
-        for (rank, &home) in homes.iter().enumerate() {
-            for (router, port) in
-                self.way_into(&tree, Trip { at: home, to: homes[0], salt: 0 }).ok_or(rank)?
-            {
-                let wire = self.topology.wire(router, port).ok_or(rank)?;
-                for (from, port, to) in [(router, port, wire.router), (wire.router, wire.port, router)] {
-                    tree.entry(from).or_default().push((port, to));
-                    *self.uses.entry((from, port)).or_default() += 1;
-                }
+        let (mut tried, mut best) = (Uses::default(), None::<((u32, u32), Neighbours)>);
+        let uses = |link| self.uses.get(&link).copied().unwrap_or(0);
+        let least_used =
+            |&home: &RouterId| (0..self.topology.ports(home)).map(|port| uses((home, PortId(port)))).min();
+        let unavoidable = BTreeSet::from_iter(homes).into_iter().filter_map(least_used).max().unwrap_or(0);
+        for _ in 0..self.topology.shape().most_ports.clamp(1, MOST_TRIES) {
+            let tree = self.grow(homes, &tried)?;
+            let cost = links(&tree).map(uses).fold((0, 0), |(most, sum), uses| (uses.max(most), sum + uses));
+            links(&tree).for_each(|link| *tried.entry(link).or_default() += TRIED);
+            best = best.filter(|best| best.0 <= cost).or(Some((cost, tree)));
+            if cost.0 <= unavoidable {
+                break;
             }
         }
+        let (_, tree) = best.expect("one has been tried");
+        links(&tree).for_each(|link| *self.uses.entry(link).or_default() += 1);
         let mut branches = HashMap::from_iter(hang(&tree, centre(&tree, homes[0])));
         homes.iter().for_each(|home| _ = branches.entry(*home).and_modify(|branch| branch.children += 1));
         Ok(branches)
     }
 
-    fn way_into(&self, tree: &Neighbours, trip: Trip) -> Option<Path> {
+    fn grow(&self, homes: &[RouterId], tried: &Uses) -> Result<Neighbours, usize> {
+        let mut tree = Neighbours::from_iter([(homes[0], Vec::new())]);
+        for (rank, &home) in homes.iter().enumerate() {
+            let trip = Trip { at: home, to: homes[0], salt: 0 };
+            for (router, port) in self.way_into(&tree, trip, tried).ok_or(rank)? {
+                let wire = self.topology.wire(router, port).ok_or(rank)?;
+                for (from, port, to) in [(router, port, wire.router), (wire.router, wire.port, router)] {
+                    tree.entry(from).or_default().push((port, to));
+                }
+            }
+        }
+        Ok(tree)
+    }
+
+    fn way_into(&self, tree: &Neighbours, trip: Trip, tried: &Uses) -> Option<Path> {
         // For each switch that is so many links on: the least use of a way there, and that way's last link.
         let mut levels = vec![BTreeMap::from([(trip.at, (0, None))])];
         loop {
@@ -71,7 +97,8 @@ impl<'a> Planner<'a> {
             let mut next = BTreeMap::new();
             for (&at, &(uses, _)) in level {
                 for port in self.topology.next_hops(Trip { at, ..trip }).iter() {
-                    let way = (uses + self.uses.get(&(at, port)).unwrap_or(&0), Some((at, port)));
+                    let more: u32 = [&self.uses, tried].iter().filter_map(|it| it.get(&(at, port))).sum();
+                    let way = (uses.saturating_add(more), Some((at, port)));
                     let best = next.entry(self.topology.wire(at, port)?.router).or_insert(way);
                     *best = way.min(*best);
                 }
@@ -79,6 +106,10 @@ impl<'a> Planner<'a> {
             levels.push(next);
         }
     }
+}
+
+fn links(tree: &Neighbours) -> impl Iterator<Item = (RouterId, PortId)> {
+    tree.iter().flat_map(|(&router, ports)| ports.iter().map(move |&(port, _)| (router, port)))
 }
 
 /// The middle of a longest path. One of its ends is the furthest switch from any.

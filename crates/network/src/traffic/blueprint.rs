@@ -38,6 +38,8 @@ pub struct Fabric<'a> {
     pub mtu: u32,
     pub header: u32,
     pub acknowledges: bool,
+    /// The most planes that one message is spread over.
+    pub paths: u64,
 }
 
 /// How far one endpoint is from another in the fabric.
@@ -116,9 +118,33 @@ impl<'a> Blueprint<'a> {
 
     /// The endpoints that one of the pattern's own keys selects.
     pub fn selection(&mut self, key: &str, given: &Selection) -> Result<Members, Invalid> {
-        let path = format!("{}.{key}", self.keys.0);
         let mut pool = self.fabric.pool.clone();
         self.scope.selections.iter().for_each(|earlier| pool.take(earlier));
+        self.select(&pool, key, given)
+    }
+
+    /// Likewise for a key that selects some of the entry's own `endpoints`.
+    pub(super) fn subset(&mut self, key: &str, given: &Selection) -> Result<Members, Invalid> {
+        if self.members.count == self.numbering().count() {
+            return self.selection(key, given);
+        }
+        let mut pool = self.fabric.pool.only(&self.members);
+        self.scope.selections[1..].iter().for_each(|earlier| pool.take(earlier));
+        let subset = self.select(&pool, key, given)?;
+        if let Some(outside) = subset.iter().find(|&endpoint| self.members.rank_of(endpoint).is_none()) {
+            let problem =
+                format!("{} is not among `endpoints`", self.fabric.placement.names.endpoint(outside));
+            return Err(self.keys.invalid(
+                key,
+                problem,
+                "select some of those, by their numbers in the network",
+            ));
+        }
+        Ok(subset)
+    }
+
+    fn select(&mut self, pool: &Pool, key: &str, given: &Selection) -> Result<Members, Invalid> {
+        let path = format!("{}.{key}", self.keys.0);
         let members = pool.select(given, Keys(&path), &mut self.random, self.inputs)?;
         require_one_rank_each(&members, Keys(&path), given.listing_key())?;
         self.scope.selections.push(members.clone());
@@ -223,6 +249,12 @@ impl<'a> Blueprint<'a> {
         self.fabric.bandwidth
     }
 
+    /// How many planes a message takes at most, and how many there are.
+    pub(super) fn planes_of_a_flow(&self) -> [u32; 2] {
+        let planes = self.fabric.placement.planes;
+        [self.fabric.paths.clamp(1, planes.into()) as u32, planes]
+    }
+
     /// Of an endpoint's own links together.
     pub fn bandwidth_of(&self, endpoint: EndpointId) -> Bandwidth {
         self.fabric.placement.bandwidth_of(endpoint, self.fabric.topology, self.fabric.links)
@@ -247,7 +279,9 @@ impl<'a> Blueprint<'a> {
         let forwarding = forwarder.and(servers.scale_up).map_or(Time::ZERO, |switch| switch.latency);
         let in_links: f64 = path.iter().map(|&link| links[link].latency.0 as f64).sum();
         let in_routers: f64 = path.iter().rev().skip(1).map(|&link| links[link].delay.0 as f64).sum();
-        let (shape, hops) = (topology.shape(), path.len().saturating_sub(2) as f64);
+        // A link that is twice as fast as the endpoint's own counts as half a hop.
+        let weight = |&link| links[path[0]].bandwidth.0 as f64 / links[link].bandwidth.0 as f64;
+        let (shape, hops): (_, f64) = (topology.shape(), path.iter().skip(1).rev().skip(1).map(weight).sum());
         let flows_on_link = f64::from(shape.endpoints) * hops / (2.0 * shape.links.max(1) as f64);
         let crowding = flows_on_link * f64::from(placement.planes);
         Distance { latency: forwarding.0 as f64 + in_links + in_routers, crowding: crowding.max(1.0) }

@@ -64,6 +64,11 @@ impl<'a> Pool<'a> {
         Self { numbering, per_server, taken: BTreeSet::new() }
     }
 
+    /// One in which just these endpoints are free.
+    pub(super) fn only(&self, members: &Members) -> Self {
+        Self { taken: self.endpoints().filter(|&it| members.rank_of(it).is_none()).collect(), ..*self }
+    }
+
     /// Keeps later draws off these endpoints. An entry that has all of them is background traffic, and keeps none.
     pub fn take(&mut self, members: &Members) {
         if members.count < self.numbering.count() {

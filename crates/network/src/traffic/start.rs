@@ -33,12 +33,14 @@ pub fn start_entry<M: AnyNetwork>(
     let Scope { start, seed, .. } = network.traffic_scopes[entry.index()];
     let stream = (u64::from(entry.0) + 1) * STREAMS_OF_ENTRY + u64::from(me.0);
     let put_aside = seed.map(|seed| std::mem::replace(cx.random(), Random::new(seed, stream)));
-    let waits = awaited(entry.index(), me, network).is_some();
-    let role = match start {
+    let (earlier, pause) = awaited(entry.index(), me, network);
+    let waits = earlier.is_some();
+    let role = match start.max(pause) {
         Time::ZERO if !waits => at_once(cx),
         _ => network.traffic[entry.index()].start(&mut LateHost {
             entry,
             start,
+            pause,
             me,
             bandwidth,
             timers: 0,
@@ -52,22 +54,31 @@ pub fn start_entry<M: AnyNetwork>(
     Some((entry, role?))
 }
 
-/// The entry for whose end an entry waits at an endpoint. It passes over those that have no work there.
-fn awaited(entry: usize, me: EndpointId, network: &Network) -> Option<usize> {
-    let before = |&entry: &usize| network.traffic_scopes[entry].after;
-    std::iter::successors(before(&entry), before).find(|&earlier| network.traffic[earlier].finishes_at(me))
+/// The entry for whose end an entry waits at an endpoint. It passes over those that have no work there, and waits for the
+/// sum of their `start`s too.
+fn awaited(entry: usize, me: EndpointId, network: &Network) -> (Option<usize>, Time) {
+    let (mut earlier, mut pause) = (network.traffic_scopes[entry].after, Time::ZERO);
+    while let Some(idle) = earlier.filter(|&it| !network.traffic[it].finishes_at(me)) {
+        let Scope { after, start, .. } = network.traffic_scopes[idle];
+        (earlier, pause) = (after, pause.saturating_add(start));
+    }
+    (earlier, pause)
 }
 
-/// The entries that wait for the end of this one at an endpoint.
-pub fn followers(entry: EntryId, me: EndpointId, network: &Network) -> impl Iterator<Item = EntryId> {
-    let later = (entry.0 + 1..network.traffic.len() as u16).map(EntryId);
-    later.filter(move |later| awaited(later.index(), me, network) == Some(entry.index()))
+/// The entries that wait for the end of this one at an endpoint, each with the pause before its own `start` counts.
+pub fn followers(entry: EntryId, me: EndpointId, network: &Network) -> impl Iterator<Item = (EntryId, Time)> {
+    (entry.0 + 1..network.traffic.len() as u16).map(EntryId).filter_map(move |later| {
+        let (earlier, pause) = awaited(later.index(), me, network);
+        (earlier == Some(entry.index())).then_some((later, pause))
+    })
 }
 
 /// An endpoint at time zero, as such an entry sees it.
 struct LateHost<'a, 'cx, M: AnyNetwork> {
     entry: EntryId,
     start: Time,
+    /// It is added to each timer.
+    pause: Time,
     me: EndpointId,
     bandwidth: Bandwidth,
     /// How many it has set.
@@ -99,7 +110,7 @@ impl<M: AnyNetwork> Host for LateHost<'_, '_, M> {
         if self.waits {
             return;
         }
-        let timer = Event::Traffic { entry: self.entry, tag };
+        let (timer, delay) = (Event::Traffic { entry: self.entry, tag }, delay.saturating_add(self.pause));
         if self.timers < 1 << TIMER_BITS {
             self.cx.plan_numbered(u32::from(self.entry.0) << TIMER_BITS | self.timers, delay, timer);
             self.timers += 1;

@@ -11,9 +11,7 @@ fn time(study: &Study, operation: &str, packets: u64, more: &str) -> f64 {
     study.traffic(&entry).run().real("traffic/0/iteration_time_ps") / (packets * PACKET_PS) as f64
 }
 
-// Expected to fail: all rings take the ranks of one NIC.
 #[test]
-#[should_panic(expected = "is not within")]
 fn rings_use_every_nic_however_many_ranks_an_endpoint_has() {
     let study = switch(12).with(SERVERS).with("servers.endpoints = 4");
     for each in [1, 2, 4] {
@@ -23,18 +21,14 @@ fn rings_use_every_nic_however_many_ranks_an_endpoint_has() {
     }
 }
 
-// Expected to fail: the estimate takes a ring to leave each endpoint once.
 #[test]
-#[should_panic(expected = "is not within")]
 fn the_default_allreduce_suits_ranks_that_are_dealt_round_their_endpoints() {
     // Among four endpoints, each link must carry three quarters of the vector twice.
     let dealt = format!(", endpoints.list = {:?}", [0, 1, 2, 3].repeat(4));
     assert_near(time(&switch(4), "allreduce", 3200, &dealt), 1.5, 0.3);
 }
 
-// Expected to fail: the estimate counts links, and not their bandwidth.
 #[test]
-#[should_panic(expected = "is not within")]
 fn the_default_takes_no_tree_with_few_fast_uplinks_for_a_tapered_one() {
     let study = Study::new("topology = { kind = 'clos', children = [16, 4], parents = [1, 1] }")
         .with("links.bandwidth = { endpoint = '100Gbps', global = '1600Gbps' }\nrouter.buffer = '1MiB'");
@@ -70,17 +64,13 @@ fn a_large_double_tree_takes_the_time_of_its_formula() {
     );
 }
 
-// Expected to fail: the estimate makes `pairwise` seem quicker than it is, and `direct` slower.
 #[test]
-#[should_panic(expected = "is not within")]
 fn the_default_alltoall_among_servers_takes_the_time_of_what_leaves_a_server() {
     let study = ethernet(&switch(16)).with(SERVERS);
     assert_near(time(&study, "alltoall", 6400, ""), 0.5, 0.2);
 }
 
-// Expected to fail: all of a server's ranks send to the same far rank first.
 #[test]
-#[should_panic(expected = "is not within")]
 fn a_direct_alltoall_among_servers_takes_the_time_of_what_leaves_a_server() {
     for (ranks, share) in [(16, 0.5), (32, 0.75)] {
         assert_near(

@@ -24,9 +24,7 @@ fn ultra_ethernet(latency: &str) -> Study {
     .traffic(&format!("{SUM}, endpoints.count = 8"))
 }
 
-// Expected to fail: it has the 8 retries of `reliable`.
 #[test]
-#[should_panic(expected = "is not within")]
 fn a_reduction_has_as_many_retries_as_its_transport() {
     let flap =
         ultra_ethernet("50ns").fault("kind = 'link-down', endpoint = 3, at = '5us', repair_at = '400us'");
@@ -35,18 +33,14 @@ fn a_reduction_has_as_many_retries_as_its_transport() {
     assert_eq!(time(&flap), time(&flap.with("transport.max_retries = 100")));
 }
 
-// Expected to fail: it has the timeout of the network's longest path.
 #[test]
-#[should_panic(expected = "is not within")]
 fn a_long_link_that_a_reduction_does_not_take_leaves_its_timeout_alone() {
     let [near, far] =
         ["500ns", "500us"].map(|latency| time(&ultra_ethernet(latency).with("links.loss = 0.001")));
     assert_near(far, near, 0.0);
 }
 
-// Expected to fail: its packets wait behind all that a credit router has booked.
 #[test]
-#[should_panic(expected = "is not within")]
 fn a_reduction_gets_every_other_turn_of_a_link_with_a_backlog() {
     let flood = "kind = 'incast', to = [0], endpoints.first = 8, arrivals = 'together', messages = 1, size = '1200kB'";
     let study = switch(16)
@@ -54,9 +48,7 @@ fn a_reduction_gets_every_other_turn_of_a_link_with_a_backlog() {
     assert_near(time(&study), 2.0 * VECTOR_PS, 0.05);
 }
 
-// Expected to fail: the first two ranks choose the spine.
 #[test]
-#[should_panic(expected = "is not within")]
 fn trees_take_spines_of_their_own_in_whatever_order_their_ranks_are() {
     for turn in 0..3 {
         let groups = (0..4).flat_map(|group| {
@@ -70,9 +62,7 @@ fn trees_take_spines_of_their_own_in_whatever_order_their_ranks_are() {
     }
 }
 
-// Expected to fail: in servers with no switch, each rank sends the whole vector.
 #[test]
-#[should_panic(expected = "is not within")]
 fn the_ranks_of_an_endpoint_send_the_vector_over_its_link_once() {
     let study = switch(8).traffic(&format!("{SUM}, ranks_per_endpoint = 4"));
     for servers in ["", "servers.endpoints = 2"] {

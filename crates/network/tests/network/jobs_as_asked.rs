@@ -5,9 +5,7 @@ use crate::chakra_writer::Node;
 use crate::study::*;
 
 /// DeepSeek-V3's Technical Report, section 4.2: 128 heads, with queries and keys of 128 + 64 elements and values of 128.
-// Expected to fail: a pair costs 4 × `hidden`.
 #[test]
-#[should_panic(expected = "is not within")]
 fn a_pair_of_tokens_costs_what_the_presets_heads_need() {
     const TOKENS: f64 = 16384.0;
     for (preset, split, operations) in
@@ -27,9 +25,7 @@ fn a_pair_of_tokens_costs_what_the_presets_heads_need() {
     }
 }
 
-// Expected to fail: `hidden` drops the preset's `attention_weights`.
 #[test]
-#[should_panic(expected = "is not within")]
 fn writing_out_a_value_of_a_preset_changes_nothing() {
     let rate = |key: &str| {
         let entry = format!(
@@ -43,9 +39,7 @@ fn writing_out_a_value_of_a_preset_changes_nothing() {
     }
 }
 
-// Expected to fail: `prefill` is drawn from the whole network.
 #[test]
-#[should_panic(expected = "is not within")]
 fn an_inference_job_keeps_to_its_endpoints() {
     let service = |prefill: &str| {
         switch(16).with("host.flops = 5e14").traffic(&format!(
@@ -59,9 +53,7 @@ fn an_inference_job_keeps_to_its_endpoints() {
     assert_eq!(service("count = 4").build().err().expect("it is refused").key, "traffic.0.prefill");
 }
 
-// Expected to fail: the `start` of an entry that is passed over is dropped.
 #[test]
-#[should_panic(expected = "is not within")]
 fn an_entry_waits_for_the_starts_of_those_that_it_follows_and_has_no_part_in() {
     let sum = "kind = 'allreduce', size = '8B'";
     let half = format!("{sum}, endpoints.count = 4, start = '1ms'");
@@ -81,9 +73,7 @@ fn sends_and_computes() -> Study {
     trace(&[&sender, &[Node::receive(0, 600_000), Node::receive(0, 600_000)]])
 }
 
-// Expected to fail: a send is timed at the rate of all planes.
 #[test]
-#[should_panic(expected = "is not within")]
 fn a_chakra_send_lasts_as_long_as_the_planes_that_it_takes_need() {
     let planes = sends_and_computes().with("topology.planes = 4");
     for (study, planes_taken) in [

@@ -18,12 +18,14 @@ pub fn preferring(
 ) -> Collective {
     let &Layout { ranks, spread, .. } = layout;
     match wanted.filter(|wanted| operation.algorithms().contains(wanted) && wanted.suits(ranks)) {
-        // Without a scale-up switch, a server's ranks gain nothing by going to each other first.
-        Some(algorithm @ Algorithm::InNetwork)
-            if entry.servers().scale_up.is_none() && entry.servers().size > 1 =>
-        {
-            Collective { operation, algorithm, vector, ranks, spread: Spread { per_server: 1, ..spread } }
-        }
+        // Without a scale-up switch, a server's endpoints gain nothing by going to each other first.
+        Some(algorithm @ Algorithm::InNetwork) if entry.servers().scale_up.is_none() => Collective {
+            operation,
+            algorithm,
+            vector,
+            ranks,
+            spread: Spread { per_server: layout.per_endpoint, ..spread },
+        },
         Some(algorithm) => Collective { operation, algorithm, vector, ranks, spread },
         None => tuner::quickest(operation, vector, layout, entry),
     }

@@ -158,6 +158,8 @@ pub struct Step {
     /// The phase's ranks are so far apart in the group, from this place on.
     stride: u32,
     base: u32,
+    /// In a direct exchange among servers: the rank, and how many each server has.
+    in_server: Option<(u32, u32)>,
     /// Of each message, sent or received.
     pub size: Bytes,
     phase: Phase,
@@ -169,7 +171,15 @@ pub struct Step {
 impl Step {
     /// The places in the group that it sends to.
     pub fn peers(&self) -> impl Iterator<Item = u32> {
-        let run = (0..self.part.sends).map(|nth| (self.part.first_peer + nth) % self.phase.ranks);
+        let run = (0..self.part.sends).map(|nth| match self.in_server {
+            // It takes a server at a time, from its own place there. So no two ranks have the same receiver at once, though the
+            // blocks that stay in a server take no time on its NICs. Those come last.
+            Some((rank, size)) => {
+                let nth = nth + u32::from(nth >= self.phase.ranks - size);
+                (rank / size + 1 + nth / size) * size % self.phase.ranks + (rank + nth) % size
+            }
+            None => (self.part.first_peer + nth) % self.phase.ranks,
+        });
         run.chain(self.part.other_peers.iter().copied()).map(|peer| self.base + peer * self.stride)
     }
 
@@ -315,6 +325,8 @@ impl Collective {
                 if among == Among::Leaders && base > 0 { Part::default() } else { phase.part(rank, step) };
             return Some(Step {
                 is_paced: part.sends > 0 && phase.chain_link(rank) == Some(0) && self.spread.servers > 1,
+                in_server: (among == Among::All && phase.exchange == Exchange::Direct)
+                    .then_some((rank, self.spread.per_server)),
                 part,
                 stride,
                 base,

@@ -14,8 +14,10 @@ pub struct Layout {
     pub spread: Spread,
     /// The ranks that share the first one's endpoint, and so its link.
     pub sharing: u32,
-    /// From the first rank to those 1, 2, 4… places on.
-    pub doublings: Vec<Distance>,
+    /// Each run of so many ranks is on one endpoint.
+    pub per_endpoint: u32,
+    /// From the first rank to those 1, 2, 4… places on, unless ranks that far apart do without the fabric.
+    pub doublings: Vec<Option<Distance>>,
     pub all: Circle,
     /// Of the ranks that have the first place in their servers.
     pub rail: Circle,
@@ -32,13 +34,15 @@ pub struct Circle {
 
 impl Layout {
     pub fn new<G: IntoIterator<Item = u32>>(groups: impl IntoIterator<Item = G>, entry: &Blueprint) -> Self {
-        let (servers, mut widest) = (entry.servers(), Vec::new());
+        let (servers, mut widest, mut per_endpoint) = (entry.servers(), Vec::new(), 0);
         let mut spread = Spread { per_server: 0, servers: 0, rings: 1 };
         for group in groups {
             let group = Vec::from_iter(group.into_iter().map(|rank| entry.members.at(rank)));
             for run in group.chunk_by(|&a, &b| servers.server_of(a) == servers.server_of(b)) {
                 spread.per_server = greatest_common_divisor(spread.per_server, run.len() as u32);
             }
+            let runs = group.chunk_by(|a, b| a == b).map(|run| run.len() as u32);
+            per_endpoint = runs.fold(per_endpoint, greatest_common_divisor);
             let places = rings::by_server(&group, servers);
             spread.rings = spread.rings.max(rings::count(&places));
             if places.len() as u32 > spread.servers {
@@ -46,13 +50,19 @@ impl Layout {
             }
         }
         let sharing = entry.members.ranks_at(widest[0]).len() as u32;
-        let powers = (0..widest.len().next_power_of_two().ilog2()).map(|power| widest[1 << power]);
+        let powers = (0..widest.len().next_power_of_two().ilog2()).map(|power| 1 << power);
+        let doubling = |apart: usize| {
+            let mut pairs =
+                (0..SAMPLES).filter_map(|rank| Some((*widest.get(rank)?, *widest.get(rank ^ apart)?)));
+            pairs.any(|pair| is_in_fabric(pair, entry)).then(|| entry.distance(widest[0], widest[apart]))
+        };
         let rail = Vec::from_iter(widest.iter().copied().step_by(spread.per_server as usize));
         Self {
             ranks: widest.len() as u32,
-            spread: Spread { rings: spread.rings.div_ceil(sharing), ..spread },
+            spread,
+            per_endpoint,
             sharing,
-            doublings: powers.map(|to| entry.distance(widest[0], to)).collect(),
+            doublings: powers.map(doubling).collect(),
             all: Circle::new(&widest, entry),
             rail: Circle::new(&rail, entry),
         }
@@ -63,8 +73,7 @@ impl Circle {
     fn new(ranks: &[EndpointId], entry: &Blueprint) -> Self {
         let (count, sampled) = (ranks.len(), ranks.len().min(SAMPLES));
         let hops = (0..sampled).map(|place| (ranks[place], ranks[(place + 1) % count]));
-        let in_fabric =
-            hops.filter(|&(from, to)| from != to && entry.servers().switch_between(from, to).is_none());
+        let in_fabric = hops.filter(|&hop| is_in_fabric(hop, entry));
         let latencies = Vec::from_iter(in_fabric.map(|(from, to)| entry.distance(from, to).latency));
         let latency = latencies.iter().sum::<f64>() / latencies.len().max(1) as f64;
         // The last is far in a mesh or a tree, and the middle one in a torus.
@@ -75,6 +84,10 @@ impl Circle {
             furthest: if middle.latency > last.latency { middle } else { last },
         }
     }
+}
+
+fn is_in_fabric((from, to): (EndpointId, EndpointId), entry: &Blueprint) -> bool {
+    from != to && entry.servers().switch_between(from, to).is_none()
 }
 
 fn greatest_common_divisor(a: u32, b: u32) -> u32 {

@@ -154,20 +154,41 @@ pub enum Resource {
     Host,
     Storage,
     Nic,
+    /// The NIC, for a flow to a rank that keeps to some of its planes. It has room for so many such flows `abreast`.
+    Flow {
+        to: u32,
+        abreast: u32,
+    },
     ScaleUpPort,
 }
 
 /// When a rank's processor and each of its other resources are free.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, Portable)]
-pub struct Bookings([Time; 5]);
+pub struct Bookings {
+    free_at: [Time; 5],
+    /// By the rank that each leads to.
+    flows: Vec<(u32, Time)>,
+}
 
 impl Bookings {
     /// Books the processor, or another resource, for the first free `time` from `now` on. Returns when that begins.
     pub fn book(&mut self, resource: Option<Resource>, now: Time, time: Time) -> Time {
-        let free_at = &mut self.0[resource.map_or(0, |resource| resource as usize + 1)];
-        let start = now.max(*free_at);
-        *free_at = start.saturating_add(time);
-        start
+        let (place, abreast): (_, u64) = match resource {
+            None => (0, 1),
+            Some(Resource::Host) => (1, 1),
+            Some(Resource::Storage) => (2, 1),
+            Some(Resource::Nic) => (3, 1),
+            Some(Resource::Flow { abreast, .. }) => (3, abreast.into()),
+            Some(Resource::ScaleUpPort) => (4, 1),
+        };
+        let start = now.max(self.free_at[place]);
+        self.free_at[place] = start.saturating_add(Time(time.0 / abreast));
+        let Some(Resource::Flow { to, .. }) = resource else { return start };
+        let behind = self.flows.iter().find(|flow| flow.0 == to).map_or(now, |flow| flow.1.max(now));
+        let end = behind.saturating_add(time).max(self.free_at[place]);
+        self.flows.retain(|&(peer, free_at)| peer != to && free_at > now);
+        self.flows.push((to, end));
+        end - time
     }
 }
 

@@ -18,10 +18,6 @@ const MOST_DIRECT_RANKS: u32 = 128;
 /// The chunks that a rank of a double tree waits for in a step: its own four, and others that they queue behind.
 const DOUBLE_TREE_CHUNKS: f64 = 5.0;
 
-/// In a direct exchange the s ranks of a server all send to the same rank first. Messages of this size overflow a
-/// usual buffer then, and take about √s times as long.
-const BLOCKING_SIZE: Bytes = Bytes(128 << 10);
-
 pub fn quickest(operation: Operation, vector: Bytes, layout: &Layout, entry: &Blueprint) -> Collective {
     let (&Layout { ranks, spread, .. }, tuner) = (layout, Tuner { layout, entry });
     let by = |algorithm| Collective { operation, algorithm, vector, ranks, spread };
@@ -69,27 +65,35 @@ impl Tuner<'_, '_> {
     }
 
     fn phase(&self, among: Among, phase: &Phase, rings: u32) -> f64 {
-        let Layout { spread, sharing, doublings, all, rail, .. } = self.layout;
+        let Layout { spread, sharing, per_endpoint, doublings, all, rail, .. } = self.layout;
         let on_rail = matches!(among, Among::Rail | Among::Leaders);
         // Each run of so many of the phase's ranks is on one endpoint or scale-up switch.
-        let servers = self.entry.servers();
-        let run =
-            if on_rail || servers.scale_up.is_none() && servers.size > 1 { 1 } else { spread.per_server };
+        let run = match self.entry.servers().scale_up {
+            _ if on_rail => 1,
+            Some(_) => spread.per_server,
+            None => *per_endpoint,
+        };
         let &Circle { local_share, next, furthest } = if on_rail || rings > 1 { rail } else { all };
         let (ranks, steps) = (f64::from(phase.ranks), f64::from(phase.steps()));
-        // A ring through all ranks leaves an endpoint only once.
+        // A ring through all ranks leaves an endpoint once for each run of its ranks.
         let is_one_ring =
             among == Among::All && matches!(phase.exchange, Exchange::Ring | Exchange::Chain(_));
-        let senders = if is_one_ring || among == Among::Leaders { 1.0 } else { f64::from(*sharing) };
+        let senders = match () {
+            () if is_one_ring && rings > 1 => 1.0,
+            () if is_one_ring || among == Among::Leaders => f64::from(sharing / per_endpoint),
+            () => f64::from(*sharing),
+        };
         let over = |distance: Distance, step| {
             let distance = Distance { crowding: senders * distance.crowding, ..distance };
             self.transfer(phase, step, (run < phase.ranks).then_some(distance))
         };
         let (local, far) = (self.transfer(phase, 0, None), over(furthest, 0));
         let doubling = |step| match phase.power(step) {
-            power if run.is_multiple_of(2 * power) => self.transfer(phase, step, None),
             _ if on_rail => over(furthest, step),
-            power => over(doublings[power.ilog2() as usize], step),
+            power => match doublings[power.ilog2() as usize].filter(|_| !run.is_multiple_of(2 * power)) {
+                Some(distance) => over(distance, step),
+                None => self.transfer(phase, step, None),
+            },
         };
         let sum = |each: &dyn Fn(u32) -> f64| (0..phase.steps()).map(each).sum::<f64>();
         let [local_peers, far_peers] = [run - 1, phase.ranks - run].map(f64::from);
@@ -113,13 +117,9 @@ impl Tuner<'_, '_> {
                     }
                 }
             }
-            Exchange::Pairwise => local_peers * local.alone + far_peers * far.alone,
-            Exchange::Direct => {
-                let blocked = (phase.size(0).0 as f64 / BLOCKING_SIZE.0 as f64).min(1.0);
-                let slowdown = 1.0 + blocked * (f64::from(run).sqrt() - 1.0);
-                local.burst(local_peers).max(far.burst(far_peers * slowdown))
-            }
-            Exchange::Star(_) => local.burst(local_peers).max(far.burst(far_peers)),
+            // In every step some rank's peer is far, and the others soon wait for it.
+            Exchange::Pairwise => steps * far.alone,
+            Exchange::Direct | Exchange::Star(_) => local.burst(local_peers).max(far.burst(far_peers)),
             Exchange::Binomial(_) | Exchange::Subtrees(_) | Exchange::Butterfly(..) => {
                 sum(&|step| doubling(step).alone)
             }

@@ -100,7 +100,13 @@ impl Work {
             Some(switch) => (Resource::ScaleUpPort, switch.bandwidth.time_for(size)),
             None => {
                 let headers = entry.header().0.saturating_mul(size.0.div_ceil(entry.mtu().0));
-                (Resource::Nic, entry.bandwidth_of(from).time_for(Bytes(size.0.saturating_add(headers))))
+                let ([taken, planes], all) = (entry.planes_of_a_flow(), entry.bandwidth_of(from));
+                let flow = Resource::Flow { to: ranks[1], abreast: planes.div_ceil(taken) };
+                let rate = warpsim_model::Bandwidth(all.0 * u64::from(taken) / u64::from(planes));
+                (
+                    if taken < planes { flow } else { Resource::Nic },
+                    rate.time_for(Bytes(size.0.saturating_add(headers))),
+                )
             }
         };
         Task::Occupy(port, time)

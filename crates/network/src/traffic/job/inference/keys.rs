@@ -137,9 +137,9 @@ impl ServingKeys {
         let [(first_key, Some(first)), (key, second)] = roles else {
             return Ok(vec![("endpoints", entry.members.clone())]);
         };
-        let first = entry.selection(first_key, first)?;
+        let first = entry.subset(first_key, first)?;
         let second = match second {
-            Some(second) => entry.selection(key, second)?,
+            Some(second) => entry.subset(key, second)?,
             None => entry.members.without(&first).ok_or_else(|| {
                 entry.keys.invalid(
                     first_key,
