@@ -11,3 +11,5 @@
 **Cost.** None. If all three die between the commit and the sending, the command still fails, and works when it is given again.
 
 **Checked independently.** `partial.json` was right in six launches with three or four of nine hosts down.
+
+**Second fix.** The launcher now starts the hosts again, twice at most, if the parts have not come: `hosts_that_end_before_they_have_sent_the_partial_result_are_started_again`.

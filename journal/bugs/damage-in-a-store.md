@@ -1,0 +1,13 @@
+# A damaged piece in a store sent the run back to zero
+
+**How it showed.** Found by an independent test of commits. Commits that listed the piece went on. At the end it could not be read, and all was computed again.
+
+**Cause.** A piece had one copy in a store, which was not read until the end. Every later checkpoint lists it.
+
+**Fix.** Its writer keeps a spare on its own disk, from which the next epoch's usual repair replaces it. The leader also reads the store's pieces and records again, with the code that does so for disks.
+
+**Test.** `store_damage` in the cluster suite. The older test of a piece that is lost from the store now removes the spare too, since it waits for `recomputing`.
+
+**Cost.** Rows are written twice, side by side, and take room in DIR. A host that is short of room keeps no more spares, and says so. The leader reads up to 8 MiB a second from the store.
+
+Reading again, with no spare, was not built. Only two checkpoints are kept, so even damage that is found at once would cost the whole run. Checkpoint files have no spare: the loss of one costs the work since the one before.

@@ -1,0 +1,13 @@
+# A run whose name in its store changed took commits back
+
+**How it showed.** Found by an independent test of the operator's tools. A run that had been started by hand gained a launcher, on a machine that had missed its last commits, and printed lower ones. A moved run that was past its `--until` computed from zero.
+
+**Cause.** The store counted as read once the id was found under any name, but that part's last commit was learnt only by copying its checkpoint. None was copied past `--until`, or past a time to be kept.
+
+**Fix.** Each id comes with its part's last commit, which is a floor if any disk remembers the id. A checkpoint is copied up to where the run will really stop.
+
+**Test.** The first two in `cluster/renamed_runs.rs`.
+
+**Cost.** One more listing for each other part, at the start. A copy of a folder counts as the same run as its original unless it is given a `--run-name`.
+
+**Still open.** A clone of a whole disk prunes the original's checkpoints, and a run that has lost its disk leaves some behind. Each is an expected failure in that file, and neither was attempted.
