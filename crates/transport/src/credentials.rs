@@ -107,3 +107,24 @@ impl Credentials {
         (client, server)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_that_is_not_always_valid_is_another_versions() {
+        let Credentials { authority, key, .. } = Credentials::derive(&Secret::generate());
+        let (old, mut roots) =
+            (CertificateParams::default().signed_by(&key, &authority).unwrap(), RootCertStore::empty());
+        roots.add(authority.der().clone()).unwrap();
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.into(), aws_lc_rs::default_provider().into());
+        let verdict = verifier.build().unwrap().verify_client_cert(
+            old.der(),
+            &[],
+            StoppedClock.current_time().unwrap(),
+        );
+        assert_eq!(crate::dial::mismatch_of(&verdict.unwrap_err()), crate::Mismatch::Protocol);
+    }
+}

@@ -237,15 +237,8 @@ impl Network {
             match self.connector.with_alpn(vec![self.passes.issue()]).connect(name, buffered(stream)).await {
                 Ok(stream) => stream,
                 Err(error) => {
-                    return match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-                        // This release's certificates are always valid, whatever their secret.
-                        Some(rustls::Error::InvalidCertificate(
-                            rustls::CertificateError::NotValidYetContext { .. },
-                        )) => Ok(Err(Mismatch::Protocol)),
-                        Some(rustls::Error::InvalidCertificate(_)) => Ok(Err(Mismatch::Secret)),
-                        Some(_) => Ok(Err(Mismatch::Protocol)),
-                        None => Err(error),
-                    };
+                    let mismatch = error.get_ref().and_then(|cause| cause.downcast_ref()).map(mismatch_of);
+                    return mismatch.map(Err).ok_or(error);
                 }
             };
         let socket = stream.get_ref().0.get_ref();
@@ -258,6 +251,17 @@ impl Network {
         link.send_value(&ours).await?;
         let theirs = postcard::from_bytes(&link.receive().await?).map_err(|_| Mismatch::Protocol);
         Ok(theirs.and_then(|theirs| ours.check(&theirs)).map(|()| link))
+    }
+}
+
+pub(crate) fn mismatch_of(error: &rustls::Error) -> Mismatch {
+    match error {
+        // This version's certificates are always valid, whatever their secret.
+        rustls::Error::InvalidCertificate(rustls::CertificateError::NotValidYetContext { .. }) => {
+            Mismatch::Protocol
+        }
+        rustls::Error::InvalidCertificate(_) => Mismatch::Secret,
+        _ => Mismatch::Protocol,
     }
 }
 
