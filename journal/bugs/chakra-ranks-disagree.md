@@ -18,3 +18,5 @@ Every other job chooses once for a group.
 by their places. They are now numbered by id, and only matched between ranks by place, as documented. Test: `ties_and_streams_go_by_the_nodes_ids_and_not_by_the_order_of_the_file`.
 
 **Cost.** Such a trace takes twice as long to compile. A trace without metadata on a part of a network needs `endpoints = { count = N }`.
+
+**Checked independently.** Chaining a stream by id only moved the false cycle, to a kernel that depends on a higher id. Streams now follow the dependencies first: `a_stream_keeps_to_its_kernels_dependencies_whatever_their_ids`.

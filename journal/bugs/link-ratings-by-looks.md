@@ -17,3 +17,5 @@ nobody but the user knows whether `Throughput` is the link's. DOT is flattened b
 **Tests.** `topology_ratings.rs`, which gives each case in all three formats. All ten failed before the fix.
 
 **Cost.** A column such as `Throughput`, with units in its cells, is no longer read, and must be renamed.
+
+**Checked independently.** The first fix refused `lat,lon`. A name that is not a usual one now counts only if it has a unit, or its value does.

@@ -22,3 +22,5 @@
 **Tests.** `topology_nodes.rs`. All failed before the fix.
 
 **Cost.** Files of the first two kinds are refused.
+
+**Checked independently.** The first fix missed `Rack #1 ToR`, and refused comments behind `r1` and `e0`, which are no names. Both are mended, with cases in the same test.

@@ -12,3 +12,5 @@ Numbers and positions were not given two types: a search for arithmetic on endpo
 **Tests.** `renumbering.rs`, which failed before the fix.
 
 **Cost.** A binary search for each message's two servers, only where numbers have gaps.
+
+**Checked independently.** With servers by position, hosts that were declared without a cable shifted later ones into other servers. Such a server is now refused: `hosts_without_cables_shift_no_others_into_another_server`.

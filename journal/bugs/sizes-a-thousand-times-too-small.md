@@ -11,6 +11,9 @@ A list of flows is refused if a port is none, or if every size is below its star
 
 **Limit.** Of a list of messages that is read in several pieces, only the first is searched for decimal commas.
 
-**Tests.** The last three of `table_files.rs`, which failed before the fix.
+**Tests.** In `table_files.rs`, those of points, of units above a distribution and of flows with stops, which failed before the fix.
 
 **Cost.** A table that has commas inside cells is read twice.
+
+**Checked independently.** The first fix took the title `Flows under 10 KB, web search` for a heading in kilobytes, which was a new wrong result. It also looked at only one line.
+A unit is now read only from what is plainly a column's name, and a hint in any line above is refused: `a_title_changes_no_size_and_a_hint_at_a_unit_counts_in_any_line_above_the_rows`.

@@ -6,7 +6,10 @@
 
 **Cause.** The guide's own spelling of a name won over any other, though the guide says that two such columns are refused.
 
-**Fix.** `Column::candidates` has no such preference, for any table or graph.
+**Fix.** `Column::candidates` has no such preference for a quantity, in any table or graph.
+
+**Checked independently.** The first fix had none for any column. That refused `rank,endpoint,host` and `size,probability,cdf`, whose other names mean other things.
+It also showed that a heading in a comment was dropped in silence if it named a column twice, which is now refused.
 
 **Test.** `a_list_of_messages_that_might_be_misread_is_refused`. One case of another test had `size` beside `bytes`, and now has `size_class`.
 

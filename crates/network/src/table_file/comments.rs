@@ -47,6 +47,7 @@ pub fn heading_above<const N: usize>(
             // Whether it is a heading or a sentence, the rows mean the same.
             Ok(Some(heading)) if is_plain(&heading) => continue,
             Ok(Some(_)) => {}
+            Err(_) if fits => {}
             _ if fits && named >= 2 => {}
             _ => continue,
         }

@@ -62,6 +62,11 @@ impl Column {
         if found.iter().any(is_clear) {
             found.retain(is_clear);
         }
+        // `host` beside `endpoint` is another thing, but `start` beside `time` may be the one that is meant.
+        let is_own = |&(place, _): &(usize, Naming)| cells[place].eq_ignore_ascii_case(self.names[0]);
+        if self.unit.is_none() && found.iter().any(is_own) {
+            found.retain(is_own);
+        }
         found
     }
 

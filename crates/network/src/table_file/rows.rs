@@ -3,6 +3,7 @@
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder, Terminator};
 use smallvec::SmallVec;
 
+use super::cell;
 use crate::text_file::{Flaw, at};
 
 /// A table's separator and its heading are looked for in so many rows.
@@ -162,14 +163,14 @@ impl<'t> Rows<'t> {
     }
 }
 
-/// Whether the text `after` a `#` reads like the rest of the cell `before` it: it follows without a space, or is a
-/// number, or has further cells.
+/// Whether the text `after` a `#` reads like the rest of the cell `before` it: it follows without a space, or is one word
+/// that is a number or has further cells behind it.
 fn may_go_on(before: &str, after: &str, separator: u8) -> bool {
     let (rest, next) = after.split_once(char::from(separator)).unwrap_or((after, " "));
-    let is_attached = !before.ends_with(char::is_whitespace) && after.starts_with(char::is_alphanumeric);
-    !before.trim_end().ends_with('"')
-        && (is_attached
-            || separator != BLANK && (rest.trim().parse::<u64>().is_ok() || !next.starts_with(' ')))
+    let is_a_word = !rest.trim().contains(' ') && (cell::is_numeric(rest.trim()) || !next.starts_with(' '));
+    let has_ended =
+        before.trim_end().ends_with('"') || separator == BLANK && before.ends_with(char::is_whitespace);
+    !has_ended && (after.starts_with(char::is_alphanumeric) || separator != BLANK && is_a_word)
 }
 
 /// Quotes are left over if a space stands before them.

@@ -113,6 +113,12 @@ impl Graph {
         blueprint.names = std::mem::take(&mut wiring.names);
         blueprint.servers.endpoints = blueprint.servers.endpoints.or(wiring.servers.endpoints);
         blueprint.servers.scale_up = blueprint.servers.scale_up.or(wiring.servers.scale_up);
+        let size = blueprint.servers.endpoints.filter(|&size| size > 1);
+        if let Some(endpoint) = size.and_then(|size| wiring.gap_in_a_server(size as usize)) {
+            let problem =
+                format!("endpoint {endpoint} of {path} has no link, and the rest of its server has");
+            return Err(KEYS.invalid("file", problem, "give it one, or leave the whole server out"));
+        }
         if given.endpoints_per_router.is_some() && !wiring.endpoints.is_empty() {
             blueprint.inputs.ignore("topology.endpoints_per_router", &format!("{path} names the endpoints"));
         }

@@ -2,7 +2,7 @@
 
 use warpsim_model::Bytes;
 
-use crate::table_file::{Column, Table, cell, words};
+use crate::table_file::{Column, Naming, Table, cell, words};
 use crate::text_file::{Flaw, at};
 
 pub const FORM: &str = "write a size in bytes and the share of messages that are no larger, as in `4096 0.5`, \
@@ -11,19 +11,7 @@ const UNIT: &str = "give the distribution a `unit`, such as \"1460B\" for packet
 const HEADING: &str = "begin with a heading that calls one column `size` and one `cdf`";
 
 /// Units whose bytes only the scenario can tell.
-const OTHER_UNITS: [&str; 11] = [
-    "packets",
-    "pkts",
-    "flits",
-    "cells",
-    "segments",
-    "frames",
-    "bits",
-    "kbytes",
-    "kilobytes",
-    "mbytes",
-    "megabytes",
-];
+const COUNTED: [&str; 7] = ["packet", "pkt", "flit", "cell", "segment", "frame", "bit"];
 
 const SIZE: usize = 0;
 const COLUMNS: [Column; 2] = [
@@ -71,11 +59,10 @@ pub fn parse(text: &str, unit: Option<Bytes>) -> Result<Points, Flaw> {
     if unit.is_none() {
         table.check_units(&[SIZE], UNIT)?;
     }
-    let unit = match (unit, &table.heading) {
-        (Some(Bytes(unit)), _) => Some(unit),
-        (None, Some(heading)) => heading.unit(SIZE),
-        (None, None) => unit_above(text, &table)?,
-    };
+    let unit = unit.map(|unit| unit.0).or_else(|| unit_of_column(&table));
+    if unit.is_none() {
+        check_lines_above(text, &table)?;
+    }
     let (places, doubts_points) = (table.places(), table.doubts_points());
     let doubts_sizes = doubts_points || unit.is_none_or(|unit| unit == 1) && table.doubts_points_in_counts();
     let (mut file, mut middles) =
@@ -122,30 +109,47 @@ pub fn parse(text: &str, unit: Option<Bytes>) -> Result<Points, Flaw> {
     Ok(file)
 }
 
-/// The line above the rows may have their unit, though it is not understood as a heading.
-fn unit_above(text: &str, table: &Table<2>) -> Result<Option<u64>, Flaw> {
-    let last_title = table.titles.last();
-    let is_above =
-        |&(line, text): &(u32, &str)| text.starts_with('#') || last_title.is_some_and(|it| line <= it.line);
+/// A heading that is not understood as a whole may still have it, as in `size_kB,below`, `Length (KB),F(x)` and `KB,CDF`.
+fn unit_of_column(table: &Table<2>) -> Option<u64> {
+    if let Some(heading) = &table.heading {
+        return heading.unit(SIZE);
+    }
+    let (first, others) = table.titles.last()?.cells.split_first()?;
+    let in_brackets = first.strip_suffix([')', ']']).and_then(|rest| rest.rsplit_once(['(', '[']));
+    let word = match others {
+        [share] => in_brackets.map(|(_, unit)| unit).or(COLUMNS[1].naming(share).map(|_| first.as_str())),
+        _ => None,
+    };
+    let word = word.filter(|word| word.starts_with(char::is_alphabetic));
+    COLUMNS[SIZE].naming(first).and_then(Naming::unit).or_else(|| cell::size_unit(word?))
+}
+
+/// Refuses to take the sizes for bytes if a title or a comment above them hints at another unit.
+fn check_lines_above(text: &str, table: &Table<2>) -> Result<(), Flaw> {
+    let last = table.heading.as_ref().map(|it| it.line).max(table.titles.last().map(|it| it.line));
     let lines =
         (1..).zip(text.lines().map(str::trim)).filter(|(_, text)| text.contains(char::is_alphanumeric));
-    let Some((line, above)) = lines.take_while(is_above).last() else { return Ok(None) };
-    // As in `Flow length (KB),F(x)`.
-    let first = last_title.filter(|title| title.row().width() > 1).map(|title| words(&title.cells[0]));
-    if let Some(unit) = first.and_then(|words| cell::size_unit(words.last()?)) {
-        return Ok(Some(unit));
+    let (mut multiple, mut counted, mut says_bytes) = (None, None, false);
+    for (line, text) in lines.take_while(|&(line, text)| text.starts_with('#') || Some(line) <= last) {
+        let words = [vec![""], words(text), vec![""]].concat();
+        // One that follows a number is that number's, as in `mean 3 kB`.
+        for &[_, word, next] in words.array_windows::<3>().filter(|[before, ..]| !cell::is_numeric(before)) {
+            let lower = word.to_lowercase();
+            let singular = lower.strip_suffix('s');
+            let thing = singular.or(next.eq_ignore_ascii_case("count").then_some(&lower));
+            if singular.unwrap_or(&lower) == "byte" {
+                says_bytes = true;
+            } else if lower.contains("byte") || !cell::is_numeric(word) && cell::size_unit(word) > Some(1) {
+                multiple.get_or_insert((line, word));
+            } else if thing.is_some_and(|thing| COUNTED.contains(&thing)) {
+                counted.get_or_insert((line, word));
+            }
+        }
     }
-    let is_unit = |word: &str| {
-        word.starts_with(char::is_alphabetic) && cell::size_unit(word).is_some_and(|bytes| bytes > 1)
-            || OTHER_UNITS.iter().any(|unit| unit.eq_ignore_ascii_case(word))
-    };
-    // One that follows a number is that number's, as in `mean 3 kB`.
-    let words = words(above);
-    let mut pairs = [""].iter().chain(&words).zip(&words);
-    match pairs.find(|(before, word)| !cell::is_numeric(before) && is_unit(word)) {
-        Some((_, word)) => Err(at(line, UNIT)(format!("`{word}` may be the unit of the sizes"))),
-        None => Ok(None),
-    }
+    let hint = multiple.or(counted.filter(|_| !says_bytes));
+    hint.map_or(Ok(()), |(line, word)| {
+        Err(at(line, UNIT)(format!("`{word:.40}` may be the unit of the sizes")))
+    })
 }
 
 fn number(word: &str, doubts_points: bool) -> Result<f64, String> {

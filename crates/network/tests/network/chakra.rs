@@ -253,3 +253,9 @@ fn ties_and_streams_go_by_the_nodes_ids_and_not_by_the_order_of_the_file() {
         assert_eq!(time(&study.clone().named_file("x.0.et", reversed)), time(&study));
     }
 }
+
+#[test]
+fn a_stream_keeps_to_its_kernels_dependencies_whatever_their_ids() {
+    let kernel = Node::compute(10, 0).with_number("stream", 7);
+    assert_eq!(time(&trace(&[&[kernel.clone().after(1), kernel]])), 20_000_000);
+}

@@ -257,6 +257,7 @@ fn a_list_of_endpoints_may_have_ranges_and_a_heading() {
         "Job A\nEndpoint\n6.0\n1-3\n0",
         "gpu,global_rank\n0,4\n1,1\n2,2\n3,3\n6,0",
         "# endpoints\n6, 1, 2, 3, 0",
+        "# endpoint,node\n6,3\n1,0\n2,1\n3,1\n0,0",
         "endpoint,rank,note\n0,4,x\n1,1,\n2,2,\n3,3,\n6,0,",
     ] {
         assert_eq!(pairs("file = 'list'", text), expected, "{text}");
@@ -268,6 +269,7 @@ fn a_list_of_endpoints_that_might_be_misread_is_refused() {
     let cases = [
         ("n/a\n1\n2", 1, "`n/a` is not the number"),
         ("1\n#REF!\n2", 2, "`#REF!` is not the number"),
+        ("# gpu,node\n1,0\n2,1", 1, "may be a heading"),
         ("3-1", 1, "a rising range"),
         ("rank,endpoint\n0,4\n2,5", 3, "rank 1 should be next"),
     ];
@@ -318,4 +320,15 @@ fn flows_that_may_have_a_start_and_a_stop_for_a_size_and_a_start_are_refused() {
         &[("1\n1 0 3 500000 2 7.5", 2, doubt), ("2\n1 0 3 50 2 7\n2 0 3 50 3 7", 2, doubt)],
     );
     assert_eq!(flows("2\n1 0 3 100 1 2.0\n2 0 3 100 900 2.0").run().count("bytes_delivered"), 901);
+}
+
+#[test]
+fn a_title_changes_no_size_and_a_hint_at_a_unit_counts_in_any_line_above_the_rows() {
+    let under = |above: &str| distribution(&format!("{above}\n200,0\n500,1"));
+    for title in ["Flows under 10 KB, web search", "packet size,F", "# in bytes\n# from captured packets"] {
+        assert_eq!(messages(&under(title)), messages(&under("")), "{title}");
+    }
+    let hints =
+        ["MB cluster, trace", "# in KB\n# from a paper", "In KB\nsize,cdf", "Kbyte,cdf", "packet count,cdf"];
+    assert_refused(under, &hints.map(|above| (above, 1, "may be the unit of the sizes")));
 }

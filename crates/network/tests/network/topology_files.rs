@@ -224,7 +224,7 @@ fn a_topology_that_is_cut_short_or_malformed_is_refused_with_the_cause() {
         (GRAPHML.replace("target=\"n3\"", "target=\"n4\""), "line 15: its target, `n4`, is not a node"),
         (GRAPHML.replace("5GB/s", "5"), "line 12: its `bandwidth`: \"5\" has no known unit"),
         (GRAPHML.replace("</graphml>", ""), "it is not XML"),
-        ("graph {\n a -- ;\n}".into(), "line 2: "),
+        ("graph {\n a -- ;\n}".into(), "line 2: expected a statement or `}` in column 4"),
         ("graph { a -- b [latency=5] }".into(), "the edge from `a` to `b`: its `latency`"),
         (format!("graph {}", "{".repeat(100_000)), "nested more than 8 deep"),
     ] {

@@ -12,11 +12,19 @@ fn nodes_that_a_graph_declares_apart_are_not_merged() {
 
 #[test]
 fn a_hash_that_may_be_part_of_a_name_is_refused() {
-    for rows in ["Spine,Leaf #1,10G", "Spine,Leaf #A,10G", "Spine,Leaf#a", "Spine,Leaf # 1", "Leaf #1,Spine"]
-    {
+    for rows in [
+        "Spine,Leaf #1,10G",
+        "Spine,Leaf #A,10G",
+        "Spine,Leaf#a",
+        "Spine,Rack #1 ToR",
+        "Spine,Leaf #A",
+        "Spine,Leaf # 1",
+        "Leaf #1,Spine",
+    ] {
         assert_refused(&format!("From,To,Speed\n{rows}"), "line 2: `#");
     }
-    assert_same("From,To\nx,\"y #1\" #2\nx,z # 2 of them, soon\nx,zz #old", "0,1 0,2 0,3");
+    assert_same("From,To\nx,\"y #1\" #2\nx,z # 2 of them, soon\nx,zz # ports 1,2", "0,1 0,2 0,3");
+    assert_same("r0,r1#uplink\nr0,e0 # 1\nr1,e1 #2", "0,1 0,e0 1,e1");
 }
 
 #[test]
@@ -127,4 +135,17 @@ fn a_numbered_endpoints_second_link_is_refused_with_advice_that_works() {
 fn an_htsim_tree_that_is_too_large_is_refused_by_its_counts() {
     let text = "Nodes 280000\nTiers 2\nTier 0\nRadix_Down 4\nRadix_Up 1\nTier 1\nRadix_Down 70000";
     assert_refused(text, "line 1: a router would have 70000 ports");
+}
+
+#[test]
+fn hosts_without_cables_shift_no_others_into_another_server() {
+    let with_loose = |loose: [u32; 2]| {
+        let nodes = (0..6).map(|it| format!("e{it} {};", if loose.contains(&it) { "" } else { "-- 0" }));
+        graph(&format!("graph {{ {} }}", String::from_iter(nodes)))
+            .with("servers.endpoints = 2")
+            .build()
+            .err()
+    };
+    assert!(with_loose([1, 4]).unwrap().problem.contains("endpoint 1 of wiring has no link"));
+    assert!(with_loose([2, 3]).is_none());
 }

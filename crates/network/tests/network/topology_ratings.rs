@@ -22,6 +22,7 @@ fn a_links_speed_and_latency_are_found_by_name_in_every_format() {
         (&[("bandwidth", "25Gbps"), ("bandwidth_used", "10Gbps")][..], "0,1,25Gbps"),
         (&[("latency", "1us"), ("latency_jitter", "5ns")], "0,1,1us"),
         (&[("Port Speed", "10G"), ("prop_delay", "1us")], "0,1,10Gbps,1us"),
+        (&[("lat", "51.5"), ("cap", "blue")], "0,1"),
         (&[("Data Rate (Gb/s)", "10")], "0,1,10Gbps"),
         (&[("Speed", "10G"), ("Max Speed", "400G")], "0,1,10Gbps"),
     ] {
@@ -46,7 +47,7 @@ fn what_only_looks_like_a_speed_or_a_latency_is_left_out_with_a_warning() {
 fn a_name_that_may_mean_a_links_speed_is_refused_in_every_format() {
     for (given, cause) in [
         (&[("capacity", "25Gbps"), ("rate", "10Gbps")][..], "both `capacity` and `rate`"),
-        (&[("Negotiated Speed", "10G")], "`Negotiated Speed` may be the link's bandwidth"),
+        (&[("Negotiated Speed", "10GbE")], "`Negotiated Speed` may be the link's bandwidth"),
         (&[("queueing_delay", "3us")], "`queueing_delay` may be the link's latency"),
     ] {
         in_each_format(given).iter().for_each(|text| assert_refused(text, cause));

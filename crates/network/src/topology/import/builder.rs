@@ -186,7 +186,7 @@ impl Builder {
     }
 
     fn warn_of_loose_endpoints(&mut self) {
-        let mut loose = self.declared.iter().filter(|(key, _)| !self.wiring.endpoints.contains_key(key));
+        let mut loose = self.declared.iter();
         let Some(&(key, line)) = loose.next() else { return };
         let others = match loose.count() {
             0 => String::new(),
@@ -206,8 +206,9 @@ impl Builder {
 
     /// Nodes keep their numbers. Those with names follow, in the order of their names. It is `None` if there are no routers.
     pub fn finish(mut self) -> Option<Wiring> {
+        self.declared.retain(|(key, _)| !self.wiring.endpoints.contains_key(key));
         self.warn_of_loose_endpoints();
-        let Self { mut wiring, routers, names: [router_names, host_names], more_links, .. } = self;
+        let Self { mut wiring, routers, names: [router_names, host_names], more_links, declared, .. } = self;
         let endpoint_names = split_hosts(host_names, more_links, &mut wiring);
         let (router_number, router_names) = number_names(Vec::from_iter(router_names), &mut routers.iter());
         let (endpoint_number, mut endpoint_names) =
@@ -220,6 +221,7 @@ impl Builder {
         wiring.endpoints = wiring.endpoints.into_iter().map(renumber).collect();
         endpoint_names.retain(|number, _| wiring.endpoints.contains_key(number));
         wiring.radices = wiring.radices.into_iter().map(|(key, radix)| (places[&key], radix)).collect();
+        wiring.loose = declared.into_iter().map(|(key, _)| endpoint_number(key)).collect();
         wiring.routers = keys.len() as u32;
         wiring.names =
             Names::new(keys.into_iter().map(router_number).collect(), [router_names, endpoint_names]);

@@ -95,7 +95,8 @@ impl<'a> Reader<'a> {
         let fields = Fields::new(&names).map_err(at(table.heading.as_ref().map_or(1, |it| it.line), FORM))?;
         while let Some(row) = table.rows.next()? {
             let cell = |column: usize| row.cell(places[column]);
-            if let Some(rest) = row.cut_off.filter(|_| places[..2].contains(&Some(row.cells.len() - 1))) {
+            let is_a_name = |place| places[..2].contains(&Some(place)) && !is_numbered(row.cells[place]);
+            if let Some(rest) = row.cut_off.filter(|_| is_a_name(row.cells.len() - 1)) {
                 let fix = "put the name in quotes, or reword the comment";
                 return Err(at(row.line, fix)(format!(
                     "`{rest:.40}` may be a comment, or the rest of a name"

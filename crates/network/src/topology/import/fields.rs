@@ -62,11 +62,14 @@ const QUANTITIES: [Quantity; 2] = [
     },
 ];
 
-enum Source {
-    /// The field at this place, whose name may have a unit.
-    Named(usize, Option<u64>),
-    /// There is none, but the names at these places come close.
-    Suggested(Vec<usize>),
+#[derive(Default)]
+struct Source {
+    /// The place of the field that has it, and the unit in that one's name.
+    named: Option<(usize, Option<u64>)>,
+    /// Whether that name says so whatever the value, as `lat` does not.
+    is_certain: bool,
+    /// The places of the names that come close.
+    suggested: Vec<usize>,
 }
 
 pub struct Fields<'a> {
@@ -77,16 +80,19 @@ pub struct Fields<'a> {
 impl<'a> Fields<'a> {
     pub fn new(names: &'a [&'a str]) -> Result<Self, String> {
         let source = |Quantity { columns, .. }: &Quantity| {
-            for column in columns {
+            let mut source = Source::default();
+            for (column, is_usual) in columns.iter().zip([true, false]) {
                 let mut found = column.candidates(names);
                 found.retain(|&(_, naming)| naming != Naming::InUnknownUnit);
                 if let Some((place, naming)) = column.sole(&found, names)? {
-                    return Ok::<_, String>(Source::Named(place, naming.unit()));
+                    (source.named, source.is_certain) =
+                        (Some((place, naming.unit())), is_usual || naming != Naming::Bare);
+                    break;
                 }
             }
-            Ok(Source::Suggested(
-                (0..names.len()).filter(|&place| columns[0].is_suggested_by(names[place])).collect(),
-            ))
+            let doubtful = (0..names.len()).take_while(|_| !source.is_certain);
+            source.suggested = doubtful.filter(|&place| columns[0].is_suggested_by(names[place])).collect();
+            Ok::<_, String>(source)
         };
         Ok(Self { names, sources: [source(&QUANTITIES[0])?, source(&QUANTITIES[1])?] })
     }
@@ -101,24 +107,22 @@ impl<'a> Fields<'a> {
     ) -> Result<Rating, String> {
         let mut rating = Rating::default();
         for (Quantity { columns, example, fits, read }, source) in QUANTITIES.iter().zip(&self.sources) {
-            let suggested = match *source {
-                Source::Named(place, _) if values[place].is_empty() => continue,
-                Source::Named(place, unit) => {
+            let fits = |value: &str| fits(&value.replace(',', "."));
+            if let Some((place, unit)) = source.named.filter(|it| source.is_certain || fits(values[it.0])) {
+                if !values[place].is_empty() {
                     read(&mut rating, &with_point(values[place])?, unit)
                         .map_err(|problem| format!("its `{:.40}`: {problem}", self.names[place]))?;
-                    continue;
                 }
-                Source::Suggested(ref places) => places,
-            };
+                continue;
+            }
             let what = columns[0].names[0];
             for (place, (name, value)) in self.names.iter().zip(values).enumerate() {
-                let value = value.replace(',', ".");
-                let is_bare = value.parse::<f64>().is_ok();
-                if suggested.contains(&place) && (is_bare || fits(&value)) {
+                let is_bare = value.replace(',', ".").parse::<f64>().is_ok();
+                if source.suggested.contains(&place) && (is_bare || fits(value)) {
                     return Err(format!(
                         "`{name:.40}` may be the link's {what}: if so, name it like `{example}`, and if not, take it out"
                     ));
-                } else if !is_bare && cell::is_numeric(&value) && fits(&value) {
+                } else if !is_bare && cell::is_numeric(value) && fits(value) {
                     let problem =
                         format!("`{name:.40}` is left out, though `{value:.40}` looks like a {what}");
                     builder.warn(

@@ -57,9 +57,11 @@ impl Rating {
     }
 }
 
-/// Cabling lists write `400G` for 400 Gb/s.
+/// Cabling lists write `400G` or `400GbE` for 400 Gb/s.
 pub fn bandwidth(word: &str) -> Result<Bandwidth, String> {
-    let gigabits =
-        word.strip_suffix(['G', 'g']).and_then(|count| cell::scaled(count.trim_end(), 1_000_000_000));
+    let gigabits = word
+        .trim_end_matches("bE")
+        .strip_suffix(['G', 'g'])
+        .and_then(|count| cell::scaled(count.trim_end(), 1_000_000_000));
     gigabits.map_or_else(|| word.parse(), |rate| Ok(Bandwidth(rate)))
 }

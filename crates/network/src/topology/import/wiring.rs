@@ -1,6 +1,6 @@
 //! What a topology's file says, whatever its format.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use warpsim_model::Time;
 
@@ -19,6 +19,8 @@ pub struct Wiring {
     pub endpoints: BTreeMap<u32, (u32, Rating)>,
     /// How many ports a router is built with, where the file says so.
     pub radices: BTreeMap<u32, u32>,
+    /// The numbers of the endpoints that are declared, and have no link.
+    pub loose: Vec<u32>,
     pub names: Names,
     /// The latency of a link for which neither the file nor the scenario has one.
     pub fallback: Option<Time>,
@@ -29,6 +31,14 @@ pub struct Wiring {
 }
 
 impl Wiring {
+    /// An endpoint without a link whose server, of this size, has others with one.
+    pub fn gap_in_a_server(&self, size: usize) -> Option<u32> {
+        let all = Vec::from_iter(BTreeSet::from_iter(self.endpoints.keys().chain(&self.loose).copied()));
+        let is_linked = |endpoint: &u32| self.endpoints.contains_key(endpoint);
+        let in_use = all.chunks(size).filter(|server| server.iter().any(is_linked));
+        in_use.flatten().copied().find(|endpoint| !is_linked(endpoint))
+    }
+
     /// The named routers that have just one link, if the file has no endpoints, and they are three or more and at least half of all.
     pub fn likely_hosts(&self) -> Option<Vec<&String>> {
         let mut links = vec![0u32; self.routers as usize];

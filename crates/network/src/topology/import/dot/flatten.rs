@@ -154,6 +154,8 @@ impl Flattened {
         let mut attributes = defaults.clone();
         set(&mut attributes, own, line)?;
         let key = own.iter().rfind(|(name, _)| &**name == "key" && !graph.is_strict).map(|(_, key)| key);
+        // Edges that have shared their attributes go on doing so.
+        let mut last_change = (defaults.clone(), attributes.clone());
         for [a, b] in tails.iter().flat_map(|&a| heads.iter().map(move |&b| [a, b])) {
             let (ends, new) =
                 (if graph.is_directed { [a, b] } else { [a.min(b), a.max(b)] }, self.edges.len());
@@ -162,7 +164,13 @@ impl Flattened {
                 false => new,
             };
             match self.edges.get_mut(place) {
-                Some(edge) => set(&mut edge.attributes, own, line)?,
+                Some(edge) => {
+                    if !Rc::ptr_eq(&edge.attributes, &last_change.0) {
+                        last_change = (edge.attributes.clone(), edge.attributes.clone());
+                        set(&mut last_change.1, own, line)?;
+                    }
+                    edge.attributes = last_change.1.clone();
+                }
                 None => self.edges.push(Item { is: [a, b], line, attributes: attributes.clone() }),
             }
         }

@@ -54,9 +54,12 @@ pub fn parse(text: &str) -> Result<Graph, Flaw> {
     let ((), (strict, is_directed, _), statements) = parsed.map_err(|error| {
         let rest = &text[error.offset()..];
         let found = rest.lines().next().map_or("the end of the file".into(), |rest| format!("`{rest:.40}`"));
+        let column = text[..error.offset()].chars().rev().take_while(|&c| c != '\n').count() + 1;
         let problem = match error.inner().context().next() {
             Some(StrContext::Label(_)) => format!("its braces are nested more than {DEEPEST} deep"),
-            Some(StrContext::Expected(wanted)) => format!("expected {wanted}, and found {found}"),
+            Some(StrContext::Expected(wanted)) => {
+                format!("expected {wanted} in column {column}, and found {found}")
+            }
             _ => format!("{found} follows the graph"),
         };
         at(LineIndex::new(text).line_at(error.offset()), super::FORM)(problem)

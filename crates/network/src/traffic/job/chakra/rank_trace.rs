@@ -1,5 +1,8 @@
 //! All that can be made of one rank's file without the others, and so side by side with them.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use foldhash::{HashMap, HashMapExt};
 
 use super::format::{self, Node, RankFile};
@@ -10,7 +13,7 @@ use crate::traffic::job::program::Task;
 
 pub struct RankTrace {
     pub rank: u32,
-    /// In the order of their ids, which settles ties and orders the kernels of a stream.
+    /// In the order of their ids, which settles ties.
     pub steps: Vec<Step>,
     /// Their places in the order of the file, by which those of different ranks are matched.
     pub listed: Vec<u32>,
@@ -52,12 +55,10 @@ impl RankTrace {
             pytorch::check_kernels(&nodes).map_err(|(node, flaw)| blame(node, flaw))?;
         }
         let groups = pytorch::groups(&nodes).map(|(node, group)| (node.describe(), group)).collect();
-        let (is_from_pytorch, mut last_in_stream) = (pytorch::has_made(&nodes), HashMap::new());
+        let is_from_pytorch = pytorch::has_made(&nodes);
         let (mut found, mut dependencies) = (Vec::with_capacity(nodes.len()), Vec::new());
         for (place, node) in nodes.iter().enumerate() {
-            let before = dependencies.len();
-            let in_stream = pytorch::stream(node).and_then(|stream| last_in_stream.insert(stream, place));
-            for on in file.dependencies(node, is_from_pytorch).chain(in_stream.map(Ok)) {
+            for on in file.dependencies(node, is_from_pytorch) {
                 dependencies.push((on.map_err(|problem| blame(node, problem.into()))? as u32, place as u32));
             }
             let task = match node.kind {
@@ -70,21 +71,44 @@ impl RankTrace {
                 }
             };
             let is_message = task.is_none() && node.kind != format::COLLECTIVE;
-            found.push((
-                (dependencies.len() - before) as u32,
-                task,
-                is_message.then(|| pytorch::peer(node, &file)),
-            ));
+            found.push((task, is_message.then(|| pytorch::peer(node, &file))));
         }
         dependencies.sort_unstable();
+        dependencies.extend(within_streams(&nodes, &dependencies));
+        dependencies.sort_unstable();
+        let inputs = count_inputs(nodes.len(), &dependencies);
         let listed = ids.iter().map(|id| file.places[id] as u32).collect();
-        let steps = nodes.into_iter().zip(found).map(|(node, (inputs, task, peer))| Step {
+        let steps = nodes.into_iter().zip(inputs).zip(found).map(|((node, inputs), (task, peer))| Step {
             id: node.id,
             inputs,
             part: task.map_or_else(|| Part::Communication(Box::new((node, peer.flatten()))), Part::Local),
         });
         Ok(Self { rank, steps: steps.collect(), listed, dependencies, groups, work })
     }
+}
+
+fn count_inputs(nodes: usize, dependencies: &[(u32, u32)]) -> Vec<u32> {
+    let mut inputs = vec![0; nodes];
+    dependencies.iter().for_each(|&(_, waiter)| inputs[waiter as usize] += 1);
+    inputs
+}
+
+/// Has each kernel wait for the one before it in its stream. They go by id, as far as the sorted `dependencies` allow.
+fn within_streams(nodes: &[Node], dependencies: &[(u32, u32)]) -> Vec<(u32, u32)> {
+    let mut missing = count_inputs(nodes.len(), dependencies);
+    let mut ready =
+        BinaryHeap::from_iter((0..).zip(&missing).filter(|it| *it.1 == 0).map(|it| Reverse(it.0)));
+    let (mut last_in_stream, mut chains) = (HashMap::new(), Vec::new());
+    while let Some(Reverse(place)) = ready.pop() {
+        let before = pytorch::stream(&nodes[place as usize]).and_then(|it| last_in_stream.insert(it, place));
+        chains.extend(before.map(|before| (before, place)));
+        let first = dependencies.partition_point(|&(on, _)| on < place);
+        for &(_, waiter) in dependencies[first..].iter().take_while(|&&(on, _)| on == place) {
+            missing[waiter as usize] -= 1;
+            ready.extend((missing[waiter as usize] == 0).then_some(Reverse(waiter)));
+        }
+    }
+    chains
 }
 
 impl RankFile<'_> {
