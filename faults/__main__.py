@@ -20,6 +20,7 @@ CAMPAIGNS = {
     "rows": (plan.losing_rows, "damage or lose the stored rows of tables"),
     "racks": (plan.with_racks, "lose one rack of three, with its disks"),
     "churn": (plan.churning, "have machines join and leave, and take runs over"),
+    "roster": (plan.editing_with_a_guest, "edit the hosts file of a launched run that has a guest"),
     "hand-over": (sites.handing_over, "have machines leave, and lose their disks once they have"),
     "jobs": (plan.with_jobs, "any faults, under inference, MPI applications and a sharded training step"),
     "sick": (plan.with_a_sick_host, "keep one host, mostly the leader, from doing its part"),

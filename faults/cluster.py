@@ -127,8 +127,10 @@ class Cluster:
         self.running[process.pid] = stream
 
     def launch_guest(self, contact: int, excuses: list[str]) -> None:
-        """Starts a host that no file lists, beside one that was started by hand."""
+        """Starts a host that no file lists, beside a listed one."""
         start = [self.program, "host", *self.plan.arguments, "--join", network.address(contact)]
+        if self.plan.mode == "launch":
+            start = ["sh", "-c", 'WARPSIM_SECRET=$(cat "$0") exec "$@"', self.out(LAUNCHER) / "launcher/secret", *start]
         self.launch(GUEST, excuses, [*network.enter(contact), *start, "--out", self.out(GUEST), "--json"])
 
     def start_what_is_missing(self):

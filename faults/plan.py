@@ -322,6 +322,17 @@ def churning(seed: int) -> Plan:
     return Plan(seed, mode, hosts, hosts + 1, random.choice(DRAWN_LOADS), tuple(steps), pause_at=0.1, once_founded=True)
 
 
+def editing_with_a_guest(seed: int) -> Plan:
+    """A guest joins a launched run whose hosts file is edited, and other faults strike. The run owes commits."""
+    random = Random(f"roster/{seed}")
+    hosts = random.choice([5, 6, 7])
+    steps = [("join", "under-way"), (["name-racks", "shrink-and-grow"][seed % 2], "mid-checkpoint")]
+    steps += [("leave", "mid-checkpoint")] * random.randint(0, 1)
+    steps += [(random.choice(["kill-worker", "pause-machine", "cut-off"]), "mid-checkpoint")]
+    load = random.choice(DRAWN_LOADS)
+    return Plan(seed, "launch", hosts, hosts + 1, load, tuple(steps), pause_at=0.1, once_founded=True)
+
+
 def resizing(seed):
     """With no `--workers`, a run with thin rounds gives up hosts by itself. Faults strike as it does."""
     random, spent = Random(f"resizing/{seed}"), set()

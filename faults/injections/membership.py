@@ -45,6 +45,15 @@ async def shrink_and_grow(strike: Strike) -> None:
         await asyncio.sleep(1 + strike.seconds)
 
 
+@fault(modes=())
+async def name_racks(strike: Strike) -> None:
+    """The launcher is told of the same machines, now in three racks."""
+    file = strike.cluster.scratch / "hosts"
+    lines = file.read_text().splitlines()
+    file.write_text("".join(f"{line} rack={place % 3}\n" for place, line in enumerate(lines)))
+    tell_launcher(strike.cluster)
+
+
 def tell_launcher(cluster: Cluster) -> None:
     cluster.processes.signal([process for process in cluster.processes.alive() if process.role == "run"], SIGHUP)
 

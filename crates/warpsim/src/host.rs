@@ -36,10 +36,13 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let common = &arguments.common;
     let launch = Instant::now();
+    let what = format!("{} and {} to be read", common.source.scenario.display(), common.out().display());
+    let loading = warpsim_cluster::say_if_slow(what, |text| crate::display::warn(&text));
     if let Some(verdict) = show_stored_verdict(common, models) {
         return verdict;
     }
     let scenario = Scenario::load(&common.source, models)?;
+    drop(loading);
     let (settings, mut place, hosts) = find_place(arguments, &scenario)?;
     let me = place.me;
     scenario.require_memory(count_machines(&hosts))?;

@@ -239,3 +239,11 @@ fn a_guest_that_is_too_late_for_the_files_of_a_launched_run_says_who_has_them() 
     assert!(site.await_line("done", |_| true)["result_hosts"][0].as_u64().unwrap() < 3);
     crate::promises::check_files(&[site.disk(0)], &site.overrides);
 }
+
+#[test]
+fn a_host_whose_disk_hangs_as_it_reads_the_scenario_says_so() {
+    let mut site = recording_site(1);
+    hang(&site, ALWAYS);
+    start(&mut site, &[0], "read", "scenario.toml");
+    site.wait_until("it says so", |site| site.stderr().contains("to be read").then_some(()));
+}

@@ -66,13 +66,7 @@ fn a_host_behind_a_firewall_holds_nobody_up_while_its_port_is_held_and_works_onc
     fs::write(site.path("hosts"), lines).unwrap();
     site.start_all();
     site.survive(3, |site| site.kill(0));
-    site.wiring.open_only(0, 7411);
-    let hold =
-        "import os, socket; os.setuid(65534); port = socket.create_server(('', 7411)); print(); input()";
-    let mut stranger = site.wiring.command(0, "python3");
-    stranger.args(["-uc", hold]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
-    let mut stranger = stranger.spawn().unwrap();
-    stranger.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let mut stranger = hold_the_only_open_port(&site);
     let (earlier, said) = (site.lines().len(), site.stderr().len());
     site.start(0);
     await_complaint(&mut site, "until it is free");
@@ -105,4 +99,36 @@ fn a_launch_of_another_scenario_does_not_stop_the_hosts_in_its_folder() {
     site.await_commit();
     assert_eq!(site.roster()["hosts"], hosts);
     site.finish();
+}
+
+fn hold_the_only_open_port(site: &Site) -> std::process::Child {
+    site.wiring.open_only(0, 7411);
+    let hold =
+        "import os, socket; os.setuid(65534); port = socket.create_server(('', 7411)); print(); input()";
+    let mut stranger = site.wiring.command(0, "python3");
+    stranger.args(["-uc", hold]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    let mut stranger = stranger.spawn().unwrap();
+    stranger.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    stranger
+}
+
+/// Expected to fail: a host takes part only if its peers can connect to it.
+#[test]
+#[should_panic(expected = "it is kept out")]
+fn a_host_behind_a_firewall_takes_part_while_its_port_is_held() {
+    assert!(has_root(), "without root, take it that it is kept out");
+    let mut site = Site::new(Wiring::namespaces(2));
+    fs::write(
+        site.path("hosts"),
+        String::from_iter((0..2).map(|host| site.wiring.address(host) + ":7411\n")),
+    )
+    .unwrap();
+    let mut stranger = hold_the_only_open_port(&site);
+    (0..2).for_each(|host| site.start(host));
+    site.wait_until("they commit, or go on apart", |site| {
+        (site.committed() > 0 || site.stderr().contains("1 of 2")).then_some(())
+    });
+    let committed = site.committed();
+    stranger.kill().and(stranger.wait()).unwrap();
+    assert!(committed > 0, "it is kept out");
 }

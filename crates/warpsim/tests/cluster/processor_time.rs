@@ -4,10 +4,10 @@ use std::fs;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use rustix::process::{getpid, set_child_subreaper};
+use rustix::process::{Signal, getpid, set_child_subreaper};
 
 use crate::files::json_in;
-use crate::site::{SCENARIO, Site, WARPSIM};
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::Wiring;
 
 /// Keeps a shell busy for two seconds of processor time, however long that takes.
@@ -22,6 +22,26 @@ fn of_children(stat: &str) -> f64 {
 
 #[test]
 fn cpu_s_counts_the_launcher_and_its_hosts_once() {
+    check_cpu_s(|_| ["--hosts", "3"].map(String::from).into(), |site| site.kill_worker(0));
+}
+
+/// Expected to fail: what a host has used is known only to itself and to its leader.
+#[test]
+#[should_panic(expected = "used - LEFT_OUT < counted")]
+fn cpu_s_counts_a_leader_that_was_killed() {
+    let hosts = |site: &Site| {
+        site.list_hosts(1);
+        let (script, spun) = (site.path("ssh"), site.path("spun"));
+        fs::write(&script, format!("[ -e {spun:?} ] || {{ touch {spun:?}; {SPIN}; }}; exec \"$@\"")).unwrap();
+        vec![
+            format!("--hosts={}", site.path("hosts").display()),
+            format!("--launch=bash {}", script.display()),
+        ]
+    };
+    check_cpu_s(hosts, |site| signal(&site.roster()["hosts"][0]["pid"], Signal::KILL));
+}
+
+fn check_cpu_s(hosts: fn(&Site) -> Vec<String>, fault: fn(&Site)) {
     let mut site = Site::new(Wiring::loopback(3));
     let total = site.path("total");
     let mut command = Command::new("bash");
@@ -33,10 +53,10 @@ fn cpu_s_counts_the_launcher_and_its_hosts_once() {
     unsafe {
         command.pre_exec(|| Ok(set_child_subreaper(Some(getpid()))?))
     };
-    command.args(["-c", &script, "-", WARPSIM, "run", SCENARIO, "--hosts", "3", "--workers", "3"]);
+    command.args(["-c", &script, "-", WARPSIM, "run", SCENARIO, "--workers", "3"]).args(hosts(&site));
     site.spawn(command, site.disk(0));
     site.await_commit();
-    site.kill_worker(0);
+    fault(&site);
     site.await_commit();
     site.finish();
 

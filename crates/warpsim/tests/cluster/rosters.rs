@@ -91,6 +91,7 @@ fn a_launched_host_hands_over_at_sigterm_though_the_checkpoint_takes_over_ten_se
         "--store",
         "s3://bucket/runs",
     ]));
+    command.env("AWS_ALLOW_HTTP", "true");
     site.spawn(command, site.disk(0));
     site.await_commit();
     let mut delay = Duration::from_secs(12);
