@@ -15,8 +15,8 @@
 
 use std::collections::VecDeque;
 
-use warpsim_model::Model;
 use warpsim_model::kernel::{Call, Effects, Envelope, Key, LpSpan, copy_fresh};
+use warpsim_model::{LpId, Model};
 
 use super::lp::Lp;
 use super::page::{Before, Ends, LINES, Mark, Page, Status, Step};
@@ -240,7 +240,7 @@ impl<M: Model> History<M> {
         &mut self,
         lp: &mut Lp<M>,
         scratch: &mut Call<M>,
-        enter_zone: &dyn Fn(bool),
+        enter_home: &dyn Fn(Option<LpId>),
     ) -> usize {
         let Some(undone) = self.step(lp.mark).filter(|step| step.status == Status::Undone) else { return 0 };
         let (mut mark, mut step, mut replay) = (lp.mark, undone, Vec::new());
@@ -249,10 +249,10 @@ impl<M: Model> History<M> {
             step = self.step(mark).expect("state is saved before the first step that can be undone");
             replay.push(&step.envelope);
         }
-        // Were the states to move out of their zone one by one, nothing could use the room that they left.
-        enter_zone(true);
+        // Were states to follow their histories from arena to arena, each of those would grow to hold them.
+        enter_home(Some(step.envelope.to));
         lp.process = Process::restore(self.pages[mark.slot()].snapshot(step.before));
-        enter_zone(false);
+        enter_home(None);
         for envelope in replay.iter().rev() {
             if let Err(reason) = lp.process.handle(envelope, scratch) {
                 panic!("a handler of {} is not deterministic: {reason}", scratch.model.name(envelope.to));

@@ -346,8 +346,8 @@ pub(crate) struct Turn<'a, M: Model> {
     pub block: &'a mut Block<M>,
     pub worker: &'a mut Workspace<M>,
     pub output: &'a mut RoundOutput<M>,
-    /// Says whether what is allocated from now on will last, and so belongs in the block's zone.
-    pub enter_zone: &'a dyn Fn(bool),
+    /// Has what is allocated from now on go where an LP was first built, or else where the block's history does.
+    pub enter_home: &'a dyn Fn(Option<LpId>),
 }
 
 impl<M: Model> Turn<'_, M> {

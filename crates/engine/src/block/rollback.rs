@@ -45,7 +45,7 @@ impl<M: Model> Turn<'_, M> {
         let (index, block) = (self.block.index(id), &mut *self.block);
         let Workspace { effects, discarded, work, .. } = self.worker;
         let scratch = &mut Call { model: self.model, effects, output: discarded };
-        *work += block.history.coast_forward(&mut block.lps[index], scratch, self.enter_zone);
+        *work += block.history.coast_forward(&mut block.lps[index], scratch, self.enter_home);
     }
 
     /// [Rolls back](Self::roll_back) every event from `key` on.

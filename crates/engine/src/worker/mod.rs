@@ -44,7 +44,7 @@ use pool::Task;
 use review::Review;
 pub use transport::{NoPeers, Transport};
 use warpsim_model::kernel::{Key, Rows};
-use warpsim_model::{Model, Output, Time};
+use warpsim_model::{LpId, Model, Output, Time};
 
 pub use crate::block::FastPathFailure;
 pub use crate::block::shard::{Checkpoint, Damaged, Shard};
@@ -272,12 +272,18 @@ impl<'p, M: Model> Worker<'p, M> {
             block.report(0, plan, &mut output.report);
             return Ok((work, None));
         }
-        let (enter_arena, zone) = (self.enter_arena, pool.setup.outgrows_cache.then_some(block.task));
-        let enter_zone = &|lasts| enter_arena(owner, zone.filter(|_| lasts));
-        let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output, enter_zone };
+        let enter_arena = self.enter_arena;
+        let enter =
+            |arena, zone: Option<usize>| enter_arena(arena, zone.filter(|_| pool.setup.outgrows_cache));
+        let enter_home = &|lp: Option<LpId>| match lp.map(|lp| pool.home_of(lp)) {
+            Some((arena, zone)) => enter(arena, Some(zone)),
+            None => enter(owner, None),
+        };
+        let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output, enter_home };
         if work == Work::Messaging {
             // Histories and checkpoints come and go, so they are kept out of the zones.
-            enter_zone(!turn.is_optimistic() && (is_routine || plan.decision.is_none()));
+            let lasts = !turn.is_optimistic() && (is_routine || plan.decision.is_none());
+            enter(owner, lasts.then_some(turn.block.task));
             self.turn_timed_from = turn
                 .worker
                 .saving_time

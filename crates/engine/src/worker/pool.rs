@@ -1,6 +1,8 @@
 //! All that a host's workers share: its blocks of LPs, its links to other hosts, and the state of the rounds.
 
-use warpsim_model::{Layers, Model, Segment, Time};
+use std::collections::BTreeMap;
+
+use warpsim_model::{Layers, LpId, Model, Segment, Time};
 
 use super::balancer::Balancer;
 use super::coordinator::Coordinator;
@@ -28,6 +30,8 @@ pub struct Pool<M: Model> {
     pub(super) links: Vec<(usize, usize)>,
     /// The first LP of this host.
     pub(super) first_lp: u32,
+    /// By the first LP of each block that the epoch began with: its worker and its task.
+    homes: BTreeMap<u32, (usize, usize)>,
 }
 
 /// What one worker at a time does in a round. A task's number is its place among them: links first, then blocks.
@@ -69,9 +73,11 @@ impl<M: Model> Pool<M> {
         balancer.may_recut = layers.is_none();
         let mut routes = Routes::new(plan, &grid);
         routes.set_blocks(balancer.parts.iter().map(|part| part.lps.end).zip(tasks.len()..));
+        let mut homes = BTreeMap::new();
         for (worker, blocks) in plan.blocks.iter().enumerate() {
             let quota = Quota::new(options, blocks.len());
             for ids in blocks {
+                homes.insert(ids.start, (worker, tasks.len()));
                 let mut block = Block::new(tasks.len(), ids.clone(), start, quota);
                 block.layer = layers.map_or(0, |layers| layers.of_lps[ids.start as usize].into());
                 tasks.push((worker, Task::Block(block)));
@@ -100,7 +106,13 @@ impl<M: Model> Pool<M> {
             workers: plan.workers(),
             links,
             first_lp: span.start,
+            homes,
         }
+    }
+
+    /// The arena and the zone in which one of the host's LPs was built.
+    pub(super) fn home_of(&self, lp: LpId) -> (usize, usize) {
+        *self.homes.range(..=lp.0).next_back().expect("a block has had it").1
     }
 }
 

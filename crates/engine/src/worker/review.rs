@@ -110,7 +110,7 @@ impl<M: Model> Review<'_, M> {
             block,
             worker: self.worker,
             output,
-            enter_zone: &|_| {},
+            enter_home: &|_| {},
         };
         turn.read_mail(plan.mail_for(task, outputs))?;
         turn.drop_history();
