@@ -36,10 +36,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let common = &arguments.common;
     let launch = Instant::now();
-    let scenario = Scenario::load(&common.source, models)?;
-    if let Some(verdict) = show_stored_verdict(&common.out(), &scenario.job, || common.display(&scenario)) {
+    if let Some(verdict) = show_stored_verdict(common, models) {
         return verdict;
     }
+    let scenario = Scenario::load(&common.source, models)?;
     let (settings, mut place, hosts) = find_place(arguments, &scenario)?;
     let me = place.me;
     scenario.require_memory(count_machines(&hosts))?;
@@ -93,7 +93,7 @@ fn find_place(arguments: &arguments::Host, scenario: &Scenario) -> Result<(Setti
         let contact = arguments.join.as_deref().unwrap_or_default().parse();
         let contact = contact.map_err(|why| bad_input(format!("can't use --join: {why}")))?;
         let secret = Secret::for_guest().map_err(bad_input)?;
-        let (settings, place) = warpsim_cluster::join(contact, secret, &scenario.job, &settings.out)?;
+        let (settings, place) = warpsim_cluster::join(contact, secret, &settings)?;
         let (hosts, _) = place.cluster.clone().expect("it has joined a cluster");
         return Ok((settings, place, hosts));
     };
@@ -308,8 +308,9 @@ pub(crate) fn serve(
             let (event, deadline) = heard.ok().unzip();
             let status = event.as_ref().map(|event| &event.status);
             let is_commit = matches!(status, Some(Status::Announcement(Announcement::Commit(_))));
+            let deadline = deadline.flatten().inspect(|_| crate::display::await_room());
             // Nothing slow may come between this check and the line.
-            let is_in_time = deadline.flatten().map(|deadline| Instant::now() < deadline);
+            let is_in_time = deadline.map(|deadline| Instant::now() < deadline);
             if is_in_time != Some(false) {
                 on_status(event, stop_handle);
             }

@@ -4,8 +4,6 @@ use std::fs::{self, File};
 use std::io::{self, Cursor, Write};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{CWD, RenameFlags, renameat_with};
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
@@ -21,8 +19,6 @@ const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
 pub const PARTIAL: &str = "partial.json";
 /// The page that `warpsim report` draws.
 pub const REPORT: &str = "report.html";
-/// Tells a report from a page of the user's own.
-const REPORTS_MARK: &str = r#"<span class="brand">warpsim</span>"#;
 
 /// The published files. Tables may be large, so their bytes travel apart: see [`PublicationWriter`](crate::PublicationWriter).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -75,17 +71,7 @@ pub fn write_once(
     name: &str,
     fill: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
-    write_and_place(folder, name, fill, |draft, file| {
-        if fs::hard_link(draft, file).is_ok() || file.try_exists()? {
-            _ = fs::remove_file(draft);
-            return Ok(());
-        }
-        // The file system has no hard links.
-        match renameat_with(CWD, draft, CWD, file, RenameFlags::NOREPLACE) {
-            Err(Errno::EXIST) => fs::remove_file(draft),
-            renamed => renamed.or_else(|_| fs::rename(draft, file)),
-        }
-    })
+    write_and_place(folder, name, fill, warpsim_transport::place_once)
 }
 
 pub(crate) fn write_and_place(
@@ -152,14 +138,9 @@ impl Publication {
     /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written, or a
     /// sweep's table changes.
     pub fn withdraw_report(out: &Path) {
-        if !Self::is_in(out) && Self::has_report(out) {
-            _ = fs::remove_file(out.join(REPORT));
+        if !Self::is_in(out) {
+            _ = crate::report_page::withdraw(out);
         }
-    }
-
-    /// Whether the folder has a page that `warpsim report` drew. A colleague may have, so it has no receipt.
-    pub fn has_report(out: &Path) -> bool {
-        own::read_to_string(&out.join(REPORT)).is_ok_and(|text| text.contains(REPORTS_MARK))
     }
 
     /// Makes a draft folder the run's tables. One that is there already may be damaged where its receipt does not show it,

@@ -14,7 +14,7 @@
 //! ```
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -25,7 +25,6 @@ use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
 use warpsim_store::{Lock, Store, entries_of, is_absent, own};
-use warpsim_transport::Hosts;
 
 use crate::run_folder::log_file::{LOG, LogFile};
 use crate::run_folder::removal::{INODE, LOCK};
@@ -93,6 +92,11 @@ impl Folder {
         let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
         [MACHINE, LOG].iter().any(|name| path.join(name).exists())
             && !entries.any(|entry| Store::is_in(&entry.path()))
+    }
+
+    /// The name of the machine that last used a host's folder.
+    pub fn last_machine(path: &Path) -> Option<String> {
+        own::read_to_string(&path.join(MACHINE)).ok()
     }
 
     /// Makes a host's folder if need be. It is refused if it has links, or another user's files.
@@ -206,11 +210,22 @@ impl Folder {
         !lists.is_empty() && lists.iter().all(are_here)
     }
 
-    /// Makes an empty subfolder that only its owner can enter.
+    /// Makes a subfolder for a socket, which only its owner can enter.
     pub fn private(path: &Path) -> io::Result<()> {
-        _ = fs::remove_dir_all(path);
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        fs::DirBuilder::new().mode(0o700).create(path)
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        own::require(path, 0)?;
+        own::open_folder(path)?.set_permissions(fs::Permissions::from_mode(0o700))?;
+        Self::remove_socket(path)
+    }
+
+    pub(crate) fn remove_socket(folder: &Path) -> io::Result<()> {
+        own::require(folder, 0)?;
+        let is_socket = |entry: &fs::DirEntry| entry.file_type().is_ok_and(|kind| kind.is_socket());
+        entries_of(folder)?
+            .into_iter()
+            .filter(is_socket)
+            .try_for_each(|socket| fs::remove_file(socket.path()))
     }
 
     /// Opens the checkpoints. An earlier run may have had more hosts, or others in another order or at other addresses,
@@ -220,25 +235,26 @@ impl Folder {
         &self,
         out: &Path,
         job: &str,
-        me: HostId,
-        hosts: Option<&Hosts>,
+        place: &Place,
         on_copy: impl Fn(&Path) -> io::Result<()>,
     ) -> Result<Store, Error> {
-        let mine = self.path.join(job);
+        let (mine, me, hosts) =
+            (self.path.join(job), place.me, place.cluster.as_ref().map(|(hosts, _)| hosts));
         let name_of = |host: HostId| Some(hosts?.0.get(host.index())?.name.as_str());
         let unusable =
             |error| Error::Other(format!("can't take over the checkpoints in {}: {error}", out.display()));
         forget_claims_if_copied(&self.path, job, &on_copy).map_err(unusable)?;
-        let last_user = |folder: &Path| own::read_to_string(&folder.join(MACHINE)).ok();
         let folders = Folder::all(out).map_err(unusable)?.into_iter();
-        let folders = Vec::from_iter(folders.map(|(host, folder)| (host, last_user(&folder), folder)));
+        let folders =
+            Vec::from_iter(folders.map(|(host, folder)| (host, Self::last_machine(&folder), folder)));
         // If only one machine has used this disk, that is this one, whatever it was called then.
         let is_private =
             BTreeSet::from_iter(folders.iter().filter_map(|(_, user, _)| user.as_ref())).len() == 1;
         for (host, user, folder) in folders.iter().filter(|(host, ..)| *host != me) {
             let was_here = user.is_some() && (is_private || user.as_deref() == name_of(me));
             // Its index is no longer listed, or it was on this machine and its index now belongs to another.
-            let is_orphan = name_of(*host).is_none_or(|name| Some(name) != name_of(me) && was_here);
+            let is_orphan = name_of(*host).is_none_or(|name| Some(name) != name_of(me) && was_here)
+                || place.edits.removed.contains(host) && name_of(*host) == name_of(me);
             if is_orphan
                 && own::require(folder, STORE_LEVELS).is_ok()
                 && let Ok(Some(idle)) = Lock::try_take(&folder.join(LOCK), true)

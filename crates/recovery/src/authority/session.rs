@@ -14,6 +14,7 @@ use super::{Authority, AuthorityKind, Heard, Holdup, Latest, take_over};
 use crate::context::Context;
 use crate::leader::epoch::{Epoch, Standing};
 use crate::leader::followers::Followers;
+use crate::leader::waiting::name_some;
 use crate::message::Status;
 use crate::{Config, HostId};
 
@@ -77,12 +78,14 @@ impl Session {
         if !epoch.may_print() {
             return Err(Holdup::Pending);
         }
+        let knowledge = &cx.me.voter.knowledge;
+        let is_first_reading = knowledge.caught_up.is_empty() || knowledge.synced.is_none();
         let latest = match epoch.standing {
             Standing::MayCommit(_) if cx.config.authority == AuthorityKind::Etcd => {
                 self.etcd.latest(epoch, &Heard::default(), cx)?
             }
             Standing::MayCommit(latest) => latest,
-            _ if cx.me.voter.knowledge.caught_up.is_empty() => self.read(epoch, true, followers, cx)?,
+            _ if is_first_reading => self.read(epoch, true, followers, cx)?,
             // From then on, hosts outside the epoch count only if they must. Their records may be of work that it would have to redo.
             _ => self.read(epoch, false, followers, cx).or_else(|_| self.read(epoch, true, followers, cx))?,
         };
@@ -122,10 +125,18 @@ impl Session {
         let heard = witnesses.heard(&epoch.attendance, outsiders, followers, cx);
         let latest = authority.latest(epoch, &heard, cx)?;
         // Once all members have begun, none of them can have worked elsewhere since it listed its disk.
-        epoch.roster().as_ref().ok_or(Holdup::Pending)?;
+        epoch.processes().as_ref().ok_or(Holdup::Pending)?;
         found.insert(latest.run);
         heard.unless_taken_over(take_over::check(&heard.memory, &heard, &found, cx.config), cx)?;
-        Ok(Latest { time: latest.time.max(heard.floor), ..latest })
+        heard.check_listened(cx)?;
+        let (time, unheard) = (latest.time.max(heard.floor), heard.unheard_at_start(cx.config));
+        if !unheard.is_empty() && epoch.standing.latest().is_none() {
+            let names = name_some(&unheard);
+            cx.out.notice(format!(
+                "{names} never answered, so a commit that no other host knows of is given up"
+            ));
+        }
+        Ok(Latest { time, ..latest })
     }
 
     /// Checks that the run's id is on the members' disks, and on enough of any former hosts file's.

@@ -7,20 +7,23 @@
 //! | job | modules |
 //! | --- | --- |
 //! | keeping hosts running | `fleet`, `hosts_file`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
-//! | showing their lines | `lines`, `recorder`, `backlog`, `link_lag`, `waits` |
-//! | ending the run | `endings`, `download`, `signals`, `shutdown` |
-//! | a host's side | `host_side`, `subscribers`, `control_socket`, `grace_period` |
+//! | showing their lines | `lines`, `recorder`, `link_lag`, `waits` |
+//! | ending the run | `endings`, `download`, `gathering`, `signals`, `shutdown` |
+//! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period`, `checkpoint_transfer` |
+//! | what `--overwrite` must know | `launched_hosts`, `trial_login` |
 //! | both sides | `protocol` |
 
-mod backlog;
+mod checkpoint_transfer;
 mod control_socket;
 mod download;
 mod endings;
 mod failures;
 mod fleet;
+mod gathering;
 mod grace_period;
 mod host_side;
 mod hosts_file;
+mod launched_hosts;
 mod lines;
 mod link_lag;
 mod outage;
@@ -30,22 +33,24 @@ mod recorder;
 mod restarts;
 mod shutdown;
 mod signals;
+mod starts;
 mod subscribers;
 mod supervisor;
 #[cfg(test)]
 mod tests;
+mod trial_login;
 mod waits;
 
-use std::fs;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use backlog::Backlog;
 use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
+use gathering::Gathering;
 pub(crate) use host_side::run_host;
 use hosts_file::HostsFile;
+pub(crate) use launched_hosts::LaunchedHosts;
 use outage::OutageTimer;
 pub(crate) use process::Process;
 use process::ProcessEvent;
@@ -53,13 +58,15 @@ use protocol::{HostConfig, HostMessage};
 pub(crate) use protocol::{MARK, decode, encode};
 use recorder::Recorder;
 use supervisor::Supervisor;
+pub(crate) use trial_login::{BUILD_COMMAND, name_build};
 use waits::Waits;
 use warpsim_catalog::CommitDelta;
-use warpsim_cluster::{Error, Launch, LauncherId, Settings, Status, admit_start, note_first_launch};
+use warpsim_cluster::{
+    Error, Launch, LauncherId, Settings, Status, StatusEvent, admit_start, note_first_launch,
+};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{Simulation, Usage};
-use warpsim_store::own;
 use warpsim_transport::Secret;
 
 use crate::claim::Claim;
@@ -81,6 +88,8 @@ struct Launcher<'a> {
     events: mpsc::Receiver<(HostId, ProcessEvent)>,
     event_sender: mpsc::Sender<(HostId, ProcessEvent)>,
     hosts_file: Option<HostsFile>,
+    /// There is none if the hosts die with the launcher.
+    launched: Option<LaunchedHosts>,
     /// Keeps a record of each commit here, if the hosts' own records are on other machines.
     recorder: Option<Recorder>,
     quorum_last_heard: Option<Instant>,
@@ -96,9 +105,10 @@ struct Launcher<'a> {
     until: Option<Time>,
     /// A commit that is to be shown once it is recorded.
     held_back: Option<CommitDelta>,
-    /// It is watched only if another start of the run can overtake this one's hosts.
-    backlog: Option<Backlog>,
+    /// Whether another start of the run can overtake this one's hosts.
+    can_be_overtaken: bool,
     partial_result: Parts,
+    gathering: Option<Gathering>,
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
     starts: Vec<(HostId, Announcement)>,
@@ -141,19 +151,24 @@ pub(crate) fn run(
     drop(starting);
     let floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.synced().max(recorder.hosts_floor));
     config.launch.floor = floor;
-    config.overwrite = claim.overwrites && !fleet.is_local();
+    if !fleet.is_local() {
+        config.overwrite = claim.overwrite.clone();
+    }
     let until = config.settings.options.until;
     admit_start(out, until, floor)?;
     if let Some(until) = until.filter(|_| recorder.is_some() && floor == Time::ZERO) {
         note_first_launch(out, until).while_(format_args!("writing in {}", out.display()))?;
     }
-    let backlog = config.settings.can_be_overtaken().then(Backlog::new);
+    let gathering = Gathering::new(out, &config);
+    let machines = fleet.hosts.0.iter().map(|host| host.name.as_str()).collect();
+    config.gathered = gathering.as_ref().and_then(|gathering| gathering.needed_by(&machines));
     let mut launcher = Launcher {
         recorder,
+        gathering,
         floor,
         first_floor: floor,
         until,
-        backlog,
+        can_be_overtaken: config.settings.can_be_overtaken(),
         has_caught_up: found.is_none(),
         hosts_file: fleet.file.clone().map(|file| HostsFile::watch(file, &config)).transpose()?,
         ..Launcher::new(fleet, claim, display, signals)
@@ -161,7 +176,7 @@ pub(crate) fn run(
     launcher.is_relaunch = is_relaunch && !config.is_local;
     if !config.is_local {
         let _slow = warn_if_disk_is_slow(out);
-        _ = own::overwrite(&directory::sign_of_launched_hosts(out));
+        launcher.launched = Some(LaunchedHosts::open(out, &config.hosts)?);
     }
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
@@ -172,9 +187,9 @@ pub(crate) fn run(
         }
         launcher.stop_stragglers(config);
     }
-    if !launcher.fleet.is_local() && !launcher.is_taken_over {
+    if let Some(launched) = launcher.launched.take().filter(|_| !launcher.is_taken_over) {
         let _slow = warn_if_disk_is_slow(out);
-        _ = fs::remove_file(directory::sign_of_launched_hosts(out));
+        _ = launched.close(&launcher.fleet.hosts, &launcher.supervisors);
     }
     ending
 }
@@ -204,7 +219,9 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
     Ok(HostConfig {
         settings,
         hosts: fleet.hosts.clone(),
-        removed: Default::default(),
+        edits: Default::default(),
+        gathered: None,
+        start: warpsim_transport::random(),
         secret: launch_secret,
         run_secret: secret,
         is_local,
@@ -213,8 +230,8 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         age: Duration::ZERO,
         cpu: Usage::own_cpu(),
         only_stop: false,
-        overwrite: false,
-        launch: Launch { name, floor: Time::ZERO, run, copy_of: id.copy_of.filter(|_| !is_local) },
+        overwrite: Default::default(),
+        launch: Launch { name, run, copy_of: id.copy_of.filter(|_| !is_local), ..Launch::default() },
     })
 }
 
@@ -231,6 +248,7 @@ impl<'a> Launcher<'a> {
             events,
             event_sender: sender,
             hosts_file: None,
+            launched: None,
             recorder: None,
             quorum_last_heard: None,
             last_commit: None,
@@ -240,8 +258,9 @@ impl<'a> Launcher<'a> {
             said_behind: Time::ZERO,
             until: None,
             held_back: None,
-            backlog: None,
+            can_be_overtaken: false,
             partial_result: Parts::default(),
+            gathering: None,
             preemption: Preemption::new(signals),
             starts: Vec::new(),
             leader_failures: LeaderFailures::default(),
@@ -263,10 +282,18 @@ impl<'a> Launcher<'a> {
     ) -> Result<(), Failure> {
         loop {
             (config.age, config.launch.floor) = (launch.elapsed(), config.launch.floor.max(self.floor()));
-            self.is_catching_up();
+            // `--take-over` is used up by the first commit, so a host that is started again must not have it.
+            config.settings.takes_over &= self.last_commit.is_none();
+            config.launch.has_committed = self.last_commit.is_some();
+            if self.last_commit.is_some() {
+                config.gathered = None;
+                self.gathering.iter_mut().for_each(Gathering::note_progress);
+            }
+            self.ping_links();
             self.release_commit(Duration::ZERO);
             self.follow_hosts_file(config);
             self.restart_hosts(config);
+            config.overwrite.note_started(self.listed_hosts().filter(|it| it.is_stable()).map(|it| it.host));
             self.check_for_failure(POLL_INTERVAL)?;
             if let Some(notice) = self.waits.advance(POLL_INTERVAL, &self.supervisors, self.out) {
                 self.display.warn(&notice);
@@ -275,6 +302,7 @@ impl<'a> Launcher<'a> {
                 self.claim.confirm()?;
                 if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
                     let parts = self.await_partial_result(checkpoint)?;
+                    self.gather(checkpoint);
                     self.check_not_overtaken(checkpoint.time)?;
                     let published = partial::publish_checkpoint(
                         checkpoint,
@@ -288,12 +316,18 @@ impl<'a> Launcher<'a> {
                         self.preemption.signals.answer(self.display, Some(checkpoint.time));
                     }
                     published?;
+                } else if let Ending::Published(_) = ending {
+                    self.gathering.iter_mut().for_each(Gathering::note_progress);
                 }
                 partial::withdraw_if_over(self.out);
                 return self.display.ending(self.out, ending);
             }
             if self.should_stop_for_signal() {
-                return Err(self.preemption.conclude(self.display));
+                let stopped = self.preemption.conclude(self.display);
+                if let Some(checkpoint) = self.preemption.last_checkpoint() {
+                    self.gather(checkpoint);
+                }
+                return Err(stopped);
             }
         }
     }
@@ -319,14 +353,26 @@ impl<'a> Launcher<'a> {
                 ProcessEvent::Message(HostMessage::Text(text)) => {
                     self.display.warn(&format!("{host}: {text}"))
                 }
-                // A host that was down or still starting has missed the request.
-                ProcessEvent::Message(HostMessage::Heartbeat) if self.preemption.wants_checkpoint() => {
-                    self.supervisors[host.index()].request_last_checkpoint()
+                ProcessEvent::Message(HostMessage::Heartbeat) => {
+                    let supervisor = &self.supervisors[host.index()];
+                    supervisor.send(&self.answer_to_heartbeat());
+                    // A host that was down or still starting has missed the request.
+                    if self.preemption.wants_checkpoint() {
+                        supervisor.request_last_checkpoint();
+                    }
+                }
+                ProcessEvent::Message(HostMessage::Status(StatusEvent {
+                    status: Status::Roster(hosts, edits),
+                    ..
+                })) => {
+                    if let Some(file) = &mut self.hosts_file {
+                        file.note_roster_of_host(hosts, edits.version);
+                    }
                 }
                 ProcessEvent::Message(HostMessage::Status(status)) => {
                     // Hosts that remember another folder would only wait for it.
                     if let Status::Announcement(Announcement::Started { last_commit, .. }) = status.status
-                        && self.backlog.is_none()
+                        && !self.can_be_overtaken
                     {
                         self.refuse_another_run(last_commit)?;
                     }
@@ -334,6 +380,9 @@ impl<'a> Launcher<'a> {
                 }
                 ProcessEvent::Message(HostMessage::Partial(part)) => {
                     self.partial_result.add(part, self.out)?
+                }
+                ProcessEvent::Message(HostMessage::Transfer(transfer)) => {
+                    self.handle_transfer(host, transfer)
                 }
                 ProcessEvent::Message(HostMessage::Finished(outcome)) => {
                     if let Some(ending) = self.on_finished(host, outcome)? {

@@ -13,7 +13,7 @@ use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS
 use super::failures::{Failures, WELL_AFTER};
 use super::link_lag::LinkLag;
 use super::process::{Process, ProcessEvent};
-use super::protocol::{CAUGHT_UP, CHECKPOINT_REQUEST, HostMessage, STOP_REQUEST};
+use super::protocol::{CHECKPOINT_REQUEST, HostMessage, STOP_REQUEST};
 use crate::claim::Claim;
 use crate::preemption::StopSignal;
 
@@ -30,7 +30,7 @@ const DELAY_WHILE_STOPPING: Duration = Duration::from_secs(1);
 /// A command is killed once it has been silent for this long.
 const MAX_SILENCE: Duration = Duration::from_secs(40);
 /// Likewise before its first output. This doubles each time, since logging in may rightly take long.
-const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 /// The exit status of a Rust program that has panicked.
 const PANIC_STATUS: i32 = 101;
 
@@ -51,6 +51,8 @@ pub(super) struct Supervisor {
     pub has_shell: bool,
     /// Whether the host may be running, though perhaps out of the launcher's sight.
     pub may_be_at_work: bool,
+    /// Whether it has ever said that it ended or was stopped. One that fails may not have got as far as an earlier launch's host.
+    pub has_stopped: bool,
     /// When the host last said something, or was seen to end.
     last_heard: Option<Instant>,
     /// The loss of its machine is not among them.
@@ -74,8 +76,7 @@ struct ProcessState {
     is_killed: bool,
     /// The signal that the host has received, and when it said so.
     stop_signal: Option<(StopSignal, Instant)>,
-    /// Only hosts that another start of the run can overtake send their clocks.
-    link: Option<LinkLag>,
+    link: LinkLag,
 }
 
 impl Supervisor {
@@ -92,6 +93,7 @@ impl Supervisor {
             has_ever_run: false,
             has_shell: true,
             may_be_at_work: false,
+            has_stopped: false,
             last_heard: None,
             failures: None,
             gave_up: None,
@@ -120,7 +122,8 @@ impl Supervisor {
         let (host, events) = (self.host, self.events.clone());
         let process = Process::spawn(command, &self.claim, move |event| drop(events.send((host, event))))?;
         process.send(config);
-        (self.process, self.state) = (Some(process), ProcessState::default());
+        self.state = ProcessState { link: self.state.link.successor(), ..ProcessState::default() };
+        self.process = Some(process);
         Ok(())
     }
 
@@ -141,10 +144,15 @@ impl Supervisor {
             ProcessEvent::Message(HostMessage::Signalled(signal)) => {
                 self.state.stop_signal = Some((*signal, Instant::now()))
             }
-            ProcessEvent::Message(HostMessage::Finished(_)) => self.state.has_finished = true,
+            ProcessEvent::Message(HostMessage::Finished(outcome)) => {
+                self.state.has_finished = true;
+                self.has_stopped |= matches!(outcome, Ok(_) | Err(Error::Stopped));
+            }
             ProcessEvent::Message(HostMessage::Clock(clock)) => {
-                let now = Instant::now();
-                self.state.link.get_or_insert_with(|| LinkLag::new(*clock, now)).note_clock(*clock, now)
+                self.state.link.note_clock(*clock, Instant::now())
+            }
+            ProcessEvent::Message(HostMessage::Pong(number)) => {
+                self.state.link.note_pong(*number, Instant::now())
             }
             _ => {}
         }
@@ -156,7 +164,16 @@ impl Supervisor {
 
     /// Whether the message that has just come may have been held up in the link.
     pub fn is_behind(&self) -> bool {
-        self.state.link.as_ref().is_some_and(|link| link.is_behind(Instant::now()))
+        self.state.link.is_behind(Instant::now())
+    }
+
+    /// Sends a ping, if one is due.
+    pub fn ping(&mut self) {
+        if let Some(process) = &self.process
+            && let Some(number) = self.state.link.next_ping(Instant::now())
+        {
+            process.send(format!("{}{number}\n", super::protocol::PING));
+        }
     }
 
     pub fn advance(&mut self, elapsed: Duration) {
@@ -301,10 +318,6 @@ impl Supervisor {
     /// Takes note that the host has left at a signal. Its machine may be about to go.
     pub fn note_left(&mut self) {
         self.restart_at = Instant::now() + DELAY_AFTER_LEAVING;
-    }
-
-    pub fn say_caught_up(&self) {
-        self.process.iter().for_each(|process| process.send(CAUGHT_UP));
     }
 
     pub fn request_stop(&self) {
