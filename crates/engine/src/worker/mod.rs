@@ -275,15 +275,16 @@ impl<'p, M: Model> Worker<'p, M> {
         let enter_arena = self.enter_arena;
         let enter =
             |arena, zone: Option<usize>| enter_arena(arena, zone.filter(|_| pool.setup.outgrows_cache));
+        let own_zone = block.task;
         let enter_home = &|lp: Option<LpId>| match lp.map(|lp| pool.home_of(lp)) {
             Some((arena, zone)) => enter(arena, Some(zone)),
-            None => enter(owner, None),
+            None => enter(owner, Some(own_zone)),
         };
         let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output, enter_home };
         if work == Work::Messaging {
-            // Histories and checkpoints come and go, so they are kept out of the zones.
-            let lasts = !turn.is_optimistic() && (is_routine || plan.decision.is_none());
-            enter(owner, lasts.then_some(turn.block.task));
+            // Checkpoints come and go, so they are kept out of the zones. Speculation is not, or it could not reuse what it frees there.
+            let lasts = is_routine || plan.decision.is_none();
+            enter(owner, lasts.then_some(own_zone));
             self.turn_timed_from = turn
                 .worker
                 .saving_time

@@ -179,7 +179,8 @@ pub struct Ack {
     pub bytes: u64,
     /// Whether a switch marked the packet that it answers.
     pub is_marked: bool,
-    /// From that packet's first bit leaving, unless it is in doubt which copy arrived.
+    /// From that packet's first bit leaving, unless it is in doubt which copy arrived. For a short packet, it is what a
+    /// full one would have taken.
     pub round_trip: Option<Time>,
 }
 
@@ -193,9 +194,9 @@ pub struct Telemetry {
     pub bandwidth: Bandwidth,
     /// The virtual time.
     pub time: Time,
-    /// All that it had sent before. It wraps round.
+    /// All that it had sent before, but for the data of lower classes than the packet's. It wraps round.
     pub bytes_sent: u32,
-    /// The bytes of data that waited behind the packet, in all classes.
+    /// The bytes of data that waited behind the packet, but for those of lower classes.
     pub queue: u32,
 }
 

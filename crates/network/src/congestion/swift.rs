@@ -114,7 +114,9 @@ impl Control for Swift {
     }
 
     fn on_ack(&self, pace: &mut Pace, ack: Ack, flow: &Flow) {
-        pace.round_trip = ack.round_trip.unwrap_or(pace.round_trip);
+        // The last round trip has had its cut, and may be of a queue that has long drained.
+        let Some(round_trip) = ack.round_trip else { return self.resize(pace, pace.window, flow.now) };
+        pace.round_trip = round_trip;
         let scaling = (1.0 / pace.window.sqrt() - SCALING_BEGINS) / (SCALING_ENDS - SCALING_BEGINS);
         let target = self.least_target + self.flow_scaling * scaling.clamp(0.0, 1.0);
         let excess = 1.0 - target / pace.round_trip.0 as f64;

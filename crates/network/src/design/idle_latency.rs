@@ -96,10 +96,11 @@ pub fn within_window(
     network: &Network,
 ) -> Time {
     let (transport, unhindered) = (&network.transport, along(path.clone(), bytes, network));
+    let window = path.clone().next().map_or(transport.window, |first| network.window_behind(first.link));
     let per_window = match &network.nic {
-        None => transport.window / u64::from(transport.mtu),
+        None => window / u64::from(transport.mtu),
         Some(nic) if nic.protocol == Protocol::Roce => u64::MAX,
-        Some(_) => transport.window.div_ceil(transport.largest_packet().into()),
+        Some(_) => window.div_ceil(transport.largest_packet().into()),
     };
     if ahead < per_window {
         return unhindered;

@@ -93,7 +93,9 @@ impl FromScenario for Network {
         let topology::Blueprint { names, servers, .. } = blueprint;
         let injection_bandwidth =
             Keys("links").required("bandwidth", links.fastest(Tier::Endpoint))? * planes.into();
-        transport.fit_window(&given.transport, injection_bandwidth);
+        let to_endpoints = links.kinds().iter().filter(|link| link.tier == Tier::Endpoint);
+        let slowest = to_endpoints.map(|link| link.bandwidth * planes.into()).min();
+        transport.window = transport.window_for(slowest.unwrap_or(injection_bandwidth));
         let topology = topology::slow::apply(topology, &names, &mut links)?;
         let topology = router.fit_to((topology, &names), &mut links, &priorities, inputs)?;
         let mut servers = Servers::new(servers, kind.name, &*topology)?;

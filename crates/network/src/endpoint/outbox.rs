@@ -28,6 +28,8 @@ const UNANSWERED_WINDOWS: u128 = 32;
 /// The messages that have stepped aside.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct BlockedFlows {
+    /// Their source's.
+    window: u64,
     /// By destination. No list is empty.
     messages: PortableMap<EndpointId, Backlog>,
     /// The destinations whose first message has room again. They go first, being older.
@@ -55,15 +57,15 @@ impl BlockedFlows {
     #[inline(never)]
     fn open_window(&mut self, piece: Piece, windows: &mut Windows, transport: &Transport) {
         let next = self.next_piece(piece.destination, transport);
-        let waiting = next.filter(|&next| !windows.have_room(next, transport));
+        let waiting = next.filter(|&next| !windows.have_room(next, self.window));
         windows.open(piece);
-        if waiting.is_some_and(|next| windows.have_room(next, transport)) {
+        if waiting.is_some_and(|next| windows.have_room(next, self.window)) {
             self.resumed.push_back(piece.destination);
         }
     }
 
     fn can_resume(&self, destination: EndpointId, windows: &Windows, transport: &Transport) -> bool {
-        self.next_piece(destination, transport).is_some_and(|piece| windows.have_room(piece, transport))
+        self.next_piece(destination, transport).is_some_and(|piece| windows.have_room(piece, self.window))
     }
 
     fn next_piece(&self, destination: EndpointId, transport: &Transport) -> Option<Piece> {
@@ -112,15 +114,18 @@ impl Outbox {
         {
             return blocked.next_piece(destination, transport);
         }
+        let window = network.window_of(source);
         loop {
             let message = self.queue.front()?;
             let destination = message.destination;
             let would_overtake =
                 self.blocked.as_ref().is_some_and(|blocked| blocked.messages.get(destination).is_some());
-            if !would_overtake && self.windows.have_room(message.next_piece(transport), transport) {
+            if !would_overtake && self.windows.have_room(message.next_piece(transport), window) {
                 return Some(message.next_piece(transport));
             }
-            let blocked = self.blocked.get_or_insert_default().messages.entry(destination, Backlog::default);
+            let blocked =
+                self.blocked.get_or_insert_with(|| Box::new(BlockedFlows { window, ..Default::default() }));
+            let blocked = blocked.messages.entry(destination, Backlog::default);
             blocked.push(self.queue.pop(network)?, Flow { source, destination: Some(destination) }, network);
         }
     }
@@ -211,7 +216,7 @@ impl Outbox {
         let unanswered = u128::from(silence.given_up) * (u128::from(transport.max_retries) + 1);
         drop_front(
             messages,
-            silence.has_loss && unanswered >= UNANSWERED_WINDOWS * u128::from(transport.window),
+            silence.has_loss && unanswered >= UNANSWERED_WINDOWS * u128::from(blocked.window),
         );
         if messages.is_empty() {
             blocked.messages.remove(destination);

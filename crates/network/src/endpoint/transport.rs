@@ -2,6 +2,9 @@
 
 use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
 
+use crate::Network;
+use crate::ids::EndpointId;
+use crate::link_layer::link::LinkKind;
 use crate::packet::Packet;
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::{self, TransportKind};
@@ -27,14 +30,30 @@ pub struct Transport {
     pub has_telemetry: bool,
     /// Whether packets are acknowledged.
     pub reliable: bool,
-    /// The most unacknowledged payload from one source to one destination.
+    /// The most unacknowledged payload from one source to one destination. A source with faster links [may have more](Network::window_behind).
     pub window: u64,
+    has_window_by_link: bool,
     pub retransmit_after: Time,
     /// Whether that doubles at each retry.
     backs_off: bool,
     pub max_retries: u32,
     /// Whether senders may [forget](super::unanswered) old transmissions that were never answered.
     pub forgets_transmissions: bool,
+}
+
+impl Network {
+    /// The window of an endpoint that has this `link` into each plane.
+    pub(crate) fn window_behind(&self, link: LinkKind) -> u64 {
+        let injection = self.links.full_rate(link) * self.placement.planes.into();
+        self.transport.window_for(injection.min(self.injection_bandwidth))
+    }
+
+    pub(crate) fn window_of(&self, source: EndpointId) -> u64 {
+        match self.links.mixed {
+            true => self.window_behind(self.placement.attachment(source, 0, &*self.topology).2),
+            false => self.transport.window,
+        }
+    }
 }
 
 impl Transport {
@@ -51,6 +70,7 @@ impl Transport {
             has_telemetry,
             reliable: given.kind != TransportKind::None,
             window: u64::MAX,
+            has_window_by_link: given.kind == TransportKind::Reliable && given.window.is_none(),
             retransmit_after: Time::MAX,
             backs_off: given.backoff.unwrap_or(given.retransmit_after.is_some()),
             max_retries: 0,
@@ -75,13 +95,11 @@ impl Transport {
         Ok(transport)
     }
 
-    /// Lets a default window keep an endpoint's links busy. It takes no notice of paths, so that a link which no packet
+    /// A default window keeps an endpoint's links busy. It takes no notice of paths, so that a link which no packet
     /// takes changes nothing.
-    pub fn fit_window(&mut self, given: &scenario::Transport, injection: Bandwidth) {
-        if given.window.is_none() {
-            let bytes = (injection.0 as f64 / 8.0 * WINDOW_SECONDS) as u64;
-            self.window = self.window.max(bytes.next_multiple_of(self.mtu.into()));
-        }
+    pub fn window_for(&self, injection: Bandwidth) -> u64 {
+        let bytes = (injection.0 as f64 / 8.0 * WINDOW_SECONDS) as u64;
+        self.window.max(if self.has_window_by_link { bytes.next_multiple_of(self.mtu.into()) } else { 0 })
     }
 
     /// A packet's size on the wire. Even with no header, an acknowledgement takes a byte.

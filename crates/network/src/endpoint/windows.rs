@@ -71,9 +71,9 @@ impl Windows {
     }
 
     #[inline]
-    pub fn have_room(&self, piece: Piece, transport: &Transport) -> bool {
+    pub fn have_room(&self, piece: Piece, window: u64) -> bool {
         let Some(Itemised::ByDestination { payloads, .. }) = self.itemised.as_deref() else { return true };
-        payloads.get(piece.destination).unwrap_or(&0) + u64::from(piece.payload) <= transport.window
+        payloads.get(piece.destination).unwrap_or(&0) + u64::from(piece.payload) <= window
     }
 
     /// Counts a piece that is sent for the first time. It is not yet among those `in_flight`.

@@ -8,7 +8,7 @@ use warpsim_model::{Bandwidth, Invalid, Time, mix};
 use super::longest_path;
 use super::parts::Parts;
 use super::path_cost::{Cost, Costs};
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, PortId, RouterId};
 use crate::link_layer::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind};
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::{Forwarding, RouterKind, Scenario};
@@ -26,32 +26,49 @@ pub fn bytes_in(time: Time, link: Bandwidth) -> u64 {
     bytes.try_into().unwrap_or(u64::MAX)
 }
 
+/// What a connection knows of its path.
+pub struct Path {
+    pub round_trip: Time,
+    /// How much of a round trip goes on transmitting.
+    pub on_wires: Time,
+    /// The sum of its links' queue times.
+    pub queues: Time,
+}
+
 pub struct Paths {
     costs: Costs,
     /// `transport.base_rtt`.
     given: Option<Time>,
-    /// The round trip of every connection, if that is given, or if packets may go anywhere by way of waypoints.
-    pub fixed: Option<Time>,
+    /// Whether packets may go anywhere by way of waypoints, and whether even those between two ends at one router may.
+    has_waypoints: bool,
+    leaves_own_router: bool,
     /// The ends of the longest path, and its round trip.
     pub furthest: [EndpointId; 2],
-    longest: Time,
+    pub longest: Time,
 }
 
 impl Paths {
     pub fn new(given: &Scenario, ack_bytes: u32, parts: Parts) -> Result<Self, Invalid> {
-        let cuts_through =
-            given.router.kind == RouterKind::Credit || given.router.forwarding == Forwarding::CutThrough;
+        let has_credits = given.router.kind == RouterKind::Credit;
+        let cuts_through = has_credits || given.router.forwarding == Forwarding::CutThrough;
         let costs = Costs::new(ack_bytes, cuts_through, parts);
         let ((longest, furthest), given) = (longest_path::find(&costs, parts), given.transport.base_rtt);
         let longest = Keys("transport").period("base_rtt", given.unwrap_or(costs.round_trip(longest)))?;
-        let is_fixed = given.is_some() || parts.routing.waypoints_from < u64::MAX;
-        Ok(Self { costs, given, fixed: is_fixed.then_some(longest), furthest, longest })
+        let has_waypoints = parts.routing.waypoints_from < u64::MAX;
+        Ok(Self { costs, given, has_waypoints, leaves_own_router: has_credits, furthest, longest })
     }
 
-    /// The least and the greatest that a connection can start from.
-    pub fn round_trips(&self) -> [Time; 2] {
-        let least = self.costs.round_trip(self.costs.least());
-        [self.fixed.unwrap_or(least.min(self.longest)), self.longest]
+    /// The least and the greatest round trip that a connection can go by.
+    pub fn round_trips(&self, Parts { routing, topology, .. }: Parts) -> [Time; 2] {
+        let least = self.costs.round_trip(self.costs.least()).min(self.longest);
+        let detour_links = if routing.detours.are_none() { 0 } else { topology.shape().routers };
+        let detour = Time(self.costs.most().total.0.saturating_mul(detour_links.into()));
+        self.given.map_or([least, self.longest.saturating_add(detour).min(LONGEST_DELAY)], |given| [given; 2])
+    }
+
+    /// The round trip that many connections go by whatever their paths, if there is one.
+    pub fn common_round_trip(&self) -> Option<Time> {
+        self.given.or(self.has_waypoints.then_some(self.longest))
     }
 
     /// The round trip that a port with this `link` is built for: that of six such links, if they were of an ordinary
@@ -64,20 +81,20 @@ impl Paths {
         self.given.unwrap_or(self.costs.round_trip(path.max(own)).min(LONGEST_DELAY))
     }
 
-    /// The round trip that a connection starts from, and the sum of each link's `queue_time` on its path.
+    /// A shortest path; or a detour, if routers `now` hold all of those to be dead.
     pub fn between(
         &self,
         [from, to]: [EndpointId; 2],
+        now: Time,
         queue_time: impl Fn(LinkKind) -> Time,
-        Parts { topology, placement, .. }: Parts,
-    ) -> (Time, Time) {
+        parts @ Parts { topology, placement, routing, .. }: Parts,
+    ) -> Path {
         let [(start, _, first), (goal, _, last)] =
             [from, to].map(|end| placement.attachment(end, 0, topology));
-        let follow = |sample: u64| {
-            let mut trip = Trip { at: start, to: goal, salt: mix(sample) };
+        let follow = |sample: u64, outages_at: Option<Time>| {
+            let (mut trip, mut origin) = (Trip { at: start, to: goal, salt: mix(sample) }, None);
             let between_routers = std::iter::from_fn(|| {
-                let hash = mix(trip.salt ^ u64::from(trip.at.0));
-                let port = (trip.at != goal).then(|| topology.hashed_hop(trip, hash))??;
+                let port = (trip.at != goal).then(|| next_hop(trip, &mut origin, outages_at, parts))??;
                 let wire = topology.wire(trip.at, port)?;
                 trip.at = wire.router;
                 Some(wire.link)
@@ -90,7 +107,28 @@ impl Paths {
             )
         };
         let samples = if topology.table_bytes() > 0 { SAMPLES } else { 1 };
-        let (cost, queues) = (0..samples).map(follow).max().unwrap_or_default();
-        (self.fixed.unwrap_or(self.costs.round_trip(cost).min(LONGEST_DELAY)), queues)
+        let shortest = (0..samples).map(|sample| follow(sample, None)).max();
+        let samples = if routing.detours.are_none() { 0 } else { SAMPLES };
+        let live = (0..samples).map(|sample| follow(sample, Some(now))).min();
+        let (cost, queues) = shortest.max(live).unwrap_or_default();
+        let own = self.costs.round_trip(cost).min(LONGEST_DELAY);
+        let may_go_anywhere = self.has_waypoints && (start != goal || self.leaves_own_router);
+        let round_trip = self.given.unwrap_or(if may_go_anywhere { own.max(self.longest) } else { own });
+        Path { round_trip, on_wires: cost.on_wires, queues }
     }
+}
+
+/// The next hop of a `trip`, which heeds the `outages_at` some time, if any. It notes the `origin` of a detour.
+fn next_hop(
+    trip: Trip,
+    origin: &mut Option<RouterId>,
+    outages_at: Option<Time>,
+    Parts { topology, routing, .. }: Parts,
+) -> Option<PortId> {
+    let hashed = topology.hashed_hop(trip, mix(trip.salt ^ u64::from(trip.at.0)));
+    let Some(now) = outages_at else { return hashed };
+    let is_live = |&port: &PortId| routing.detours.is_live(trip.at, port, now);
+    let shortest = || hashed.filter(is_live).or_else(|| topology.next_hops(trip).iter().find(is_live));
+    let shortest = origin.is_none().then(shortest).flatten();
+    shortest.or_else(|| routing.detours.next_hop(topology, now, *origin.get_or_insert(trip.at), trip))
 }

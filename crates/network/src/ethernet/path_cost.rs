@@ -36,6 +36,10 @@ impl Costs {
         self.links.iter().copied().min().unwrap_or_default()
     }
 
+    pub fn most(&self) -> Cost {
+        self.links.iter().copied().max().unwrap_or_default()
+    }
+
     pub fn of(&self, link: LinkKind) -> Cost {
         self.links[link.index()]
     }

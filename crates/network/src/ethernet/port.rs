@@ -217,7 +217,7 @@ impl Port {
         }
     }
 
-    /// For a frame that may be lost or rerouted, or has an extension or telemetry.
+    /// For a frame that may be lost or rerouted, or has an extension.
     #[cold]
     #[inline(never)]
     fn send_with_care(
@@ -227,7 +227,6 @@ impl Port {
         network: &Network,
         cx: &mut Context,
     ) {
-        self.add_telemetry(start, &frame, network, cx);
         let (booked, is_data) = ((start, network.ethernet().wire_bytes(&frame)), frame.kind() == Kind::Data);
         let late = if self.fragile { self.cross(booked, is_data, network, cx) } else { Some(Time::ZERO) };
         let Some(delay) = late.map(|late| delay + late) else {
@@ -243,21 +242,21 @@ impl Port {
         }
     }
 
-    /// Adds a switch's [record](super::telemetry) to a packet that has just been booked from `start` on.
-    fn add_telemetry(&self, start: Time, frame: &Frame, network: &Network, cx: &mut Context) {
-        if !network.transport.has_telemetry
-            || self.site == Site::Nic
-            || frame.kind() != Kind::Data
-            || frame.has(Flag::Retransmitted)
-        {
-            return;
-        }
+    /// Adds a switch's [record](super::telemetry) to a data packet that is about to be booked from `start` on. It leaves out
+    /// the bytes that lower classes have sent and have waiting.
+    pub fn add_telemetry(
+        &self,
+        (start, frame): (Time, &Frame),
+        [lower_sent, lower_waiting]: [u32; 2],
+        network: &Network,
+        cx: &mut Context,
+    ) {
         let reading = Telemetry {
             link: mix(self.identity(network)) as u16,
             bandwidth: network.links[self.link].bandwidth,
             time: start,
-            bytes_sent: (self.bytes_sent as u32).wrapping_sub(network.ethernet().wire_bytes(frame)),
-            queue: self.waiting,
+            bytes_sent: (self.bytes_sent as u32).wrapping_sub(lower_sent),
+            queue: self.waiting - lower_waiting,
         };
         let record = Record::new((frame.destination(), frame.sequence), self.link, reading);
         loss::tell(frame.source(), Event::Signal(Signal::Telemetry(record)), Time::ZERO, network, cx);

@@ -63,8 +63,14 @@ impl Transits {
             _ => length,
         };
         // A packet's time and a scenario's delays are far too short to overflow.
-        let delay = u64::from(to_switch) * link.delay.0;
-        Transit { bytes, length, slack, flight: Time(slack.0 + link.latency.0 + delay) }
+        let rest = link.latency.0 + u64::from(to_switch) * link.delay.0;
+        // With no latency, a frame's place in its instant would depend on whether it is sent at the last moment.
+        Transit {
+            bytes,
+            length,
+            slack: if rest > 0 { slack } else { Time::ZERO },
+            flight: Time(slack.0 + rest),
+        }
     }
 
     #[inline(always)]

@@ -58,10 +58,11 @@ impl StallClass {
 
     /// Whether the window is less than the flow's slowest link carries in a round trip of the empty network.
     fn is_short_of_the_path(flow: [EndpointId; 2], network: &Network) -> bool {
-        let Network { topology, placement, links, transport, .. } = network;
+        let Network { topology, placement, links, .. } = network;
+        let window = network.window_of(flow[0]);
         let path = shortest_path::links(flow, &**topology, placement).unwrap_or_default();
         round_trip::idle(flow[0], flow[1], network)
-            .is_some_and(|idle| path.iter().all(|&link| transport.window < links[link].bytes_in(idle.time)))
+            .is_some_and(|idle| path.iter().all(|&link| window < links[link].bytes_in(idle.time)))
     }
 
     /// A sender's own link stands idle with any window, if its flow can't avoid a slower one.
@@ -69,7 +70,7 @@ impl StallClass {
         let Network { topology, placement, routing, faults, links, .. } = network;
         let has_other_ways =
             routing.waypoints_from < u64::MAX || placement.planes > 1 || !faults.due.is_empty();
-        let room = network.transport.window.saturating_sub(network.transport.largest_packet().into());
+        let room = network.window_of(flow[0]).saturating_sub(network.transport.largest_packet().into());
         !has_other_ways
             && shortest_path::links_without_choice(flow, &**topology, placement)
                 .any(|link| room as f64 >= AMPLE * links[link].bytes_in(self.round_trip) as f64)
@@ -135,7 +136,7 @@ impl Stalls {
         (bottleneck, last_delivery): (&Bottleneck, Time),
         network: &Network,
     ) -> Option<Warning> {
-        let (mut lost, mut longest, mut needed) = (0.0, Time::ZERO, 0);
+        let (mut lost, mut longest, mut needed, mut full) = (0.0, Time::ZERO, 0, 0);
         let has_room = has_time_to_spare(bottleneck, last_delivery, network);
         for (class, &ClassTotals { picoseconds, flow }) in &self.classes {
             if class.is_due_to_window(flow, network)
@@ -143,6 +144,7 @@ impl Stalls {
             {
                 let link = &network.links[network.placement.attachment(flow[0], 0, &*network.topology).2];
                 lost += picoseconds as f64;
+                full = full.max(network.window_of(flow[0]));
                 longest = longest.max(class.round_trip);
                 needed = needed.max(link.bytes_in(class.round_trip) * u64::from(network.placement.planes));
             }
@@ -168,9 +170,9 @@ impl Stalls {
             text: format!(
                 "{who} with a full window of {}, waiting for acknowledgements while the network had room. To cover a \
                  round trip of {}, set `transport.window` to {} or more. Only that run can tell whether it is faster or slower.",
-                Bytes(network.transport.window),
+                Bytes(full),
                 roughly(longest.0 as f64),
-                Bytes(needed.max(network.transport.window + 1).next_power_of_two()),
+                Bytes(needed.max(full + 1).next_power_of_two()),
             ),
         })
     }

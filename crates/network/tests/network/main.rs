@@ -50,6 +50,7 @@ mod servers;
 mod sign_off;
 mod simai;
 mod sizes;
+mod stalls;
 mod study;
 mod table_files;
 mod topology_files;

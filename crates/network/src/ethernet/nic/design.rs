@@ -10,7 +10,7 @@ use crate::congestion::{self, AnyControl, Grants, Needs, Protocol};
 use crate::endpoint::transport::{DEFAULT_RETRIES, LOSSLESS_TIMEOUT};
 use crate::ethernet::frame::Frame;
 use crate::ethernet::parts::Parts;
-use crate::ethernet::path::{Paths, bytes_in};
+use crate::ethernet::path::{Path, Paths, bytes_in};
 use crate::ethernet::switch::features::Features;
 use crate::ids::EndpointId;
 use crate::link_layer::link::{LinkKind, Tier};
@@ -42,6 +42,8 @@ pub struct NicDesign {
     pub is_selective: bool,
     pub takes_gaps_for_losses: bool,
     pub shape: Shape,
+    /// Classes are hashed from this on, so that one class for all traffic is the same as none.
+    pub lowest_class: u8,
     profiles: Vec<Profile>,
     /// By kind of link: those of a NIC that has it.
     ladders: Vec<Ladder>,
@@ -79,8 +81,12 @@ pub struct NicDesign {
 /// What a connection takes from its path.
 pub struct Terms {
     pub round_trip: Time,
+    /// How much of that goes on transmitting.
+    pub on_wires: Time,
     pub timeout: Time,
     pub profile: ProfileId,
+    /// When the path may next change.
+    pub until: Time,
 }
 
 /// What depends on a NIC's own links and on a connection's round trip.
@@ -163,9 +169,11 @@ impl NicDesign {
             let ladder = match built.entry((rate, queue_delay)) {
                 btree_map::Entry::Occupied(known) => *known.get(),
                 btree_map::Entry::Vacant(new) => {
-                    let steps @ [least, most] = paths.round_trips().map(step_of);
+                    let steps @ [least, most] = paths.round_trips(parts).map(step_of);
                     let ladder = *new.insert(Ladder { first: profiles.len() as u32, steps });
-                    for round_trip in (least..=most).map(|step| paths.fixed.unwrap_or(time_of(step))) {
+                    for step in least..=most {
+                        let common = paths.common_round_trip().filter(|&time| step_of(time) == step);
+                        let round_trip = common.unwrap_or(time_of(step));
                         let blueprint = blueprint(rate, round_trip, queue_delay);
                         let (control, ack_delay) =
                             ((kind.build)(&keys, &blueprint)?, blueprint.queue_delay * 2);
@@ -179,7 +187,7 @@ impl NicDesign {
             };
             ladders.push(ladder);
         }
-        let longest = paths.round_trips()[1];
+        let longest = paths.longest;
         let fastest = built.last_key_value().map_or(Bandwidth(1), |(&(rate, _), _)| rate);
         let (fastest, needs) = (blueprint(fastest, longest, longest), profiles[0].control.needs());
         if needs.grants.is_some() {
@@ -212,6 +220,7 @@ impl NicDesign {
                 classes: parts.classes.iter().max().map_or(1, |most| most + 1),
                 has_queues_by_plane: !is_sprayed && parts.planes > 1,
             },
+            lowest_class: parts.classes.iter().copied().min().unwrap_or(0),
             profiles,
             ladders,
             connections,
@@ -243,14 +252,16 @@ impl NicDesign {
     }
 
     /// For a connection between these `ends`, with the profile that it has `at` one of them.
-    pub fn terms(&self, ends: [EndpointId; 2], at: EndpointId, parts: Parts) -> Terms {
+    pub fn terms(&self, ends: [EndpointId; 2], at: EndpointId, now: Time, parts: Parts) -> Terms {
         let queue_time =
             |link: LinkKind| self.queue_times.as_ref().map_or(Time::ZERO, |all| all[link.index()]);
-        let (round_trip, queues) = self.paths.between(ends, queue_time, parts);
+        let Path { round_trip, on_wires, queues } = self.paths.between(ends, now, queue_time, parts);
         let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
         let usual = least.max(round_trip * 2).saturating_add(queues);
         Terms {
             round_trip,
+            on_wires,
+            until: parts.routing.detours.next_change(now),
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
             profile: self.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
         }
@@ -258,7 +269,7 @@ impl NicDesign {
 
     /// The timeout on the longest path.
     pub fn longest_timeout(&self, parts: Parts) -> Time {
-        self.terms(self.paths.furthest, self.paths.furthest[0], parts).timeout
+        self.terms(self.paths.furthest, self.paths.furthest[0], Time::ZERO, parts).timeout
     }
 
     /// What `warpsim check` says of it, with the defaults that follow from the topology.
@@ -266,7 +277,7 @@ impl NicDesign {
         format!(
             "congestion control {}, a base round trip of {} and a timeout of {} on the longest path",
             self.control_name,
-            self.paths.round_trips()[1],
+            self.paths.longest,
             self.longest_timeout(parts)
         )
     }

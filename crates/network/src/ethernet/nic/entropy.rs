@@ -58,6 +58,13 @@ impl Entropies {
         }
     }
 
+    /// Has REPS try new entropies until one comes back, even while it is frozen.
+    pub fn forget(&mut self) {
+        if let Self::Reps(cache) = self {
+            *cache = RepsCache::default();
+        }
+    }
+
     /// Notes that a packet with this entropy has crossed the fabric unmarked.
     #[inline(always)]
     pub fn recycle(&mut self, entropy: u16) {

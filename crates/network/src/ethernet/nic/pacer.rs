@@ -1,4 +1,4 @@
-//! A receiver's grants. Flows that have asked for more take turns; when none has, the others get some unasked.
+//! A receiver's grants. Flows that have asked for more take turns, higher classes first; when none has, the others get some unasked.
 
 use std::collections::VecDeque;
 
@@ -35,11 +35,13 @@ struct Demand {
     first_entropy: u16,
     entropy_offset: u16,
     plane: PortId,
+    class: u8,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Pacer {
     demands: PortableMap<ConnectionId, Demand>,
+    /// The highest class first.
     active: VecDeque<ConnectionId>,
     idle: VecDeque<ConnectionId>,
     /// When it may give the next grant, and whether a timer is set for then.
@@ -64,8 +66,24 @@ impl Pacer {
             demand.target = frame.running_total();
         }
         demand.plane = frame.input;
+        if frame.kind() != Kind::Request {
+            demand.class = frame.class();
+        }
         if (asks_more || frame.kind() != Kind::Data) && !std::mem::replace(&mut demand.is_active, true) {
-            self.active.push_back(key);
+            self.activate(key);
+        }
+    }
+
+    /// Puts a flow in line behind all the active ones but those of lower classes.
+    #[inline]
+    fn activate(&mut self, key: ConnectionId) {
+        let class_of = |&key: &ConnectionId| self.demands.get(key).map_or(0, |demand| demand.class);
+        match class_of(&key) {
+            0 => self.active.push_back(key),
+            class => {
+                let before = self.active.iter().rposition(|other| class_of(other) >= class);
+                self.active.insert(before.map_or(0, |place| place + 1), key);
+            }
         }
     }
 
@@ -115,9 +133,7 @@ impl Pacer {
         let has_room = i64::from(serial_difference(demand.granted, demand.target)) < demand.ahead.into();
         let joins_idle =
             if grants.is_fair { has_room && demand.idle_entries == 0 } else { has_room || has_asked };
-        if demand.is_active {
-            self.active.push_back(key);
-        } else if joins_idle {
+        if !demand.is_active && joins_idle {
             demand.idle_entries += 1;
             self.idle.push_back(key);
         }
@@ -131,8 +147,11 @@ impl Pacer {
             demand.first_entropy.wrapping_add(demand.entropy_offset),
         );
         grant.set_running_total(demand.granted);
-        let plane = demand.plane;
-        if demand.has_ended {
+        let Demand { plane, is_active, has_ended, .. } = *demand;
+        if is_active {
+            self.activate(key);
+        }
+        if has_ended {
             self.end(key, grants);
         }
         Some((grant, plane))

@@ -83,6 +83,8 @@ impl<L: LinkLayer> Sender<L> {
         if may_queue::<L>((handle, connection), self.ports[plane].free_at, nic, cx) {
             connection.waits_for = WaitsFor::Link;
             self.ready.push(nic.design.shape.queue(plane, connection.class), handle);
+        } else if connection.has_yet_to_ask && connection.waits_for == WaitsFor::Answer {
+            self.ask_for_grants(handle, network, cx);
         }
     }
 
@@ -216,6 +218,10 @@ impl<L: LinkLayer> Sender<L> {
                 return self.note_sent((plane, start), shape, network);
             }
             self.reschedule(handle, queue, network, cx);
+            // A request for grants has taken the link.
+            if self.ports[plane].free_at > start {
+                return;
+            }
         }
     }
 

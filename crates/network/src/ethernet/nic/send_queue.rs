@@ -123,6 +123,13 @@ impl SendQueue {
         Packet { sequence: first + (packet - start), bytes: bytes.into(), is_last }
     }
 
+    /// The size of a packet that it has been given, if it still holds it and it is not full.
+    pub fn short_bytes(&self, packet: u32) -> Option<u32> {
+        let part = (packet >= self.oldest.start).then(|| self.part_of(packet))?;
+        let is_short = packet + 1 == part.start + part.packets && part.last_bytes < part.full_bytes;
+        is_short.then_some(part.last_bytes.into())
+    }
+
     /// The size of all the packets before one that it holds, or before its end.
     #[inline(always)]
     pub fn bytes_before(&self, packet: u32) -> u64 {

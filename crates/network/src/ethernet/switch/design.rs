@@ -244,7 +244,8 @@ impl SwitchDesign {
                 .map_or(Marking::NEVER, |marking| marking.scaled(share));
             let on_arrival = ecn.and_then(|ecn| ecn.on_arrival).unwrap_or(features.marks_on_arrival);
             Ok(Limits {
-                queue: ((queue as f64 * share) as u32).max(packet as u32),
+                // The packet that is leaving counts too, so it takes two for one to wait.
+                queue: ((queue as f64 * share) as u32).max(queue.clamp(packet, 2 * packet) as u32),
                 queue_time: rate.time_for(Bytes(queue)),
                 control_backlog: control_queue.or(private(2 * queue)).map_or(Time::MAX, |bytes| {
                     link.bandwidth.time_for(Bytes((bytes as f64 * share).ceil() as u64))

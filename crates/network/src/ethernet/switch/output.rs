@@ -86,6 +86,9 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
                 cx,
             );
         } else if self.port.free_at <= cx.now() && (IS_PLAIN || !self.port.is_paused(frame.class())) {
+            if !IS_PLAIN && self.network.transport.has_telemetry {
+                self.reborrow().add_telemetry(cx.now(), *frame, cx);
+            }
             self.port.send_data_from::<IS_PLAIN>(cx.now(), frame, self.usual, self.network, cx);
         } else {
             return false;
@@ -195,10 +198,27 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
             frame.set(Flag::Marked, true);
             self.records.counters_mut(self.id).marked += 1;
         }
-        port.send_data_from::<IS_PLAIN>(start, frame, self.usual, network, cx);
+        if !IS_PLAIN && network.transport.has_telemetry {
+            let frame = *frame;
+            self.reborrow().add_telemetry(start, frame, cx);
+        }
+        let (port, queue) = (&mut *self.port, &mut self.queues[usize::from(class)]);
+        port.send_data_from::<IS_PLAIN>(start, queue.first(), self.usual, network, cx);
         queue.pop(bytes, self.totals);
         self.control.after_data(self.id, port, network, cx);
         Some(Departure { input, class, bytes })
+    }
+
+    /// Priority is strict, so what lower classes use of the link is free for a packet's own.
+    #[cold]
+    #[inline(never)]
+    fn add_telemetry(self, start: Time, frame: Frame, cx: &mut Context) {
+        let lower_waiting = self.queues[..frame.class().into()].iter().map(Queue::bytes).sum();
+        let lower_sent =
+            self.records.count_sent(self.id, frame.class(), frame.payload() + self.network.transport.header);
+        if !frame.has(Flag::Retransmitted) {
+            self.port.add_telemetry((start, &frame), [lower_sent, lower_waiting], self.network, cx);
+        }
     }
 
     /// Gives back memory that its queues no longer need.

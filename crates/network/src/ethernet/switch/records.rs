@@ -5,6 +5,7 @@ use warpsim_model::{Portable, Time, prefetch_at};
 
 use crate::Network;
 use crate::ethernet::Context;
+use crate::ethernet::frame::Frame;
 use crate::ethernet::port::PortCounters;
 use crate::ids::PortId;
 use crate::report::Observation;
@@ -17,6 +18,8 @@ pub struct Records {
     /// By port, as far as any has counted something.
     #[serde(with = "warpsim_model::in_bulk")]
     counters: Vec<PortCounters>,
+    /// Likewise, for telemetry: the bytes of each class, which wrap round.
+    sent: Vec<[u32; Frame::CLASSES as usize]>,
 }
 
 impl Records {
@@ -31,6 +34,14 @@ impl Records {
             self.counters.resize(port.index() + 1, PortCounters::default());
         }
         &mut self.counters[port.index()]
+    }
+
+    /// Counts so many `bytes` of a `class`, and returns all that the port has sent in lower ones.
+    pub fn count_sent(&mut self, port: PortId, class: u8, bytes: u32) -> u32 {
+        self.sent.resize(self.sent.len().max(port.index() + 1), Default::default());
+        let (lower, others) = self.sent[port.index()].split_at_mut(class.into());
+        others[0] = others[0].wrapping_add(bytes);
+        lower.iter().copied().fold(0, u32::wrapping_add)
     }
 
     /// Prefetches a port's count of marks.

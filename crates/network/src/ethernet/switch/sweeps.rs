@@ -11,7 +11,6 @@ use super::design::Buffer;
 use crate::Network;
 use crate::ethernet::frame::Signal;
 use crate::ethernet::port::Port;
-use crate::ethernet::transit::Transit;
 use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
 use crate::link_layer::link_end::Far;
@@ -130,7 +129,5 @@ fn steady_period(ports: &[Port], network: &Network) -> Time {
     let is_independent =
         network.ethernet().is_hashed && matches!(network.ethernet().switch.buffer, Buffer::Private);
     let wired = ports.iter().filter(|port| is_independent && port.far != Far::Nothing);
-    // Over a link with no latency, a frame's place in its instant depends on whether it is sent at the last moment.
-    let slack = |full: Transit| if full.flight > full.slack { full.slack } else { Time::ZERO };
-    wired.map(|port| slack(port.usual(network).full)).min().unwrap_or_default()
+    wired.map(|port| port.usual(network).full.slack).min().unwrap_or_default()
 }

@@ -63,6 +63,11 @@ impl Detours {
         map::is_live(&self.dead, router, port, time)
     }
 
+    /// When a link next dies or comes back, or [`Time::MAX`].
+    pub fn next_change(&self, now: Time) -> Time {
+        self.changes.get(self.changes.partition_point(|&change| change <= now)).copied().unwrap_or(Time::MAX)
+    }
+
     /// How many periods begin with the death or the return of a link.
     pub fn periods(&self) -> usize {
         self.changes.partition_point(|&change| change < Time::MAX)

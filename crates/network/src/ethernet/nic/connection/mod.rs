@@ -1,5 +1,6 @@
 //! A connection at its sender, from when it is given a message until all that it has is acknowledged or given up.
 
+mod path;
 mod timeouts;
 
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub struct Connection {
     /// Whether it has had an answer or a timeout since it last found out what it waits for.
     pub has_news: bool,
     pub has_timer: bool,
+    /// Under grants: whether it has a new message of which it has told its receiver nothing.
+    pub has_yet_to_ask: bool,
     /// A random number that is added to each of its entropies, so that connections hash differently.
     first_entropy: u16,
     /// The requests that have gone unanswered in a row, and its requests for grants since its last data packet.
@@ -57,6 +60,9 @@ pub struct Connection {
     pub telemetry: Option<Box<HeldTelemetry>>,
     pub timeout: Time,
     profile: ProfileId,
+    /// From its [terms](super::design::Terms).
+    on_wires: Time,
+    terms_end: Time,
     /// The total of its receiver's grants, as far as it has heard.
     granted: u32,
     /// The sequence number of the packet with which it got busy. Grants name it by that.
@@ -126,9 +132,10 @@ impl Connection {
         network: &Network,
     ) -> Self {
         let design = nic.design;
-        let terms = design.terms([nic.me, destination], nic.me, network.parts());
+        let terms = design.terms([nic.me, destination], nic.me, nic.now, network.parts());
         // A pair's connections are evenly spaced, and so take the planes in turn.
         let entropy_of = |Lane { class, number }| {
+            let class = class - design.lowest_class;
             let pair = u64::from(nic.me.0) << 32 | u64::from(destination.0) << 8 | u64::from(class);
             let offset = (u32::from(number) << u16::BITS) / u32::from(design.connections.unwrap_or(1));
             (mix(!mix(network.seed) ^ pair) as u16).wrapping_add(offset as u16)
@@ -144,6 +151,7 @@ impl Connection {
             waits_for: WaitsFor::Answer,
             has_news: false,
             has_timer: false,
+            has_yet_to_ask: false,
             first_entropy: part.lane.map_or_else(|| random.bits() as u16, entropy_of),
             probes: 0,
             last_active: nic.now,
@@ -154,6 +162,8 @@ impl Connection {
             granted: 0,
             profile: terms.profile,
             timeout: terms.timeout,
+            on_wires: terms.on_wires,
+            terms_end: terms.until,
             queue: SendQueue::default(),
             progress: Progress::default(),
             routine_until: 0,
@@ -335,6 +345,7 @@ impl Connection {
     #[inline(always)]
     fn tell_control_of_send(&mut self, bytes: u32, nic: NicContext) -> (bool, bool, u32) {
         let view = self.view(nic);
+        self.has_yet_to_ask = false;
         let (asks, is_at_largest) = self.control(nic).on_send(&mut self.congestion.control, bytes, &view);
         (asks, is_at_largest, self.target(&view, nic))
     }
@@ -381,7 +392,8 @@ impl Connection {
             self.on_gap(packet, nic);
         }
         let (is_marked, view) = (ack.has(Flag::Marked), self.view(nic));
-        let news = Ack { bytes: feedback.bytes, is_marked, round_trip: feedback.round_trip };
+        let round_trip = feedback.round_trip.map(|time| time + self.head_start_of(packet, nic));
+        let news = Ack { bytes: feedback.bytes, is_marked, round_trip };
         let window = self.control(nic).on_ack(&mut self.congestion.control, news, &view);
         if window != self.window {
             (self.window, self.routine_until) = (window, 0);
@@ -430,7 +442,8 @@ impl Connection {
             Recovery::Selective(board) => board.on_nack((nack, packet), progress, queue, now),
             Recovery::GoBackN(_) => GoBackN::on_nack(nack.cumulative(packet), progress, queue),
         };
-        let Some(feedback) = feedback else { return };
+        let Some(mut feedback) = feedback else { return };
+        feedback.round_trip = feedback.round_trip.map(|time| time + self.head_start(0, nic));
         self.tell_control_of_loss(feedback, nic);
         // A trim at the last hop would have happened on any path.
         if nack.has(Flag::TrimmedAtLastHop) {

@@ -5,6 +5,7 @@ use warpsim_model::{Impossible, Random, Time, ensure};
 use super::{Connection, NicContext, Recovery, WaitsFor};
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind, Loss};
+use crate::ethernet::nic::entropy::Entropies;
 use crate::ethernet::nic::feedback::Progress;
 use crate::ethernet::nic::go_back_n::GoBackN;
 use crate::scenario::keys::LONGEST_DELAY;
@@ -116,6 +117,11 @@ impl Connection {
         if overdue.timeouts.max(self.probes) > design.max_retries {
             return Ok(Expiry::GiveUp);
         }
+        // Silence in spite of the freeze: the paths that it keeps to may all be dead.
+        if overdue.timeouts.max(self.probes) > 1 {
+            self.congestion.entropies.forget();
+            self.congestion.other_planes.iter_mut().for_each(Entropies::forget);
+        }
         if !design.is_selective || self.may_send(nic).is_some() {
             return Ok(Expiry::Nothing);
         }
@@ -131,6 +137,7 @@ impl Connection {
         random: &mut Random,
         nic: NicContext,
     ) -> Frame {
+        self.has_yet_to_ask = false;
         let is_counted = !is_overdue && insistence == Insistence::Growing;
         (self.probes, self.last_active) = (self.probes + u16::from(is_counted), nic.now);
         self.requests = self.requests.saturating_add(is_counted.into());

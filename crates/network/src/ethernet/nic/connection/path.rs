@@ -1,0 +1,42 @@
+//! How a connection keeps its round trips comparable with the one that its congestion control is built for.
+
+use warpsim_model::Time;
+
+use super::{Connection, NicContext};
+use crate::Network;
+
+impl Connection {
+    /// Takes its terms anew if a link has died or come back.
+    #[inline(always)]
+    pub fn follow_path(&mut self, nic: NicContext, network: &Network) {
+        if nic.now >= self.terms_end {
+            self.renew_terms(nic, network);
+        }
+    }
+
+    #[cold]
+    fn renew_terms(&mut self, NicContext { design, me, now, .. }: NicContext, network: &Network) {
+        let terms = design.terms([me, self.destination], me, now, network.parts());
+        (self.profile, self.on_wires, self.terms_end) = (terms.profile, terms.on_wires, terms.until);
+        (self.span, self.routine_until) = (design.profile(terms.profile).span, 0);
+        // Its receiver still holds acknowledgements for as long as the first timeout allows.
+        self.timeout = self.timeout.max(terms.timeout);
+    }
+
+    /// The [head start](Self::head_start) of one of its packets.
+    #[inline(always)]
+    pub(super) fn head_start_of(&self, packet: u32, nic: NicContext) -> Time {
+        match self.queue.inner_packets_from(packet) {
+            0 => self.queue.short_bytes(packet).map_or(Time::ZERO, |bytes| self.head_start(bytes, nic)),
+            _ => Time::ZERO,
+        }
+    }
+
+    /// How much sooner a packet of so many `bytes` is answered than a full one. A control that took its round trip for the
+    /// path's would see a queue in that of every full packet.
+    pub(super) fn head_start(&self, bytes: u32, nic: NicContext) -> Time {
+        let full = self.queue.full_bytes();
+        let share = f64::from(full - bytes) / f64::from(full + nic.design.ack_bytes);
+        Time((self.on_wires.0 as f64 * share).ceil() as u64)
+    }
+}

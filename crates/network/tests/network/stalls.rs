@@ -1,0 +1,301 @@
+//! No flow waits long while its whole path is idle, and nothing that it does not touch changes its time.
+
+use crate::study::{Outcome, Study, assert_near};
+
+const RING: &str = "
+    topology = { kind = 'torus', dimensions = [8], endpoints_per_router = 1 }
+    links = { bandwidth = '400Gbps', latency = { endpoint = '50ns', local = '500ns' } }
+    router = { kind = 'ethernet', delay = '300ns' }";
+
+fn study(scenario: &str) -> Study {
+    Study::whole(scenario).with("seed = 1\noutput.sample_every = '10ms'")
+}
+
+/// Leaves and spines that trim, with so many endpoints at a leaf.
+fn leaves_and_spines(width: u32, bandwidth: &str) -> Study {
+    study(&format!(
+        "topology = {{ kind = 'clos', children = [{width}, {width}], parents = [1, {width}] }}
+         links = {{ bandwidth = '{bandwidth}', latency = {{ endpoint = '500ns', global = '500ns' }} }}
+         router = {{ kind = 'ethernet', delay = '300ns', trimming = true }}
+         transport.kind = 'uet'"
+    ))
+}
+
+fn under(study: &Study, kind: &str, control: &str) -> Study {
+    study.with(&format!("transport = {{ kind = '{kind}', congestion_control = '{control}' }}"))
+}
+
+fn at_once(messages: u32, size: &str) -> String {
+    format!("arrivals = 'together', messages = {messages}, size = '{size}'")
+}
+
+fn microseconds(run: &Outcome, entry: usize) -> f64 {
+    assert!(run.delivered_everything(), "messages were lost");
+    run.real(&format!("traffic/{entry}/completion_time_ps")) / 1e6
+}
+
+/// The microseconds that so many MiB take on a link, with a header of 64 bytes for each 4,096.
+fn on_the_wire(mebibytes: f64, gbps: f64) -> f64 {
+    mebibytes * 256.0 * 4160.0 * 8.0 / gbps / 1e3
+}
+
+#[track_caller]
+fn assert_within(time: f64, most: f64) {
+    assert!(time <= most, "it is too slow: {time} us, where {most} would do");
+}
+
+#[test]
+fn a_short_packet_does_not_shrink_nsccs_window() {
+    let tree = study(
+        "topology = { kind = 'fat-tree', radix = 4, tiers = 3 }
+         links = { bandwidth = '100Gbps', latency = { endpoint = '10ns', local = '25ns', global = '50ns' } }
+         router = { kind = 'ethernet', delay = '100ns', trimming = true }
+         transport.kind = 'uet'",
+    );
+    for size in ["524352B", "526000B"] {
+        assert_near(
+            microseconds(&tree.flow(0, 15, &at_once(16, size)).run(), 0),
+            on_the_wire(8.0, 100.0),
+            0.02,
+        );
+    }
+}
+
+#[test]
+fn a_connection_that_loses_its_first_credit_before_its_turn_asks_for_a_grant() {
+    let job = under(&leaves_and_spines(4, "100Gbps"), "uet", "rccc")
+        .with("links.latency.global = '250ns'")
+        .traffic("kind = 'allreduce', size = '64KiB', iterations = 2");
+    let [usual, patient] =
+        ["", "transport.retransmit_after = '10ms'"].map(|keys| microseconds(&job.with(keys).run(), 0));
+    assert_eq!(usual, patient, "nothing is lost, so no timeout should matter");
+}
+
+#[test]
+fn swift_cuts_only_once_for_each_round_trip_that_it_measures() {
+    let flood = under(&leaves_and_spines(8, "400Gbps"), "uet", "swift")
+        .with("links.latency.global = '1us'")
+        .traffic(&format!("kind = 'incast', endpoints.first = 1, to = [0], {}", at_once(1, "1MiB")));
+    for seed in 1..=4 {
+        assert_within(
+            microseconds(&flood.with(&format!("seed = {seed}")).run(), 0),
+            1.5 * on_the_wire(63.0, 400.0),
+        );
+    }
+}
+
+#[test]
+fn swift_fills_a_detour_whether_the_link_dies_before_its_flow_or_during_it() {
+    let ring = under(&study(RING), "uet", "swift").with("hello = { every = '5us', dead_after = 2 }");
+    for at in ["0us", "100us"] {
+        let broken = ring.fault(&format!("kind = 'link-down', routers = [0, 7], at = '{at}'"));
+        let run = broken.flow(0, 7, &format!("start = '50us', {}", at_once(1, "64MiB"))).run();
+        assert_within(microseconds(&run, 0), 2.0 * on_the_wire(64.0, 400.0));
+    }
+}
+
+#[test]
+fn a_ring_of_circuits_is_as_fast_as_a_ring_of_cables() {
+    let pairs = (0..8).flat_map(|a| (a + 1..8).map(move |b| [a, b]));
+    let (ring, rest): (Vec<_>, Vec<_>) = pairs.partition(|[a, b]| [1, 7].contains(&(b - a)));
+    let circuits = format!(
+        "topology.kind = 'hyperx'\ncircuits = [{{ connect = {ring:?} }}, {{ at = '100s', connect = {rest:?} }}]"
+    );
+    for (kind, control) in [("uet", "nscc"), ("roce", "hpcc"), ("uet", "swift")] {
+        let wired = under(&study(RING), kind, control).flow(0, 4, &at_once(1, "8MiB"));
+        assert_near(microseconds(&wired.with(&circuits).run(), 0), microseconds(&wired.run(), 0), 0.01);
+    }
+}
+
+/// Seven endpoints flood an eighth with 28 MiB among credit routers. From 200 us on, a victim sends 2 MiB past them.
+fn lossless_flood(kind: &str, control: &str, buffer: &str) -> Outcome {
+    let flood = study(&format!(
+        "topology = {{ kind = 'mesh', dimensions = [2], endpoints_per_router = 8 }}
+         links.bandwidth = {{ endpoint = '100Gbps', local = '400Gbps' }}
+         links.latency = {{ endpoint = '100ns', local = '300ns' }}
+         router = {{ delay = '200ns', buffer = '{buffer}' }}
+         traffic = [
+             {{ kind = 'incast', endpoints = {{ first = 1, count = 7 }}, to = [8], {} }},
+             {{ kind = 'incast', endpoints.count = 1, to = [9], start = '200us', {} }},
+         ]",
+        at_once(1, "4MiB"),
+        at_once(1, "2MiB")
+    ));
+    under(&flood, kind, control).run()
+}
+
+/// Expected to fail: the default `target_delay` takes no notice of `router.buffer`.
+#[test]
+#[should_panic(expected = "it is too slow")]
+fn nscc_aims_for_a_queue_that_fits_a_credit_routers_buffer() {
+    assert_within(
+        microseconds(&lossless_flood("uet", "nscc", "64KiB"), 1) - 200.0,
+        1.35 * on_the_wire(2.0, 100.0),
+    );
+}
+
+/// Expected to fail: the flood's first windows stay in the buffers, and drain at only 1% of the link's rate.
+#[test]
+#[should_panic(expected = "it is too slow")]
+fn rccc_spares_a_floods_victim_among_small_buffers() {
+    assert_within(
+        microseconds(&lossless_flood("uet", "rccc", "64KiB"), 1) - 200.0,
+        1.35 * on_the_wire(2.0, 100.0),
+    );
+}
+
+/// Expected to fail: DCQCN cuts too far and recovers slowly, as it does on Ethernet. See `journal/bugs/m1-stalls.md`.
+#[test]
+#[should_panic(expected = "it is too slow")]
+fn dcqcn_keeps_a_floods_link_busy_among_credit_routers() {
+    assert_within(
+        microseconds(&lossless_flood("roce", "dcqcn", "128KiB"), 0),
+        1.2 * on_the_wire(28.0, 100.0),
+    );
+}
+
+#[test]
+fn reps_leaves_a_dead_path_though_it_is_frozen() {
+    let tree = study(
+        "topology = { kind = 'fat-tree', radix = 16, tiers = 2 }
+         links = { bandwidth = '400Gbps', latency = { endpoint = '500ns', global = '500ns' } }
+         router = { kind = 'ethernet', delay = '200ns', trimming = true }
+         transport.kind = 'uet'",
+    );
+    let broken = tree.fault("kind = 'link-down', routers = [0, 16], at = '100us'");
+    assert!(broken.traffic("kind = 'alltoall', size = '128KiB'").run().delivered_everything());
+}
+
+/// Expected to fail: a connection that sprays gives each packet to whichever port is free, and so half to the dead plane.
+#[test]
+#[should_panic(expected = "it is too slow")]
+fn uet_avoids_a_dead_plane() {
+    let planes =
+        under(&study(RING), "uet", "nscc").with("topology = { kind = 'mesh', dimensions = [2], planes = 2 }");
+    let run = planes
+        .fault("kind = 'link-down', routers = [0, 1], at = '0us'")
+        .flow(0, 1, &at_once(1, "4MiB"))
+        .run();
+    assert_within(microseconds(&run, 0), 3.0 * on_the_wire(4.0, 400.0));
+}
+
+/// Priority is strict, so it should take about as long as alone.
+#[test]
+fn a_higher_class_goes_first_under_every_congestion_control() {
+    let switch = study(&format!(
+        "topology = {{ kind = 'mesh', dimensions = [1], endpoints_per_router = 5 }}
+         links = {{ bandwidth = '100Gbps', latency.endpoint = '1us' }}
+         router = {{ kind = 'ethernet', delay = '300ns' }}
+         traffic = [
+             {{ kind = 'incast', endpoints = {{ first = 1, count = 1 }}, to = [0], start = '200us', class = 1, {} }},
+             {{ kind = 'incast', endpoints.first = 2, to = [0], {} }},
+         ]",
+        at_once(1, "2MiB"),
+        at_once(1, "8MiB")
+    ));
+    for (kind, controls) in [("roce", ["dcqcn", "dctcp", "hpcc"]), ("uet", ["nscc", "swift", "rccc"])] {
+        for control in controls {
+            let time = microseconds(&under(&switch, kind, control).run(), 0) - 200.0;
+            assert!(time < 1.15 * on_the_wire(2.0, 100.0), "it takes {time} us under {control}");
+        }
+    }
+}
+
+#[test]
+fn one_class_for_all_is_the_same_as_none_on_ethernet() {
+    let tree = under(&leaves_and_spines(4, "100Gbps"), "roce", "dcqcn").with("router.trimming = false");
+    let run = |class| {
+        tree.traffic(&format!("kind = 'shift', by = 4, class = {class}, {}", at_once(1, "256KiB"))).run()
+    };
+    (1..8).for_each(|class| assert_eq!(microseconds(&run(class), 0), microseconds(&run(0), 0)));
+}
+
+#[test]
+fn an_idle_endpoint_that_is_faster_changes_no_others_window() {
+    let flow = study("topology = { kind = 'graph', file = 'g.csv' }\nlinks = {}\nrouter = { delay = '100ns', buffer = '4MiB' }")
+        .flow(1, 0, &at_once(1, "4MiB"));
+    let [same, faster] = [100, 400].map(|idle| {
+        let used = "from,to,latency,bandwidth\n0,1,20us,100Gbps\n0,e0,100ns,100Gbps\n1,e1,100ns,100Gbps";
+        let run = flow.file(&format!("{used}\n1,e2,100ns,{idle}Gbps\n")).run();
+        (microseconds(&run, 0), run.warns_of("window_limited"))
+    });
+    assert_eq!(faster, same);
+}
+
+/// Expected to fail: a switch holds each packet until the network's fastest link could not outrun it, whatever its output.
+#[test]
+#[should_panic(expected = "the unused link matters")]
+fn an_unused_fast_link_does_not_delay_packets_that_cut_through() {
+    let packet = study(
+        "topology = { kind = 'graph', file = 'g.csv' }
+         links = {}
+         router = { kind = 'ethernet', delay = '100ns', forwarding = 'cut-through' }
+         transport.kind = 'uet'",
+    )
+    .flow(0, 1, &at_once(1, "4KiB"));
+    let used =
+        "from,to,latency,bandwidth\n0,e0,50ns,100Gbps\n0,1,50ns,100Gbps\n1,e1,50ns,100Gbps\n1,2,50ns,100Gbps";
+    let [same, faster] = [100, 800]
+        .map(|rate| microseconds(&packet.file(&format!("{used}\n2,e2,50ns,{rate}Gbps\n")).run(), 0));
+    assert_eq!(faster, same, "the unused link matters");
+}
+
+/// The times of a flood from seven endpoints under `ugal`, in a dragonfly whose global links are short and then long.
+fn flood_in_a_group(first: u32) -> [f64; 2] {
+    ["500ns", "500us"].map(|global| {
+        let dragonfly = study(&format!(
+            "topology = {{ kind = 'dragonfly', groups = 3, routers_per_group = 2, endpoints_per_router = 8, global_links_per_router = 1 }}
+             links.bandwidth = {{ endpoint = '100Gbps', local = '1600Gbps', global = '100Gbps' }}
+             links.latency = {{ endpoint = '100ns', local = '100ns', global = '{global}' }}
+             router = {{ kind = 'ethernet', delay = '100ns', trimming = true }}
+             routing.kind = 'ugal'
+             transport.kind = 'uet'"
+        ));
+        let flood = format!("kind = 'incast', endpoints = {{ first = {first}, count = 7 }}, to = [0], {}", at_once(1, "1MiB"));
+        microseconds(&dragonfly.traffic(&flood).run(), 0)
+    })
+}
+
+#[test]
+fn a_long_link_changes_nothing_within_one_switch_under_a_routing_with_waypoints() {
+    let [short, long] = flood_in_a_group(1);
+    assert_eq!(long, short);
+}
+
+/// Expected to fail: a connection between two switches goes by the longest path, though it may never take a waypoint.
+#[test]
+#[should_panic(expected = "the unused link matters")]
+fn a_long_link_changes_nothing_between_two_switches_under_a_routing_with_waypoints() {
+    let [short, long] = flood_in_a_group(8);
+    assert_eq!(long, short, "the unused link matters");
+}
+
+#[test]
+fn a_slow_link_keeps_a_queue_in_which_a_packet_can_wait() {
+    let tree = study(
+        "topology = { kind = 'fat-tree', radix = 4, tiers = 2 }
+         links = { bandwidth = '100Gbps', latency = { endpoint = '100ns', global = '200ns' } }
+         router = { kind = 'ethernet', delay = '100ns', trimming = true }",
+    )
+    .with("links.slow = [{ endpoint = 0, factor = 0.1 }]");
+    for control in ["nscc", "rccc"] {
+        let run = under(&tree, "uet", control).flow(7, 0, &at_once(1, "16MiB")).run();
+        assert_within(microseconds(&run, 0), 1.5 * on_the_wire(16.0, 10.0));
+    }
+}
+
+#[test]
+fn recording_buffers_changes_no_latency_where_links_and_switches_take_no_time() {
+    let mesh = Study::whole(
+        "seed = 71
+         topology = { kind = 'mesh', dimensions = [5, 2], endpoints_per_router = 1 }
+         links.bandwidth = { endpoint = '50Gbps', local = '100Gbps' }
+         links.latency = { endpoint = '100ns', local = '0ns' }
+         router = { kind = 'ethernet', delay = '0ns' }
+         transport = { kind = 'uet', mtu = '1500B' }
+         traffic = [{ kind = 'alltoall', size = '5kB', ranks_per_endpoint = 2 }]",
+    );
+    let [plain, recorded] =
+        ["", "output.records = ['buffers']"].map(|keys| mesh.with(keys).run().real("packet_latency_ps/max"));
+    assert_eq!(recorded, plain);
+}
