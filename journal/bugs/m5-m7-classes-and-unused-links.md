@@ -1,0 +1,13 @@
+# Classes lost their priority, and links that no packet took changed results
+
+**Found by** independent tests of the network model. The tests are in `crates/network/tests/network/stalls.rs`.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Under `hpcc` and `rccc`, a higher class got only a fair share. | Telemetry counted all classes, and a receiver granted to all in turn. | Telemetry leaves lower classes out, and grants go to the highest first. |
+| One class for all traffic gave other paths than none. | The class was hashed into a connection's entropy. | It counts from the lowest in use. |
+| An idle endpoint with a fast link changed everybody's default window under `reliable`. | There was one window, for the fastest link. | Each source has its own. The usual path still tests only the smallest, so an endpoint has no more state. |
+| Under a routing with waypoints, a long link changed a flood within one Ethernet switch. | Every connection went by the longest path. | One within a switch goes by its own. |
+| Recording buffers changed latencies where links and switches take no time. | It sends due packets sooner than a sweep would, which changed their place in an instant. | Over such a link each packet is sent as it starts to leave. |
+
+**Still open,** each with a test that is expected to fail: under cut-through, an unused fast link delays every packet; and under a routing with waypoints, a connection between two switches goes by the longest path.
