@@ -53,6 +53,7 @@ mod servers;
 mod sign_off;
 mod simai;
 mod sizes;
+mod stalls;
 mod study;
 mod table_files;
 mod topology_files;
