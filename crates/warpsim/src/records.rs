@@ -135,7 +135,10 @@ impl Stores {
     pub fn audit(&self) -> Result<Commits, Failure> {
         let mut commits = Commits::new();
         for store in self.stores.iter().chain(&self.launcher) {
-            self.runtime.block_on(audit_store(store, &mut commits)).while_("checking the checkpoints")?;
+            self.requests
+                .runtime
+                .block_on(audit_store(store, &mut commits))
+                .while_("checking the checkpoints")?;
         }
         Ok(commits)
     }

@@ -11,7 +11,7 @@ use warpsim_store::Error;
 use crate::display;
 
 pub(crate) struct Requests {
-    runtime: Runtime,
+    pub runtime: Runtime,
     /// It is cleared once a store has been waited for in vain.
     is_patient: AtomicBool,
 }
