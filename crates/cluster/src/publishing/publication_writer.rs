@@ -173,7 +173,7 @@ pub(crate) mod tests {
     use tempfile::TempDir;
 
     use super::*;
-    use crate::write_output;
+    use crate::{PARTIAL, write_output};
 
     const SIZES: [(&str, u64); 3] = [("a.parquet", 2 * CHUNK_BYTES + 1), ("b.parquet", 0), ("c.parquet", 9)];
 
