@@ -15,3 +15,5 @@
 - The hosts that know better stay away for longer: `starts::a_restored_store_takes_no_commit_back_though_…`, `floors::a_commit_outlives_the_launchers_record_and_three_disks`.
 - A disk is old, and the hosts file drops the machines that know better: `floors::a_commit_outlives_an_old_record_…`, `a_commit_of_hosts_started_by_hand_outlives_…`.
 - No record is left: `starts::a_commit_outlives_every_record_of_it`.
+
+**The first fix fell short.** One host that had outlived the last start ended the wait, as an independent test found. Now it takes half of the listed hosts, or with a store or an etcd half of those that answer. Test: `starts::a_launcher_listens_though_…`.

@@ -486,6 +486,7 @@ impl Participant {
             (Input::Announced(is_printed), _) => self.note_announced(is_printed),
             (Input::LauncherHeard(last_commit), _) => {
                 self.login.note_answer(now);
+                self.voter.knowledge.has_listened |= last_commit > Some(Time::ZERO);
                 if let (Some(time), AuthorityKind::Launcher(run)) = (last_commit, config.authority) {
                     self.floor = self.floor.max(time);
                     self.voter.catch_up_from_launcher(run, time);

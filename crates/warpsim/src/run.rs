@@ -156,6 +156,9 @@ fn run_in_folder(
     let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
     let settings = Settings { cores, ..common.settings(&scenario, &full_path.to_string_lossy())? };
     let (here, hosts) = (claim.localise(settings.clone()), fleet.as_ref().map_or(1, Fleet::count_hosts));
+    if fleet.as_ref().is_none_or(Fleet::is_local) {
+        launch::link_gathered_checkpoint(&here.out, &here.job);
+    }
     if parent.as_ref().map_or(Ok(false), |parent| parent.is_needed(&here, hosts))?
         && let Some(branch) = branch(parent, &display)
         && let Err(failure) = branch.install(&here, hosts)

@@ -38,6 +38,8 @@ pub(crate) struct Knowledge {
     pub synced: Option<RunId>,
     /// The last commit when a launcher had it catch up, if one did. It may have listed its disk before that.
     pub launchers_commit: Time,
+    /// Whether it has been in an epoch that read the authority, or was started by a launcher that has shown a commit.
+    pub has_listened: bool,
     /// Whether etcd has answered it, while it does not answer the leader.
     pub reaches_etcd: bool,
     /// Whether it is [to leave](crate::Input::Leave).

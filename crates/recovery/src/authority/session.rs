@@ -28,6 +28,8 @@ pub(crate) struct Session {
     pub floor: Time,
     /// What the authority is waiting for, in words for the user.
     holdup: Option<String>,
+    /// Since when its hosts have been enough to read the authority, and have yet to.
+    reading_since: Option<Duration>,
 }
 
 /// What has come of consulting the authority.
@@ -50,6 +52,7 @@ impl Session {
             witnesses: Witnesses::default(),
             floor: Time::ZERO,
             holdup: None,
+            reading_since: None,
         }
     }
 
@@ -76,6 +79,7 @@ impl Session {
     fn commit(&mut self, epoch: &mut Epoch, followers: &Followers, cx: &mut Context) -> Result<Step, Holdup> {
         // A minority that can't commit anyway must not shut out the hosts that can.
         if !epoch.may_print() {
+            self.reading_since = None;
             return Err(Holdup::Pending);
         }
         let knowledge = &cx.me.voter.knowledge;
@@ -89,6 +93,7 @@ impl Session {
             // From then on, hosts outside the epoch count only if they must. Their records may be of work that it would have to redo.
             _ => self.read(epoch, false, followers, cx).or_else(|_| self.read(epoch, true, followers, cx))?,
         };
+        self.reading_since = None;
         if epoch.is_behind(latest.time) {
             self.floor = self.floor.max(latest.time);
             return Ok(Step::Overtaken(latest.time, ""));
@@ -120,6 +125,7 @@ impl Session {
         followers: &Followers,
         cx: &mut Context,
     ) -> Result<Latest, Holdup> {
+        let began = *self.reading_since.get_or_insert(cx.now);
         let mut found = self.store.found.clone();
         let (authority, witnesses) = self.parts(cx.config);
         let heard = witnesses.heard(&epoch.attendance, outsiders, followers, cx);
@@ -128,7 +134,11 @@ impl Session {
         epoch.processes().as_ref().ok_or(Holdup::Pending)?;
         found.insert(latest.run);
         heard.unless_taken_over(take_over::check(&heard.memory, &heard, &found, cx.config), cx)?;
-        heard.check_listened(cx)?;
+        // A host outside the epoch may be the one that knows better.
+        if !outsiders && !heard.unheard_at_start(cx.config).is_empty() {
+            return Err(Holdup::Pending);
+        }
+        heard.check_listened(began, cx)?;
         let (time, unheard) = (latest.time.max(heard.floor), heard.unheard_at_start(cx.config));
         if !unheard.is_empty() && epoch.standing.latest().is_none() {
             let names = name_some(&unheard);

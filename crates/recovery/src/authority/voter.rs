@@ -42,6 +42,7 @@ impl Voter {
     /// Syncs the run's id once the leader has read the authority, and again at the first commit.
     pub fn obey(&mut self, orders: &Orders, config: &Config, out: &mut Outbox) {
         let Some(latest) = orders.latest else { return };
+        self.knowledge.has_listened = true;
         // A run that has never left one machine has nothing to remember.
         if config.authority == AuthorityKind::Disk && self.knowledge.memory.is_empty() {
             return self.note_synced(latest.run);

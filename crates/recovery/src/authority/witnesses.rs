@@ -113,18 +113,28 @@ impl Heard<'_> {
     }
 
     /// The listed hosts that a run which has just started has yet to hear. Any authority may have been rolled back, or be new to
-    /// the run, so any of them may know of a later commit. Once an epoch has read the authority, its hosts have synced the id.
+    /// the run, so any of them may know of a later commit. A few hosts that have outlived the last start do not make up for them.
     pub fn unheard_at_start(&self, config: &Config) -> Vec<HostId> {
-        let is_starting =
-            config.authority != AuthorityKind::Disk && self.hosts.values().all(|it| it.synced.is_none());
+        let all = match config.authority {
+            // These wait for every disk that could matter, however long that takes.
+            AuthorityKind::Disk | AuthorityKind::Hosts(_) => 0,
+            AuthorityKind::Launcher(_) => config.host_count(),
+            AuthorityKind::Etcd | AuthorityKind::Store => self.hosts.len(),
+        };
+        let is_starting = self.count_listened() * 2 < all;
         config.hosts().filter(|host| is_starting && !self.hosts.contains_key(host)).collect()
     }
 
-    /// Gives those their time.
-    pub fn check_listened(&self, cx: &Context) -> Result<(), Holdup> {
+    fn count_listened(&self) -> usize {
+        self.hosts.values().filter(|it| it.has_listened).count()
+    }
+
+    /// Gives those their time. If the run's age is that of an earlier start, it counts from when this leader `began` to wait.
+    pub fn check_listened(&self, began: Duration, cx: &Context) -> Result<(), Holdup> {
         let unheard = self.unheard_at_start(cx.config);
+        let waited = if self.count_listened() == 0 { cx.out.age } else { cx.now - began };
         if unheard.is_empty()
-            || cx.out.age >= timeouts::LISTENING
+            || waited >= timeouts::LISTENING
             || self.take_over_age >= Some(timeouts::TAKE_OVER)
         {
             return Ok(());

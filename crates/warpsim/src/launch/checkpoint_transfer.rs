@@ -7,15 +7,12 @@ use std::sync::mpsc;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_catalog::{CheckpointId, Commit};
-use warpsim_recovery::{HostId, timeouts};
+use warpsim_recovery::{COPIES, HostId, timeouts};
 use warpsim_store::{DataFile, Error, FileId};
 
 use super::protocol::{self, HostMessage, Update};
 use super::subscribers::Subscribers;
 use crate::records::Stores;
-
-/// How many hosts fetch each file from the launcher. One may be down, and the first epoch makes the other copies.
-const FETCHERS: usize = 2;
 
 /// What a host and its launcher say about a checkpoint's files, whichever way those go.
 #[derive(Serialize, Deserialize)]
@@ -62,13 +59,17 @@ pub(super) fn offer(
 /// Fetches this host's share of what the launcher has gathered, one file at a time. Returns the other lines that have come meanwhile.
 /// A file that does not arrive is only computed again.
 pub(super) fn fetch(
-    gathered: &Holdings,
+    (gathered, lacks_machines): &(Holdings, bool),
     (me, hosts): (HostId, usize),
     disk: &Stores,
     launchers: &Subscribers,
 ) -> String {
+    // Nothing has changed for this host, so it still has its share of the copies.
+    if !lacks_machines && disk.commit(gathered.commit.checkpoint).is_ok() {
+        return String::new();
+    }
     let is_mine =
-        |place: usize| (0..FETCHERS).any(|turn| (place + turn * hosts / FETCHERS) % hosts == me.index());
+        |place: usize| (0..COPIES).any(|turn| (place + turn * hosts / COPIES) % hosts == me.index());
     let (mut lines, mut others) = (io::stdin().lock().lines().map_while(Result::ok), String::new());
     let here = disk.record(&gathered.commit).and_then(|()| Holdings::of(disk, gathered.commit.checkpoint));
     let Ok(here) = here else { return others };

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use serde_bytes::ByteBuf;
 use warpsim_catalog::{CheckpointId, Commit};
-use warpsim_cluster::{saved_name, say_if_slow, write_atomically};
-use warpsim_recovery::{COPIES, HostId, timeouts};
+use warpsim_cluster::{Folder, saved_name, say_if_slow, write_atomically};
+use warpsim_recovery::{HostId, timeouts};
 use warpsim_runtime::Job;
-use warpsim_store::{DataFile, FileId, own};
+use warpsim_store::{DataFile, FileId, Store, own};
 
 use super::checkpoint_transfer::{Holdings, Transfer};
 use super::process::ProcessEvent;
@@ -34,6 +34,8 @@ pub(super) struct Gathering {
     job: Job,
     folder: PathBuf,
     state: State,
+    /// A run with a store gathers nothing, but may have gained that since its last stop.
+    has_store: bool,
 }
 
 enum State {
@@ -52,27 +54,24 @@ struct Receipt {
 }
 
 impl Gathering {
-    /// There is none where the checkpoints do not depend on the hosts' machines.
+    /// There is none for hosts that share the launcher's machine.
     pub fn new(out: &Path, config: &HostConfig) -> Option<Self> {
-        let job = &config.settings.job;
-        let folder = directory::of_launcher(out).join(saved_name(job)).join("gathered");
-        (!config.is_local && config.settings.store.is_none()).then(|| Self {
+        let (job, has_store) = (&config.settings.job, config.settings.store.is_some());
+        (!config.is_local).then(|| Self {
             out: out.into(),
             job: job.clone(),
-            folder,
+            folder: folder_in(out, job),
             state: State::Inherited,
+            has_store,
         })
     }
 
-    /// What an earlier launch has gathered, if all machines that had some file of it may be missing from these.
-    pub fn needed_by(&self, machines: &BTreeSet<&str>) -> Option<Holdings> {
+    /// What an earlier launch has gathered, and whether any machine that had it is missing from these.
+    pub fn inherited(&self, machines: &BTreeSet<&str>) -> Option<(Holdings, bool)> {
         let former = own::read_to_string(&self.folder.join(MACHINES)).ok()?;
-        if former.lines().filter(|name| !machines.contains(name)).count() < former.lines().count().min(COPIES)
-        {
-            return None;
-        }
         let store = Stores::in_folder(&self.folder).ok()?;
-        Holdings::of(&store, store.last_commit().ok()??).ok()
+        let holdings = Holdings::of(&store, store.last_commit().ok()??).ok()?;
+        Some((holdings, former.lines().any(|name| !machines.contains(name))))
     }
 
     fn read(&self, id: FileId) -> Option<ByteBuf> {
@@ -142,7 +141,22 @@ impl Gathering {
     }
 
     fn is_over(&self) -> bool {
-        matches!(self.state, State::Over)
+        self.has_store || matches!(self.state, State::Over)
+    }
+}
+
+fn folder_in(out: &Path, job: &Job) -> PathBuf {
+    directory::of_launcher(out).join(saved_name(job)).join("gathered")
+}
+
+/// Gives a run on this machine alone what a launcher has gathered here. If that fails, it is only computed again.
+pub(crate) fn link_gathered_checkpoint(out: &Path, job: &Job) {
+    let folder = folder_in(out, job);
+    if own::read(&folder.join(MACHINES)).is_ok()
+        && own::require(&folder, 1).is_ok()
+        && let Ok(host) = Folder::make(out, HostId(0))
+    {
+        _ = Store::link_files(&folder, &host.join(saved_name(job)));
     }
 }
 

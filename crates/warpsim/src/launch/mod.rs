@@ -48,6 +48,7 @@ use std::time::{Duration, Instant};
 use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
 use gathering::Gathering;
+pub(crate) use gathering::link_gathered_checkpoint;
 pub(crate) use host_side::run_host;
 use hosts_file::HostsFile;
 pub(crate) use launched_hosts::LaunchedHosts;
@@ -162,7 +163,7 @@ pub(crate) fn run(
     }
     let gathering = Gathering::new(out, &config);
     let machines = fleet.hosts.0.iter().map(|host| host.name.as_str()).collect();
-    config.gathered = gathering.as_ref().and_then(|gathering| gathering.needed_by(&machines));
+    config.gathered = gathering.as_ref().and_then(|gathering| gathering.inherited(&machines));
     let mut launcher = Launcher {
         recorder,
         gathering,

@@ -60,8 +60,8 @@ pub(super) struct HostConfig {
     /// What the launcher knows of the run's past.
     pub launch: Launch,
     pub memory: Memory,
-    /// The checkpoint that it has, if the hosts may lack it.
-    pub gathered: Option<Holdings>,
+    /// The checkpoint that it has gathered, and whether any machine that had it is no longer listed.
+    pub gathered: Option<(Holdings, bool)>,
     /// Whether the command is only to stop the host, if that is running.
     pub only_stop: bool,
     pub overwrite: Overwrite,

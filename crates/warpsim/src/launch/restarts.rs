@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_cluster::Error;
+use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::explain_refusal;
 
@@ -36,7 +37,10 @@ impl Launcher<'_> {
     }
 
     pub(super) fn answer_to_heartbeat(&self) -> Arc<str> {
-        encode(&Update::Heard(self.has_caught_up.then(|| self.floor()))).into()
+        encode(&Update::Heard(
+            self.has_caught_up.then(|| self.last_commit.map_or(Time::ZERO, |_| self.floor())),
+        ))
+        .into()
     }
 
     /// Notes the hosts that have died, and starts those that are due.

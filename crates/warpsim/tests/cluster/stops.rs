@@ -10,7 +10,7 @@ use crate::membership::list;
 use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::{Wiring, shell};
 
-fn resumes_on_other_machines(flags: &str, stop: impl FnOnce(&mut Site)) {
+fn resumes_on_other_machines(flags: &str, stop: fn(&mut Site), resume: fn(&mut Site)) {
     if !has_root() {
         return;
     }
@@ -25,24 +25,51 @@ fn resumes_on_other_machines(flags: &str, stop: impl FnOnce(&mut Site)) {
     }
     list(&site, 4..7);
     site.flags.clear();
-    site.survive(3, launch_on_own_disks);
+    resume(&mut site);
     assert!(!site.has_recomputed());
     site.finish();
+}
+
+fn launch_again(site: &mut Site) {
+    site.survive(3, launch_on_own_disks);
+    site.await_commit();
     assert!(files_in(&site.disk(0)).iter().all(|file| file.iter().all(|part| part != "gathered")));
 }
 
 #[test]
 fn a_run_that_was_stopped_by_a_signal_resumes_on_other_machines() {
-    resumes_on_other_machines("", |site| {
-        (0..2).for_each(|_| site.await_commit());
-        signal(&site.pid(0), Signal::TERM);
-        assert_eq!(site.await_exit(0), Some(1));
-    });
+    resumes_on_other_machines(
+        "",
+        |site| {
+            (0..2).for_each(|_| site.await_commit());
+            signal(&site.pid(0), Signal::TERM);
+            assert_eq!(site.await_exit(0), Some(1));
+        },
+        launch_again,
+    );
 }
 
 #[test]
 fn a_run_that_has_reached_until_resumes_on_other_machines() {
-    resumes_on_other_machines("--until 100us", |site| assert_eq!(site.await_exit(0), Some(0)));
+    resumes_after_until(launch_again);
+}
+
+fn resumes_after_until(resume: fn(&mut Site)) {
+    resumes_on_other_machines("--until 100us", |site| assert_eq!(site.await_exit(0), Some(0)), resume);
+}
+
+#[test]
+fn a_stopped_run_resumes_on_machines_whose_disks_were_cleaned_though_it_gains_a_store() {
+    resumes_after_until(|site| {
+        list(site, 0..3);
+        site.flags = format!("--store {}", site.path("store").display());
+        launch_again(site);
+    });
+}
+
+#[test]
+fn a_stopped_run_resumes_on_its_launchers_machine_alone() {
+    resumes_after_until(|site| site.survive(1, |site| site.run(&["--workers", "2"])));
 }
 
 #[test]
