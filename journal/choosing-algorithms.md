@@ -31,5 +31,5 @@ the best, and that twice the size takes 0.9 to 2.4 times as long. The first form
 
 ## What it leaves out
 
-It knows nothing of other traffic, hash collisions, windows, slow or failed links, store-and-forward switches, or tiers whose links are faster than an endpoint's.
+It knows nothing of other traffic, hash collisions, windows, failed links or store-and-forward switches. [A later fix](bugs/collectives-far-from-the-wire.md) weighed links by their bandwidth, and removed the fitted factor above.
 Above 128 ranks, a named `direct` can be several times quicker than the default for a small vector.

@@ -173,9 +173,12 @@ pub(crate) fn remove_files_of_run(out: &Path) -> Result<(), Failure> {
         for name in [&FINAL_FILES, VERDICT, BY_PRODUCTS, EXPLANATIONS, SWEEP_NOTES].concat() {
             withdraw_output(out, name)?;
         }
-        _ = report_page::withdraw(out);
+        match report_page::withdraw(out) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            withdrawn => withdrawn?,
+        }
         remove_where(out, |name| is_draft(name) || (name == LOG && is_own_log(out)));
-        remove_working_files(out);
+        remove_working_files(out)?;
         let receipts = own::inside(out, RECEIPTS)?;
         remove_where(&receipts, is_receipt);
         _ = fs::remove_dir(receipts);

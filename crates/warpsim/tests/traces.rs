@@ -306,8 +306,7 @@ fn a_chakra_trace_that_comes_before_a_very_large_one_is_a_part_of_the_job() {
         [&[0x89, 0x80, 0x80, 0x40, 0x08, 1, 0x18, 4, 0x12, 0x80, 0x80, 0x80, 0x40][..], &vec![b'n'; 1 << 27]];
     write("first", 4096, &[]);
     write("second", 4096, &long_node.concat());
-    let flags =
-        "--set traffic=[{kind='trace',file='first.0.et',endpoints.count=2},\
+    let flags = "--set traffic=[{kind='trace',file='first.0.et',endpoints.count=2},\
                  {kind='trace',file='second.0.et',endpoints.count=2}] --sequential";
     let run = program.run(flags);
     assert!(run.file("result.json").is_some(), "{}", run.stderr);

@@ -3,9 +3,9 @@
 //! These files change all the time, so they have no receipts. A folder is emptied only if it shows that a host or a launcher
 //! made it, and then only of the very names and kinds of file that such a process writes.
 
-use std::fs;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use warpsim_store::{Lock, entries_of, own};
 
@@ -16,16 +16,23 @@ const HOSTS_FILES: &[&str] = &[LOCK, "authority.json", "log", "machine", "peers"
 const LAUNCHERS_FILES: &[&str] = &["first-until", "launched", "run-id", "secret"];
 
 /// Removes the checkpoints, logs and notes in a run's folder, and the folders that this leaves empty.
-pub fn remove_working_files(out: &Path) {
-    let Ok(hosts) = own::inside(out, "hosts") else { return };
-    for (_, host) in Folder::all(out).unwrap_or_default() {
-        empty(&host, HOSTS_FILES);
-    }
-    empty(&Folder::of_launcher(out), LAUNCHERS_FILES);
+/// It stops at the first failure, so what is left can still be told to be the run's.
+pub fn remove_working_files(out: &Path) -> io::Result<()> {
+    let hosts = own::inside(out, "hosts")?;
+    Folder::all(out)?.iter().try_for_each(|(_, host)| empty(host, HOSTS_FILES))?;
+    empty(&Folder::of_launcher(out), LAUNCHERS_FILES).or_else(unless_it_is_the_users)?;
     if own::read(&hosts.join(MARK)).is_ok_and(|mark| mark.is_empty()) {
-        _ = fs::remove_file(hosts.join(MARK));
+        fs::remove_file(hosts.join(MARK))?;
     }
     _ = fs::remove_dir(hosts);
+    Ok(())
+}
+
+/// Passes an error on, unless it shows that the name is free, or holds something that warpsim would not have put there.
+fn unless_it_is_the_users(error: io::Error) -> io::Result<()> {
+    use io::ErrorKind::{DirectoryNotEmpty, IsADirectory, NotADirectory, NotFound};
+    let is_users = matches!(error.kind(), NotFound | DirectoryNotEmpty | IsADirectory | NotADirectory);
+    if is_users || own::is_refusal(&error) { Ok(()) } else { Err(error) }
 }
 
 impl Folder {
@@ -49,20 +56,20 @@ fn is_saved_name(name: &str) -> bool {
     name.split_once('-').is_some_and(|(job, build)| is_hash(job) && is_hash(build))
 }
 
-fn empty(folder: &Path, files: &[&str]) {
-    // It is emptied as the open folder, since its name may be made to lead to another.
-    let Ok(open) = own::require(folder, 0).and_then(|()| own::open_folder(folder)) else { return };
-    let held = PathBuf::from(format!("/proc/self/fd/{}", open.as_raw_fd()));
-    if !is_warpsims(&held) {
-        return;
+fn empty(folder: &Path, files: &[&str]) -> io::Result<()> {
+    if !is_warpsims(folder) {
+        return Ok(());
     }
-    let entries = entries_of(&held).unwrap_or_default().into_iter();
+    // It is emptied as the open folder, since its name may be made to lead to another.
+    let open = own::require(folder, 0).and_then(|()| own::open_folder(folder))?;
+    let held = PathBuf::from(format!("/proc/self/fd/{}", open.as_raw_fd()));
+    let entries = entries_of(&held)?.into_iter();
     let mut names = Vec::from_iter(entries.filter_map(|entry| entry.file_name().into_string().ok()));
     // What shows whose the folder is goes last, in case of a crash.
     names.sort_by_key(|name| name == INODE || is_saved_name(name));
     for name in &names {
         let (path, drafted) = (held.join(name), drafted_name(name).unwrap_or_default());
-        _ = match name.as_str() {
+        let removed = match name.as_str() {
             "control" => Folder::remove_socket(&path).and_then(|()| fs::remove_dir(&path)),
             _ if name.starts_with("marker-") => fs::remove_dir(path),
             _ if is_saved_name(name) => fs::remove_dir_all(path),
@@ -72,6 +79,8 @@ fn empty(folder: &Path, files: &[&str]) {
             }
             _ => Ok(()),
         };
+        removed.or_else(unless_it_is_the_users)?;
     }
     _ = fs::remove_dir(folder);
+    Ok(())
 }

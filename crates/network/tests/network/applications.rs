@@ -85,7 +85,7 @@ fn a_chain_of_entries_passes_over_those_that_an_endpoint_has_no_part_in() {
         "name = 'tell', after = 'ask', kind = 'incast', to = [8], endpoints.list = [2], size = '8B', messages = 2, arrivals = 'together', start = '1us'",
         "after = 'tell', kind = 'allreduce', size = '8B', endpoints.count = 3",
     ]);
-    assert_eq!(first_sends(&run.check(), 3), [US, 2 * US + MESSAGE_PS, 4 * US + 6 * MESSAGE_PS]);
+    assert_eq!(first_sends(&run.check(), 3), [2 * US, 3 * US + MESSAGE_PS, 4 * US + 6 * MESSAGE_PS]);
 }
 
 #[test]

@@ -155,7 +155,7 @@ impl Plan {
         if let Some(stored) = StoredSweep::find(&self.out)? {
             stored.make_way_for(&self)?;
         }
-        self.publish().map(|()| self)
+        self.list_runs(true).map(|()| self)
     }
 
     /// Fails if the folder has been moved.
@@ -170,6 +170,10 @@ impl Plan {
 
     /// Lists the runs in the folder.
     pub fn publish(&self) -> Result<(), Failure> {
+        self.list_runs(false)
+    }
+
+    fn list_runs(&self, is_at_start: bool) -> Result<(), Failure> {
         let out = &self.out;
         self.confirm()?;
         self.require_folders()?;
@@ -180,7 +184,8 @@ impl Plan {
         self.require_folder()?;
         // If others may write in the folder, they could otherwise be the first to make this, with results in it.
         directory::make(&out.join(RUNS))?;
-        directory::write(out, SWEEP, manifest)
+        // A search has no runs to list until it ends, and may yet be refused.
+        if self.points.is_empty() && is_at_start { Ok(()) } else { directory::write(out, SWEEP, manifest) }
     }
 
     pub fn manifest(&self) -> Value {

@@ -20,7 +20,7 @@ use super::remote::{Dealer, HostFlags, Limits};
 use super::scheduler::{self, Resources, Scheduler};
 use super::status;
 use super::stored_search::stored_answer;
-use super::study::{FILE, Study, rounded, show_answer};
+use super::study::{Study, rounded, show_answer};
 use crate::display;
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
@@ -93,7 +93,6 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     let claim = status::try_lock(&plan.out).while_(format_args!("writing in {}", plan.out.display()))?;
     let _claim =
         claim.ok_or_else(|| Failure::BadInput(miette!("another search is using {}", plan.out.display())))?;
-    _ = warpsim_cluster::withdraw_output(&plan.out, FILE);
     let cores = flags.workers.map_or_else(scheduler::cores, usize::from);
     let all = Resources { cores, memory: scheduler::free_memory() };
     let scheduler = Scheduler { all, workers_per_run: None, tasks: 1 };

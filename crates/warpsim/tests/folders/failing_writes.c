@@ -1,4 +1,4 @@
-// Makes one call fail, of those that FAILING_CALL names (write, sync, close, rename, read or stat) on files under FAILING_PATH.
+// Makes one call fail, of those that FAILING_CALL names (write, sync, close, rename, unlink, read or stat) on files under FAILING_PATH.
 // The file FAILING_COUNT grows by a byte with each such call, and the one that makes it FAILING_TURN bytes long fails.
 // A write stores half of its bytes, and the next one to that file fails. A sync or a close loses half of the file.
 // The call "crash" is a rename that is done, after which the process is killed.
@@ -99,6 +99,12 @@ int rename(const char *from, const char *to) {
     if (strstr(to, getenv("FAILING_PATH"))) pause_if_due();
     if (is_turn("late-rename")) overtake();
     if (!is_turn("rename")) return NEXT(rename)(from, to);
+    errno = EIO;
+    return -1;
+}
+
+int unlink(const char *path) {
+    if (!strstr(path, getenv("FAILING_PATH")) || !is_turn("unlink")) return NEXT(unlink)(path);
     errno = EIO;
     return -1;
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use crate::desk::Desk;
+use crate::failing_writes::{self, call_with_fault};
 
 const WORK: &str = "a week's work";
 const AGAIN: &str = "run design.toml --set seed=2 --out out --overwrite --sequential";
@@ -142,4 +143,31 @@ fn overwriting_removes_nothing_for_a_run_that_cannot_begin() {
         assert!(desk.files("out") == before, "{flags}");
         assert_eq!(status, Some(2), "{flags}");
     }
+}
+
+#[test]
+fn overwriting_can_be_repeated_whichever_removal_has_failed() {
+    let desk = failing_writes::desk();
+    desk.run("--out before --workers 1 --until 20us");
+    desk.call("report before").ends_with(0, "");
+    for turn in 1.. {
+        desk.shell("rm -rf out; cp -a before out");
+        let Some(finished) = call_with_fault(&desk, AGAIN, ("unlink", ""), turn) else { break };
+        assert!(finished.status == Some(0) || finished.stderr.contains("os error 5"), "{}", finished.stderr);
+        desk.call(AGAIN).ends_with(0, "");
+    }
+}
+
+#[test]
+fn a_search_that_is_refused_leaves_the_earlier_answer_and_its_list_of_runs() {
+    let (desk, search) = (Desk::new(), "saturate design.toml --messages 16 --workers 1 --out out");
+    let files = || ["out/saturation.json", "out/sweep.json"].map(|name| desk.read(name));
+    desk.call(search).ends_with(0, "");
+    let before = files();
+    desk.write("hosts.txt", "127.0.0.1\n");
+    assert_ne!(
+        desk.call(&format!("{search} --set seed=2 --hosts hosts.txt --launch ./mistyped")).status,
+        Some(0)
+    );
+    assert!(files() == before);
 }

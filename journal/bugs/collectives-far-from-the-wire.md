@@ -1,0 +1,31 @@
+# Collectives were several times slower than their links
+
+**Found by** independent tests of the network model. Each test is in `crates/network/tests/network/collectives_near_the_wire.rs`, and was seen to fail first.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| With r ranks on an endpoint, `multi-ring` took r times as long. | Gateways were ranks, so the rings had those of one NIC. | Rings are laid through endpoints, whose ranks follow each other. | `rings_use_every_nic_however_many_ranks_an_endpoint_has` |
+| Scale-up switches made a `direct` all-to-all six times slower than its links. | All of a server's ranks sent to the same far rank first. | Each takes a server at a time, from its own place there. | `a_direct_alltoall_among_servers_takes_the_time_of_what_leaves_a_server` |
+| The default all-to-all among servers was `pairwise`, and as slow. | Its estimate had local steps, though some rank crosses in each, and `direct` had a fitted penalty. | Every step counts as far, and the penalty is gone. | `the_default_alltoall_among_servers_takes_the_time_of_what_leaves_a_server` |
+| Ranks that were dealt round their endpoints got a ring, five times too slow. | The estimate took ranks to be in blocks. | It counts the runs on an endpoint, and sees which swaps stay there. | `the_default_allreduce_suits_ranks_that_are_dealt_round_their_endpoints` |
+| A tree with one fast uplink counted as tapered. | Crowding counted links. | It weighs each by its bandwidth. | `the_default_takes_no_tree_with_few_fast_uplinks_for_a_tapered_one` |
+
+**Cost.** These figures move, and so may the default algorithm wherever tiers differ in bandwidth.
+
+## Not fixed: the double tree's lockstep
+
+A large `double-tree` takes 1.44 times its formula. One fix was tried: a chunk is waited for one or two steps after it is sent. These are times over the formula's, for 30 ranks on a switch:
+
+| steps of slack | 15 MB, credits of 32 KiB | credits of 4 MiB | RoCE | 1.2 MB, RoCE |
+| --- | --- | --- | --- | --- |
+| 0, as now | 1.44 | 1.16 | 1.46 | 0.92 |
+| 1 | 1.26 | 0.99 | 1.21 | 1.55 |
+| 2 | 1.22 | 1.01 | 1.27 | 1.61 |
+
+It misses the bound of 1.2, and makes middling vectors far worse under RoCE, so it was taken out. An order of sends in which no two chunks meet at a rank is untried.
+The expected failure is `a_large_double_tree_takes_the_time_of_its_formula`.
+
+## Not fixed: `direct` above 128 ranks
+
+The limit is deliberate, and `docs/jobs.md` states it. Any limit has a step, and without one a large job would by default have p² messages under way. Removing the step needs a new algorithm, with a bounded number of peers in each of a few steps.
+The expected failure is `the_default_allreduce_of_a_small_vector_is_near_direct_among_130_ranks`.
