@@ -9,7 +9,7 @@ use warpsim_catalog::RunId;
 use warpsim_engine::Scaling;
 use warpsim_engine::worker::Options;
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, Config, HostId, HostsFile, Location};
+use warpsim_recovery::{AuthorityKind, Config, HostId, HostsFile, Location, Memory};
 use warpsim_runtime::{Job, PausePoint, Simulation, WatchdogLimits};
 use warpsim_transport::{Guest, Hosts, Identity, Secret};
 
@@ -55,6 +55,8 @@ pub struct Settings {
     pub etcd: Vec<String>,
     /// The run's key in etcd. It depends on nothing that a lost disk or another set of hosts would change.
     pub etcd_key: String,
+    /// Whether its user has chosen the name in that key.
+    pub has_run_name: bool,
     /// Whether to go on though the authority that the disks remember can't be read.
     pub takes_over: bool,
 }
@@ -72,6 +74,8 @@ pub struct Place {
     pub launch: Option<Launch>,
     /// What that has changed in its hosts file.
     pub edits: Edits,
+    /// What that launcher's folder remembers.
+    pub launchers_memory: Memory,
     /// Who this host is, if no file lists it.
     pub guest: Option<Guest>,
 }
@@ -100,6 +104,7 @@ impl Place {
             completion: None,
             launch: None,
             edits: Edits::default(),
+            launchers_memory: Memory::default(),
             guest: None,
         }
     }
@@ -109,7 +114,7 @@ impl Settings {
     /// The protocol's settings for one host, short of what its disk remembers.
     pub(crate) fn config(
         &self,
-        Place { me, cluster, launch, edits, guest, .. }: &Place,
+        Place { me, cluster, launch, edits, launchers_memory, guest, .. }: &Place,
         simulation: &dyn Simulation,
     ) -> Config {
         let hosts = cluster.as_ref().map(|(hosts, _)| hosts);
@@ -150,13 +155,14 @@ impl Settings {
             authority,
             takes_over: self.takes_over,
             shared_store: self.store.is_some(),
+            keeps_checkpoints: self.keeps_checkpoints,
             checkpoint_every: self.checkpoint_every,
             until: self.options.until,
             is_launched: launch.is_some(),
             floor,
             launchers: run.filter(|_| floor > Time::ZERO).into_iter().collect(),
             copy_of,
-            memory: Default::default(),
+            memory: launchers_memory.clone(),
         }
     }
 

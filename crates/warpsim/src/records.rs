@@ -16,20 +16,12 @@ use warpsim_store::{DataFile, Entry, Error, FileId, Store};
 
 use crate::directory::{self, warn_if_file_is_slow};
 use crate::failure::{Failure, While};
+use crate::store_requests::Requests;
 
 const OPENING: &str = "opening the checkpoints";
 
 /// The totals recorded for each time. Each host has a record of its own.
 pub(crate) type Commits = BTreeMap<Time, Vec<Totals>>;
-
-/// Reads every commit record, and checks every checkpoint file and piece against its checksum.
-pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
-    let (runtime, mut commits) = (runtime()?, Commits::new());
-    for folder in stores(out, job)? {
-        runtime.block_on(audit_store(&folder, &mut commits)).while_("checking the checkpoints")?;
-    }
-    Ok(commits)
-}
 
 /// Whether hosts have recorded commits here, and every checkpoint file is gone. That can't be said of a run that may keep
 /// them on machines that a launcher reached, or in a shared store.
@@ -39,19 +31,28 @@ pub(crate) fn has_lost_checkpoints(out: &Path, job: &Job) -> Result<bool, Failur
     Ok(last.is_some_and(|last| !may_be_elsewhere(out, job, last.time)) && files.is_empty())
 }
 
-/// Whether any file of the last commit is gone, although the run has no store and all its hosts have their folders here.
+/// Whether any file of the last commit is gone, although the run has no store. Unless all its hosts have their folders
+/// here, only the files that these were given count.
 pub(crate) fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failure> {
     // A run that is going on may commit meanwhile, so the last commit is read first.
     let stores = Stores::of_run(out, job, None)?;
     let Some(last) = stores.last_commit().while_(OPENING)? else { return Ok(false) };
-    if Folder::any_has_store(out, job, last.time) || !Folder::has_all_hosts_of(out, job, last.time) {
+    if Folder::any_has_store(out, job, last.time) {
         return Ok(false);
     }
-    let whole = stores.whole_checkpoints().while_(OPENING)?;
-    let pieces = stores.pieces().while_(OPENING)?;
+    let given = stores.in_any(async |store| store.holdings(last).await).while_(OPENING)?;
+    let (files, pieces) = (stores.listing().while_(OPENING)?, stores.pieces().while_(OPENING)?);
     let has_rows =
         |commit: &Commit| commit.rows.iter().flat_map(|rows| rows.ids()).all(|id| pieces.contains(&id));
-    let is_whole = whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit));
+    let is_whole = if Folder::has_all_hosts_of(out, job, last.time) {
+        let whole = stores.whole_checkpoints().while_(OPENING)?;
+        whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit))
+    } else {
+        given.iter().all(|id| match id {
+            FileId::Checkpoint(file) => files.contains(file),
+            FileId::Piece(piece) => pieces.contains(piece),
+        })
+    };
     // If it has, it may have pruned that one too.
     Ok(!is_whole && stores.last_commit().while_(OPENING)?.is_some_and(|now| now.time == last.time))
 }
@@ -60,8 +61,7 @@ fn may_be_elsewhere(out: &Path, job: &Job, commit: Time) -> bool {
     directory::secret(out).exists() || Folder::any_has_store(out, job, commit)
 }
 
-async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> {
-    let store = Store::existing(folder)?;
+async fn audit_store(store: &Store, commits: &mut Commits) -> Result<(), Error> {
     for checkpoint in store.checkpoints().await? {
         commits.entry(checkpoint.time).or_default().push(store.commit(checkpoint).await?.totals);
     }
@@ -86,7 +86,7 @@ pub(crate) struct Stores {
     stores: Vec<Store>,
     /// A launcher's records say which commits there are, but not which rows belong to them.
     launcher: Option<Store>,
-    runtime: Runtime,
+    requests: Requests,
 }
 
 impl Stores {
@@ -104,21 +104,40 @@ impl Stores {
                     .while_(OPENING)?
             }
         };
-        Ok(Self { stores, launcher, runtime: runtime()? })
+        Ok(Self { stores, launcher, requests: Requests::new(runtime()?) })
     }
 
     /// Those in the run's folder, and those of the job's runs in the `shared` store if there is one. Of the latter only
     /// this user's and the folder's owner's count, since anyone else's could be forged.
     pub fn for_reading(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
-        let mut all = Self::of_run(out, job, None)?;
-        let Some(url) = shared else { return Ok(all) };
+        Self::of_run(out, job, None)?.with_shared(out, job, shared)
+    }
+
+    /// The same, but they wait for a shared store that fails for a while, as a host does.
+    pub fn patient(self) -> Self {
+        self.requests.be_patient();
+        self
+    }
+
+    /// Adds those of a `shared` store, as [`Self::for_reading`] does.
+    pub fn with_shared(mut self, out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
+        let Some(url) = shared else { return Ok(self) };
         let owner = out.metadata().while_(OPENING)?.uid();
         for user in BTreeSet::from([rustix::process::geteuid().as_raw(), owner]) {
             let Some(store) = existing_store(url, job, user)? else { continue };
-            let runs = all.runtime.block_on(store.runs()).while_("opening the store")?;
-            all.stores.extend(runs.into_iter().filter(|run| run.is_own() || run.belongs_to(owner)));
+            let runs = self.requests.make(true, || store.runs()).while_("opening the store")?;
+            self.stores.extend(runs.into_iter().filter(|run| run.is_own() || run.belongs_to(owner)));
         }
-        Ok(all)
+        Ok(self)
+    }
+
+    /// Checks every record, checkpoint file and piece against its checksum.
+    pub fn audit(&self) -> Result<Commits, Failure> {
+        let mut commits = Commits::new();
+        for store in self.stores.iter().chain(&self.launcher) {
+            self.runtime.block_on(audit_store(store, &mut commits)).while_("checking the checkpoints")?;
+        }
+        Ok(commits)
     }
 
     /// Just one host's own.
@@ -129,33 +148,37 @@ impl Stores {
     /// The one in this folder, which is made if need be.
     pub fn in_folder(folder: &Path) -> Result<Self, Failure> {
         let store = Store::folder(folder).while_(OPENING)?;
-        Ok(Self { stores: vec![store], launcher: None, runtime: runtime()? })
+        Ok(Self { stores: vec![store], launcher: None, requests: Requests::new(runtime()?) })
     }
 
     /// The one that a host will look in. It is made if need be.
     pub fn for_writing(out: &Path, host: HostId, job: &Job, shared: Option<Store>) -> Result<Self, Failure> {
         let store = match shared {
             Some(store) => Ok(store),
-            None => Store::folder(&Folder::make(out, host)?.join(saved_name(job))),
+            None => {
+                let folder = Folder::make(out, host)?;
+                Folder::note_used_here(&folder);
+                Store::folder(&folder.join(saved_name(job)))
+            }
         };
         Ok(Self {
             stores: vec![store.while_("preparing to store checkpoints")?],
             launcher: None,
-            runtime: runtime()?,
+            requests: Requests::new(runtime()?),
         })
     }
 
     pub fn put(&self, file: &DataFile) -> Result<(), Error> {
-        self.stores.iter().try_for_each(|store| self.wait(store, file.id().into(), store.put(file)))
+        self.stores.iter().try_for_each(|store| self.wait(store, file.id().into(), || store.put(file)))
     }
 
     pub fn record(&self, commit: &Commit) -> Result<(), Error> {
         let entry = Entry::Record(commit.checkpoint);
-        self.stores.iter().try_for_each(|store| self.wait(store, entry, store.record(commit)))
+        self.stores.iter().try_for_each(|store| self.wait(store, entry, || store.record(commit)))
     }
 
     pub fn keep(&self, epoch: EpochId) -> Result<(), Error> {
-        self.stores.iter().try_for_each(|store| self.runtime.block_on(store.keep(epoch)))
+        self.stores.iter().try_for_each(|store| self.requests.make(store.is_shared(), || store.keep(epoch)))
     }
 
     /// The checkpoints of which they have the record and list every file, the earliest first.
@@ -181,7 +204,8 @@ impl Stores {
 
     /// How many of them list a record of this checkpoint.
     pub fn count_records(&self, checkpoint: CheckpointId) -> Result<usize, Error> {
-        let listings = self.stores.iter().map(|store| self.runtime.block_on(store.checkpoints()));
+        let listings =
+            self.stores.iter().map(|store| self.requests.make(store.is_shared(), || store.checkpoints()));
         listings.map(|listed| Ok(usize::from(listed?.contains(&checkpoint)))).sum()
     }
 
@@ -201,7 +225,7 @@ impl Stores {
     ) -> Result<BTreeSet<T>, Error> {
         let mut all = BTreeSet::new();
         for store in self.stores.iter().chain(&self.launcher) {
-            all.extend(self.runtime.block_on(list(store))?);
+            all.extend(self.requests.make(store.is_shared(), || list(store))?);
         }
         Ok(all)
     }
@@ -228,9 +252,12 @@ impl Stores {
         })
     }
 
-    fn wait<T>(&self, store: &Store, entry: Entry, call: impl Future<Output = T>) -> T {
+    fn wait<T, F>(&self, store: &Store, entry: Entry, call: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
         let _slow = warn_if_file_is_slow(store.name_of(entry));
-        self.runtime.block_on(call)
+        self.requests.make(store.is_shared(), call)
     }
 
     fn first_copy<T>(
@@ -240,7 +267,7 @@ impl Stores {
     ) -> Result<T, Error> {
         let mut why_not = Error::Missing("the checkpoints' folder".into());
         for store in &self.stores {
-            match self.wait(store, entry, read(store)) {
+            match self.wait(store, entry, || read(store)) {
                 Ok(copy) => return Ok(copy),
                 // That one store lacks it must not hide what went wrong in another.
                 Err(error) if matches!(why_not, Error::Missing(_)) => why_not = error,

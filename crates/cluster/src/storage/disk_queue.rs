@@ -1,17 +1,19 @@
 //! Carries out the protocol's actions on the disk and the shared store, one at a time and in order.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use tokio::sync::mpsc;
 use warpsim_catalog::{Commit, Retention, RunId};
+use warpsim_model::Time;
 use warpsim_recovery::{Action, Failure, Input, Plan};
 use warpsim_store::{Error, Store};
 
 use crate::context::{Context, offload};
 use crate::storage::shared_store::{self, persist};
+use crate::storage::{idle_folders, other_names};
 
 /// How often the run's id is written again, if the folder is removed in the middle of that.
 const MOST_TRIES: u32 = 10;
@@ -23,7 +25,9 @@ pub(crate) async fn serve(
     mut actions: mpsc::UnboundedReceiver<(Action, bool)>,
 ) {
     let (context, mut plan, mut all_runs) = (&context, None, context.all_runs.as_ref());
-    let (mut is_complete, mut run, mut renamed) = (false, RunId::default(), BTreeSet::new());
+    let (mut is_complete, mut run, mut renamed) = (false, RunId::default(), BTreeMap::new());
+    // A damaged file would be linked again and again, so idle folders are looked into only once.
+    let mut may_salvage = context.shared.is_none();
     let notice = |error: Error| context.notice(error);
     let (mut again, mut tries, mut could_prune) = (None, 0, true);
     while let Some((action, is_shared)) = if again.is_some() { again.take() } else { actions.recv().await } {
@@ -52,14 +56,16 @@ pub(crate) async fn serve(
             (Action::ListStore(epoch), Some(shared)) => {
                 // Other runs are looked at only once, since a recovery must be quick.
                 if let Some(all_runs) = all_runs.take() {
-                    shared_store::adopt(context, all_runs, shared).await.unwrap_or_else(notice);
-                    renamed = shared_store::ids_under_any_name(context, all_runs).await;
+                    renamed = other_names::ids(context, all_runs).await;
+                    other_names::adopt(context, all_runs, shared, &renamed).await.unwrap_or_else(notice);
                 }
                 let list = async {
                     let own = shared_store::own_ids(context, shared).await?;
                     run = own.first().copied().unwrap_or_default();
                     let store = persist(context, || shared.inventory(notice)).await?;
-                    Ok(Input::StoreListed(epoch, store, run, &own | &renamed))
+                    let mut found = renamed.clone();
+                    found.extend(own.into_iter().map(|id| (id, Time::ZERO)));
+                    Ok(Input::StoreListed(epoch, store, run, found))
                 };
                 list.await.map_err(|error: Error| context.fail(error)).ok()
             }
@@ -76,8 +82,12 @@ pub(crate) async fn serve(
                 if let Some(shared) = shared.as_ref().filter(|_| started.leader == context.me) {
                     keep_origin(context, shared, &started).await.unwrap_or_else(notice);
                 }
-                plan = Some(started);
-                None
+                let started = plan.insert(started);
+                let has_more = started.lost().is_some()
+                    && std::mem::take(&mut may_salvage)
+                    && idle_folders::salvage(context, started).await;
+                let why = "it has found checkpoint files in other hosts' folders on its disk";
+                has_more.then(|| Input::Failed(started.epoch, Failure::Transient(why.into())))
             }
             (Action::Record(commit), _) => {
                 let (written, id) =
@@ -139,7 +149,14 @@ async fn record(
     if let Some(shared) = shared {
         context.check_write(persist(context, || write(shared)).await)?;
     }
-    context.check_write(write(&context.disk).await).inspect(|()| context.hangs.note_record())
+    let note_holdings = async {
+        // Only `verify` reads them, and only where the other hosts' files are out of its reach.
+        if context.hands_on_files && context.shared.is_none() {
+            _ = context.disk.note_holdings(commit).await;
+        }
+    };
+    let (written, ()) = tokio::join!(write(&context.disk), note_holdings);
+    context.check_write(written).inspect(|()| context.hangs.note_record())
 }
 
 /// Gives the store the record of a checkpoint that is to be kept, if its leader failed once only others had recorded it.

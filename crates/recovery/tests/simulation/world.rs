@@ -29,6 +29,10 @@ pub enum Starter {
     ForgetfulLauncher,
 }
 
+impl Starter {
+    pub const ALL: [Self; 3] = [Self::Hand, Self::Launcher, Self::ForgetfulLauncher];
+}
+
 /// What a run is started with.
 #[derive(Clone)]
 pub struct Setup {
@@ -252,6 +256,7 @@ impl World {
             authority,
             takes_over: self.setup.takes_over,
             shared_store: self.setup.has_store,
+            keeps_checkpoints: false,
             checkpoint_every: self.setup.checkpoint_every,
             until: self.setup.until,
             is_launched,
@@ -418,7 +423,12 @@ impl World {
             DiskTask::List(epoch, true) => {
                 let store = &mut places[1].1;
                 let run = *store.run.get_or_insert_with(|| RunId(self.random.bits()));
-                process.inbox.push_back(Input::StoreListed(epoch, store.inventory(), run, [run].into()))
+                process.inbox.push_back(Input::StoreListed(
+                    epoch,
+                    store.inventory(),
+                    run,
+                    [(run, Time::ZERO)].into(),
+                ))
             }
             DiskTask::Write(file, is_shared) => {
                 let (owner, place) = places.swap_remove(is_shared.into());

@@ -77,6 +77,8 @@ use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, StopSignals};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How often hosts are started again for parts of a partial result that have not come.
+const PARTIAL_RETRIES: u32 = 2;
 
 struct Launcher<'a> {
     fleet: Fleet,
@@ -147,10 +149,11 @@ pub(crate) fn run(
         let written = id.renew(out, "", Time::ZERO);
         written.while_(format_args!("writing in {}", directory::of_launcher(out).display()))?;
     }
-    let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job, id)).transpose()?;
+    let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings, id)).transpose()?;
     drop(starting);
     let floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.synced().max(recorder.hosts_floor));
     config.launch.floor = floor;
+    config.memory = recorder.as_ref().map(|recorder| recorder.remembered.clone()).unwrap_or_default();
     if !fleet.is_local() {
         config.overwrite = claim.overwrite.clone();
     }
@@ -221,6 +224,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         hosts: fleet.hosts.clone(),
         edits: Default::default(),
         gathered: None,
+        memory: Default::default(),
         start: warpsim_transport::random(),
         secret: launch_secret,
         run_secret: secret,
@@ -280,6 +284,7 @@ impl<'a> Launcher<'a> {
         simulation: &dyn Simulation,
         launch: Instant,
     ) -> Result<(), Failure> {
+        let mut retries = 0..PARTIAL_RETRIES;
         loop {
             (config.age, config.launch.floor) = (launch.elapsed(), config.launch.floor.max(self.floor()));
             // `--take-over` is used up by the first commit, so a host that is started again must not have it.
@@ -302,6 +307,7 @@ impl<'a> Launcher<'a> {
                 self.claim.confirm()?;
                 if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
                     let parts = self.await_partial_result(checkpoint)?;
+                    let is_whole = parts.ledgers(checkpoint).is_some() && parts.pieces(checkpoint).is_some();
                     self.gather(checkpoint);
                     self.check_not_overtaken(checkpoint.time)?;
                     let published = partial::publish_checkpoint(
@@ -311,8 +317,16 @@ impl<'a> Launcher<'a> {
                         simulation,
                         self.display,
                     );
-                    // A signal cuts the wait for the parts short, but all the work has been committed.
                     if let Err(Failure::Other(_)) = published {
+                        // The hosts that were to read a part from the store have died. They are started again.
+                        let may_come = !is_whole && !config.is_local && config.settings.store.is_some();
+                        if may_come
+                            && self.preemption.signals.strongest().is_none()
+                            && retries.next().is_some()
+                        {
+                            continue;
+                        }
+                        // A signal cuts the wait for the parts short, but all the work has been committed.
                         self.preemption.signals.answer(self.display, Some(checkpoint.time));
                     }
                     published?;
@@ -369,6 +383,10 @@ impl<'a> Launcher<'a> {
                         file.note_roster_of_host(hosts, edits.version);
                     }
                 }
+                ProcessEvent::Message(HostMessage::Status(StatusEvent {
+                    status: Status::Remember(note),
+                    ..
+                })) => self.recorder.iter().for_each(|recorder| recorder.remember(note)),
                 ProcessEvent::Message(HostMessage::Status(status)) => {
                     // Hosts that remember another folder would only wait for it.
                     if let Status::Announcement(Announcement::Started { last_commit, .. }) = status.status

@@ -14,7 +14,7 @@ use serde_bytes::ByteBuf;
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{Edits, Error, Launch, Settings, StatusEvent};
 use warpsim_model::Time;
-use warpsim_recovery::Ending;
+use warpsim_recovery::{Ending, Memory};
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
@@ -59,6 +59,7 @@ pub(super) struct HostConfig {
     pub cpu: Duration,
     /// What the launcher knows of the run's past.
     pub launch: Launch,
+    pub memory: Memory,
     /// The checkpoint that it has, if the hosts may lack it.
     pub gathered: Option<Holdings>,
     /// Whether the command is only to stop the host, if that is running.
@@ -89,8 +90,6 @@ pub(super) enum HostMessage {
     TableChunk { index: u64, bytes: ByteBuf },
     /// Once it has reached `--until`: what one of the files on its disk adds to the partial result.
     Partial(Contribution),
-    /// About the files of the checkpoint that the run has stopped at, or is to resume from.
-    Transfer(Transfer),
     /// A signal has told it to stop.
     Signalled(StopSignal),
     /// A line without the marker, such as an error of `ssh`.
@@ -101,6 +100,8 @@ pub(super) enum HostMessage {
     Clock(Duration),
     /// The answer to a [`PING`], with its number.
     Pong(u64),
+    /// About the files of the checkpoint that the run has stopped at, or is to resume from.
+    Transfer(Transfer),
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> String {

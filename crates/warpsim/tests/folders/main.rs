@@ -13,6 +13,7 @@ mod known_limits;
 mod other_runs;
 mod other_users;
 mod overwrite;
+mod partial_bookings;
 mod partial_tables;
 mod provenance;
 mod readers;
