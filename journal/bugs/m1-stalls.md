@@ -11,6 +11,11 @@
 | REPS gave a connection up though most paths lived. | It was frozen on entropies that all took the dead one. | It forgets them at a packet's second timeout. |
 | A link at a tenth of its rate trimmed nearly everything. | Its queue had shrunk to the packet on the wire. | It keeps two packets. |
 
+**A first attempt** kept the time of the next outage in each connection, and numbered profiles by whether there were any. A review saw that a what-if would inherit both from its parent.
+It did: 4.8 s, against 496 µs from zero. A connection now keeps only when it last looked. Test: `a_connection_that_was_under_way_follows_the_detour_of_a_what_if`.
+
+All 134 figures of `scripts/compare-ethernet` are still within tolerance. `scripts/compare-transports` was not run again.
+
 **Cost.** A connection has 16 bytes more. Where links die, a new one follows four more paths.
 
 **Still open,** each with a test that is expected to fail:

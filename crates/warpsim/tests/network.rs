@@ -211,6 +211,26 @@ fn a_what_if_shares_the_scale_up_ports_of_messages_that_were_under_way() {
     assert_eq!(branch["time_ps"], 10_000_000, "{branch}");
 }
 
+#[test]
+fn a_connection_that_was_under_way_follows_the_detour_of_a_what_if() {
+    let folder = TempDir::new().unwrap();
+    let scenario = folder.path().join("scenario.toml");
+    let ring = "
+        topology = { kind = 'torus', dimensions = [8], endpoints_per_router = 1 }
+        links = { bandwidth = '400Gbps', latency = { endpoint = '50ns', local = '500ns' } }
+        router = { kind = 'ethernet', delay = '300ns' }
+        transport = { kind = 'uet', congestion_control = 'swift' }
+        hello = { every = '5us', dead_after = 2 }
+        traffic = [{ kind = 'incast', endpoints.count = 1, to = [7], arrivals = 'together', messages = 1, size = '4MiB' }]";
+    fs::write(&scenario, ring).unwrap();
+    let program = Program::warpsim(&scenario);
+    let parent = program.run("--sequential --keep-checkpoints --checkpoint-at 20us");
+    let flags = "--sequential --set faults=[{kind='link-down',routers=[0,7],at='50us'}]";
+    let what_if = program.run(&format!("{flags} --from {}", parent.folder().display()));
+    assert!(what_if.lines.iter().any(|line| line["type"] == "branched" && line["time_ps"] == 20_000_000));
+    assert_eq!(what_if.result(), program.run(flags).result());
+}
+
 /// The exchanges of a run on a sliced tree with four hosts, with no optimism and by default. Both give the sequential result.
 fn exchanges_in_a_tree(keys: &str) -> [u64; 2] {
     const TREE: &str = r#"

@@ -1,7 +1,5 @@
 //! What all NICs with connections have in common, from the keys of `[transport]`.
 
-use std::collections::{BTreeMap, btree_map};
-
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Time};
 
@@ -45,8 +43,7 @@ pub struct NicDesign {
     /// Classes are hashed from this on, so that one class for all traffic is the same as none.
     pub lowest_class: u8,
     profiles: Vec<Profile>,
-    /// By kind of link: those of a NIC that has it.
-    ladders: Vec<Ladder>,
+    ladder: Ladder,
     /// For each pair and class, unless each message has its own.
     pub connections: Option<u16>,
     /// The congestion control's `kind`.
@@ -85,8 +82,6 @@ pub struct Terms {
     pub on_wires: Time,
     pub timeout: Time,
     pub profile: ProfileId,
-    /// When the path may next change.
-    pub until: Time,
 }
 
 /// What depends on a NIC's own links and on a connection's round trip.
@@ -102,11 +97,13 @@ pub struct Profile {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 pub struct ProfileId(u32);
 
-/// Consecutive profiles, for consecutive [steps](step_of) of the round trip.
-#[derive(Clone, Copy, Default)]
+/// Profiles for consecutive [steps](step_of) of the round trip. Each step has one for each sort of NIC, so that the steps
+/// which a what-if's detours add move none of the others.
 struct Ladder {
-    first: u32,
     steps: [u32; 2],
+    sorts: u32,
+    /// By kind of link: the sort of a NIC that has it.
+    sort_of: Vec<u32>,
 }
 
 /// The place of a time on a scale that is the same in every network, rounded up.
@@ -158,37 +155,27 @@ impl NicDesign {
         };
         let table = transport.chosen_control(given);
         let (kind, keys) = Kinds::installed().controls.select(&table, congestion::KEYS)?;
-        let (mut profiles, mut built, mut ladders) = (Vec::new(), BTreeMap::new(), Vec::new());
-        for link in parts.links.numbers() {
-            if parts.links[link].tier != Tier::Endpoint {
-                ladders.push(Ladder::default());
-                continue;
+        let (mut sorts, mut sort_of) = (Vec::new(), vec![0; parts.links.kinds().len()]);
+        for link in parts.links.numbers().filter(|&link| parts.links[link].tier == Tier::Endpoint) {
+            let standard = time_of(step_of(paths.standard_round_trip(link, parts)));
+            let sort = (parts.links.full_rate(link), given.base_rtt.unwrap_or(standard));
+            let known = sorts.iter().position(|&other| other == sort);
+            sort_of[link.index()] = known.unwrap_or(sorts.len()) as u32;
+            sorts.extend(known.is_none().then_some(sort));
+        }
+        let (steps @ [least, most], mut profiles) = (paths.round_trips(parts).map(step_of), Vec::new());
+        for step in least..=most {
+            let common = paths.common_round_trip().filter(|&time| step_of(time) == step);
+            for &(rate, queue_delay) in &sorts {
+                let blueprint = blueprint(rate, common.unwrap_or(time_of(step)), queue_delay);
+                let (control, ack_delay) = ((kind.build)(&keys, &blueprint)?, blueprint.queue_delay * 2);
+                let span =
+                    if keeps_within_window { blueprint.window } else { LARGEST_WINDOW }.0 as u32 / packet;
+                profiles.push(Profile { grants: control.needs().grants, control, ack_delay, span });
             }
-            let (rate, standard) = (parts.links.full_rate(link), paths.standard_round_trip(link, parts));
-            let queue_delay = given.base_rtt.unwrap_or(time_of(step_of(standard)));
-            let ladder = match built.entry((rate, queue_delay)) {
-                btree_map::Entry::Occupied(known) => *known.get(),
-                btree_map::Entry::Vacant(new) => {
-                    let steps @ [least, most] = paths.round_trips(parts).map(step_of);
-                    let ladder = *new.insert(Ladder { first: profiles.len() as u32, steps });
-                    for step in least..=most {
-                        let common = paths.common_round_trip().filter(|&time| step_of(time) == step);
-                        let round_trip = common.unwrap_or(time_of(step));
-                        let blueprint = blueprint(rate, round_trip, queue_delay);
-                        let (control, ack_delay) =
-                            ((kind.build)(&keys, &blueprint)?, blueprint.queue_delay * 2);
-                        let span = if keeps_within_window { blueprint.window } else { LARGEST_WINDOW }.0
-                            as u32
-                            / packet;
-                        profiles.push(Profile { grants: control.needs().grants, control, ack_delay, span });
-                    }
-                    ladder
-                }
-            };
-            ladders.push(ladder);
         }
         let longest = paths.longest;
-        let fastest = built.last_key_value().map_or(Bandwidth(1), |(&(rate, _), _)| rate);
+        let fastest = sorts.iter().max().map_or(Bandwidth(1), |&(rate, _)| rate);
         let (fastest, needs) = (blueprint(fastest, longest, longest), profiles[0].control.needs());
         if needs.grants.is_some() {
             fastest.require(Protocol::Uet, kind.name)?;
@@ -222,7 +209,7 @@ impl NicDesign {
             },
             lowest_class: parts.classes.iter().copied().min().unwrap_or(0),
             profiles,
-            ladders,
+            ladder: Ladder { steps, sorts: sorts.len() as u32, sort_of },
             connections,
             needs,
             window: fastest.window,
@@ -261,7 +248,6 @@ impl NicDesign {
         Terms {
             round_trip,
             on_wires,
-            until: parts.routing.detours.next_change(now),
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
             profile: self.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
         }
@@ -284,8 +270,8 @@ impl NicDesign {
 
     /// For a connection with this round trip, at the NIC that has this `link` into the first plane.
     fn profile_for(&self, link: LinkKind, round_trip: Time) -> ProfileId {
-        let Ladder { first, steps: [least, most] } = self.ladders[link.index()];
-        ProfileId(first + step_of(round_trip).clamp(least, most) - least)
+        let Ladder { steps: [least, most], sorts, ref sort_of } = self.ladder;
+        ProfileId((step_of(round_trip).clamp(least, most) - least) * sorts + sort_of[link.index()])
     }
 
     #[inline(always)]
@@ -295,7 +281,7 @@ impl NicDesign {
 
     /// How the NIC that has this `link` grants, to all its connections alike.
     pub fn grants(&self, link: LinkKind) -> Option<&Grants> {
-        self.profile(ProfileId(self.ladders[link.index()].first)).grants.as_ref()
+        self.profile(ProfileId(self.ladder.sort_of[link.index()])).grants.as_ref()
     }
 
     pub fn expects_marks_on_arrival(&self) -> bool {

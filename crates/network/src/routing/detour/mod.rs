@@ -64,6 +64,7 @@ impl Detours {
     }
 
     /// When a link next dies or comes back, or [`Time::MAX`].
+    #[inline]
     pub fn next_change(&self, now: Time) -> Time {
         self.changes.get(self.changes.partition_point(|&change| change <= now)).copied().unwrap_or(Time::MAX)
     }

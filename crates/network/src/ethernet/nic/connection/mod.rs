@@ -60,9 +60,9 @@ pub struct Connection {
     pub telemetry: Option<Box<HeldTelemetry>>,
     pub timeout: Time,
     profile: ProfileId,
-    /// From its [terms](super::design::Terms).
+    /// From its [terms](super::design::Terms), and when it took those. It knows nothing of outages to come, which a what-if may change.
     on_wires: Time,
-    terms_end: Time,
+    terms_taken: Time,
     /// The total of its receiver's grants, as far as it has heard.
     granted: u32,
     /// The sequence number of the packet with which it got busy. Grants name it by that.
@@ -163,7 +163,7 @@ impl Connection {
             profile: terms.profile,
             timeout: terms.timeout,
             on_wires: terms.on_wires,
-            terms_end: terms.until,
+            terms_taken: nic.now,
             queue: SendQueue::default(),
             progress: Progress::default(),
             routine_until: 0,

@@ -9,7 +9,7 @@ impl Connection {
     /// Takes its terms anew if a link has died or come back.
     #[inline(always)]
     pub fn follow_path(&mut self, nic: NicContext, network: &Network) {
-        if nic.now >= self.terms_end {
+        if nic.now >= network.routing.detours.next_change(self.terms_taken) {
             self.renew_terms(nic, network);
         }
     }
@@ -17,7 +17,7 @@ impl Connection {
     #[cold]
     fn renew_terms(&mut self, NicContext { design, me, now, .. }: NicContext, network: &Network) {
         let terms = design.terms([me, self.destination], me, now, network.parts());
-        (self.profile, self.on_wires, self.terms_end) = (terms.profile, terms.on_wires, terms.until);
+        (self.profile, self.on_wires, self.terms_taken) = (terms.profile, terms.on_wires, now);
         (self.span, self.routine_until) = (design.profile(terms.profile).span, 0);
         // Its receiver still holds acknowledgements for as long as the first timeout allows.
         self.timeout = self.timeout.max(terms.timeout);
