@@ -61,6 +61,7 @@ impl Faults {
                 format!("it needs {lacks}"),
             ));
         }
+        planner.faults.outages.values_mut().for_each(coalesce);
         Ok(planner.faults)
     }
 
@@ -243,9 +244,7 @@ impl Planner<'_> {
     }
 
     fn take_down(&mut self, lp: LpId, port: PortId, outage: &Range<Time>) {
-        let outages = self.faults.outages.entry((lp, port)).or_default();
-        outages.push(outage.clone());
-        coalesce(outages);
+        self.faults.outages.entry((lp, port)).or_default().push(outage.clone());
     }
 }
 

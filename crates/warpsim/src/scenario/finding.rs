@@ -3,7 +3,9 @@
 use std::fmt::{self, Display};
 use std::ops::Range;
 
-use miette::{Diagnostic, LabeledSpan, NamedSource, Severity, SourceCode};
+use miette::{
+    Diagnostic, LabeledSpan, MietteError, MietteSpanContents, Severity, SourceCode, SourceSpan, SpanContents,
+};
 use serde_json::{Value, json};
 use warpsim_model::Invalid;
 
@@ -17,9 +19,37 @@ pub(crate) struct Finding {
     pub code: &'static str,
     /// Its key is empty if the scenario could not be parsed.
     pub invalid: Invalid,
-    /// The file or the flag that is at fault.
-    pub source: NamedSource<String>,
+    pub source: Excerpt,
+}
+
+/// The flag that is at fault, or the lines of the file. There may be a finding for each of a long file's entries.
+#[derive(Clone, Debug)]
+pub(crate) struct Excerpt {
+    pub name: String,
+    pub text: String,
+    pub lines_before: usize,
+    /// Within that text.
     pub span: Option<Range<usize>>,
+}
+
+impl SourceCode for Excerpt {
+    fn read_span<'a>(
+        &'a self,
+        span: &SourceSpan,
+        before: usize,
+        after: usize,
+    ) -> Result<Box<dyn SpanContents<'a> + 'a>, MietteError> {
+        let found = self.text.read_span(span, before, after)?;
+        let (name, line) = (self.name.clone(), self.lines_before + found.line());
+        Ok(Box::new(MietteSpanContents::new_named(
+            name,
+            found.data(),
+            *found.span(),
+            line,
+            found.column(),
+            found.line_count(),
+        )))
+    }
 }
 
 impl Finding {
@@ -31,19 +61,20 @@ impl Finding {
             "key": (!key.is_empty()).then_some(key),
             "problem": problem,
             "fix": fix,
-            "source": self.source.name(),
+            "source": self.source.name,
             "line": self.line(),
         })
     }
 
     fn line(&self) -> Option<usize> {
-        Some(self.source.inner().get(..self.span.as_ref()?.start)?.matches('\n').count() + 1)
+        let Excerpt { text, lines_before, span, .. } = &self.source;
+        Some(lines_before + text.get(..span.as_ref()?.start)?.matches('\n').count() + 1)
     }
 
     /// The span, unless a line that it touches is too long to be shown.
     fn shown_span(&self) -> Option<Range<usize>> {
-        let (span, mut start) = (self.span.clone()?, 0);
-        for line in self.source.inner().split_inclusive('\n') {
+        let (span, mut start) = (self.source.span.clone()?, 0);
+        for line in self.source.text.split_inclusive('\n') {
             if line.len() > LONGEST_LINE && start <= span.end && span.start <= start + line.len() {
                 return None;
             }
@@ -63,7 +94,7 @@ impl Display for Finding {
         let Invalid { key, problem, .. } = &self.invalid;
         let is_shown = self.shown_span().is_some();
         if !is_shown {
-            write!(f, "{}: ", self.source.name())?;
+            write!(f, "{}: ", self.source.name)?;
         }
         if key.is_empty() { f.write_str(problem) } else { write!(f, "{key}: {problem}") }?;
         self.line().filter(|_| !is_shown).map_or(Ok(()), |line| write!(f, " (line {line})"))

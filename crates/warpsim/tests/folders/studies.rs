@@ -1,8 +1,8 @@
-//! What sweeps and what-ifs leave in their folders, and say of them.
+//! What sweeps and what-ifs leave in their folders, and say of them; and long scenarios.
 
 use serde_json::Value;
 
-use crate::desk::Desk;
+use crate::desk::{Desk, WARPSIM};
 
 #[test]
 fn a_sweeps_folder_and_its_scenario_may_begin_with_a_dash() {
@@ -55,4 +55,27 @@ fn a_late_job_that_reduces_in_the_network_changes_no_earlier_row() {
     desk.run(&format!("{changed} --out zero"));
     assert_eq!(desk.run(&format!("{changed} --out what-if --from ring")).times("branched"), [30]);
     assert!(desk.files("what-if/tables") == desk.files("zero/tables"));
+}
+
+#[test]
+fn ignored_keys_take_no_copy_of_the_scenario_each() {
+    let desk = Desk::new();
+    let entry = "[[faults]]\nkind = 'router-down'\nrouter = 0\nat = '1s'\ncable = 0\n";
+    let comments = format!("#{}\n", "x".repeat(98)).repeat(10_000);
+    desk.write("design.toml", &(comments + &desk.read("design.toml") + &entry.repeat(300)));
+    desk.shell(&format!("ulimit -d 150000; {WARPSIM} check design.toml > said 2>&1"));
+    assert!(desk.read("said").contains("[design.toml:10010:1]"));
+}
+
+/// In time that grew with the square of their number, it would pass for a hang.
+#[test]
+fn a_link_may_have_half_a_million_outages() {
+    let desk = Desk::new();
+    let entry = |n| {
+        format!(
+            "[[faults]]\nkind = 'link-down'\nrouters = [0, 1]\nat = '{n}s'\nrepair_at = '{n}.0001s'\nevery = '1ms'\ntimes = 1000\n"
+        )
+    };
+    desk.write("design.toml", &(desk.read("design.toml") + &String::from_iter((1..=500).map(entry))));
+    desk.call("check design.toml").ends_with(0, "");
 }
