@@ -3,7 +3,7 @@
 use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::congestion::Protocol;
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, EntryId};
 use crate::link_layer::link::LinkKind;
 use crate::{Network, design::shortest_path};
 
@@ -17,29 +17,38 @@ pub struct Stage {
 }
 
 /// By one of the shortest paths, with no host costs, and with all links at their full rate.
-pub fn of(ends @ [from, to]: [EndpointId; 2], size: Bytes, network: &Network) -> Option<Time> {
+pub fn of(
+    ends @ [from, to]: [EndpointId; 2],
+    size: Bytes,
+    entry: EntryId,
+    network: &Network,
+) -> Option<Time> {
     if let Some((switch, peer)) = network.servers.scale_up.zip(network.servers.through_switch(from, to)) {
-        let onward = if peer == to { Time::ZERO } else { of([peer, to], size, network)? };
+        let onward = if peer == to { Time::ZERO } else { of([peer, to], size, entry, network)? };
         return Some(switch.latency + switch.bandwidth.time_for(size) + onward);
     }
-    let (ahead, bytes) = last_packet(size, network);
+    let (ahead, bytes) = last_packet(size, entry, network);
     let path = shortest_path::links(ends, &*network.topology, &network.placement)?;
     let stages = path.into_iter().map(|link| Stage { link, rate: network.links.full_rate(link), ahead });
     Some(along(stages, bytes, network))
 }
 
 /// The packet that completes a message in an idle network: how many are ahead of it in its plane, and its wire bytes.
-pub fn last_packet(size: Bytes, network: &Network) -> (u64, Bytes) {
+pub fn last_packet(size: Bytes, entry: EntryId, network: &Network) -> (u64, Bytes) {
     let is_sprayed = match &network.nic {
         Some(nic) => nic.is_sprayed(),
         None => !network.routing.keeps_flows_together(),
     };
-    // The first plane has the most to carry, and the last packet if it has more packets than all others.
-    let (planes, transport) =
-        (if is_sprayed { network.placement.planes.into() } else { 1 }, &network.transport);
-    let packets = transport.packets(size);
+    let (transport, has_one) = (&network.transport, network.traffic[entry.index()].has_own_connections());
+    let (packets, connections) =
+        (transport.packets(size), network.nic.as_ref().and_then(|nic| nic.connections));
+    // Its parts take the planes in turn. The first plane has the most to carry, and the last packet if it has more than all others.
+    let parts =
+        if is_sprayed { packets } else { packets.min(connections.filter(|_| !has_one).unwrap_or(1).into()) };
+    let planes = parts.min(network.placement.planes.into());
+    let in_first = packets.div_ceil(planes).max(packets / parts * parts.div_ceil(planes));
     let short_by = if (packets - 1) % planes == 0 { packets * u64::from(transport.mtu) - size.0 } else { 0 };
-    ((packets - 1) / planes, Bytes(u64::from(transport.largest_packet()) - short_by))
+    (in_first - 1, Bytes(u64::from(transport.largest_packet()) - short_by))
 }
 
 /// From when a message begins to leave until a packet of it, of so many wire `bytes`, has all arrived.

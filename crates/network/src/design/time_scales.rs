@@ -48,6 +48,13 @@ impl Network {
         self.hello.map_or(Time::ZERO, |hello| Time(hello.every.0.saturating_mul(hello.dead_after + 1)))
     }
 
+    /// The picoseconds that a stream's mean message takes at the slowest link or scale-up port.
+    pub fn slowest_service(&self, stream: &OfferedLoad) -> f64 {
+        let links = self.links.kinds().iter().map(|link| link.bandwidth);
+        let slowest = links.chain(self.servers.scale_up.map(|switch| switch.bandwidth)).min();
+        slowest.map_or(0.0, |bandwidth| stream.bit_picoseconds / bandwidth.0 as f64)
+    }
+
     /// About the longest round trip while the network is empty.
     pub fn round_trip(&self) -> Time {
         round_trip::longest(self).map_or(Time::ZERO, |(time, ..)| time)

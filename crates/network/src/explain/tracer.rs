@@ -337,7 +337,7 @@ impl<'a> Tracer<'a> {
     /// the host, the window, and the others that took the same links. `links.slow` is left out, so that it can be blamed.
     fn time_alone(&self, message: &OpenMessage, hops: &[Hop]) -> Time {
         let (network, size) = (self.network, message.manifest.size);
-        let (ahead, bytes) = idle_latency::last_packet(size, network);
+        let (ahead, bytes) = idle_latency::last_packet(size, message.manifest.entry, network);
         let stages = hops.iter().map(|hop| {
             let crossed = network.links.mixed.then(|| message.crossings.get(&hop.link).copied().unwrap_or(0));
             Stage {

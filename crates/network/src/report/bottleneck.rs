@@ -67,6 +67,8 @@ statistics! {
         /// The longest that any link sent for, in the whole run.
         pub(super) most_sending: Max<Time>,
         most_starved: Max<Option<StarvedLink>>,
+        /// Of those that ran at just the rate of their credits, from the start of some traffic until their last packet.
+        most_throttled: Max<Option<StarvedLink>>,
     }
 }
 
@@ -109,7 +111,22 @@ impl BottleneckTally {
         if port.far == Far::Router && rate < ENOUGH_CREDIT && stalled >= LEAST_SHARE_STALLED && !is_full {
             let (needs, round_trip) =
                 (Time((in_all.0 as f64 / rate) as u64), sending_time(link.pipe.into(), link));
-            self.most_starved.record(Some(StarvedLink { needs, pipe: link.pipe, buffer, round_trip, name }));
+            let starved = StarvedLink { needs, pipe: link.pipe, buffer, round_trip, name };
+            self.add_starved(starved, rate, port.free_at, network);
+        }
+    }
+
+    /// Adds a link that last sent at `end`, unless it has shown that it uses enough channels at that `rate` each.
+    fn add_starved(&mut self, link: StarvedLink, rate: f64, end: Time, network: &Network) {
+        let starts = network.traffic_scopes.iter().map(|scope| scope.start).filter(|&start| start < end);
+        let channels_busy = starts.map(|start| link.needs.0 as f64 / (end - start).0 as f64);
+        let most = network.routing.channels.all_of(0).len() as f64;
+        let used = (ENOUGH_CREDIT * channels_busy.clone().fold(most, f64::min)).ceil();
+        if used * rate < ENOUGH_CREDIT {
+            self.most_starved.record(Some(link));
+            let is_throttled =
+                { channels_busy }.any(|busy| (ENOUGH_CREDIT..1.0 / ENOUGH_CREDIT).contains(&(busy / used)));
+            self.most_throttled.record(is_throttled.then_some(link));
         }
     }
 }
@@ -123,9 +140,9 @@ impl Bottleneck {
     }
 
     /// Packets wait for credits behind any congestion, and larger buffers would not cure that. So buffers are blamed
-    /// only if some link needs longer for its credits than any link needs for its bytes.
+    /// only if some link needs longer for its credits than any link needs for its bytes, or nothing else held it back.
     pub fn warning(&self, network: &Network) -> Option<Warning> {
-        let link = self.most_starved.filter(|link| link.needs > self.most_sending)?;
+        let link = self.most_starved.filter(|link| link.needs > self.most_sending).or(self.most_throttled)?;
         let longest = network.links.kinds().iter().map(|link| link.pipe).max()?;
         let enough = u64::from(longest).next_multiple_of(network.router.credit_unit.into());
         Some(Warning {

@@ -21,6 +21,7 @@ mod steadiness;
 pub mod summary;
 pub mod tables;
 pub mod totals;
+mod trend;
 mod utilisation;
 mod warnings;
 mod window;

@@ -33,7 +33,7 @@ pub fn record_message(
         let &Message { source, destination, entry, tag, size, created, delivered } = message;
         let delivered = (delivered != Time::MAX).then_some(delivered.0);
         let is_reduction = source == destination && network.forest.of_entry(entry.index()).next().is_some();
-        let idle = (!is_reduction).then(|| idle_latency::of([source, destination], size, network));
+        let idle = (!is_reduction).then(|| idle_latency::of([source, destination], size, entry, network));
         record_of(
             Some(entry),
             MESSAGES,

@@ -1,11 +1,14 @@
 //! Finding out whether the measuring window saw a steady state: the warning `not_steady`.
 //!
 //! Only streams have a steady state. A collective or a trace is a finite job, and its whole course is what counts.
+//! But a timed list of messages, or a service's requests, can come faster than they are served.
 
 use warpsim_model::{Time, Warning};
 
 use super::link_load::{LinkAtLimit, link_in_doubt};
-use super::saturation::{Growth, LEAST_GROWTH, Saturation, growth_beside_a_job, is_filling_wires, is_short};
+use super::saturation::{
+    Growth, LEAST_GROWTH, Saturation, growth_beside_a_job, growth_in_a_server, is_filling_wires, is_short,
+};
 use super::totals::{Messages, Totals};
 use super::window::Window;
 use crate::Network;
@@ -30,7 +33,50 @@ pub fn warning(totals: &Totals, network: &Network) -> Option<Warning> {
         }
         _ => misplaced_window(messages, totals.last_delivery, network),
     };
-    Some(Warning { code: "not_steady", text: text.or_else(|| slower_beside_a_job(totals, network))? })
+    let others = [slower_beside_a_job, slower_in_a_server, growing_waits, idle_beginning];
+    Some(Warning {
+        code: "not_steady",
+        text: text.or_else(|| others.iter().find_map(|find| find(totals, network)))?,
+    })
+}
+
+fn slower_in_a_server(totals: &Totals, network: &Network) -> Option<String> {
+    let text = Stream::lasting(totals, network).find_map(|stream @ Stream { entry, messages, .. }| {
+        let [first, last] = growth_in_a_server(entry, messages, totals, network)?.map(roughly);
+        Some(stream.near_the_limit(&format!(
+            "the slowest messages of {entry:?} took {first} in its first quarter and {last} in its last, perhaps at a scale-up port"
+        )))
+    });
+    text.filter(|_| Saturation::find(totals, network).is_none())
+}
+
+fn growing_waits(totals: &Totals, network: &Network) -> Option<String> {
+    totals.trends.iter().find_map(|(&(entry, kind), trend)| {
+        let what = if kind.is_some() { network.traffic[entry.index()].requests().and(Some("requests"))? } else { "messages" };
+        Some(format!(
+            "The {what} of {entry:?} came faster than they were served: the last waited about {} longer than the first. \
+             Its latencies therefore depend on how many there are.",
+            roughly(trend.rise()?)
+        ))
+    })
+}
+
+/// A window that the scenario has not chosen, and most of which has passed before the first message.
+fn idle_beginning(totals: &Totals, network: &Network) -> Option<String> {
+    let first_of = |&entry: &EntryId| {
+        totals
+            .trends
+            .get(&(entry, None))
+            .map_or(network.traffic_scopes[entry.index()].start, |trend| trend.first())
+    };
+    let (first, recording) = (totals.entries.keys().map(first_of).min()?, &network.recording);
+    let is_idle = first < totals.last_delivery && first > totals.last_delivery - first;
+    (is_idle && !recording.is_given && !recording.seeks_steady_state).then(|| {
+        format!(
+            "The measuring window begins long before the traffic, so rates and utilisations are too low. \
+             Set `output.measure = {{ from = \"{first}\" }}`."
+        )
+    })
 }
 
 /// The run can't tell whether the stream or the job fills the link, but it does show that the stream has not settled.

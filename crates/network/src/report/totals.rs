@@ -8,6 +8,7 @@ use super::credits::AuditTally;
 use super::deadlock::WaitTally;
 use super::quarters::QuarterTally;
 use super::series::{self, SampleTally};
+use super::trend::TrendTally;
 use super::window_stalls::StallTally;
 use super::{Deliveries, Delivery, Observation, records};
 use crate::Network;
@@ -58,6 +59,8 @@ statistics! {
         pub(super) packet_latency: Distribution,
         pub(super) entries: Keyed<EntryId, MessageTally>,
         pub(super) patterns: Keyed<EntryId, traffic::Tally>,
+        /// Of the messages of each timed list, and of each kind of wait that a pattern measures for itself.
+        pub(super) trends: Keyed<(EntryId, Option<u8>), TrendTally>,
         /// The bandwidth of all endpoints' links, in bits a second.
         pub(super) capacity: Sum<u128>,
         pub(super) window_stalls: StallTally,
@@ -237,6 +240,11 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             {
                 let headers = network.transport.packets(message.size) * u64::from(network.transport.header);
                 messages.bytes_under_way += message.size.0 + headers;
+                if recording.window.contains(message.created)
+                    && network.traffic[message.entry.index()].is_timed()
+                {
+                    totals.trends.at((message.entry, None)).add(message.created, message.delivered);
+                }
             }
             if recording.messages && network.nic.is_none() {
                 records::record_message(&message, Time::MAX, network, output);
@@ -256,6 +264,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Waited { entry, distribution, since, until } => {
             if recording.window.contains(since) {
                 totals.patterns.at(entry).distributions.at(distribution).record((until - since).0);
+                totals.trends.at((entry, Some(distribution))).add(since, until);
             }
         }
         Observation::ReductionLoss { is_final } => totals.reduction_losses[usize::from(is_final)] += 1,

@@ -37,6 +37,11 @@ pub trait Workload: Send + Sync {
         None
     }
 
+    /// Whether it is a list of messages that each have their time, whatever becomes of the others.
+    fn is_timed(&self) -> bool {
+        false
+    }
+
     /// If it serves `requests` that come at a `rate`: how many.
     fn requests(&self) -> Option<u64> {
         None

@@ -35,6 +35,7 @@ mod link_errors;
 mod long_delays;
 mod measuring;
 mod memory;
+mod misleading_figures;
 mod multi_ring;
 mod notices;
 mod outcomes;

@@ -181,6 +181,12 @@ impl Workload for Trace {
         self.schedule().header().contents.awaits_flows
     }
 
+    fn is_timed(&self) -> bool {
+        let header = self.schedule().header();
+        matches!(header.format, Format::Csv | Format::Htsim | Format::Ns3)
+            && !(header.contents.awaits_flows || header.contents.awaits_arrivals)
+    }
+
     fn has_own_connections(&self) -> bool {
         matches!(self.schedule().header().format, Format::Htsim | Format::Ns3)
     }

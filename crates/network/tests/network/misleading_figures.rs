@@ -1,0 +1,113 @@
+//! Warnings go by what was measured, whatever kind of traffic caused it, and reference figures are those of an idle network.
+
+use crate::study::{Outcome, Study, UNRELIABLE, assert_near, ethernet, mesh, switch};
+
+const AT_ONCE: &str = "arrivals = 'together', messages = 1";
+
+/// The round trip of its one link holds about 27 kB, and a buffer 16.
+fn long_link(endpoints: u32) -> Study {
+    mesh("[2]").with(&format!(
+        "topology.endpoints_per_router = {endpoints}\nlinks.latency.local = '1us'\nrouter.buffer = '16KiB'"
+    ))
+}
+
+#[test]
+fn buffers_are_not_blamed_if_the_channels_in_use_cover_the_round_trip() {
+    let study = long_link(16).with("router.virtual_channels = 8");
+    let shift = study.traffic(&format!("kind = 'shift', by = 16, size = '128KiB', {AT_ONCE}"));
+    assert!(!shift.run().warns_of("buffer_limited"));
+    assert!(study.flow(0, 16, &format!("size = '1MiB', {AT_ONCE}")).run().warns_of("buffer_limited"));
+}
+
+#[test]
+fn buffers_are_blamed_though_another_link_is_full_for_longer() {
+    let flow = |from, to, size| {
+        format!("{{ kind = 'incast', endpoints.list = [{from}], to = [{to}], size = '{size}', {AT_ONCE} }}")
+    };
+    let traffic = format!("traffic = [{}, {}]", flow(0, 3, "1MiB"), flow(1, 2, "4MiB"));
+    assert!(long_link(3).with(&traffic).run().warns_of("buffer_limited"));
+}
+
+/// Four endpoints send to a fifth, whose link takes 400 ns for each round.
+fn timed_incast(from_ns: u64, every_ns: u64) -> Outcome {
+    let row = |nth: u64| format!("{},{},0,1200\n", (from_ns + nth / 4 * every_ns) * 1000, 1 + nth % 4);
+    switch(5).traffic("kind = 'trace', file = 't.csv'").file(&String::from_iter((0..2000).map(row))).run()
+}
+
+#[test]
+fn a_timed_list_that_overloads_a_link_is_not_steady() {
+    for (every_ns, is_overloaded) in [(200, true), (360, true), (400, false), (800, false), (0, false)] {
+        assert_eq!(timed_incast(0, every_ns).warns_of("not_steady"), is_overloaded, "{every_ns}");
+    }
+}
+
+#[test]
+fn a_list_that_begins_late_is_told_where_to_measure_from() {
+    let warnings = timed_incast(2_000_000, 800).json["warnings"].take();
+    assert!(warnings[0]["text"].as_str().is_some_and(|text| text.contains("from = \"2ms\"")), "{warnings}");
+}
+
+/// The most popular endpoint gets 3.6% of the messages, which fills its port at a load of 0.4.
+fn warns_of_a_hot_scale_up_port(load: f64, messages: u32) -> bool {
+    let server = switch(72)
+        .with("servers = { endpoints = 72, scale_up = { bandwidth = '100Gbps', latency = '500ns' } }");
+    let run = server
+        .traffic(&format!(
+            "kind = 'zipf', exponent = 0.3, size = '1200B', load = {load}, messages = {messages}"
+        ))
+        .run();
+    run.warns_of("not_steady") || run.warns_of("saturated")
+}
+
+#[test]
+fn a_stream_that_overloads_one_scale_up_port_has_a_warning() {
+    assert!(warns_of_a_hot_scale_up_port(0.46, 8000) && !warns_of_a_hot_scale_up_port(0.3, 8000));
+}
+
+// Expected to fail: the slowest messages must get slower in every quarter, which chance can hide in a short run.
+#[test]
+#[should_panic(expected = "an overload of 15% has no warning")]
+fn a_short_stream_that_overloads_one_scale_up_port_has_a_warning() {
+    assert!(warns_of_a_hot_scale_up_port(0.46, 2000), "an overload of 15% has no warning");
+}
+
+#[test]
+fn a_service_that_is_offered_more_than_it_can_serve_is_not_steady() {
+    // A prompt takes about 2 × 256 × 4 × 12 × 4096² operations, so it serves about 1,200 a second.
+    for (rate, is_overloaded) in [(3000, true), (400, false)] {
+        let service = format!(
+            "kind = 'inference', layers = 4, hidden = 4096, requests = 300, rate = {rate}, prompt = 256, output = 2"
+        );
+        let run = switch(2).with("host.flops = 2.5e14").traffic(&service).run();
+        assert_eq!(run.warns_of("not_steady"), is_overloaded, "{rate}");
+    }
+}
+
+/// The latency of a lone message from the first endpoint to the second, and its `idle_latency_ps`.
+fn lone_latencies(study: &Study, size: &str) -> [u64; 2] {
+    let run =
+        study.with("output.records = ['messages']").flow(0, 1, &format!("size = '{size}', {AT_ONCE}")).run();
+    run.rows("messages", ["latency_ps", "idle_latency_ps"])[0]
+}
+
+#[test]
+fn a_lone_message_whose_connections_take_several_planes_has_no_slowdown() {
+    for (planes, connections) in [(4, 4), (4, 2), (2, 3), (2, 8)] {
+        let keys = format!(
+            "topology.planes = {planes}\ntransport = {{ kind = 'roce', connections = {connections} }}"
+        );
+        let [latency, idle] = lone_latencies(&ethernet(&mesh("[2]")).with(&keys), "1MiB");
+        assert_near(latency as f64 / idle as f64, 1.0, 0.01);
+    }
+}
+
+// Expected to fail: a port keeps its peak in 32 bits.
+#[test]
+#[should_panic(expected = "the peak is cut to fit")]
+fn a_queue_of_over_four_gibibytes_has_its_true_peak() {
+    let deep = switch(8).with(UNRELIABLE).with("router.buffer = '1GiB'\ntransport.mtu = '1MiB'");
+    // Seven links bring a gibibyte each while one takes a gibibyte away.
+    let run = deep.traffic(&format!("kind = 'incast', to = [0], size = '1GiB', {AT_ONCE}")).run();
+    let peak = run.rows("links", ["peak_queue_bytes"]).into_iter().flatten().max();
+    assert!(peak > Some(5 << 30), "the peak is cut to fit: {peak:?}");
+}
