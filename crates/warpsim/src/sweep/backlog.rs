@@ -10,8 +10,8 @@ const DEVIATIONS: f64 = 2.0;
 pub(super) struct Backlog {
     pub of_stream: f64,
     pub of_bursts: u64,
-    /// Whether packets were lost after that.
-    pub goes_on_losing: bool,
+    /// How many pile up at a source that waits for one timeout, if the run outlasts timeouts and goes on losing packets.
+    pub stall: f64,
 }
 
 impl Backlog {
@@ -21,11 +21,15 @@ impl Backlog {
         earlier.of_bursts.saturating_sub(self.of_bursts) as f64 * 2.0 * (times - 1.0) >= self.of_bursts as f64
     }
 
-    /// Whether the stream's has grown with no burst to blame. While packets are lost it comes in lumps, each of up to the
-    /// messages of one `stall`, and their number varies by its square root.
-    pub fn has_grown(self, earlier: Self, stall: f64) -> bool {
-        let lump = if self.goes_on_losing { stall } else { 0.0 };
-        let chance = DEVIATIONS * (lump * (self.of_stream + earlier.of_stream)).sqrt();
-        earlier.of_bursts == 0 && self.of_stream - earlier.of_stream >= chance
+    /// Whether the stream's has grown, with neither a burst nor timeouts to blame.
+    pub fn has_grown(self, earlier: Self) -> bool {
+        earlier.of_bursts == 0
+            && self.of_stream - earlier.of_stream >= self.chance([earlier.of_stream, self.of_stream])
+    }
+
+    /// By how much two of the stream's `backlogs` may differ through timeouts alone. They are made of stalls, whose number
+    /// varies by its square root.
+    pub fn chance(self, backlogs: [f64; 2]) -> f64 {
+        DEVIATIONS * (self.stall * (backlogs[0] + backlogs[1])).sqrt()
     }
 }

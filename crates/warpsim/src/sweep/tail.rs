@@ -8,7 +8,7 @@
 //! their limit, the doubling goes on until that noise is below the search's error.
 
 /// No run is more than so many times as long as the first.
-const LONGEST_STRETCH: f64 = 64.0;
+pub(super) const LONGEST_STRETCH: f64 = 64.0;
 /// A run shows no trend if one wait, such as a timeout, takes up more than this share of it.
 const LONGEST_SHARE: f64 = 0.25;
 /// In a run that is four times as long, an overload's wait is four times as long, and a random walk's twice.
