@@ -11,3 +11,6 @@
 **Test.** `verify_compares_a_partial_result_and_its_tables_in_windows_and_after_later_commits`, `the_last_window_compares_the_tables`, `windows_object_to_a_last_commit_that_has_lost_its_files`, `verify_objects_to_a_file_that_one_hosts_folder_has_lost`.
 
 **Cost.** Such a host syncs one more small file at each commit, side by side with the record. `--windows` needs room for the tables in `TMPDIR`. A `partial.json` that was published without its tables, since their rows were out of reach, no longer passes.
+
+**Found by a second independent test.** `--windows` did not audit a `--store`, or notice that its last commit was not whole. A sequential run's lost checkpoint passed, since it has no file `peers`. Both fail now:
+`windows_object_to_a_last_commit_that_has_lost_its_files`, `a_sequential_runs_last_checkpoint_must_be_whole`.

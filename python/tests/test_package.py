@@ -89,6 +89,11 @@ def test_checkpoints_are_kept_although_the_scenario_has_been_run_without(design)
     assert warpsim.run(design, workers=1).folder != warpsim.run(design, keep_checkpoints=True, workers=1).folder
 
 
+def test_calls_that_keep_other_checkpoints_get_other_folders(design):
+    runs = [warpsim.run(design, keep_checkpoints=True, workers=1, flags=["--checkpoint-at", at]) for at in ("1us", "2us")]
+    assert runs[0].folder != runs[1].folder
+
+
 def test_an_edited_trace_gets_a_folder_of_its_own(design):
     design, sent = design.set({"traffic": [{"kind": "trace", "file": Path("trace.csv")}]}), []
     for messages in 1, 2, 1:

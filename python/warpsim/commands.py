@@ -95,8 +95,10 @@ def run(
         flags = [f"--from={Path(start_from)}", *flags]
     folders: Iterable[StrPath]
     if out is None:
-        # A run that has finished without keeping its checkpoints would not make them again.
-        keeping = [flag for flag in flags if flag == "--keep-checkpoints"]
+        # A run that has finished would neither check its handlers nor make other checkpoints.
+        keeping = [flag for flag in flags if flag in ("--keep-checkpoints", "--check-handlers")]
+        if "--keep-checkpoints" in keeping:
+            keeping += _with_values(flags, ("--checkpoint-at", "--checkpoint-every", "--store"))
         first = _own_folder(scenario, "runs", _options(until=until) + _deciding(flags) + keeping)
         # Only the program knows which files a scenario reads. Each version of those gets a numbered folder.
         folders = itertools.chain([first], (f"{first}-{number}" for number in itertools.count(2)))
@@ -246,8 +248,12 @@ def _own_folder(scenario: Scenario, kind: str, question: Sequence[object]) -> Pa
 
 def _deciding(flags: Sequence[str]) -> list[str]:
     """The flags that decide the answer, with their values. The others only say how it is computed."""
+    return _with_values(flags, ("--until", "--set", "--vary", "--seeds", "--designs"))
+
+
+def _with_values(flags: Sequence[str], names: Sequence[str]) -> list[str]:
     joined = (f"{flag}={value}" if "=" not in str(flag) else flag for flag, value in zip(flags, [*flags[1:], ""]))
-    return [flag for flag in joined if flag.split("=")[0] in ("--until", "--set", "--vary", "--seeds", "--designs")]
+    return [flag for flag in joined if flag.split("=")[0] in names]
 
 
 def _arguments(scenario: Scenario, **options: object) -> list[str]:

@@ -172,7 +172,9 @@ impl Folder {
 
     /// Notes that a sequential run has made the last commit, whose files are in the first host's folder.
     pub fn note_no_store(out: &Path) {
-        _ = fs::remove_file(Self::of(out, HostId(0)).join(USES_STORE));
+        for note in [USES_STORE, PEERS] {
+            _ = fs::remove_file(Self::of(out, HostId(0)).join(note));
+        }
     }
 
     /// Whether any host here has noted so that may have recorded a commit as late as this.
@@ -196,6 +198,7 @@ impl Folder {
     }
 
     /// Whether some hosts here have recorded a commit as late as this, and all their peers have their folders here too.
+    /// A sequential run has none.
     pub fn has_all_hosts_of(out: &Path, job: &Job, commit: Time) -> bool {
         let (folders, job) = (Self::all(out).unwrap_or_default(), saved_name(job));
         let peers_of = |folder: &Path| own::read_to_string(&folder.join(PEERS)).ok();
@@ -205,7 +208,7 @@ impl Folder {
         let lists = BTreeSet::from_iter(witnesses.map(|(_, folder)| peers_of(folder)));
         let are_here = |list: &Option<String>| {
             let has_same_list = |(host, _)| peers_of(&Self::of(out, HostId(host))) == *list;
-            list.as_ref().is_some_and(|list| (0..).zip(list.lines()).all(has_same_list))
+            list.as_ref().is_none_or(|list| (0..).zip(list.lines()).all(has_same_list))
         };
         !lists.is_empty() && lists.iter().all(are_here)
     }

@@ -136,3 +136,11 @@ fn verify_compares_a_partial_result_and_its_tables_in_windows_and_after_later_co
         }
     }
 }
+
+#[test]
+fn a_sequential_runs_last_checkpoint_must_be_whole() {
+    let desk = Desk::new();
+    desk.run("--sequential --keep-checkpoints --checkpoint-at 10us --until 30us --out out");
+    desk.shell("rm out/hosts/0/*/checkpoints/*30000000-*");
+    desk.call("verify out").ends_with(1, "lacks files");
+}

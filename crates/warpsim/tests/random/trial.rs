@@ -139,15 +139,8 @@ impl Trial {
             stderr: self.read("stderr"),
             stdout: self.read("stdout"),
         };
-        // Traffic that gets stuck misses any list of expectations, and has a result like any other.
-        let is_stuck = |result: Value| {
-            matches!(result["network"]["outcome"].as_str(), Some("deadlocked" | "unfinished"))
-        };
-        if status == Some(4) && run.json("result.json").is_some_and(is_stuck) {
-            Run { status: Some(0), ..run }
-        } else {
-            run
-        }
+        let is_a_run = self.read("commands").lines().last().is_some_and(|line| line.contains(" run "));
+        if is_a_run { run.with_verdicts_checked() } else { run }
     }
 
     /// How many events the same scenario's sequential run took, once it has ended.
@@ -187,6 +180,21 @@ fn json_lines(text: &str) -> impl DoubleEndedIterator<Item = Value> {
 }
 
 impl Run {
+    /// The generated expectations always hold, so only traffic that gets stuck may miss one, which is the implied one. Its
+    /// status must then be 4, and counts as 0 from here on.
+    fn with_verdicts_checked(self) -> Self {
+        let Some(result) = self.json("result.json").filter(|_| matches!(self.status, Some(0 | 4))) else {
+            return self;
+        };
+        let (verdicts, outcome) =
+            (result["network"]["expectations"].as_array(), &result["network"]["outcome"]);
+        let misses = verdicts.is_some() && (outcome == "deadlocked" || outcome == "unfinished");
+        let unmet = verdicts.into_iter().flatten().filter(|it| it["met"] != true).map(|it| &it["figure"]);
+        assert_eq!(Vec::from_iter(unmet), Vec::from_iter(misses.then_some("outcome")));
+        assert_eq!(self.status, Some(if misses { 4 } else { 0 }), "{}", self.stderr);
+        Self { status: Some(0), ..self }
+    }
+
     pub fn file(&self, name: &str) -> Option<Vec<u8>> {
         fs::read(self.out.join(name)).ok()
     }

@@ -1,0 +1,13 @@
+# Python calls that keep other checkpoints shared a folder
+
+**Found by** an independent test of the Python package.
+
+**How it showed.** A second call with another `--checkpoint-at` returned the first call's run.
+
+**Cause.** The folder's name left out the flags that choose the checkpoints.
+
+**Fix.** It has them if checkpoints are kept, and `--check-handlers` too.
+
+**Test.** `test_calls_that_keep_other_checkpoints_get_other_folders`.
+
+**Cost.** None.
