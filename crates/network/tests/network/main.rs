@@ -38,6 +38,7 @@ mod link_errors;
 mod long_delays;
 mod measuring;
 mod memory;
+mod misleading_figures;
 mod multi_ring;
 mod notices;
 mod outcomes;
