@@ -29,11 +29,11 @@ pub use host::{Host, StopHandle};
 pub use net::joining::join;
 pub use parent_death::die_with_parent;
 pub use publishing::completion::Completion;
+pub use publishing::drafts::{draft_of, drafted_name, write_atomically, write_once};
+pub use publishing::names::{PARTIAL, REPORT};
 pub use publishing::outcome::{Outcome, Publisher, RunStatistics};
 pub use publishing::output::{write_output, write_output_after};
-pub use publishing::publication::{
-    FINAL_FILES, PARTIAL, Publication, REPORT, draft_of, drafted_name, write_atomically, write_once,
-};
+pub use publishing::publication::{FINAL_FILES, Publication};
 pub use publishing::publication_writer::{PublicationWriter, TableChunks};
 pub use publishing::receipts::{
     JOB, RECEIPTS, has_receipts, is_written, note_claim, prepare_receipts, require_outputs, withdraw_output,

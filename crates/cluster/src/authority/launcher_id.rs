@@ -14,7 +14,7 @@ use warpsim_model::Time;
 use warpsim_store::{Store, own};
 
 use crate::Folder;
-use crate::publishing::publication::write_and_place;
+use crate::publishing::drafts::write_and_place;
 
 const FILE: &str = "run-id";
 

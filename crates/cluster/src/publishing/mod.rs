@@ -2,8 +2,10 @@
 
 pub(crate) mod completion;
 pub(crate) mod distribution;
+pub(crate) mod drafts;
 pub(crate) mod keepers;
 pub(crate) mod manifest;
+pub(crate) mod names;
 pub(crate) mod outcome;
 pub(crate) mod output;
 pub(crate) mod publication;

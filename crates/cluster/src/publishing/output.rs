@@ -10,8 +10,8 @@ use std::path::Path;
 
 use warpsim_store::{is_absent, own, unless_absent};
 
+use crate::publishing::drafts::{write_and_place, write_atomically, write_once};
 use crate::publishing::manifest::{self, TABLES};
-use crate::publishing::publication::{write_and_place, write_atomically, write_once};
 use crate::publishing::receipts::{self, JOB};
 use crate::run_folder::job_file;
 use crate::run_folder::removal::note_removal;

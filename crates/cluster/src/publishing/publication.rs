@@ -1,12 +1,12 @@
 //! The files of a run that is over, on their way from one machine's folder to another's.
 
 use std::fs::{self, File};
-use std::io::{self, Cursor, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, Cursor};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
+use warpsim_store::{entries_of, own, unless_absent};
 
 use crate::publishing::manifest::{self, TABLES, Table, changed};
 use crate::publishing::receipts;
@@ -15,10 +15,6 @@ use crate::publishing::receipts;
 pub const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
 /// A diagnostic has only the first.
 const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
-/// What a run has measured up to `--until`. The verdict takes its place.
-pub const PARTIAL: &str = "partial.json";
-/// The page that `warpsim report` draws.
-pub const REPORT: &str = "report.html";
 
 /// The published files. Tables may be large, so their bytes travel apart: see [`PublicationWriter`](crate::PublicationWriter).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -47,48 +43,6 @@ impl TryFrom<String> for FileName {
         let is_known = EARLIER_FILES.iter().chain(&FINAL_FILES).any(|known| *known == name);
         is_known.then_some(Self(name)).ok_or("a run publishes no such file")
     }
-}
-
-/// Where to prepare a file or a folder. Several hosts may be publishing into one folder.
-pub fn draft_of(folder: &Path, name: &str) -> PathBuf {
-    folder.join(format!(".{name}.{:016x}.draft", warpsim_transport::random()))
-}
-
-/// The name that a draft is for, if `draft` is just what [`draft_of`] makes.
-pub fn drafted_name(draft: &str) -> Option<&str> {
-    let (name, number) = draft.strip_prefix('.')?.strip_suffix(".draft")?.rsplit_once('.')?;
-    (number.len() == 16 && number.bytes().all(|digit| digit.is_ascii_hexdigit())).then_some(name)
-}
-
-/// Writes a file that appears whole or not at all, and is synced.
-pub fn write_atomically(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
-    write_and_place(folder, name, |file| file.write_all(contents), |draft, file| fs::rename(draft, file))
-}
-
-/// The same, unless the file is there already: of several processes that write it at once, the first wins.
-pub fn write_once(
-    folder: &Path,
-    name: &str,
-    fill: impl FnOnce(&mut File) -> io::Result<()>,
-) -> io::Result<()> {
-    write_and_place(folder, name, fill, warpsim_transport::place_once)
-}
-
-pub(crate) fn write_and_place(
-    folder: &Path,
-    name: &str,
-    fill: impl FnOnce(&mut File) -> io::Result<()>,
-    place: impl FnOnce(&Path, &Path) -> io::Result<()>,
-) -> io::Result<()> {
-    let draft = draft_of(folder, name);
-    let write = || {
-        let mut file = File::create_new(&draft)?;
-        fill(&mut file)?;
-        sync_and_close(file)?;
-        place(&draft, &folder.join(name))?;
-        File::open(folder)?.sync_all()
-    };
-    write().inspect_err(|_| drop(fs::remove_file(&draft)))
 }
 
 impl Publication {
@@ -181,6 +135,8 @@ impl Publication {
 
 #[cfg(test)]
 mod tests {
+    use std::path::PathBuf;
+
     use super::*;
     use crate::publishing::publication_writer::tests::published;
 

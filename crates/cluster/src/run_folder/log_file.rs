@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use warpsim_store::own;
 
-use crate::publishing::publication::write_and_place;
+use crate::publishing::drafts::write_and_place;
 
 pub(crate) const LOG: &str = "log";
 

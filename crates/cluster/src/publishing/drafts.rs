@@ -1,0 +1,49 @@
+//! Writing a file under another name first, so that it appears whole or not at all.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use warpsim_store::sync_and_close;
+
+/// Where to prepare a file or a folder. Several hosts may be publishing into one folder.
+pub fn draft_of(folder: &Path, name: &str) -> PathBuf {
+    folder.join(format!(".{name}.{:016x}.draft", warpsim_transport::random()))
+}
+
+/// The name that a draft is for, if `draft` is just what [`draft_of`] makes.
+pub fn drafted_name(draft: &str) -> Option<&str> {
+    let (name, number) = draft.strip_prefix('.')?.strip_suffix(".draft")?.rsplit_once('.')?;
+    (number.len() == 16 && number.bytes().all(|digit| digit.is_ascii_hexdigit())).then_some(name)
+}
+
+/// Writes a file that appears whole or not at all, and is synced.
+pub fn write_atomically(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    write_and_place(folder, name, |file| file.write_all(contents), |draft, file| fs::rename(draft, file))
+}
+
+/// The same, unless the file is there already: of several processes that write it at once, the first wins.
+pub fn write_once(
+    folder: &Path,
+    name: &str,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    write_and_place(folder, name, fill, warpsim_transport::place_once)
+}
+
+pub(crate) fn write_and_place(
+    folder: &Path,
+    name: &str,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+    place: impl FnOnce(&Path, &Path) -> io::Result<()>,
+) -> io::Result<()> {
+    let draft = draft_of(folder, name);
+    let write = || {
+        let mut file = File::create_new(&draft)?;
+        fill(&mut file)?;
+        sync_and_close(file)?;
+        place(&draft, &folder.join(name))?;
+        File::open(folder)?.sync_all()
+    };
+    write().inspect_err(|_| drop(fs::remove_file(&draft)))
+}
