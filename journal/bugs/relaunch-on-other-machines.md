@@ -13,3 +13,7 @@
 **Not built.** The next launcher could have started the former machines as removed hosts. That is less code, but it logs in to machines that the user has taken off the list, and fails if they are gone.
 
 **The first fix fell short.** An independent test found the copy unused on cleaned disks, without `--hosts`, with a new `--store`, and when both hosts that were to fetch a file were down. Tests: `stops::a_stopped_run_resumes_on_…`.
+
+**It also caused a bug.** The same test found that at `--until` the files held up the parts of `partial.json`, so that over a slow link there was none. Now the launcher publishes before it asks for any file:
+`stops::the_partial_result_is_published_before_the_checkpoint_is_gathered`. It also asks another host for a file whose sender is lost or can't read it,
+and hosts prune nothing for 10 s after a signal, since a distant launcher's order to stop came too late. Those two have no test here yet.

@@ -333,7 +333,10 @@ impl Participant {
             && self.retention.replace(retention) != self.retention
         {
             self.recent_view_changes = 0;
-            out.act(Action::Prune(retention));
+            // A launcher that is far away may yet stop the run at an earlier checkpoint, and ask for its files.
+            if self.stopping_since.is_none_or(|since| now - since >= timeouts::LINGER) {
+                out.act(Action::Prune(retention));
+            }
         }
         let counts = heartbeat.participation == Participation::Counted;
         if let Some(latest) = orders.latest.filter(|_| counts) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, BufRead};
 use std::sync::mpsc;
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -39,7 +40,7 @@ impl Holdings {
     }
 }
 
-/// Offers this host's files of a checkpoint, and sends those that are `wanted`.
+/// Offers this host's files of a checkpoint, and sends those that are `wanted`, until none is or no launcher is left.
 pub(super) fn offer(
     checkpoint: CheckpointId,
     disk: &Stores,
@@ -52,7 +53,15 @@ pub(super) fn offer(
     };
     if Holdings::of(disk, checkpoint).is_ok_and(|holdings| send(Transfer::Offer(holdings))) {
         let read = |id| Transfer::File(id, disk.get(id).ok().map(|file| file.bytes().to_vec().into()));
-        wanted.recv_timeout(timeouts::TRANSFER).into_iter().flatten().map(read).all(send);
+        let mut asked_at = Instant::now();
+        while asked_at.elapsed() < timeouts::GIVE_UP && launchers.flush() {
+            if let Ok(files) = wanted.recv_timeout(protocol::HEARTBEAT_INTERVAL) {
+                if files.is_empty() || !files.into_iter().map(read).all(send) {
+                    return;
+                }
+                asked_at = Instant::now();
+            }
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! A run that stops may be launched again on other machines, or on fewer. So the launcher gathers the checkpoint that it stops
 //! at in its own folder, and gives it to the hosts of the next launch if they may lack it. `checkpoint_transfer` is a host's side.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -36,6 +36,9 @@ pub(super) struct Gathering {
     state: State,
     /// A run with a store gathers nothing, but may have gained that since its last stop.
     has_store: bool,
+    /// What each host has offered, and not failed to send.
+    offers: BTreeMap<HostId, Holdings>,
+    has_new_offers: bool,
 }
 
 enum State {
@@ -49,7 +52,8 @@ enum State {
 struct Receipt {
     store: Stores,
     commit: Commit,
-    asked: BTreeSet<FileId>,
+    /// The files that are on their way, and from whom.
+    asked: BTreeMap<FileId, HostId>,
     received: BTreeSet<FileId>,
 }
 
@@ -63,6 +67,8 @@ impl Gathering {
             folder: folder_in(out, job),
             state: State::Inherited,
             has_store,
+            offers: BTreeMap::new(),
+            has_new_offers: false,
         })
     }
 
@@ -91,8 +97,13 @@ impl Gathering {
         _ = fs::remove_dir_all(&self.folder);
     }
 
-    /// Which of a host's files it is to send.
-    fn choose(&mut self, Holdings { commit, files }: Holdings) -> Outcome<Vec<FileId>> {
+    /// The files to ask each host for, of those that nobody has sent or is sending.
+    fn choose(&mut self, checkpoint: CheckpointId) -> Outcome<BTreeMap<HostId, Vec<FileId>>> {
+        self.offers.retain(|_, offer| offer.commit.checkpoint == checkpoint);
+        let mut wanted = BTreeMap::<_, Vec<_>>::new();
+        let Some(commit) = self.offers.values().next().map(|offer| offer.commit.clone()) else {
+            return Ok(wanted);
+        };
         self.note_progress();
         if let State::Empty = self.state {
             let here = Holdings::of(
@@ -104,33 +115,42 @@ impl Gathering {
             } else {
                 let (asked, received) = Default::default();
                 let store = Stores::in_folder(&self.folder).map_err(|why| why.to_string())?;
-                State::Receiving(Box::new(Receipt { store, commit: commit.clone(), asked, received }))
+                State::Receiving(Box::new(Receipt { store, commit, asked, received }))
             };
         }
-        Ok(match &mut self.state {
-            State::Receiving(receipt) if receipt.commit.checkpoint == commit.checkpoint => {
-                files.into_iter().filter(|&id| receipt.asked.insert(id)).collect()
+        if let State::Receiving(receipt) = &mut self.state {
+            receipt.asked.retain(|_, host| self.offers.contains_key(host));
+            for (&host, offer) in &self.offers {
+                for &id in offer.files.difference(&receipt.received) {
+                    receipt.asked.entry(id).or_insert_with(|| {
+                        wanted.entry(host).or_default().push(id);
+                        host
+                    });
+                }
             }
-            _ => Vec::new(),
-        })
+        }
+        Ok(wanted)
     }
 
-    fn add<'m>(
-        &mut self,
-        id: FileId,
-        bytes: Option<ByteBuf>,
-        machines: impl Fn() -> BTreeSet<&'m str>,
-    ) -> Outcome<()> {
+    fn add<'m>(&mut self, file: &DataFile, machines: impl Fn() -> BTreeSet<&'m str>) -> Outcome<()> {
         let State::Receiving(receipt) = &mut self.state else { return Ok(()) };
-        let bytes = bytes.ok_or("a host can't read one of its files")?;
-        receipt.store.put(&DataFile::check(id, bytes.into_vec().into())?)?;
-        receipt.received.insert(id);
-        if receipt.received.len() == receipt.asked.len() && is_whole(&receipt.commit, &receipt.received) {
+        receipt.store.put(file)?;
+        receipt.asked.remove(&file.id());
+        receipt.received.insert(file.id());
+        if receipt.asked.is_empty() && is_whole(&receipt.commit, &receipt.received) {
             receipt.store.record(&receipt.commit)?;
             write_atomically(&self.folder, MACHINES, Vec::from_iter(machines()).join("\n").as_bytes())?;
             self.state = State::Over;
         }
         Ok(())
+    }
+
+    fn note_unreadable(&mut self, host: HostId, id: FileId) {
+        self.offers.entry(host).and_modify(|offer| _ = offer.files.remove(&id));
+        if let State::Receiving(receipt) = &mut self.state {
+            receipt.asked.remove(&id);
+        }
+        self.has_new_offers = true;
     }
 
     fn give_up(&mut self, why: impl std::fmt::Display) {
@@ -160,6 +180,10 @@ pub(crate) fn link_gathered_checkpoint(out: &Path, job: &Job) {
     }
 }
 
+fn may_send(host: &Supervisor) -> bool {
+    host.is_running() && !host.is_logging_in() && !host.is_silent()
+}
+
 fn is_whole(commit: &Commit, files: &BTreeSet<FileId>) -> bool {
     let pieces = commit.rows.iter().flat_map(|pieces| pieces.ids()).count();
     matches!(files.first(), Some(FileId::Checkpoint(first)) if first.of as usize + pieces == files.len())
@@ -173,15 +197,33 @@ impl Launcher<'_> {
         let answer = |transfer| supervisors[host.index()].send(&encode(&Update::Transfer(transfer)).into());
         match transfer {
             Transfer::Offer(holdings) => {
-                let wanted = gathering.choose(holdings).map_err(|why| gathering.give_up(why));
-                answer(Transfer::Want(wanted.unwrap_or_default()))
+                gathering.offers.insert(host, holdings);
+                gathering.has_new_offers = true;
             }
             Transfer::Want(ids) => {
                 ids.into_iter().for_each(|id| answer(Transfer::File(id, gathering.read(id))))
             }
-            Transfer::File(id, bytes) => gathering
-                .add(id, bytes, || listed.clone().collect())
-                .unwrap_or_else(|why| gathering.give_up(why)),
+            Transfer::File(id, bytes) => {
+                match bytes.and_then(|bytes| DataFile::check(id, bytes.into_vec().into()).ok()) {
+                    Some(file) => gathering
+                        .add(&file, || listed.clone().collect())
+                        .unwrap_or_else(|why| gathering.give_up(why)),
+                    None => gathering.note_unreadable(host, id),
+                }
+            }
+        }
+    }
+
+    /// Asks for the files that have been offered since, and asks others for those of a host that is lost.
+    fn ask_for_files(&mut self, checkpoint: CheckpointId) {
+        let Self { gathering: Some(gathering), supervisors, .. } = self else { return };
+        let lost = gathering.offers.extract_if(.., |host, _| !may_send(&supervisors[host.index()])).count();
+        if std::mem::take(&mut gathering.has_new_offers) || lost > 0 {
+            for (host, files) in
+                gathering.choose(checkpoint).map_err(|why| gathering.give_up(why)).unwrap_or_default()
+            {
+                supervisors[host.index()].send(&encode(&Update::Transfer(Transfer::Want(files))).into());
+            }
         }
     }
 
@@ -196,7 +238,10 @@ impl Launcher<'_> {
             say_if_slow("the hosts' files of the last checkpoint".into(), |text| display::warn(&text));
         let mut deadline = Instant::now() + PATIENCE;
         while is_under_way(self) {
-            let may_send = |host: &Supervisor| host.is_up() && !host.is_silent();
+            self.ask_for_files(checkpoint);
+            if !is_under_way(self) {
+                return;
+            }
             if !self.supervisors.iter().any(may_send)
                 || Instant::now() > deadline
                 || self.preemption.signals.is_urgent()

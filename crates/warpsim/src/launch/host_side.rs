@@ -203,14 +203,11 @@ fn serve(
         on_start,
         on_status,
     );
-    let last_checkpoint = match &ending {
-        Ok(Ending::Reached(commit)) if !is_local && settings.store.is_none() => Some(commit.checkpoint),
-        _ => stopped_at.get().copied(),
-    };
-    if let Some(checkpoint) = last_checkpoint
-        && let Ok(disk) = disk()
-    {
-        checkpoint_transfer::offer(checkpoint, &disk, launchers, &wanted);
+    let offer =
+        |checkpoint| disk().map(|disk| checkpoint_transfer::offer(checkpoint, &disk, launchers, &wanted));
+    if let Some(&checkpoint) = stopped_at.get() {
+        _ = offer(checkpoint);
+        return ending;
     }
     let ending = ending?;
     if let Ending::Reached(commit) = &ending {
@@ -221,6 +218,11 @@ fn serve(
         let place = place_in_epoch.unwrap_or((me.0, host_count));
         // Other hosts have copies of what can't be read here, and the launcher says so if none sends them.
         _ = send_partial_result(commit.checkpoint, (place, is_local), &folder, &settings, &*simulation, send);
+        if !is_local && settings.store.is_none() {
+            // The launcher publishes before it asks for any file.
+            launchers.broadcast(&HostMessage::Finished(Ok(ending.clone())));
+            _ = offer(commit.checkpoint);
+        }
     }
     Ok(ending)
 }
@@ -273,7 +275,7 @@ struct RequestHandler {
     starts: Arc<Mutex<Starts>>,
     /// The one that has started this host.
     first_start: u64,
-    /// The checkpoint that the host has been told to stop at, and the files of it that the launcher wants.
+    /// The checkpoint that the host has been told to stop at, and the files of it that the launcher wants. None means no more.
     stopped_at: Arc<OnceLock<CheckpointId>>,
     wants: mpsc::Sender<Vec<FileId>>,
     stop_handle: StopHandle,
@@ -314,7 +316,10 @@ impl RequestHandler {
                     self.grace_period.extend();
                     self.stop_handle.prepare_to_stop();
                 }
-                _ => return self.stop(&mut starts),
+                _ => {
+                    _ = self.wants.send(Vec::new());
+                    return self.stop(&mut starts);
+                }
             }
         }
         self.starts().note_ended(login);
@@ -332,6 +337,9 @@ impl RequestHandler {
     /// Serves a new launcher with the same flags. For one with others, this host stops to make room.
     fn attach(&self, mut caller: Caller, secret: &Secret) {
         let mut starts = self.starts();
+        if caller.secret != *secret {
+            _ = self.wants.send(Vec::new());
+        }
         if caller.secret != *secret || starts.is_stopping {
             return self.stop(&mut starts);
         }

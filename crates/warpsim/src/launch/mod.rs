@@ -305,7 +305,6 @@ impl<'a> Launcher<'a> {
                 self.claim.confirm()?;
                 if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
                     let parts = self.await_partial_result(checkpoint)?;
-                    self.gather(checkpoint);
                     self.check_not_overtaken(checkpoint.time)?;
                     let published = partial::publish_checkpoint(
                         checkpoint,
@@ -319,6 +318,7 @@ impl<'a> Launcher<'a> {
                         self.preemption.signals.answer(self.display, Some(checkpoint.time));
                     }
                     published?;
+                    self.gather(checkpoint);
                 } else if let Ending::Published(_) = ending {
                     self.gathering.iter_mut().for_each(Gathering::note_progress);
                 }
@@ -395,6 +395,8 @@ impl<'a> Launcher<'a> {
                     if let Some(ending) = self.on_finished(host, outcome)? {
                         return Ok(Some(ending));
                     }
+                    // It need not stay for the sake of its files.
+                    self.supervisors[host.index()].request_stop();
                 }
                 ProcessEvent::Message(_) | ProcessEvent::Backpressure { .. } | ProcessEvent::OutputClosed => {
                 }

@@ -94,7 +94,7 @@ pub(super) enum HostMessage {
     Signalled(StopSignal),
     /// A line without the marker, such as an error of `ssh`.
     Text(String),
-    /// How the host has ended. This is its last message.
+    /// How the host has ended. Only the files of a checkpoint may follow.
     Finished(Result<Ending, Error>),
     /// The host's own clock, as it queued the next message. It shows whether the link has held that up.
     Clock(Duration),

@@ -155,3 +155,19 @@ fn a_sequential_runs_checkpoint_is_found_though_its_machine_is_not_listed_first(
     site.finish();
     assert!(!site.has_recomputed());
 }
+
+#[test]
+fn the_partial_result_is_published_before_the_checkpoint_is_gathered() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    site.flags = "--until 20us".into();
+    launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(0));
+    let written = |name| {
+        let file = files_in(&site.disk(0)).into_iter().find(|file| file.ends_with(name));
+        file.unwrap().metadata().unwrap().modified().unwrap()
+    };
+    assert!(written("partial.json") <= written("gathered/machines"));
+}
