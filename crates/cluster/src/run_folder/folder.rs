@@ -35,7 +35,7 @@ const USES_STORE: &str = "uses-store";
 const PEERS: &str = "peers";
 const COMPLETION: &str = "completion";
 /// How far below a host's folder the folders of its checkpoints are.
-const STORE_LEVELS: u32 = 2;
+pub(crate) const STORE_LEVELS: u32 = 2;
 
 /// How long to wait for a folder's lock. A run may be started right after another was killed, which may not have exited
 /// yet.
@@ -92,6 +92,11 @@ impl Folder {
         let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
         [MACHINE, LOG].iter().any(|name| path.join(name).exists())
             && !entries.any(|entry| Store::is_in(&entry.path()))
+    }
+
+    /// Whether a file in a host's folder is that of another folder, from which this one was copied by hard links.
+    pub fn has_from_original(path: &Path, file: &Path) -> bool {
+        fs::symlink_metadata(file).is_ok_and(|found| found.nlink() > 1) && is_copy(path)
     }
 
     /// The name of the machine that last used a host's folder.
@@ -179,7 +184,9 @@ impl Folder {
 
     /// Notes that a sequential run has made the last commit, whose files are in the first host's folder.
     pub fn note_no_store(out: &Path) {
-        _ = fs::remove_file(Self::of(out, HostId(0)).join(USES_STORE));
+        for note in [USES_STORE, PEERS] {
+            _ = fs::remove_file(Self::of(out, HostId(0)).join(note));
+        }
     }
 
     /// Whether any host here has noted so that may have recorded a commit as late as this.
@@ -203,6 +210,7 @@ impl Folder {
     }
 
     /// Whether some hosts here have recorded a commit as late as this, and all their peers have their folders here too.
+    /// A sequential run has none.
     pub fn has_all_hosts_of(out: &Path, job: &Job, commit: Time) -> bool {
         let (folders, job) = (Self::all(out).unwrap_or_default(), saved_name(job));
         let peers_of = |folder: &Path| own::read_to_string(&folder.join(PEERS)).ok();
@@ -212,7 +220,7 @@ impl Folder {
         let lists = BTreeSet::from_iter(witnesses.map(|(_, folder)| peers_of(folder)));
         let are_here = |list: &Option<String>| {
             let has_same_list = |(host, _)| peers_of(&Self::of(out, HostId(host))) == *list;
-            list.as_ref().is_some_and(|list| (0..).zip(list.lines()).all(has_same_list))
+            list.as_ref().is_none_or(|list| (0..).zip(list.lines()).all(has_same_list))
         };
         !lists.is_empty() && lists.iter().all(are_here)
     }

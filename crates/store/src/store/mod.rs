@@ -1,5 +1,6 @@
 //! Reading, writing and listing. A host's own disk and a shared store go through the same code.
 
+mod holdings;
 mod inventory;
 mod local;
 mod marks;
@@ -139,6 +140,11 @@ impl Store {
         let top = top.map_err(|error| self.failure(&Path::default(), error))?;
         let paths = top.common_prefixes.iter().chain(top.objects.iter().map(|object| &object.location));
         Ok(paths.filter_map(|path| Some(path.parts().next()?.as_ref().to_owned())).collect())
+    }
+
+    /// Whether it is a part of a [`SharedStore`](crate::SharedStore).
+    pub fn is_shared(&self) -> bool {
+        !self.trailer.is_empty()
     }
 
     /// Whether this user made it. Who may write in a bucket is for its owner to say.

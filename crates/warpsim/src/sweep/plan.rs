@@ -11,7 +11,7 @@ use warpsim_cluster::{Error, RECEIPTS, REPORT};
 use warpsim_store::{held, own};
 
 use super::axis::{Axis, MOST_RUNS, combinations};
-use super::designs::Designs;
+use super::designs::{self, Designs};
 use super::flags::Flags;
 use super::inputs::Inputs;
 use super::point::{Point, RUNS, short_hash};
@@ -155,7 +155,7 @@ impl Plan {
         if let Some(stored) = StoredSweep::find(&self.out)? {
             stored.make_way_for(&self)?;
         }
-        self.publish().map(|()| self)
+        self.list_runs(true).map(|()| self)
     }
 
     /// Fails if the folder has been moved.
@@ -170,6 +170,10 @@ impl Plan {
 
     /// Lists the runs in the folder.
     pub fn publish(&self) -> Result<(), Failure> {
+        self.list_runs(false)
+    }
+
+    fn list_runs(&self, is_at_start: bool) -> Result<(), Failure> {
         let out = &self.out;
         self.confirm()?;
         self.require_folders()?;
@@ -180,7 +184,8 @@ impl Plan {
         self.require_folder()?;
         // If others may write in the folder, they could otherwise be the first to make this, with results in it.
         directory::make(&out.join(RUNS))?;
-        directory::write(out, SWEEP, manifest)
+        // A search has no runs to list until it ends, and may yet be refused.
+        if self.points.is_empty() && is_at_start { Ok(()) } else { directory::write(out, SWEEP, manifest) }
     }
 
     pub fn manifest(&self) -> Value {
@@ -191,6 +196,26 @@ impl Plan {
             "varied": self.keys,
             "seeds": self.seeds,
             "runs": Vec::from_iter(self.points.iter().map(|point| self.entry(point))),
+        })
+    }
+
+    /// The plan of a later command, if that has listed other runs in the folder. It is only for reading them.
+    pub fn successor(&self) -> Option<Self> {
+        let manifest: Value = directory::read_json(&self.out.join(SWEEP)).ok()?;
+        let own = self.points.first().filter(|_| manifest["runs"] != self.manifest()["runs"])?;
+        let keys: Vec<String> = serde_json::from_value(manifest["varied"].clone()).ok()?;
+        let point = |run: &Value| {
+            let folder = run["folder"].as_str().filter(|folder| own::inside(&self.out, folder).is_ok())?;
+            let values =
+                Option::from_iter(keys.iter().map(|key| run["values"][key].as_str().map(str::to_owned)))?;
+            let mut point = Point::stored(own.source.with([]), &keys, values, folder.into());
+            point.job.version = own.job.version;
+            Some(point)
+        };
+        Some(Self {
+            points: Option::from_iter(manifest["runs"].as_array()?.iter().map(point))?,
+            has_designs: keys.first().is_some_and(|key| key == designs::KEY),
+            ..Self::empty(&own.source, self.out.clone(), keys)
         })
     }
 

@@ -1,7 +1,5 @@
 //! What all NICs with connections have in common, from the keys of `[transport]`.
 
-use std::collections::{BTreeMap, btree_map};
-
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Time};
 
@@ -10,7 +8,7 @@ use crate::congestion::{self, AnyControl, Grants, Needs, Protocol};
 use crate::endpoint::transport::{DEFAULT_RETRIES, LOSSLESS_TIMEOUT};
 use crate::ethernet::frame::Frame;
 use crate::ethernet::parts::Parts;
-use crate::ethernet::path::{Paths, bytes_in};
+use crate::ethernet::path::{Path, Paths, bytes_in};
 use crate::ethernet::switch::features::Features;
 use crate::ids::EndpointId;
 use crate::link_layer::link::{LinkKind, Tier};
@@ -42,9 +40,10 @@ pub struct NicDesign {
     pub is_selective: bool,
     pub takes_gaps_for_losses: bool,
     pub shape: Shape,
+    /// Classes are hashed from this on, so that one class for all traffic is the same as none.
+    pub lowest_class: u8,
     profiles: Vec<Profile>,
-    /// By kind of link: those of a NIC that has it.
-    ladders: Vec<Ladder>,
+    ladder: Ladder,
     /// For each pair and class, unless each message has its own.
     pub connections: Option<u16>,
     /// The congestion control's `kind`.
@@ -79,6 +78,8 @@ pub struct NicDesign {
 /// What a connection takes from its path.
 pub struct Terms {
     pub round_trip: Time,
+    /// How much of that goes on transmitting.
+    pub on_wires: Time,
     pub timeout: Time,
     pub profile: ProfileId,
 }
@@ -96,11 +97,13 @@ pub struct Profile {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 pub struct ProfileId(u32);
 
-/// Consecutive profiles, for consecutive [steps](step_of) of the round trip.
-#[derive(Clone, Copy, Default)]
+/// Profiles for consecutive [steps](step_of) of the round trip. Each step has one for each sort of NIC, so that the steps
+/// which a what-if's detours add move none of the others.
 struct Ladder {
-    first: u32,
     steps: [u32; 2],
+    sorts: u32,
+    /// By kind of link: the sort of a NIC that has it.
+    sort_of: Vec<u32>,
 }
 
 /// The place of a time on a scale that is the same in every network, rounded up.
@@ -152,35 +155,27 @@ impl NicDesign {
         };
         let table = transport.chosen_control(given);
         let (kind, keys) = Kinds::installed().controls.select(&table, congestion::KEYS)?;
-        let (mut profiles, mut built, mut ladders) = (Vec::new(), BTreeMap::new(), Vec::new());
-        for link in parts.links.numbers() {
-            if parts.links[link].tier != Tier::Endpoint {
-                ladders.push(Ladder::default());
-                continue;
-            }
-            let (rate, standard) = (parts.links.full_rate(link), paths.standard_round_trip(link, parts));
-            let queue_delay = given.base_rtt.unwrap_or(time_of(step_of(standard)));
-            let ladder = match built.entry((rate, queue_delay)) {
-                btree_map::Entry::Occupied(known) => *known.get(),
-                btree_map::Entry::Vacant(new) => {
-                    let steps @ [least, most] = paths.round_trips().map(step_of);
-                    let ladder = *new.insert(Ladder { first: profiles.len() as u32, steps });
-                    for round_trip in (least..=most).map(|step| paths.fixed.unwrap_or(time_of(step))) {
-                        let blueprint = blueprint(rate, round_trip, queue_delay);
-                        let (control, ack_delay) =
-                            ((kind.build)(&keys, &blueprint)?, blueprint.queue_delay * 2);
-                        let span = if keeps_within_window { blueprint.window } else { LARGEST_WINDOW }.0
-                            as u32
-                            / packet;
-                        profiles.push(Profile { grants: control.needs().grants, control, ack_delay, span });
-                    }
-                    ladder
-                }
-            };
-            ladders.push(ladder);
+        let (mut sorts, mut sort_of) = (Vec::new(), vec![0; parts.links.kinds().len()]);
+        for link in parts.links.numbers().filter(|&link| parts.links[link].tier == Tier::Endpoint) {
+            let standard = time_of(step_of(paths.standard_round_trip(link, parts)));
+            let sort = (parts.links.full_rate(link), given.base_rtt.unwrap_or(standard));
+            let known = sorts.iter().position(|&other| other == sort);
+            sort_of[link.index()] = known.unwrap_or(sorts.len()) as u32;
+            sorts.extend(known.is_none().then_some(sort));
         }
-        let longest = paths.round_trips()[1];
-        let fastest = built.last_key_value().map_or(Bandwidth(1), |(&(rate, _), _)| rate);
+        let (steps @ [least, most], mut profiles) = (paths.round_trips(parts).map(step_of), Vec::new());
+        for step in least..=most {
+            let common = paths.common_round_trip().filter(|&time| step_of(time) == step);
+            for &(rate, queue_delay) in &sorts {
+                let blueprint = blueprint(rate, common.unwrap_or(time_of(step)), queue_delay);
+                let (control, ack_delay) = ((kind.build)(&keys, &blueprint)?, blueprint.queue_delay * 2);
+                let span =
+                    if keeps_within_window { blueprint.window } else { LARGEST_WINDOW }.0 as u32 / packet;
+                profiles.push(Profile { grants: control.needs().grants, control, ack_delay, span });
+            }
+        }
+        let longest = paths.longest;
+        let fastest = sorts.iter().max().map_or(Bandwidth(1), |&(rate, _)| rate);
         let (fastest, needs) = (blueprint(fastest, longest, longest), profiles[0].control.needs());
         if needs.grants.is_some() {
             fastest.require(Protocol::Uet, kind.name)?;
@@ -212,8 +207,9 @@ impl NicDesign {
                 classes: parts.classes.iter().max().map_or(1, |most| most + 1),
                 has_queues_by_plane: !is_sprayed && parts.planes > 1,
             },
+            lowest_class: parts.classes.iter().copied().min().unwrap_or(0),
             profiles,
-            ladders,
+            ladder: Ladder { steps, sorts: sorts.len() as u32, sort_of },
             connections,
             needs,
             window: fastest.window,
@@ -243,14 +239,15 @@ impl NicDesign {
     }
 
     /// For a connection between these `ends`, with the profile that it has `at` one of them.
-    pub fn terms(&self, ends: [EndpointId; 2], at: EndpointId, parts: Parts) -> Terms {
+    pub fn terms(&self, ends: [EndpointId; 2], at: EndpointId, now: Time, parts: Parts) -> Terms {
         let queue_time =
             |link: LinkKind| self.queue_times.as_ref().map_or(Time::ZERO, |all| all[link.index()]);
-        let (round_trip, queues) = self.paths.between(ends, queue_time, parts);
+        let Path { round_trip, on_wires, queues } = self.paths.between(ends, now, queue_time, parts);
         let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
         let usual = least.max(round_trip * 2).saturating_add(queues);
         Terms {
             round_trip,
+            on_wires,
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
             profile: self.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
         }
@@ -258,7 +255,7 @@ impl NicDesign {
 
     /// The timeout on the longest path.
     pub fn longest_timeout(&self, parts: Parts) -> Time {
-        self.terms(self.paths.furthest, self.paths.furthest[0], parts).timeout
+        self.terms(self.paths.furthest, self.paths.furthest[0], Time::ZERO, parts).timeout
     }
 
     /// What `warpsim check` says of it, with the defaults that follow from the topology.
@@ -266,15 +263,15 @@ impl NicDesign {
         format!(
             "congestion control {}, a base round trip of {} and a timeout of {} on the longest path",
             self.control_name,
-            self.paths.round_trips()[1],
+            self.paths.longest,
             self.longest_timeout(parts)
         )
     }
 
     /// For a connection with this round trip, at the NIC that has this `link` into the first plane.
     fn profile_for(&self, link: LinkKind, round_trip: Time) -> ProfileId {
-        let Ladder { first, steps: [least, most] } = self.ladders[link.index()];
-        ProfileId(first + step_of(round_trip).clamp(least, most) - least)
+        let Ladder { steps: [least, most], sorts, ref sort_of } = self.ladder;
+        ProfileId((step_of(round_trip).clamp(least, most) - least) * sorts + sort_of[link.index()])
     }
 
     #[inline(always)]
@@ -284,7 +281,7 @@ impl NicDesign {
 
     /// How the NIC that has this `link` grants, to all its connections alike.
     pub fn grants(&self, link: LinkKind) -> Option<&Grants> {
-        self.profile(ProfileId(self.ladders[link.index()].first)).grants.as_ref()
+        self.profile(ProfileId(self.ladder.sort_of[link.index()])).grants.as_ref()
     }
 
     pub fn expects_marks_on_arrival(&self) -> bool {
