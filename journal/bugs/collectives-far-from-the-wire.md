@@ -11,6 +11,7 @@
 | A tree with one fast uplink counted as tapered. | Crowding counted links. | It weighs each by its bandwidth. | `the_default_takes_no_tree_with_few_fast_uplinks_for_a_tapered_one` |
 
 **Cost.** These figures move, and so may the default algorithm wherever tiers differ in bandwidth.
+In `examples/simai.toml` the full tree now waits 400 µs and not 727, so a taper of 4:1 costs 3.6 times and not twice. Its test asks for that, within the same 5%.
 
 ## Not fixed: the double tree's lockstep
 

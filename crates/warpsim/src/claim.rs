@@ -22,7 +22,7 @@ use warpsim_store::{Lock, held, is_absent, own, unless_absent};
 
 use crate::directory::{self, BY_PRODUCTS, EXPLANATIONS, HOSTS, JOB, LAUNCHER, SWEEP, VERDICT, read_json};
 use crate::failure::{Failure, While};
-use crate::overwrite::Overwrite;
+use crate::overwrite_order::Overwrite;
 use crate::scenario::settings;
 
 /// The version of warpsim, which `job.json` and `sweep.json` name.

@@ -33,9 +33,10 @@ pub(crate) const VERDICT: &[&str] = &[TABLES, "result.json", "diagnostic.json"];
 pub(crate) const BY_PRODUCTS: &[&str] = &[PARTIAL, "run.json", "summary.txt"];
 /// What `explain` adds to a folder. A colleague may have run that, as they may have drawn the report.
 pub(crate) const EXPLANATIONS: &[&str] = &["explanation.json", "explanation.trace.json"];
+pub(crate) const RESULT_TABLES: [&str; 3] = ["results.csv", "results.parquet", "summary.csv"];
 /// What a sweep or a search for saturation writes over.
 pub(crate) const SWEEP_TABLES: &[&str] =
-    &["results.csv", "results.parquet", "summary.csv", "saturation.json"];
+    &[RESULT_TABLES[0], RESULT_TABLES[1], RESULT_TABLES[2], "saturation.json"];
 /// The folders of a sweep's runs.
 pub(crate) const SWEEP_FOLDERS: &[&str] = &["runs", "beginnings"];
 /// What a sweep adds to the folder of each of its runs.

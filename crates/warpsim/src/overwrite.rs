@@ -1,9 +1,7 @@
 //! `run --overwrite`: clears another job's run out of a folder, and leaves all that is the user's.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
 use warpsim_cluster::{Folder, LOCK, Publication, RECEIPTS, report_page};
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
@@ -12,42 +10,15 @@ use warpsim_store::entries_of;
 use crate::claim::{another_run_in, users_folder};
 use crate::directory::{self, BY_PRODUCTS, EXPLANATIONS, HOSTS, JOB, LAUNCHER, TABLES, VERDICT};
 use crate::failure::{Failure, While};
-use crate::launch::LaunchedHosts;
+use crate::launched_hosts::LaunchedHosts;
+use crate::overwrite_order::Overwrite;
 
-/// Which other run a launched host is to remove from its own disk. By default, none.
-///
-/// A run that began there after the launch is none that its user meant to replace. Clocks can't tell which came first.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Overwrite {
-    /// The hosts that are started at the launch itself remove any.
-    is_at_launch: bool,
-    /// One that is started later removes only the run that the launcher has removed from its own folder.
-    replaced: Option<String>,
-    /// These have been at work since, so they remove nothing.
-    done: BTreeSet<HostId>,
-}
-
-impl Overwrite {
-    /// It takes what [`remove_other_run`] has returned.
-    pub fn new(replaced: Option<String>) -> Self {
-        Self { is_at_launch: true, replaced, done: BTreeSet::new() }
+/// Clears a launched host's own disk, as far as its launcher's `order` goes.
+pub(crate) fn clear_disk_of(host: HostId, order: &Overwrite, out: &Path, job: &Job) -> Result<(), Failure> {
+    if order.covers(host, || another_run_in(out, job).ok()?) {
+        remove_other_run(out, job, || Ok(()))?;
     }
-
-    /// Takes note that every host has had its first try, and that these are at work.
-    pub fn note_started(&mut self, at_work: impl Iterator<Item = HostId>) {
-        self.is_at_launch = false;
-        if self.replaced.is_some() {
-            self.done.extend(at_work);
-        }
-    }
-
-    pub fn clear_disk_of(&self, host: HostId, out: &Path, job: &Job) -> Result<(), Failure> {
-        let is_due = self.replaced.is_some() && !self.done.contains(&host);
-        if self.is_at_launch || (is_due && another_run_in(out, job)? == self.replaced) {
-            remove_other_run(out, job, || Ok(()))?;
-        }
-        Ok(())
-    }
+    Ok(())
 }
 
 /// Does nothing unless the folder holds a run of another job or build, whose name it then returns. Nothing is removed until

@@ -11,7 +11,7 @@ use crate::claim::{self, Claim};
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
-use crate::overwrite::Overwrite;
+use crate::overwrite_order::Overwrite;
 use crate::preemption::{StopSignals, explain_interrupt};
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;

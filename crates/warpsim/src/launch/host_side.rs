@@ -119,7 +119,7 @@ fn serve(
     let starting = warn_if_disk_is_slow(&out);
     // A local host's launcher has claimed this very folder.
     let was_removed = is_local && is_absent(&out.join(JOB));
-    config.overwrite.clear_disk_of(me, &out, &settings.job)?;
+    crate::overwrite::clear_disk_of(me, &config.overwrite, &out, &settings.job)?;
     let claim = Claim::hold(&out, &settings.job)?;
     if was_removed {
         claim.note_removal()?;

@@ -10,7 +10,7 @@
 //! | showing their lines | `lines`, `recorder`, `link_lag`, `waits` |
 //! | ending the run | `endings`, `download`, `gathering`, `signals`, `shutdown` |
 //! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period`, `checkpoint_transfer` |
-//! | what `--overwrite` must know | `launched_hosts`, `trial_login` |
+//! | what `--overwrite` must know | `trial_login` |
 //! | both sides | `protocol` |
 
 mod checkpoint_transfer;
@@ -23,7 +23,6 @@ mod gathering;
 mod grace_period;
 mod host_side;
 mod hosts_file;
-mod launched_hosts;
 mod lines;
 mod link_lag;
 mod outage;
@@ -50,7 +49,6 @@ pub(crate) use fleet::{Fleet, has_launched};
 use gathering::Gathering;
 pub(crate) use host_side::run_host;
 use hosts_file::HostsFile;
-pub(crate) use launched_hosts::LaunchedHosts;
 use outage::OutageTimer;
 pub(crate) use process::Process;
 use process::ProcessEvent;
@@ -73,6 +71,7 @@ use crate::claim::Claim;
 use crate::directory;
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
+use crate::launched_hosts::LaunchedHosts;
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, StopSignals};
 
@@ -192,7 +191,15 @@ pub(crate) fn run(
     }
     if let Some(launched) = launcher.launched.take().filter(|_| !launcher.is_taken_over) {
         let _slow = warn_if_disk_is_slow(out);
-        _ = launched.close(&launcher.fleet.hosts, &launcher.supervisors);
+        let machines = |is_such: fn(&&Supervisor) -> bool| {
+            launcher
+                .supervisors
+                .iter()
+                .filter(is_such)
+                .map(|it| launcher.fleet.hosts[it.host].name.as_str())
+                .collect()
+        };
+        _ = launched.close(&machines(|host| host.has_stopped), &machines(|host| host.may_be_at_work));
     }
     ending
 }

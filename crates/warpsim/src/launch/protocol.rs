@@ -20,7 +20,7 @@ use warpsim_transport::{Hosts, Secret};
 
 use super::checkpoint_transfer::{Holdings, Transfer};
 use super::starts::Login;
-use crate::overwrite::Overwrite;
+use crate::overwrite_order::Overwrite;
 use crate::partial::Contribution;
 use crate::preemption::StopSignal;
 

@@ -2,9 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use super::Launcher;
 use super::grace_period::ANSWER_TIMEOUT;
 use super::supervisor::Supervisor;
-use super::{LaunchedHosts, Launcher};
+use crate::launched_hosts::LaunchedHosts;
 use crate::preemption::{LAST_COMMIT_TIMEOUT, STOPPING, StopAction};
 
 /// A signal may come before hosts that are still at work for an earlier launcher have been heard. It waits for their logins

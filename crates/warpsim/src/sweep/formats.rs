@@ -15,7 +15,7 @@ use crate::tables::field;
 use crate::{directory, display};
 
 impl Table {
-    pub const FILES: [&str; 3] = ["results.csv", "results.parquet", "summary.csv"];
+    pub const FILES: [&str; 3] = directory::RESULT_TABLES;
 
     /// Reads every run's folder, and writes the files.
     pub fn publish(plan: &Plan) -> Result<Self, Failure> {

@@ -84,7 +84,7 @@ impl Plan {
                 Some(Point::stored(source, &plan.keys, values, folder))
             });
             plan.points = Option::from_iter(points).unwrap_or_default();
-            if !plan.points.is_empty() && sweep.is_all_of(&plan) {
+            if !plan.points.is_empty() && sweep.is_all_of(&plan.manifest(), &plan.points) {
                 return Ok(Self { is_stored: true, ..plan });
             }
             plan.points.clear();
@@ -153,7 +153,7 @@ impl Plan {
         }
         self.out = directory::hold(&self.out)?;
         if let Some(stored) = StoredSweep::find(&self.out)? {
-            stored.make_way_for(&self)?;
+            stored.make_way_for(&self.points)?;
         }
         self.list_runs(true).map(|()| self)
     }

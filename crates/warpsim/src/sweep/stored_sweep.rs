@@ -8,12 +8,10 @@ use serde::Deserialize;
 use serde_json::Value;
 use warpsim_store::{own, unless_absent};
 
-use super::plan::Plan;
-use super::point::RUNS;
+use super::point::{Point, RUNS};
 use super::status::Status;
-use super::table::Table;
 use crate::claim::{RELEASE, finished_by_another_release};
-use crate::directory::{self, SWEEP};
+use crate::directory::{self, RESULT_TABLES, SWEEP};
 use crate::failure::{Failure, While};
 use crate::scenario::stored::{StoredFiles, Values};
 use crate::scenario::{ModelKind, Source};
@@ -36,6 +34,7 @@ pub(super) fn stored_runs(
 }
 
 pub(super) struct StoredSweep {
+    out: PathBuf,
     manifest: Value,
     rows: Vec<Row>,
 }
@@ -61,23 +60,23 @@ impl StoredSweep {
             return Ok(None);
         };
         let rows = |table: Vec<u8>| csv::Reader::from_reader(&*table).deserialize().flatten().collect();
-        Ok(read(Table::FILES[0])?.map(|table| Self { manifest, rows: rows(table) }))
+        Ok(read(RESULT_TABLES[0])?.map(|table| Self { out: out.into(), manifest, rows: rows(table) }))
     }
 
     /// Whether its tables are just what the plan would write, but for the release's own columns.
-    pub fn is_all_of(&self, plan: &Plan) -> bool {
-        let (planned, mut runs) = (plan.manifest(), self.rows.iter().zip(&plan.points));
+    pub fn is_all_of(&self, planned: &Value, points: &[Point]) -> bool {
+        let mut runs = self.rows.iter().zip(points);
         ["varied", "seeds", "runs"].iter().all(|key| self.manifest[key] == planned[key])
-            && Table::FILES.iter().all(|name| plan.out.join(name).exists())
-            && self.rows.len() == plan.points.len()
+            && RESULT_TABLES.iter().all(|name| self.out.join(name).exists())
+            && self.rows.len() == points.len()
             && runs.all(|(row, point)| {
-                row.folder == point.folder && row.status == Status::of(&plan.path(point)).word()
+                row.folder == point.folder && row.status == Status::of(&self.out.join(&point.folder)).word()
             })
     }
 
     /// Refuses a plan that would drop a row with a verdict. For any other, it copies the tables to a folder of their own.
-    pub fn make_way_for(&self, plan: &Plan) -> Result<(), Failure> {
-        let kept = HashSet::<&PathBuf>::from_iter(plan.points.iter().map(|point| &point.folder));
+    pub fn make_way_for(&self, points: &[Point]) -> Result<(), Failure> {
+        let kept = HashSet::<&PathBuf>::from_iter(points.iter().map(|point| &point.folder));
         let is_lost =
             |row: &&Row| !["failed", "unfinished"].contains(&&*row.status) && !kept.contains(&row.folder);
         if let Some(Row { folder, .. }) = self.rows.iter().find(is_lost) {
@@ -85,14 +84,14 @@ impl StoredSweep {
                 "the tables of another release of warpsim, whose run {} is not among this command's",
                 folder.display()
             );
-            return Err(directory::occupied(&plan.out, &what));
+            return Err(directory::occupied(&self.out, &what));
         }
-        let read = |name| own::read(&plan.out.join(name));
-        let table = read(Table::FILES[0]).while_("reading the stored table")?;
-        let copy = own::inside(&plan.out, format!("earlier-tables-{:.12}", blake3::hash(&table).to_hex()));
+        let read = |name| own::read(&self.out.join(name));
+        let table = read(RESULT_TABLES[0]).while_("reading the stored table")?;
+        let copy = own::inside(&self.out, format!("earlier-tables-{:.12}", blake3::hash(&table).to_hex()));
         let copy = copy.while_("keeping the stored tables")?;
         directory::make(&copy)?;
-        for name in Table::FILES.into_iter().chain([SWEEP]) {
+        for name in RESULT_TABLES.into_iter().chain([SWEEP]) {
             if let Some(contents) =
                 unless_absent(read(name)).while_(format_args!("reading the stored {name}"))?
             {

@@ -95,10 +95,10 @@ fn a_taper_slows_the_solver_s_halo_but_not_its_sweep() {
 }
 
 #[test]
-fn a_taper_doubles_what_a_workload_of_experts_waits() {
+fn a_taper_of_four_nearly_quadruples_what_a_workload_of_experts_waits() {
     let runs = run_commands_in("examples/simai.toml");
     let [whole, quarter] = runs.map(|run| figure(&run, "traffic/0/exposed_communication_ps"));
-    assert!((1.9..2.1).contains(&(quarter / whole)), "{quarter} against {whole}");
+    assert!((3.5..3.85).contains(&(quarter / whole)), "{quarter} against {whole}");
 }
 
 #[test]

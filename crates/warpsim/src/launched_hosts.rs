@@ -11,7 +11,6 @@ use warpsim_recovery::HostId;
 use warpsim_store::{held, own, unless_absent};
 use warpsim_transport::Hosts;
 
-use super::supervisor::Supervisor;
 use crate::claim::release_in;
 use crate::directory;
 use crate::failure::{Failure, While};
@@ -40,29 +39,25 @@ fn read(folder: &Path) -> Result<Option<Lines>, Failure> {
 
 impl LaunchedHosts {
     /// Lists these hosts, which must not have been started yet.
-    pub(super) fn open(out: &Path, hosts: &Hosts) -> Result<Self, Failure> {
+    pub fn open(out: &Path, hosts: &Hosts) -> Result<Self, Failure> {
         let folder = directory::of_launcher(out);
         let earlier = read(&folder)?.unwrap_or_default();
         let mut launched = Self { folder, all: earlier.clone(), earlier };
         launched.add(hosts).map(|()| launched)
     }
 
-    pub(super) fn has_earlier_hosts(&self) -> bool {
+    pub fn has_earlier_hosts(&self) -> bool {
         !self.earlier.is_empty()
     }
 
-    pub(super) fn add(&mut self, hosts: &Hosts) -> Result<(), Failure> {
+    pub fn add(&mut self, hosts: &Hosts) -> Result<(), Failure> {
         self.all.extend((0..).map(HostId).zip(hosts.0.iter().map(|host| host.name.as_str().to_owned())));
         self.write()
     }
 
     /// Strikes off the hosts that have ended. One of an earlier launch has if a host on its machine has said that it stopped,
     /// since that was either the same host or had first stopped it.
-    pub(super) fn close(mut self, hosts: &Hosts, supervisors: &[Supervisor]) -> Result<(), Failure> {
-        let machines = |is_such: fn(&&Supervisor) -> bool| {
-            BTreeSet::from_iter(supervisors.iter().filter(is_such).map(|it| hosts[it.host].name.as_str()))
-        };
-        let (stopped, unsure) = (machines(|host| host.has_stopped), machines(|host| host.may_be_at_work));
+    pub fn close(mut self, stopped: &BTreeSet<&str>, unsure: &BTreeSet<&str>) -> Result<(), Failure> {
         self.all.retain(|line| {
             unsure.contains(&*line.1) || (self.earlier.contains(line) && !stopped.contains(&*line.1))
         });
