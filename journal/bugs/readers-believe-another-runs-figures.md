@@ -22,3 +22,6 @@
 `a_sweep_that_ends_last_writes_the_table_of_the_last_command`.
 
 **Cost.** One more empty file for each run, not synced. A sweep hashes each `job.json` once more. A result that its user has edited can be reported on only in a copy without `warpsim-receipts`.
+
+**Checked independently.** Another run's tables, summary or explanation were still drawn in silence. They now get a warning, since they may as well be the user's own additions: `a_report_warns_of_another_runs_tables_or_summary`.
+A sweep's report drew a run that `--overwrite` had replaced, which is now refused. One that is removed and made again by hand is still drawn.

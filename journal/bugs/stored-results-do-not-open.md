@@ -16,3 +16,5 @@ A search's runs are compared without the loads and lengths that the search chose
 `the_tables_of_an_earlier_release_lose_no_row_and_are_copied_before_they_gain_one`, `a_stored_search_does_not_answer_one_of_another_length`. To keep the fixtures small, checkpoints, the sweeps' runs' tables and most of the searches' runs were removed.
 
 **Cost.** A narrower or edited sweep needs another `--out` after an upgrade. If a model of the user's own looks for an optional file, one that appears after an upgrade is not noticed.
+
+**Checked independently.** Adding `--seeds`, or a key that the scenario left to its default, was newly refused. It now goes on, once the tables are copied: `a_key_can_be_added_to_a_sweep_of_an_earlier_release`.

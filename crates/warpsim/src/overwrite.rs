@@ -32,6 +32,10 @@ pub(crate) fn remove_other_run(
         return Ok(None);
     }
     directory::require_own(out, &[&[JOB, HOSTS, LAUNCHER, RECEIPTS], VERDICT, BY_PRODUCTS].concat())?;
+    let above = out.join("..").canonicalize().while_("finding --out")?;
+    if above.ends_with("runs") && above.with_file_name(directory::SWEEP).exists() {
+        return Err(directory::occupied(out, "one of a sweep's runs"));
+    }
     let out = &directory::hold(out)?;
     let hosts = Folder::all(out).while_(format_args!("looking into {}", out.display()))?;
     let folders = hosts.iter().map(|(_, folder)| folder).filter(|folder| folder.join(LOCK).exists());
@@ -44,7 +48,8 @@ pub(crate) fn remove_other_run(
         let is_idle = |host: &Path| locks.iter().any(|(folder, lock)| *folder == host && lock.is_enforced);
         LaunchedHosts::require_ended(out, is_idle)?;
     }
-    if let Some(name) = users_folder(out, &hosts) {
+    let left = Vec::from_iter(hosts.iter().filter(|(_, host)| Folder::is_users(host)).cloned());
+    if let Some(name) = users_folder(out, &left) {
         return Err(directory::occupied(out, &format!("{name} from elsewhere")));
     }
     require_unedited(out)?;

@@ -9,7 +9,7 @@ use serde_json::Value;
 use warpsim_cluster::{FINAL_FILES, PARTIAL, Publication, has_receipts, require_outputs};
 use warpsim_store::own;
 
-use crate::directory::{self, JOB, SWEEP};
+use crate::directory::{self, EXPLANATIONS, JOB, SWEEP, TABLES};
 use crate::display;
 use crate::failure::{Failure, While};
 
@@ -82,6 +82,14 @@ fn is_proven(run: &Path) -> io::Result<bool> {
             Err(_) => return Ok(false),
             Ok(()) => {}
         }
+    }
+    // A user may keep a table of their own beside the run's, or notes in its summary.
+    if let Err(error) = require_outputs(run, &[TABLES, "summary.txt", "run.json", EXPLANATIONS[0]])
+        && error.kind() == io::ErrorKind::AlreadyExists
+    {
+        let why = error.to_string();
+        let why = why.trim_end_matches(", and is in the way");
+        display::warn(&format!("warning: in {}, {why}, so its figures may be another run's", run.display()));
     }
     Ok(true)
 }

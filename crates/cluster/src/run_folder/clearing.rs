@@ -36,6 +36,11 @@ fn unless_it_is_the_users(error: io::Error) -> io::Result<()> {
 }
 
 impl Folder {
+    /// Whether [`remove_working_files`] would leave a folder alone that is named like a host's.
+    pub fn is_users(path: &Path) -> bool {
+        !is_warpsims(path)
+    }
+
     /// A file of the user's that a launcher would write over, or take for its own.
     pub fn in_launchers_way(out: &Path) -> Option<PathBuf> {
         let folder = Self::of_launcher(out);

@@ -153,7 +153,7 @@ impl Plan {
         }
         self.out = directory::hold(&self.out)?;
         if let Some(stored) = StoredSweep::find(&self.out)? {
-            stored.make_way_for(&self.points)?;
+            stored.make_way_for(&self.keys, &self.points)?;
         }
         self.list_runs(true).map(|()| self)
     }

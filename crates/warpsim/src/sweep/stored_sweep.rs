@@ -75,11 +75,14 @@ impl StoredSweep {
     }
 
     /// Refuses a plan that would drop a row with a verdict. For any other, it copies the tables to a folder of their own.
-    pub fn make_way_for(&self, points: &[Point]) -> Result<(), Failure> {
+    pub fn make_way_for(&self, keys: &[String], points: &[Point]) -> Result<(), Failure> {
+        // A further key makes another scenario of every run, if that left it to its default.
+        let varied: Vec<String> = serde_json::from_value(self.manifest["varied"].clone()).unwrap_or_default();
+        let adds_a_key = keys.len() > varied.len() && varied.iter().all(|key| keys.contains(key));
         let kept = HashSet::<&PathBuf>::from_iter(points.iter().map(|point| &point.folder));
         let is_lost =
             |row: &&Row| !["failed", "unfinished"].contains(&&*row.status) && !kept.contains(&row.folder);
-        if let Some(Row { folder, .. }) = self.rows.iter().find(is_lost) {
+        if let Some(Row { folder, .. }) = self.rows.iter().find(is_lost).filter(|_| !adds_a_key) {
             let what = format!(
                 "the tables of another release of warpsim, whose run {} is not among this command's",
                 folder.display()

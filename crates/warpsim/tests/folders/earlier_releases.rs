@@ -189,3 +189,11 @@ fn overwriting_spares_a_launched_run_of_an_earlier_release_that_may_be_going_on(
         desk.run("--workers 1 --overwrite --out stopped");
     }
 }
+
+#[test]
+fn a_key_can_be_added_to_a_sweep_of_an_earlier_release() {
+    let desk = desk_of("0.2.0");
+    desk.shell("cp sweep/results.csv before");
+    desk.call(&format!("{SWEEP} --seeds 2 --vary routing.kind=minimal,spray")).ends_with(0, "");
+    desk.shell("cmp before sweep/earlier-tables-*/results.csv");
+}

@@ -171,3 +171,26 @@ fn a_search_that_is_refused_leaves_the_earlier_answer_and_its_list_of_runs() {
     );
     assert!(files() == before);
 }
+
+#[test]
+fn a_run_that_has_lost_its_checkpoints_can_be_overwritten_and_one_of_a_sweeps_cannot() {
+    let desk = Desk::new();
+    desk.run("--out out --workers 1");
+    desk.shell("rm -r out/hosts/0/*-*/");
+    desk.call(AGAIN).ends_with(0, "");
+    desk.call("sweep design.toml --seeds 1 --workers 1 --out sweep").ends_with(0, "");
+    let folder = desk.json("sweep/sweep.json")["runs"][0]["folder"].take();
+    let command =
+        format!("run design.toml --set seed=2 --overwrite --out sweep/{}", folder.as_str().unwrap());
+    desk.call(&command).ends_with(2, "one of a sweep's runs");
+}
+
+#[test]
+fn overwriting_removes_nothing_for_a_run_whose_store_is_past_its_until() {
+    let (desk, flags) = (Desk::new(), "--out out --workers 1 --overwrite --store store");
+    desk.run(&format!("{flags} --until 40us"));
+    desk.run(&format!("{flags} --set seed=2"));
+    let before = desk.files("out");
+    desk.call(&format!("run design.toml {flags} --until 20us")).ends_with(2, "past");
+    assert!(desk.files("out") == before);
+}

@@ -104,7 +104,7 @@ fn another_users_job_leads_to_no_file_that_is_closed_to_them() {
 /// A sweep of two seeds, during which a shell command is run: once the first run is over, and before the table is read.
 fn sweep_around(command: &str) -> (Desk, Option<i32>) {
     let desk = failing_writes::desk();
-    desk.write("meanwhile", &format!("'{WARPSIM}' {command}"));
+    desk.write("meanwhile", &command.replace("warpsim", &format!("'{WARPSIM}'")));
     let sweep = "sweep design.toml --seeds 2 --workers 1 --out out";
     let status = call_with_fault(&desk, sweep, ("pause", "/runs/1-"), 1).unwrap().status;
     (desk, status)
@@ -117,7 +117,7 @@ fn statuses(desk: &Desk) -> Vec<String> {
 #[test]
 fn a_run_that_is_replaced_during_its_sweep_gives_no_row() {
     let (desk, status) =
-        sweep_around("run design.toml --set router.buffer=8KiB --sequential --overwrite --out out/runs/0-*");
+        sweep_around("set out/runs/0-*; rm -r $1; warpsim run design.toml --set router.buffer=8KiB --out $1");
     assert_eq!(statuses(&desk), ["failed", "done"]);
     assert_eq!(status, Some(1));
     desk.call("sweep design.toml --seeds 1 --out other -- --overwrite").ends_with(2, "--overwrite");
@@ -125,7 +125,18 @@ fn a_run_that_is_replaced_during_its_sweep_gives_no_row() {
 
 #[test]
 fn a_sweep_that_ends_last_writes_the_table_of_the_last_command() {
-    let (desk, status) = sweep_around("sweep design.toml --seeds 4 --workers 1 --out out");
+    let (desk, status) = sweep_around("warpsim sweep design.toml --seeds 4 --workers 1 --out out");
     assert_eq!(statuses(&desk), ["done"; 4]);
     assert_eq!(status, Some(0));
+}
+
+#[test]
+fn a_report_warns_of_another_runs_tables_or_summary() {
+    let desk = Desk::new();
+    desk.run("--set seed=2 --sequential --out other");
+    for name in ["summary.txt", "tables"] {
+        desk.run(&format!("--sequential --out with-{name}"));
+        desk.shell(&format!("cp -r other/{name} with-{name}"));
+        desk.call(&format!("report with-{name}")).ends_with(0, "may be another run's");
+    }
 }
