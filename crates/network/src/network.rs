@@ -11,12 +11,12 @@ use crate::ethernet::design::Fabric;
 use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::parts::Parts;
 use crate::ethernet::transit::Transits;
-use crate::ids::{EntryId, PortId};
+use crate::ids::{EndpointId, EntryId, PortId};
 use crate::layout::placement::Placement;
 use crate::layout::servers::Servers;
 use crate::link_layer::circuits::Circuits;
 use crate::link_layer::faults::Faults;
-use crate::link_layer::link::Links;
+use crate::link_layer::link::{LinkKind, Links};
 use crate::probe::design::Probe;
 use crate::reduction::Forest;
 use crate::report::Recording;
@@ -80,6 +80,19 @@ pub struct Network {
 }
 
 impl Network {
+    /// The window of an endpoint that has this `link` into each plane.
+    pub(crate) fn window_behind(&self, link: LinkKind) -> u64 {
+        let injection = self.links.full_rate(link) * self.placement.planes.into();
+        self.transport.window_for(injection.min(self.injection_bandwidth))
+    }
+
+    pub(crate) fn window_of(&self, source: EndpointId) -> u64 {
+        match self.links.mixed {
+            true => self.window_behind(self.placement.attachment(source, 0, &*self.topology).2),
+            false => self.transport.window,
+        }
+    }
+
     /// For the devices of an Ethernet fabric.
     #[inline(always)]
     pub(crate) fn ethernet(&self) -> &Fabric {

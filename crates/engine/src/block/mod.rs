@@ -58,8 +58,6 @@ use lp::Lp;
 use quantum_room::{CensusClock, QuantumRoom, Warmth};
 pub(crate) use saving_time::SavingTime;
 use survey::Survey;
-use suspension::Bug;
-pub use suspension::FastPathFailure;
 use tentative::Tentative;
 use unconfirmed::LazyCancellation;
 use warpsim_model::kernel::{Effects, Envelope, Key, Places, STAGES};
@@ -337,6 +335,15 @@ impl<M: Model> Workspace<M> {
         Time(if least == Time::ZERO { 0 } else { span / span.div_ceil(least.0) })
     }
 }
+
+/// A failure that no rollback can undo.
+type Bug = Result<Box<Diagnostic>, FastPathFailure>;
+
+/// A hop or a visit has failed, no later than this time and with no wrong guess to blame. That is no verdict on the design: the
+/// run must go back to a checkpoint, and [cautiously](crate::worker::Options::is_cautious) past that time.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("a hop or a visit failed by {0}")]
+pub struct FastPathFailure(pub Time);
 
 /// A block in the hands of a worker.
 pub(crate) struct Turn<'a, M: Model> {

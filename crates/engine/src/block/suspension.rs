@@ -5,22 +5,13 @@
 //! before the trigger is left to run, the bug is real, and the run halts.
 
 use warpsim_model::kernel::{Envelope, Key};
-use warpsim_model::{Impossible, LpId, Model, Time};
+use warpsim_model::{Impossible, LpId, Model};
 
 use super::history::History;
 use super::page::{Before, Status};
-use super::{Block, Suspension, Turn};
+use super::{Block, Bug, Suspension, Turn};
 use crate::Diagnostic;
 use crate::panics::has_new_panic;
-
-/// A failure that no rollback can undo.
-pub(super) type Bug = Result<Box<Diagnostic>, FastPathFailure>;
-
-/// A hop or a visit has failed, no later than this time and with no wrong guess to blame. That is no verdict on the design: the
-/// run must go back to a checkpoint, and [cautiously](crate::worker::Options::is_cautious) past that time.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("a hop or a visit failed by {0}")]
-pub struct FastPathFailure(pub Time);
 
 impl<M: Model> Turn<'_, M> {
     /// Freezes an LP at an event that it found impossible. A safe event has no `before`, since nothing can undo it.

@@ -2,9 +2,6 @@
 
 use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
 
-use crate::Network;
-use crate::ids::EndpointId;
-use crate::link_layer::link::LinkKind;
 use crate::packet::Packet;
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::{self, TransportKind};
@@ -30,7 +27,7 @@ pub struct Transport {
     pub has_telemetry: bool,
     /// Whether packets are acknowledged.
     pub reliable: bool,
-    /// The most unacknowledged payload from one source to one destination. A source with faster links [may have more](Network::window_behind).
+    /// The most unacknowledged payload from one source to one destination. A source with faster links [may have more](Self::window_for).
     pub window: u64,
     has_window_by_link: bool,
     pub retransmit_after: Time,
@@ -39,21 +36,6 @@ pub struct Transport {
     pub max_retries: u32,
     /// Whether senders may [forget](super::unanswered) old transmissions that were never answered.
     pub forgets_transmissions: bool,
-}
-
-impl Network {
-    /// The window of an endpoint that has this `link` into each plane.
-    pub(crate) fn window_behind(&self, link: LinkKind) -> u64 {
-        let injection = self.links.full_rate(link) * self.placement.planes.into();
-        self.transport.window_for(injection.min(self.injection_bandwidth))
-    }
-
-    pub(crate) fn window_of(&self, source: EndpointId) -> u64 {
-        match self.links.mixed {
-            true => self.window_behind(self.placement.attachment(source, 0, &*self.topology).2),
-            false => self.transport.window,
-        }
-    }
 }
 
 impl Transport {
