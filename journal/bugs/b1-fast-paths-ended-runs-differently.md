@@ -18,4 +18,7 @@
 
 **Cost.** A design bug that a fast path meets costs one recovery. The check runs the model twice more. `finish` is now subject to `--handler-limit`.
 
-**Not done.** Three leads were not followed: a speculative event that breaks `Layers`, a panic in `pack` on a wrong guess, and a `finish` that loops while partial results are drawn.
+**Also found,** by a later test of the kernel: a parallel run with `--until` calls `finish` on threads of the host's own process. Those had 2 MiB of stack, and now have a worker's 8, unless address space is limited.
+They still have no order and no watchdog, so a `finish` that loops there hangs the run, and one that aborts kills it. A test of that is expected to fail.
+
+**Not done.** Two leads were not followed: a speculative event that breaks `Layers`, and a panic in `pack` on a wrong guess.

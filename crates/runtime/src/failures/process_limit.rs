@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Once, mpsc};
 use std::{panic, thread};
 
+use rustix::process::{Resource, getrlimit};
+
 use crate::failures::memory::{MEMORY_ADVICE, exit_out_of_memory};
 
 /// What a user is told to do when no more threads or processes can be started.
@@ -102,9 +104,16 @@ pub fn start_rayon() {
         let chosen = std::env::var("RAYON_NUM_THREADS").ok().and_then(|count| count.parse().ok());
         let wanted =
             chosen.filter(|&count| count > 0).or(thread::available_parallelism().ok().map(usize::from));
+        // A model's `finish` gets the stack that it has in a worker, unless address space is scarce.
+        let is_scarce = [Resource::As, Resource::Data].into_iter().any(|it| getrlimit(it).current.is_some());
+        let stack = if is_scarce { 2 << 20 } else { 8 << 20 };
         let start = || {
             let (sender, orders) = mpsc::channel::<rayon::ThreadBuilder>();
-            thread::Builder::new().spawn(move || orders.recv().map(|it| it.run())).ok().map(|_| sender)
+            thread::Builder::new()
+                .stack_size(stack)
+                .spawn(move || orders.recv().map(|it| it.run()))
+                .ok()
+                .map(|_| sender)
         };
         let mut threads = Vec::from_iter((0..wanted.unwrap_or(1)).map_while(|_| start()));
         // The rest of the run needs threads too.

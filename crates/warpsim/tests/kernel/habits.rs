@@ -151,3 +151,20 @@ fn the_first_finish_that_never_returns_is_named() {
         assert_named(&run, &["the finish of LP 5,", "endless loop"]);
     }
 }
+
+#[test]
+fn a_finish_that_needs_a_large_stack_gives_a_partial_result() {
+    let [expected, partial] = ["--sequential", "--workers 2"].map(|flags| {
+        Program::habit("finishes-deep-down").run(&format!("{flags} --until 100ns")).json("partial.json")
+    });
+    assert_eq!(partial, expected);
+}
+
+/// Expected to fail: a partial result's calls of `finish` are made in the host's own process, in no order and with no watchdog.
+#[test]
+#[should_panic(expected = "it ends in another way")]
+fn a_panic_in_finish_only_costs_the_partial_result_though_a_later_lp_would_abort() {
+    let [expected, status] = ["--sequential", "--workers 2"]
+        .map(|flags| Program::habit("fails-twice-in-finish").run(&format!("{flags} --until 100ns")).status);
+    assert_eq!(status, expected, "it ends in another way");
+}
