@@ -45,7 +45,7 @@ pub(super) fn compare_result(
     compare(&out.join("result.json"), publish::result_json(conclusion, job).as_bytes())?;
     display::print("result.json matches the sequential run, byte for byte");
     compare(&out.join("summary.txt"), publish::summary_text(conclusion, job).as_bytes())?;
-    tables.map_or(Ok(()), |tables| tables.compare(out, conclusion))
+    tables.map_or(Ok(()), |tables| compare_tables(out, tables, conclusion))
 }
 
 pub(super) fn compare_diagnostic(out: &Path, diagnostic: &Diagnostic) -> Result<(), Failure> {
@@ -57,7 +57,13 @@ pub(super) fn compare_diagnostic(out: &Path, diagnostic: &Diagnostic) -> Result<
     Ok(())
 }
 
-pub(super) fn compare_tables(published: &Path, replayed: &Path) -> Result<(), Failure> {
+pub(super) fn compare_tables(
+    out: &Path,
+    tables: ReplayedTables,
+    conclusion: &Conclusion,
+) -> Result<(), Failure> {
+    let scratch = tables.write(conclusion)?;
+    let (published, replayed) = (&out.join(TABLES), scratch.path());
     let names = list_tables(replayed);
     for name in &names {
         let expected = File::open(replayed.join(name)).while_("reading the replay's tables")?;

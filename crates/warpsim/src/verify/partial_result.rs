@@ -7,7 +7,7 @@ use warpsim_model::Time;
 use warpsim_runtime::{Job, Replay, Simulation};
 use warpsim_store::{own, unless_absent};
 
-use super::comparison::{DIFFERS, EXTRA};
+use super::comparison::{DIFFERS, EXTRA, compare_tables};
 use super::tables::ReplayedTables;
 use crate::directory::PARTIAL;
 use crate::failure::{Failure, While};
@@ -52,7 +52,7 @@ impl<'a> PartialResult<'a> {
         display::print("partial.json matches the sequential run, byte for byte");
         let Some(mut tables) = tables else { return Ok(()) };
         tables.add_rows(&rows)?;
-        let compared = tables.compare(out, &conclusion);
+        let compared = compare_tables(out, tables, &conclusion);
         let has_gone_on = Self::read(out)?.is_none_or(|now| now.until != until);
         if has_gone_on { Ok(()) } else { compared }
     }

@@ -1,15 +1,12 @@
 //! The tables of a replay.
 
-use std::path::Path;
-
 use tempfile::TempDir;
 use warpsim_model::kernel::Rows;
 use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Simulation};
 use warpsim_store::DataFile;
 
-use super::comparison::compare_tables;
-use crate::directory::{self, TABLES};
+use crate::directory;
 use crate::failure::{Failure, While};
 
 const STORING: &str = "writing the replay's tables to a temporary folder, which TMPDIR chooses";
@@ -35,9 +32,9 @@ impl ReplayedTables {
         self.rows.add_piece(piece.rows().while_("reading a checkpoint's rows")?).while_(STORING)
     }
 
-    /// Writes them, and compares them with those in a run's folder.
-    pub fn compare(self, out: &Path, conclusion: &Conclusion) -> Result<(), Failure> {
+    /// Writes them, and returns their folder.
+    pub fn write(self, conclusion: &Conclusion) -> Result<TempDir, Failure> {
         crate::tables::write_into(self.scratch.path(), conclusion, self.rows).while_(STORING)?;
-        compare_tables(&out.join(TABLES), self.scratch.path())
+        Ok(self.scratch)
     }
 }
