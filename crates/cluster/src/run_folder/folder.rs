@@ -35,7 +35,7 @@ const USES_STORE: &str = "uses-store";
 const PEERS: &str = "peers";
 const COMPLETION: &str = "completion";
 /// How far below a host's folder the folders of its checkpoints are.
-const STORE_LEVELS: u32 = 2;
+pub(crate) const STORE_LEVELS: u32 = 2;
 
 /// How long to wait for a folder's lock. A run may be started right after another was killed, which may not have exited
 /// yet.
@@ -94,6 +94,11 @@ impl Folder {
             && !entries.any(|entry| Store::is_in(&entry.path()))
     }
 
+    /// Whether a file in a host's folder is that of another folder, from which this one was copied by hard links.
+    pub fn has_from_original(path: &Path, file: &Path) -> bool {
+        fs::symlink_metadata(file).is_ok_and(|found| found.nlink() > 1) && is_copy(path)
+    }
+
     /// The name of the machine that last used a host's folder.
     pub fn last_machine(path: &Path) -> Option<String> {
         own::read_to_string(&path.join(MACHINE)).ok()
@@ -113,6 +118,13 @@ impl Folder {
             Ok(()) => Ok(path),
             Err(error) if own::is_refusal(&error) => Err(Error::BadInput(error.to_string())),
             Err(error) => Err(Error::Other(format!("can't make {}: {error}", path.display()))),
+        }
+    }
+
+    /// Notes that a folder's checkpoints were made on this machine, so that its next host finds them whatever its number is.
+    pub fn note_used_here(folder: &Path) {
+        if !folder.join(MACHINE).exists() {
+            _ = write_atomically(folder, MACHINE, b"");
         }
     }
 

@@ -40,7 +40,7 @@ fn a_list_of_messages_is_the_same_however_it_was_saved() {
         "# columns: srcRank dstRank bytes time (ps)\n1 2 3072 500\n0 3 1024 5000000",
         "# the time and the source and the destination and the size of each\n500 1 2 3072\n5000000 0 3 1024",
         ",note,Port #,TIME_PS,SOURCE,DESTINATION,BYTES\n0,cable #4,,500,1,2,3072\n1,\"a, \"\"b\"\"\n# c\",#N/A,5000000,0,3,1024",
-        "time_ps,source,destination,bytes,size\n500ps,1,2,3KiB,large\ntime_ps,source,destination,bytes,size\n5 us,0,3,1024,",
+        "time_ps,source,destination,bytes,size_class\n500ps,1,2,3KiB,large\ntime_ps,source,destination,bytes,size_class\n5 us,0,3,1024,",
         "500,1,2,3072 # an open \"quote\n#7,7,7,7\n########\n5000000,0,3,1024",
     ] {
         assert_eq!(messages(&trace(text)), [[500, 1, 2, 3072], [5_000_000, 0, 3, 1024]], "{text}");
@@ -80,6 +80,8 @@ fn a_list_of_messages_that_might_be_misread_is_refused() {
             ("time_cycles,src,dst,size\n1,2,3,4", 1, "nor a time in another known unit"),
             ("time_ps,src,dst,size_flits\n1,2,3,4", 1, "`size_flits` has no known unit"),
             ("time_ps,src,from,dst,size\n1,2,3,4,5", 1, "both `src` and `from`"),
+            ("start_ps,source,destination,bytes,time_ps\n1,2,3,4,5", 1, "both `start_ps` and `time_ps`"),
+            ("time_ps,source,destination,bytes,size\n1,2,3,4,5", 1, "both `bytes` and `size`"),
         ],
     );
 }
@@ -255,6 +257,7 @@ fn a_list_of_endpoints_may_have_ranges_and_a_heading() {
         "Job A\nEndpoint\n6.0\n1-3\n0",
         "gpu,global_rank\n0,4\n1,1\n2,2\n3,3\n6,0",
         "# endpoints\n6, 1, 2, 3, 0",
+        "# endpoint,node\n6,3\n1,0\n2,1\n3,1\n0,0",
         "endpoint,rank,note\n0,4,x\n1,1,\n2,2,\n3,3,\n6,0,",
     ] {
         assert_eq!(pairs("file = 'list'", text), expected, "{text}");
@@ -266,6 +269,7 @@ fn a_list_of_endpoints_that_might_be_misread_is_refused() {
     let cases = [
         ("n/a\n1\n2", 1, "`n/a` is not the number"),
         ("1\n#REF!\n2", 2, "`#REF!` is not the number"),
+        ("# gpu,node\n1,0\n2,1", 1, "may be a heading"),
         ("3-1", 1, "a rising range"),
         ("rank,endpoint\n0,4\n2,5", 3, "rank 1 should be next"),
     ];
@@ -316,4 +320,15 @@ fn flows_that_may_have_a_start_and_a_stop_for_a_size_and_a_start_are_refused() {
         &[("1\n1 0 3 500000 2 7.5", 2, doubt), ("2\n1 0 3 50 2 7\n2 0 3 50 3 7", 2, doubt)],
     );
     assert_eq!(flows("2\n1 0 3 100 1 2.0\n2 0 3 100 900 2.0").run().count("bytes_delivered"), 901);
+}
+
+#[test]
+fn a_title_changes_no_size_and_a_hint_at_a_unit_counts_in_any_line_above_the_rows() {
+    let under = |above: &str| distribution(&format!("{above}\n200,0\n500,1"));
+    for title in ["Flows under 10 KB, web search", "packet size,F", "# in bytes\n# from captured packets"] {
+        assert_eq!(messages(&under(title)), messages(&under("")), "{title}");
+    }
+    let hints =
+        ["MB cluster, trace", "# in KB\n# from a paper", "In KB\nsize,cdf", "Kbyte,cdf", "packet count,cdf"];
+    assert_refused(under, &hints.map(|above| (above, 1, "may be the unit of the sizes")));
 }

@@ -1,5 +1,6 @@
 //! The leader's dealings with the run's authority, whichever that is.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use warpsim_catalog::RunId;
@@ -28,6 +29,8 @@ pub(crate) struct Session {
     pub floor: Time,
     /// What the authority is waiting for, in words for the user.
     holdup: Option<String>,
+    /// Since when its hosts have been enough to read the authority, and have yet to.
+    reading_since: Option<Duration>,
 }
 
 /// What has come of consulting the authority.
@@ -50,6 +53,7 @@ impl Session {
             witnesses: Witnesses::default(),
             floor: Time::ZERO,
             holdup: None,
+            reading_since: None,
         }
     }
 
@@ -76,6 +80,7 @@ impl Session {
     fn commit(&mut self, epoch: &mut Epoch, followers: &Followers, cx: &mut Context) -> Result<Step, Holdup> {
         // A minority that can't commit anyway must not shut out the hosts that can.
         if !epoch.may_print() {
+            self.reading_since = None;
             return Err(Holdup::Pending);
         }
         let knowledge = &cx.me.voter.knowledge;
@@ -89,6 +94,7 @@ impl Session {
             // From then on, hosts outside the epoch count only if they must. Their records may be of work that it would have to redo.
             _ => self.read(epoch, false, followers, cx).or_else(|_| self.read(epoch, true, followers, cx))?,
         };
+        self.reading_since = None;
         if epoch.is_behind(latest.time) {
             self.floor = self.floor.max(latest.time);
             return Ok(Step::Overtaken(latest.time, ""));
@@ -120,15 +126,20 @@ impl Session {
         followers: &Followers,
         cx: &mut Context,
     ) -> Result<Latest, Holdup> {
-        let mut found = self.store.found.clone();
+        let began = *self.reading_since.get_or_insert(cx.now);
+        let in_store = self.store.found.clone();
         let (authority, witnesses) = self.parts(cx.config);
         let heard = witnesses.heard(&epoch.attendance, outsiders, followers, cx);
         let latest = authority.latest(epoch, &heard, cx)?;
         // Once all members have begun, none of them can have worked elsewhere since it listed its disk.
         epoch.processes().as_ref().ok_or(Holdup::Pending)?;
-        found.insert(latest.run);
+        let found = in_store.keys().copied().chain([latest.run]).collect();
         heard.unless_taken_over(take_over::check(&heard.memory, &heard, &found, cx.config), cx)?;
-        heard.check_listened(cx)?;
+        // A host outside the epoch may be the one that knows better.
+        if !outsiders && !heard.unheard_at_start(cx.config).is_empty() {
+            return Err(Holdup::Pending);
+        }
+        heard.check_listened(began, cx)?;
         let (time, unheard) = (latest.time.max(heard.floor), heard.unheard_at_start(cx.config));
         if !unheard.is_empty() && epoch.standing.latest().is_none() {
             let names = name_some(&unheard);
@@ -136,7 +147,9 @@ impl Session {
                 "{names} never answered, so a commit that no other host knows of is given up"
             ));
         }
-        Ok(Latest { time, ..latest })
+        let former = heard.memory.runs().iter().filter_map(|run| in_store.get(&run.id).copied()).max();
+        self.store.under_former_names = self.store.under_former_names.max(former.unwrap_or_default());
+        Ok(Latest { time: time.max(self.store.under_former_names), ..latest })
     }
 
     /// Checks that the run's id is on the members' disks, and on enough of any former hosts file's.
@@ -148,7 +161,8 @@ impl Session {
         cx: &Context,
     ) -> Result<(), Holdup> {
         let heard = self.witnesses.heard(&epoch.attendance, true, followers, cx);
-        let (synced, mut found) = (heard.that_have_synced(run), self.store.found.clone());
+        let (synced, mut found) =
+            (heard.that_have_synced(run), BTreeSet::from_iter(self.store.found.keys().copied()));
         // Only hosts can be told. Any other authority has been read, and that is all that can be done about it.
         let others = heard.memory.runs().iter().filter(|it| !matches!(it.authority, AuthorityKind::Hosts(_)));
         found.extend(others.map(|it| it.id));
