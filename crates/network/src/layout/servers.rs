@@ -78,7 +78,7 @@ impl Servers {
             );
             return Err(KEYS.invalid("endpoints", problem, "use smaller servers, or join the routers"));
         }
-        if !islands.are_all_bridged(self) {
+        if !islands.are_all_bridged(|endpoint| self.server_of(endpoint)) {
             let problem =
                 "the routers are not all connected, and not every server has an endpoint on every part";
             inputs.warn(KEYS.invalid("scale_up", problem, "packets that have no path will be dropped"));
@@ -107,7 +107,16 @@ impl Servers {
 
     /// Where a message goes through its source's switch, if it does: to its destination, or to the endpoint that forwards it.
     pub fn through_switch(&self, from: EndpointId, to: EndpointId) -> Option<EndpointId> {
-        self.switch_between(from, to).map(|_| to).or_else(|| self.islands.as_ref()?.relay(from, to, self))
+        self.switch_between(from, to).map(|_| to).or_else(|| self.relay(from, to))
+    }
+
+    /// The endpoint that forwards a message for another part of the fabric: the one that has the destination's
+    /// place if it can, and otherwise the next that can.
+    fn relay(&self, from: EndpointId, to: EndpointId) -> Option<EndpointId> {
+        let islands = self.islands.as_ref().filter(|islands| !islands.join(from, to))?;
+        let (server, place) = (self.server_of(from), self.place_of(to));
+        let mut mates = (0..self.size).map(|nth| self.endpoint_at(server, (place + nth) % self.size));
+        mates.find(|&mate| islands.join(mate, to))
     }
 
     /// Whether a message among these endpoints may go through a switch.

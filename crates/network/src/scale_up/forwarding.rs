@@ -8,7 +8,6 @@ use foldhash::HashMap;
 
 use crate::ids::{EndpointId, RouterId};
 use crate::layout::numbering::Numbering;
-use crate::layout::servers::Servers;
 use crate::topology::{Topology, wires};
 
 /// Each endpoint's part, which is named after its first router.
@@ -40,22 +39,9 @@ impl Islands {
         self.0.get(&a) == self.0.get(&b)
     }
 
-    /// The endpoint that forwards a message for another part: the one that has the destination's
-    /// place if it can, and otherwise the next that can.
-    pub fn relay(&self, from: EndpointId, to: EndpointId, servers: &Servers) -> Option<EndpointId> {
-        if self.join(from, to) {
-            return None;
-        }
-        let (server, place) = (servers.server_of(from), servers.place_of(to));
-        let mut mates =
-            (0..servers.size).map(|nth| servers.endpoint_at(server, (place + nth) % servers.size));
-        mates.find(|&mate| self.join(mate, to))
-    }
-
     /// Whether every server has an endpoint on every part.
-    pub fn are_all_bridged(&self, servers: &Servers) -> bool {
-        let links =
-            BTreeSet::from_iter(self.0.iter().map(|(&endpoint, &part)| (servers.server_of(endpoint), part)));
+    pub fn are_all_bridged(&self, server_of: impl Fn(EndpointId) -> u32) -> bool {
+        let links = BTreeSet::from_iter(self.0.iter().map(|(&endpoint, &part)| (server_of(endpoint), part)));
         let (servers, parts): (BTreeSet<_>, BTreeSet<_>) = links.iter().copied().unzip();
         links.len() == servers.len() * parts.len()
     }

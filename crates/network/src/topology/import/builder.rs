@@ -69,6 +69,9 @@ pub fn number(word: &str) -> Result<u32, String> {
     number.ok_or_else(|| format!("`{word:.40}` is not a number from 0 to {}", LpId::LIMIT - 1))
 }
 
+/// The kind and the key of each end of a link.
+type Ends = [(Kind, u32); 2];
+
 /// Until it finishes, a node's key is its number. Those that have names have keys from [`LpId::LIMIT`] up.
 #[derive(Default)]
 pub struct Builder {
@@ -80,7 +83,7 @@ pub struct Builder {
     more_links: BTreeMap<u32, Vec<(u32, Rating)>>,
     /// The links of a directed graph whose way back has yet to be named, by the ends of that. Each has its place
     /// among the cables, or among its endpoint's links.
-    one_way: HashMap<[(Kind, u32); 2], VecDeque<(usize, Rating)>>,
+    one_way: HashMap<Ends, VecDeque<(usize, Rating)>>,
     /// The key and the line of each endpoint that was declared, with or without a link.
     declared: Vec<(u32, u32)>,
 }

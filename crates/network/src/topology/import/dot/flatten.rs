@@ -5,8 +5,7 @@ use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 
-use super::FORM;
-use super::syntax::{Attribute, Graph, Group, Statement, Subject, Text};
+use super::syntax::{Attribute, FORM, Graph, Group, Statement, Subject, Text};
 use crate::text_file::{Flaw, LineIndex, at};
 
 /// `{…} -- {…}` makes many links of few words.

@@ -4,11 +4,10 @@ mod flatten;
 mod syntax;
 
 use self::flatten::Flattened;
+use self::syntax::FORM;
 use super::attributed::Graph;
 use super::builder::Builder;
 use crate::text_file::{self, Flaw, at};
-
-const FORM: &str = "write a graph such as `graph { a -- b [latency=\"50ns\", bandwidth=\"200Gbps\"]; h [kind=host]; h -- a }`";
 
 /// Whether a file begins like such a file.
 pub fn begins(text: &str) -> bool {

@@ -12,6 +12,8 @@ use winnow::{ModalResult, Parser};
 
 use crate::text_file::{Flaw, LineIndex, at};
 
+pub const FORM: &str = "write a graph such as `graph { a -- b [latency=\"50ns\", bandwidth=\"200Gbps\"]; h [kind=host]; h -- a }`";
+
 /// Of braces, with the graph's own.
 const DEEPEST: u32 = 8;
 const KEYWORDS: [&str; 6] = ["strict", "graph", "digraph", "subgraph", "node", "edge"];
@@ -62,7 +64,7 @@ pub fn parse(text: &str) -> Result<Graph, Flaw> {
             }
             _ => format!("{found} follows the graph"),
         };
-        at(LineIndex::new(text).line_at(error.offset()), super::FORM)(problem)
+        at(LineIndex::new(text).line_at(error.offset()), FORM)(problem)
     })?;
     Ok(Graph { is_strict: strict.is_some(), is_directed, statements })
 }
