@@ -15,5 +15,6 @@
 **What failed.** The first version only confirmed the bounds and waited for bursts. Thirteen generated scenarios were held against plain runs of 60 and 180 ms, at 12% on either side of the answer, and four were still too low.
 In two, the stream's own backlog from the burst drained unevenly, so that some flows got slower while it shrank. In two, a lossy RoCE flow stalls for a whole timeout, so the backlog comes in lumps of hundreds of messages. `sweep/backlog.rs` is for both.
 Allowing for lumps only between two warm-ups was not enough: nearly every run was cut short by one, however long it had warmed up. With the same allowance within a run, one of those scenarios is found to carry 0.11, where its answer was 0.025. Plain runs carry 0.1, and not 0.2.
+That alone hid slight overloads, and gave 0.962 for 0.943. So growth that the allowance excuses is looked at again after a longer warm-up.
 
 **What is left.** Behind many ports that are 20 times slower than the sources, the answer is 0.365 for 0.412, where it was 0.308. A large network that loses packets is not followed through enough timeouts to judge single flows, and its answer says so.

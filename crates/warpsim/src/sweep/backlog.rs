@@ -12,6 +12,8 @@ pub(super) struct Backlog {
     pub of_bursts: u64,
     /// How many pile up at a source that waits for one timeout, if the run outlasts timeouts and goes on losing packets.
     pub stall: f64,
+    /// Whether the stream's went on to grow as under an overload, but by no more than such stalls explain.
+    pub is_in_doubt: bool,
 }
 
 impl Backlog {
