@@ -405,3 +405,80 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [An Ethernet fabric whose round trip passed 213 days made the program panic](bugs/round-trip-overflows.md)
 - [Forged frames made a worker panic at a checkpoint](bugs/forged-frames-stop-a-worker.md)
 - [A clock before 1975 stopped all commits](bugs/clock-before-1975.md)
+
+### Bugs of `0d4f9f07`
+
+- [A design that deadlocked, and a run that stopped early, met their expectations](bugs/a-deadlock-met-its-expectations.md)
+- [A colleague's folder led its reader to files outside it](bugs/a-folder-leads-its-reader-elsewhere.md)
+- [A late in-network job changed earlier rows of `messages`](bugs/a-late-reduction-changed-earlier-rows.md)
+- [A start committed before it had heard a listed machine that knew better](bugs/a-start-does-not-listen.md)
+- [A packet that was sent on a wrong guess got no anti-message](bugs/b0-a-guessed-packet-was-not-cancelled.md)
+- [A failure in a hop, a visit or a batch ended a run in another way than the handler's](bugs/b1-fast-paths-ended-runs-differently.md)
+- [`buffer_limited` was wrong both ways](bugs/buffer-limited-was-wrong-both-ways.md)
+- [A Chakra trace hung, or ran as another job](bugs/chakra-ranks-disagree.md)
+- [A checkpoint in another host's folder on the same disk was passed over](bugs/checkpoint-in-an-idle-folder.md)
+- [Collectives were several times slower than their links](bugs/collectives-far-from-the-wire.md)
+- [Credentials that `etcdctl` takes did not work](bugs/credentials-of-etcd.md)
+- [A damaged piece in a store sent the run back to zero](bugs/damage-in-a-store.md)
+- [Commits were announced with too few copies, racks or votes](bugs/epoch-keeps-its-copies.md)
+- [Errors of S3 were sorted wrongly](bugs/errors-of-s3.md)
+- [`explain` overflowed on long runs](bugs/explain-overflowed-on-long-runs.md)
+- [Figures were cut to fit, in silence](bugs/figures-cut-to-fit.md)
+- [Files that real tools write were refused](bugs/files-of-real-tools-refused.md)
+- [A Chakra trace before a very large one was no part of its job](bugs/first-chakra-trace-has-no-hash.md)
+- [A run whose name in its store changed took commits back](bugs/former-name-in-a-store-is-no-floor.md)
+- [A guest joined another run than the one that it named](bugs/guest-joins-another-run.md)
+- [Guests and departing hosts stopped a healthy run](bugs/guests-and-leavers-stop-a-run.md)
+- [Speculation took far more than `--memory` allows](bugs/h3-speculation-passed-its-memory-limit.md)
+- [Hosts disagreed about who was in the run, and it hung](bugs/hosts-disagree-on-the-roster.md)
+- [`idle_latency_ps` ignored connections in several planes](bugs/idle-latency-ignored-connections.md)
+- [Reductions in the network were 4 to 50 times too slow, or gave up](bugs/in-network-reduction-too-slow.md)
+- [Jobs were not those that were asked for](bugs/jobs-not-as-asked.md)
+- [Kept checkpoints left with the hosts that had them](bugs/kept-checkpoints-leave-with-a-host.md)
+- [A launcher's folder forgot its store, and could be restored only once](bugs/launchers-folder-forgets.md)
+- [A leader that its launcher could not hear went on leading](bugs/leader-without-a-login.md)
+- [What remains wrong with folders, locks and secrets](bugs/limits-of-folders-and-locks.md)
+- [A `commit` line grew old while it waited for room](bugs/line-grows-old-in-a-full-pipe.md)
+- [A link's speed or latency was dropped, or taken from the wrong place](bugs/link-ratings-by-looks.md)
+- [A link that stalled before its first line brought old commits](bugs/link-stalls-before-its-first-line.md)
+- [Flows waited while their whole path was idle](bugs/m1-stalls.md)
+- [Classes lost their priority, and links that no packet took changed results](bugs/m5-m7-classes-and-unused-links.md)
+- [A host with no run name printed below a later start](bugs/nameless-hosts-print-late.md)
+- [Nodes and cables of a topology file were merged, doubled or dropped](bugs/nodes-merged-or-dropped.md)
+- [A file's own numbers were taken for positions](bugs/numbers-taken-for-positions.md)
+- [An earlier run's folder took a run past `--until`](bugs/old-folder-takes-a-run-past-until.md)
+- [A host of 0.1.0 was said to have another secret](bugs/old-release-is-said-to-have-another-secret.md)
+- [Overloads by lists, services and scale-up traffic had no warning](bugs/overloads-had-no-warning.md)
+- [`--overwrite` left a run whose files were dated in the future](bugs/overwrite-goes-by-a-files-date.md)
+- [A removal that failed left a folder that `--overwrite` refused for good](bugs/overwrite-ignores-a-failed-removal.md)
+- [`--overwrite` removed a launched run whose hosts were at work](bugs/overwrite-removes-a-run-that-goes-on.md)
+- [A partial result had the tables of another time, or replaced a later one](bugs/partial-results-and-their-tables.md)
+- [A password in a URL reached messages and logs](bugs/passwords-in-urls.md)
+- [Python calls that keep other checkpoints shared a folder](bugs/python-calls-shared-a-folder.md)
+- [Readers took another run's figures for a folder's own](bugs/readers-believe-another-runs-figures.md)
+- [A refused `--overwrite` had already removed the old result](bugs/refused-overwrite-removes-the-result.md)
+- [A refused search had removed the earlier answer](bugs/refused-search-removes-the-answer.md)
+- [A run that was stopped, and launched on fewer machines, computed from zero](bugs/relaunch-on-other-machines.md)
+- [Another name or a rack on a line lost the checkpoint](bugs/renamed-line-loses-the-checkpoint.md)
+- [`saturate` believed runs that were too short](bugs/saturate-believed-short-runs.md)
+- [Many outages or ignored keys took quadratic time to read](bugs/scenarios-took-quadratic-time-to-read.md)
+- [Hosts could not be launched from a file system without hard links](bugs/secret-needs-hard-links.md)
+- [A sequential run's checkpoint was found only by host 0](bugs/sequential-checkpoint-not-found.md)
+- [Sizes were read a thousand times too small](bugs/sizes-a-thousand-times-too-small.md)
+- [An etcd that was slow for all stopped every commit](bugs/slow-etcd-stops-commits.md)
+- [A Slurm job with `--gpus` started no host](bugs/slurm-job-with-gpus.md)
+- [Slurm nodes with some names had no rack](bugs/slurm-racks-are-lost.md)
+- [Small topology files took exponential or quadratic time](bugs/small-topology-files-cost-too-much.md)
+- [Stored results did not open, and a sweep wrote over its stored tables](bugs/stored-results-do-not-open.md)
+- [Sweeps failed sound runs, or said the wrong thing of them](bugs/sweeps-failed-sound-runs.md)
+- [The sequential reference shared a fast path with what it checks](bugs/t3-the-reference-took-hops.md)
+- [Differential tests passed after a crash, and one failed a sound run](bugs/tests-that-hid-crashes.md)
+- [The bisection counted dark and slow links at their full rate](bugs/the-bisection-counted-dark-and-slow-links.md)
+- [`--help` left out exit status 4](bugs/the-help-left-out-status-4.md)
+- [The report held every sample in memory](bugs/the-report-held-every-sample.md)
+- [The report and `explain` left out faults, windows and runs](bugs/the-report-left-out-faults-and-runs.md)
+- [Of two columns for one thing, one was dropped in silence](bugs/two-columns-for-one-thing.md)
+- [Edited reports and users' folders were removed by their names](bugs/users-files-are-removed-by-their-names.md)
+- [`verify` passed wrong partial results, wrong tables and lost files](bugs/verify-passed-wrong-partial-files.md)
+- [`verify --windows` failed a sound what-if](bugs/verify-windows-failed-a-sound-what-if.md)
+- [What was true of one start was believed after it](bugs/word-outlives-its-start.md)
