@@ -16,4 +16,4 @@
 
 **It also caused a bug.** The same test found that at `--until` the files held up the parts of `partial.json`, so that over a slow link there was none. Now the launcher publishes before it asks for any file:
 `stops::the_partial_result_is_published_before_the_checkpoint_is_gathered`. It also asks another host for a file whose sender is lost or can't read it,
-and hosts prune nothing for 10 s after a signal, since a distant launcher's order to stop came too late. Those two have no test here yet.
+and hosts prune nothing for 10 s after a signal, since a distant launcher's order to stop came too late. That alone was not enough, so a host that has pruned the checkpoint offers the next. Those have no test here yet.

@@ -51,6 +51,14 @@ pub(super) fn offer(
         launchers.broadcast(&HostMessage::Transfer(transfer));
         launchers.flush()
     };
+    // By the time that a distant launcher's order comes, later checkpoints may have taken its place.
+    let held = BTreeSet::from_iter(disk.listing().into_iter().flatten().map(|file| file.checkpoint));
+    let Some(&checkpoint) = held
+        .get(&checkpoint)
+        .or(held.iter().find(|later| later.time > checkpoint.time && later.epoch == checkpoint.epoch))
+    else {
+        return;
+    };
     if Holdings::of(disk, checkpoint).is_ok_and(|holdings| send(Transfer::Offer(holdings))) {
         let read = |id| Transfer::File(id, disk.get(id).ok().map(|file| file.bytes().to_vec().into()));
         let mut asked_at = Instant::now();

@@ -99,7 +99,7 @@ impl Gathering {
 
     /// The files to ask each host for, of those that nobody has sent or is sending.
     fn choose(&mut self, checkpoint: CheckpointId) -> Outcome<BTreeMap<HostId, Vec<FileId>>> {
-        self.offers.retain(|_, offer| offer.commit.checkpoint == checkpoint);
+        self.offers.retain(|_, offer| offer.commit.time() >= checkpoint.time);
         let mut wanted = BTreeMap::<_, Vec<_>>::new();
         let Some(commit) = self.offers.values().next().map(|offer| offer.commit.clone()) else {
             return Ok(wanted);
@@ -120,7 +120,9 @@ impl Gathering {
         }
         if let State::Receiving(receipt) = &mut self.state {
             receipt.asked.retain(|_, host| self.offers.contains_key(host));
-            for (&host, offer) in &self.offers {
+            for (&host, offer) in
+                self.offers.iter().filter(|(_, it)| it.commit.checkpoint == receipt.commit.checkpoint)
+            {
                 for &id in offer.files.difference(&receipt.received) {
                     receipt.asked.entry(id).or_insert_with(|| {
                         wanted.entry(host).or_default().push(id);
