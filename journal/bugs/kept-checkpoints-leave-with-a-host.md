@@ -9,3 +9,5 @@
 **Test.** `rosters::a_host_that_leaves_hands_over_the_checkpoints_that_are_kept`.
 
 **Cost.** With that flag a hand-over copies more, still within 60 s, and a spare that leaves ends the epoch.
+
+**What is left.** An independent test found that they are not handed over once the run has gone on without the flag. `rosters::kept_checkpoints_are_handed_over_though_…` is expected to fail.

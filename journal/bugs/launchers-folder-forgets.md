@@ -9,3 +9,5 @@
 **Test.** `stops::a_launchers_folder_remembers_its_store_though_no_host_shares_it` and `one_backup_of_a_launchers_folder_can_be_restored_twice`, which fail with 0d4f9f07.
 
 **Cost.** One more file in `DIR/launcher`.
+
+**The first fix fell short.** A launcher that attached to running hosts heard no note, as an independent test found. Hosts now replay their last. Test: `stops::a_launcher_that_attaches_is_told_which_store_to_remember`.

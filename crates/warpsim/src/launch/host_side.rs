@@ -263,7 +263,10 @@ fn send_partial_result(
 fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
     match status.status {
         Status::Files(_) => !is_local,
-        Status::Announcement(Announcement::Notice(_)) | Status::EpochOver | Status::Roster(..) => true,
+        Status::Announcement(Announcement::Notice(_))
+        | Status::EpochOver
+        | Status::Roster(..)
+        | Status::Remember(_) => true,
         Status::HandingOver => false,
         _ => status.source != Source::Follower,
     }

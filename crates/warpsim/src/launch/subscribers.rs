@@ -18,8 +18,9 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Places in [`State::replay`].
 const HEARTBEAT: usize = 0;
-const PROCESSES: usize = 1;
-const LAST_COMMIT: usize = 2;
+const AUTHORITY: usize = 1;
+const PROCESSES: usize = 2;
+const LAST_COMMIT: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Subscribers {
@@ -60,8 +61,8 @@ impl Output {
 #[derive(Default)]
 struct State {
     queues: Vec<(mpsc::Sender<Output>, JoinHandle<()>)>,
-    /// What a new subscriber gets first: a heartbeat, the epoch's processes, and the commit that it last made or resumed from.
-    replay: [Option<Arc<str>>; 3],
+    /// What a new subscriber gets first: a heartbeat, what it is to remember, the epoch's processes, and the commit that it last made or resumed from.
+    replay: [Option<Arc<str>>; 4],
     /// Since when it is known that another start of the run may overtake this one. That commit is then left out, and messages
     /// come with a [`HostMessage::Clock`] that counts from this.
     overtakable_since: Option<Instant>,
@@ -117,6 +118,7 @@ impl Subscribers {
         state.queues.retain(|(lines, _)| lines.send(Output::Line(sent.clone())).is_ok());
         let place = match message {
             HostMessage::Heartbeat => HEARTBEAT,
+            HostMessage::Status(StatusEvent { status: Status::Remember(_), .. }) => AUTHORITY,
             HostMessage::Status(StatusEvent { status: Status::Announcement(announcement), source }) => {
                 match announcement {
                     // The other hosts may have passed a minority too.

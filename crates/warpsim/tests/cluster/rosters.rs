@@ -109,11 +109,27 @@ fn a_launched_host_hands_over_at_sigterm_though_the_checkpoint_takes_over_ten_se
 
 #[test]
 fn a_host_that_leaves_hands_over_the_checkpoints_that_are_kept() {
+    hand_over_kept_checkpoints(|_| {});
+}
+
+/// Expected to fail: a listing does not say which checkpoints are kept, so only the flag has them handed over.
+#[test]
+#[should_panic(expected = "some were not handed over")]
+fn kept_checkpoints_are_handed_over_though_the_run_has_gone_on_without_the_flag() {
+    hand_over_kept_checkpoints(|site| {
+        site.cut_power();
+        site.flags.clear();
+        site.start_all();
+    });
+}
+
+fn hand_over_kept_checkpoints(meanwhile: fn(&mut Site)) {
     let mut site = Site::new(Wiring::loopback(4));
     site.flags = "--keep-checkpoints".into();
     site.start_all();
     let first = format!("{:020}", site.committed());
     (0..3).for_each(|_| site.await_commit());
+    meanwhile(&mut site);
     signal(&site.pid(3), Signal::TERM);
     assert_eq!(site.await_exit(3), Some(1));
     let [files @ .., handed_over] = [0, 1, 2, 3].map(|host| {
@@ -127,7 +143,7 @@ fn a_host_that_leaves_hands_over_the_checkpoints_that_are_kept() {
     });
     assert!(
         !handed_over.is_empty() && files.iter().all(|files| files.is_superset(&handed_over)),
-        "{files:?}"
+        "some were not handed over: {files:?}"
     );
     site.finish();
 }

@@ -171,3 +171,18 @@ fn the_partial_result_is_published_before_the_checkpoint_is_gathered() {
     };
     assert!(written("partial.json") <= written("gathered/machines"));
 }
+
+#[test]
+fn a_launcher_that_attaches_is_told_which_store_to_remember() {
+    let mut site = Site::new(Wiring::loopback(2));
+    site.flags = format!("--store {}", site.path("store").display());
+    launch(&mut site, "2", "");
+    site.await_commit();
+    site.kill(0);
+    let memory = site.disk(0).join("launcher/authority.json");
+    fs::remove_file(&memory).unwrap();
+    launch(&mut site, "2", "");
+    site.await_commit();
+    assert!(fs::read_to_string(memory).is_ok_and(|text| text.contains("Store")));
+    site.finish();
+}
