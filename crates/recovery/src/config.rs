@@ -4,24 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use warpsim_catalog::RunId;
 use warpsim_engine::partition::Outlook;
 use warpsim_model::{Segment, Time};
 
-use crate::{AuthorityKind, HostId, HostsFile, Memory, Roster};
+use crate::{AuthorityKind, HostId, HostsFile, Location, Memory, Roster};
 
 /// On how many machines each file of a commit is kept.
 pub const COPIES: usize = 3;
-
-/// What a host may fail together with. Machines and racks are named by their first hosts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Location {
-    /// Its machine.
-    pub machine: HostId,
-    /// Its rack. One that is not known may be any, so it counts as none.
-    pub rack: Option<HostId>,
-}
 
 /// How far apart some copies are: on how many hosts, machines and racks, each counted only as far as a commit needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

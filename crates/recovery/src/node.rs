@@ -9,11 +9,11 @@ use warpsim_catalog::EpochId;
 
 use crate::authority::Knowledge;
 use crate::context::Context;
+use crate::laggards::Laggards;
 use crate::leader::Leader;
 use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Reach, Signal, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
-use crate::roster::Laggards;
 use crate::shutdown::Shutdown;
 use crate::sickness::eviction::Penalty;
 use crate::sickness::reach::Candidate;

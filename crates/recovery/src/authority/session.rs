@@ -13,9 +13,9 @@ use super::store::Store;
 use super::witnesses::Witnesses;
 use super::{Authority, AuthorityKind, Heard, Holdup, Latest, take_over};
 use crate::context::Context;
+use crate::host_names::name_some;
 use crate::leader::epoch::{Epoch, Standing};
 use crate::leader::followers::Followers;
-use crate::leader::waiting::name_some;
 use crate::message::Status;
 use crate::{Config, HostId};
 

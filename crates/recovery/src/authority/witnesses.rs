@@ -12,9 +12,9 @@ use warpsim_model::Time;
 
 use super::{AuthorityKind, Holdup, Knowledge, Memory};
 use crate::context::Context;
+use crate::host_names::name_some;
 use crate::leader::attendance::Attendance;
 use crate::leader::followers::Followers;
-use crate::leader::waiting::name_some;
 use crate::message::Status;
 use crate::{Config, HostId, timeouts};
 

@@ -11,7 +11,7 @@ pub(crate) mod slowdown;
 mod spares;
 mod supervision;
 mod view_change;
-pub(crate) mod waiting;
+mod waiting;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -6,20 +6,12 @@ use warpsim_catalog::{CommitDelta, EpochId};
 use warpsim_model::Time;
 
 use crate::context::Context;
+use crate::host_names::name_some;
 use crate::leader::epoch::Epoch;
 use crate::leader::followers::Followers;
 use crate::leader::view_change::ViewChange;
 use crate::message::{Activity, Work};
 use crate::{HostId, timeouts};
-
-/// How many hosts are named.
-const NAMED: usize = 5;
-
-pub(crate) fn name_some(hosts: &[HostId]) -> String {
-    let mut names = Vec::from_iter(hosts.iter().take(NAMED).map(HostId::to_string));
-    names.extend((hosts.len() > NAMED).then(|| format!("and {} more", hosts.len() - NAMED)));
-    names.join(", ")
-}
 
 /// A step that some hosts have yet to take.
 pub(crate) struct Wait {

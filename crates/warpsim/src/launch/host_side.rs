@@ -18,9 +18,10 @@ use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, Simulation, note_laun
 use warpsim_store::{FileId, is_absent};
 use warpsim_transport::Secret;
 
-use super::checkpoint_transfer::{self, Transfer};
+use super::checkpoint_transfer;
 use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
 use super::grace_period::GracePeriod;
+use super::holdings::Transfer;
 use super::protocol::{self, HostConfig, HostMessage, Update};
 use super::starts::{Login, Starts};
 use super::subscribers::Subscribers;

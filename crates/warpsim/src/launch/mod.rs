@@ -8,10 +8,10 @@
 //! | --- | --- |
 //! | keeping hosts running | `fleet`, `hosts_file`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
 //! | showing their lines | `lines`, `recorder`, `link_lag`, `waits` |
-//! | ending the run | `endings`, `download`, `gathering`, `signals`, `shutdown` |
+//! | ending the run | `endings`, `download`, `gathering`, `gathered`, `signals`, `shutdown` |
 //! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period`, `checkpoint_transfer` |
 //! | what `--overwrite` must know | `trial_login` |
-//! | both sides | `protocol` |
+//! | both sides | `protocol`, `holdings` |
 
 mod checkpoint_transfer;
 mod control_socket;
@@ -19,8 +19,10 @@ mod download;
 mod endings;
 mod failures;
 mod fleet;
+mod gathered;
 mod gathering;
 mod grace_period;
+mod holdings;
 mod host_side;
 mod hosts_file;
 mod lines;
@@ -46,8 +48,8 @@ use std::time::{Duration, Instant};
 
 use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
-use gathering::Gathering;
-pub(crate) use gathering::link_gathered_checkpoint;
+use gathered::Gathering;
+pub(crate) use gathered::link_gathered_checkpoint;
 pub(crate) use host_side::run_host;
 use hosts_file::HostsFile;
 use outage::OutageTimer;

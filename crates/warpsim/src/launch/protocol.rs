@@ -18,7 +18,7 @@ use warpsim_recovery::{Ending, Memory};
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
-use super::checkpoint_transfer::{Holdings, Transfer};
+use super::holdings::{Holdings, Transfer};
 use super::starts::Login;
 use crate::overwrite_order::Overwrite;
 use crate::partial::Contribution;
