@@ -116,8 +116,10 @@ fn guests_whose_workers_crash_do_not_end_the_run_however_many_they_are() {
 #[test]
 fn the_authority_that_a_guest_remembers_from_an_earlier_run_is_not_waited_for() {
     let mut world = with_guests(1, 3, launched(4));
-    world.boot_all();
+    world.list_only(0..3);
     world.run_for(10 * SECOND);
+    world.boot_all();
+    world.run_for(5 * SECOND);
     world.cut_power();
     (0..3).for_each(|host| world.destroy(HostId(host)));
     world.run_for(SECOND);

@@ -137,10 +137,12 @@ fn a_launcher_listens_though_some_hosts_have_outlived_the_last_start() {
     let mut world = under_way(endless(Starter::ForgetfulLauncher, 7));
     let old_disks = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.clone()));
     world.cut_off(&hosts([0, 1, 2]));
+    world.launcher.lost_logins = hosts([0, 1, 2]).into();
     world.run_for(60 * SECOND);
     (3..7).for_each(|host| world.crash(HostId(host)));
     world.run_for(SECOND);
     world.cuts.clear();
+    world.launcher.lost_logins.clear();
     world.relaunch();
     for host in hosts([3, 4, 5]) {
         world.machines[host.index()].disk = old_disks[host.index()].clone();
