@@ -11,3 +11,5 @@
 **Cost.** Rows are written twice, side by side, and take room in DIR. A host that is short of room keeps no more spares, and says so. The leader reads up to 8 MiB a second from the store.
 
 Reading again, with no spare, was not built. Only two checkpoints are kept, so even damage that is found at once would cost the whole run. Checkpoint files have no spare: the loss of one costs the work since the one before.
+
+**Checked independently.** Hosts that sent a launcher their rows at `--until` read only the store, so a damaged piece cost the tables. They now fall back on their spares, and mend the store: `a_launcher_gets_its_tables_at_until_though_a_piece_is_damaged_in_the_store`.

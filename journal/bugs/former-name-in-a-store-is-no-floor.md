@@ -11,3 +11,5 @@
 **Cost.** One more listing for each other part, at the start. A copy of a folder counts as the same run as its original unless it is given a `--run-name`.
 
 **Still open.** A clone of a whole disk prunes the original's checkpoints, and a run that has lost its disk leaves some behind. Each is an expected failure in that file, and neither was attempted.
+
+**Checked independently.** A leader with an empty disk looked for no former ids, so commits waited for good. Every leader now looks: `a_run_under_a_new_name_commits_though_its_leader_has_an_empty_disk`.

@@ -34,12 +34,10 @@ where
 /// its store, and announces nothing below that commit. But a `--run-name` of its own makes it another run from here on.
 pub(crate) async fn ids(context: &Context, all: &SharedStore) -> BTreeMap<RunId, Time> {
     let (mut ids, mut failed, memory) = (BTreeMap::new(), Vec::new(), &context.config.memory);
-    if !memory.is_empty() {
-        for part in persist(context, || all.runs()).await.unwrap_or_default() {
-            match ids_in(context, &part).await {
-                Ok(found) => ids.extend(found),
-                Err(_) => failed.push(part),
-            }
+    for part in persist(context, || all.runs()).await.unwrap_or_default() {
+        match ids_in(context, &part).await {
+            Ok(found) => ids.extend(found),
+            Err(_) => failed.push(part),
         }
     }
     for part in failed {

@@ -250,9 +250,21 @@ fn send_partial_result(
         send(Contribution::Part(part));
     }
     if !is_local && let Ok(commit) = stores.commit(checkpoint) {
-        let ids = commit.rows.iter().flat_map(|pieces| pieces.ids()).filter(|id| is_mine(id.rank));
-        let read = |id| {
-            Some(Contribution::Piece(id, stores.get(FileId::Piece(id)).ok()?.rows().ok()?.to_vec().into()))
+        let disk = Stores::of_host(folder, &settings.job)?;
+        let spares = disk.pieces().unwrap_or_default();
+        let ids = commit.rows.iter().flat_map(|pieces| pieces.ids());
+        let ids = ids.filter(|id| is_mine(id.rank) || spares.contains(id));
+        let read = |id: warpsim_catalog::PieceId| {
+            let piece = match stores.get(FileId::Piece(id)) {
+                Ok(piece) => is_mine(id.rank).then_some(piece)?,
+                Err(error) => {
+                    let spare = disk.get(FileId::Piece(id)).ok()?;
+                    display::warn(&format!("{error}; its spare is used"));
+                    _ = stores.put(&spare);
+                    spare
+                }
+            };
+            Some(Contribution::Piece(id, piece.rows().ok()?.to_vec().into()))
         };
         [Contribution::Record(commit.clone())].into_iter().chain(ids.filter_map(read)).all(send);
     }

@@ -31,6 +31,18 @@ fn an_old_copy_of_a_folder_prints_nothing_below_the_last_commit_under_its_former
 }
 
 #[test]
+fn a_run_under_a_new_name_commits_though_its_leader_has_an_empty_disk() {
+    let mut site = Site::new(Wiring::loopback(2));
+    assert_eq!(run(&mut site, 1, "--until 20us"), Some(0));
+    site.flags = format!("--store {}", site.path("store").display());
+    (0..2).for_each(|host| site.start(host));
+    site.wait_until("it commits", |site| {
+        assert!(!site.stderr().contains("is found again"));
+        (site.committed() > 20_000_000).then_some(())
+    });
+}
+
+#[test]
 fn a_moved_run_that_is_past_its_until_computes_nothing_again() {
     let mut site = Site::new(Wiring::loopback(1));
     assert_eq!(run(&mut site, 0, "--until 20us"), Some(0));

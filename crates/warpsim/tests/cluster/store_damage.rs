@@ -55,3 +55,19 @@ fn no_commit_is_computed_again_if_the_store_damages_or_loses_a_piece_just_before
         assert!(!site.has_recomputed() || site.logged_start(0) >= committed);
     }
 }
+
+#[test]
+fn a_launcher_gets_its_tables_at_until_though_a_piece_is_damaged_in_the_store() {
+    if !crate::site::has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(2));
+    site.overrides.push(r#"output.records=["events"]"#);
+    for until in [10, 20] {
+        pieces_in(&site.path("store")).iter().for_each(flip_a_bit);
+        site.flags = format!("--store {} --until {until}us", site.path("store").display());
+        crate::launcher::launch_on_own_disks(&mut site);
+        assert_eq!(site.await_exit(0), Some(0));
+        assert!(site.disk(0).join("tables/events.parquet").exists());
+    }
+}
