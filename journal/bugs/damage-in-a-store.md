@@ -13,3 +13,6 @@
 Reading again, with no spare, was not built. Only two checkpoints are kept, so even damage that is found at once would cost the whole run. Checkpoint files have no spare: the loss of one costs the work since the one before.
 
 **Checked independently.** Hosts that sent a launcher their rows at `--until` read only the store, so a damaged piece cost the tables. They now fall back on their spares, and mend the store: `a_launcher_gets_its_tables_at_until_though_a_piece_is_damaged_in_the_store`.
+Spares also filled the disk of a run that was often restarted, since each start counted only its own. Earlier ones now count, and hosts that share a disk share its room. `the_spares_of_earlier_starts_are_counted` tests only the count.
+
+**Still open.** A piece whose writer's disk is gone gets no new spare: `pieces_that_a_run_takes_over_from_its_store_get_spares`.

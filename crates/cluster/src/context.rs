@@ -84,7 +84,7 @@ pub(crate) struct StoreHealth {
     /// Set by any request that fails, and cleared by the disk's probe.
     pub is_failing: AtomicBool,
     /// The size of the pieces that it has put there, and whether its disk lacks a spare of any.
-    pub spare_bytes: AtomicU64,
+    pub spare_bytes: tokio::sync::OnceCell<AtomicU64>,
     pub lacks_spares: AtomicBool,
 }
 

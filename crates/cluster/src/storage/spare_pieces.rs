@@ -1,11 +1,13 @@
 //! Every later checkpoint lists a piece, so the loss of one would send a run back to zero. A shared store has only one copy.
 //! Its writer therefore keeps a spare on its own disk, from which the [scrub](super::scrub) or the next epoch replaces it.
 
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use warpsim_recovery::Failure;
-use warpsim_store::DataFile;
+use warpsim_store::{DataFile, FileId, Store};
 
+use crate::Folder;
 use crate::context::{Context, offload};
 use crate::storage::hangs;
 
@@ -20,13 +22,13 @@ pub(crate) async fn keep(context: &Context, piece: &DataFile) -> Result<(), Fail
     let (health, out, bytes) =
         (&context.store_health, context.settings.out.clone(), piece.bytes().len() as u64);
     let write = async {
-        let wanted = (health.spare_bytes.fetch_add(bytes, Relaxed) + bytes) * ROOM_FACTOR;
-        match offload(move || rustix::fs::statvfs(&out)).await {
-            Ok(disk) if disk.f_bavail.saturating_mul(disk.f_frsize) < wanted => {
-                Err("its disk has too little room".into())
-            }
-            _ => context.disk.put(piece).await.map_err(|error| error.to_string()),
+        let kept =
+            health.spare_bytes.get_or_init(|| async { size_of_spares(&context.disk).await.into() }).await;
+        let wanted = (kept.fetch_add(bytes, Relaxed) + bytes) * ROOM_FACTOR;
+        if offload(move || share_of_room(&out)).await.is_some_and(|room| room < wanted) {
+            return Err("its disk has too little room".into());
         }
+        context.disk.put(piece).await.map_err(|error| error.to_string())
     };
     let task = format!("write {}", context.disk.name_of(piece.id()));
     if let Err(why) = hangs::limit(context, &task, bytes, write).await.map_err(|hung| hung.blame(context))?
@@ -35,4 +37,34 @@ pub(crate) async fn keep(context: &Context, piece: &DataFile) -> Result<(), Fail
         context.notice(format!("some rows of {} have no copy but the one in --store: {why}", context.me));
     }
     Ok(())
+}
+
+/// The bytes of those that earlier starts have left.
+async fn size_of_spares(disk: &Store) -> u64 {
+    let mut bytes = 0;
+    for piece in disk.pieces().await.unwrap_or_default() {
+        bytes += disk.size_of(FileId::Piece(piece)).await;
+    }
+    bytes
+}
+
+/// The disk's free bytes, divided among the hosts that have their folders there.
+fn share_of_room(out: &Path) -> Option<u64> {
+    let (disk, hosts) = (rustix::fs::statvfs(out).ok()?, Folder::all(out).map_or(1, |all| all.len().max(1)));
+    Some(disk.f_bavail.saturating_mul(disk.f_frsize) / hosts as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use warpsim_catalog::{EpochId, PieceRange};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_spares_of_earlier_starts_are_counted() {
+        let folder = tempfile::tempdir().unwrap();
+        let piece = DataFile::of_rows(PieceRange::empty(EpochId(1), 0).next(), vec![0; 100]);
+        Store::folder(folder.path()).unwrap().put(&piece).await.unwrap();
+        assert_eq!(size_of_spares(&Store::folder(folder.path()).unwrap()).await, piece.bytes().len() as u64);
+    }
 }

@@ -71,3 +71,21 @@ fn a_launcher_gets_its_tables_at_until_though_a_piece_is_damaged_in_the_store() 
         assert!(site.disk(0).join("tables/events.parquet").exists());
     }
 }
+
+fn run_alone(site: &mut Site, until: &str) {
+    site.overrides = vec![r#"output.records=["events"]"#];
+    site.flags = format!("--store {}", site.path("store").display());
+    site.run(&["--workers", "1", "--until", until]);
+    assert_eq!(site.await_exit(0), Some(0));
+}
+
+/// Expected to fail: only a piece's writer keeps a spare, so none is made again after its disk is lost.
+#[test]
+#[should_panic(expected = "a piece has no spare")]
+fn pieces_that_a_run_takes_over_from_its_store_get_spares() {
+    let mut site = Site::new(Wiring::loopback(1));
+    run_alone(&mut site, "10us");
+    fs::remove_dir_all(site.disk(0)).unwrap();
+    run_alone(&mut site, "20us");
+    assert!(pieces_in(&site.disk(0)).len() == pieces_in(&site.path("store")).len(), "a piece has no spare");
+}
