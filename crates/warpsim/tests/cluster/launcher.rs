@@ -190,6 +190,15 @@ fn a_new_run_is_refused_if_its_hosts_find_one_machine_under_two_names() {
 
 #[test]
 fn overwriting_also_clears_the_disks_of_launched_hosts() {
+    overwrite_on_own_disks_after("true");
+}
+
+#[test]
+fn overwriting_clears_a_disk_whose_files_are_dated_in_the_future() {
+    overwrite_on_own_disks_after("touch -d tomorrow disk-of-*/job.json");
+}
+
+fn overwrite_on_own_disks_after(script: &str) {
     if !has_root() {
         return;
     }
@@ -199,29 +208,15 @@ fn overwriting_also_clears_the_disks_of_launched_hosts() {
         launch_on_own_disks(&mut site);
         site.remove_pause_file();
         assert_eq!(site.await_exit(0), Some(0), "{}", site.stderr());
+        assert!(
+            Command::new("sh").args(["-c", script]).current_dir(site.path("")).status().unwrap().success()
+        );
     }
     let job = |folder: std::path::PathBuf| fs::read(folder.join("job.json")).unwrap();
     let disks = fs::read_dir(site.path("")).unwrap().map(Result::unwrap);
     let mut disks =
         disks.filter(|disk| disk.file_name().to_string_lossy().starts_with("disk-of-")).peekable();
     assert!(disks.peek().is_some() && disks.all(|disk| job(disk.path()) == job(site.disk(0))));
-}
-
-#[test]
-fn overwriting_clears_a_disk_whose_files_are_dated_in_the_future() {
-    if !has_root() {
-        return;
-    }
-    let mut site = Site::new(Wiring::loopback(3));
-    for flags in ["--set seed=77", "--overwrite"] {
-        site.flags = flags.into();
-        launch_on_own_disks(&mut site);
-        site.remove_pause_file();
-        assert_eq!(site.await_exit(0), Some(0), "{}", site.stderr());
-        let mut touch = Command::new("sh");
-        touch.args(["-c", "touch -d tomorrow disk-of-*/job.json"]).current_dir(site.path(""));
-        assert!(touch.status().unwrap().success());
-    }
 }
 
 #[test]

@@ -78,3 +78,33 @@ fn a_copy_of_hard_links_can_be_run_while_its_original_is() {
     desk.shell("mkdir copy; ln out/job.json out/.lock copy");
     desk.run("--workers 1 --out copy");
 }
+
+// Expected to fail: a report holds each verdict against its folder's job, but not that job against the sweep's list.
+#[test]
+#[should_panic(expected = "another run is drawn")]
+fn a_sweeps_report_draws_no_run_that_was_put_in_the_place_of_its_own() {
+    let desk = Desk::new();
+    desk.call("sweep design.toml --seeds 1 --workers 1 --out out").ends_with(0, "");
+    desk.run("--set seed=7 --sequential --out other");
+    desk.shell("set out/runs/*; rm -r $1; mv other $1");
+    assert_ne!(desk.call("report out").status, Some(0), "another run is drawn");
+}
+
+// Expected to fail: the trial of a launch does not look at the hosts' own disks.
+#[test]
+#[should_panic(expected = "the result is gone")]
+fn overwriting_removes_nothing_if_a_host_refuses_its_own_disk() {
+    assert!(has_root(), "without root it is assumed that the result is gone");
+    let desk = Desk::new();
+    desk.run("--sequential --out out");
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.write("disk/result.json", "the user's");
+    desk.write(
+        "login",
+        "#!/bin/sh\nexec unshare --mount sh -c 'mount --bind disk out; exec \"$@\"' - \"$@\"",
+    );
+    desk.shell("install login launch");
+    desk.call("run design.toml --set seed=2 --overwrite --out out --hosts hosts.txt --launch ./launch")
+        .ends_with(2, "");
+    assert!(desk.path("out/result.json").exists(), "the result is gone");
+}
