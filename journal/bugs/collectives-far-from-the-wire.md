@@ -8,10 +8,14 @@
 | Scale-up switches made a `direct` all-to-all six times slower than its links. | All of a server's ranks sent to the same far rank first. | Each takes a server at a time, from its own place there. | `a_direct_alltoall_among_servers_takes_the_time_of_what_leaves_a_server` |
 | The default all-to-all among servers was `pairwise`, and as slow. | Its estimate had local steps, though some rank crosses in each, and `direct` had a fitted penalty. | Every step counts as far, and the penalty is gone. | `the_default_alltoall_among_servers_takes_the_time_of_what_leaves_a_server` |
 | Ranks that were dealt round their endpoints got a ring, five times too slow. | The estimate took ranks to be in blocks. | It counts the runs on an endpoint, and sees which swaps stay there. | `the_default_allreduce_suits_ranks_that_are_dealt_round_their_endpoints` |
-| A tree with one fast uplink counted as tapered. | Crowding counted links. | It weighs each by its bandwidth. | `the_default_takes_no_tree_with_few_fast_uplinks_for_a_tapered_one` |
+| A tree with one fast uplink counted as tapered. | Crowding counted links. | One that is faster than an endpoint's counts for less. | `the_default_takes_no_tree_with_few_fast_uplinks_for_a_tapered_one` |
 
 **Cost.** These figures move, and so may the default algorithm wherever tiers differ in bandwidth.
 In `examples/simai.toml` the full tree now waits 400 µs and not 727, so a taper of 4:1 costs 3.6 times and not twice. Its test asks for that, within the same 5%.
+
+**Checked independently.** Two defaults had become 1.6 times slower. Hops within a server that has no switch were taken to be free, and a slow link counted for more, which overstated the crowding of a small group.
+Both are mended: `the_default_takes_no_hop_within_a_server_that_has_no_switch_for_free`, `the_default_of_two_ranks_overrates_no_slow_link_between_them`.
+Random scenarios with several ranks on an endpoint gave three more defaults that are 1.5 to 1.7 times too slow. Those were not looked into.
 
 ## Not fixed: the double tree's lockstep
 

@@ -11,4 +11,5 @@
 | Four ranks on an endpoint each sent the whole vector. | Servers with no switch turned all sharing off. | An endpoint's ranks still share it out. | `the_ranks_of_an_endpoint_send_the_vector_over_its_link_once` |
 
 **Cost.** Credit routers with `router.reduction` leave the fast path, and planning a tree in a crowded fabric takes up to 32 times as long. Neither was timed.
+A turn is one packet, so small messages beside a reduction now get little of a credit router's link, as on Ethernet: an independent test's thousand of 64 B took 342 µs, and had taken 16.
 Trees are still planned one after another, so a later one may have to share a link that a joint plan would have left free.

@@ -279,8 +279,9 @@ impl<'a> Blueprint<'a> {
         let forwarding = forwarder.and(servers.scale_up).map_or(Time::ZERO, |switch| switch.latency);
         let in_links: f64 = path.iter().map(|&link| links[link].latency.0 as f64).sum();
         let in_routers: f64 = path.iter().rev().skip(1).map(|&link| links[link].delay.0 as f64).sum();
-        // A link that is twice as fast as the endpoint's own counts as half a hop.
-        let weight = |&link| links[path[0]].bandwidth.0 as f64 / links[link].bandwidth.0 as f64;
+        // A link that is twice as fast as the endpoint's own counts as half a hop. A slower one counts as one, since
+        // this takes every endpoint to send, which overstates the crowding of a small group.
+        let weight = |&link| (links[path[0]].bandwidth.0 as f64 / links[link].bandwidth.0 as f64).min(1.0);
         let (shape, hops): (_, f64) = (topology.shape(), path.iter().skip(1).rev().skip(1).map(weight).sum());
         let flows_on_link = f64::from(shape.endpoints) * hops / (2.0 * shape.links.max(1) as f64);
         let crowding = flows_on_link * f64::from(placement.planes);

@@ -80,3 +80,32 @@ fn a_direct_alltoall_among_servers_takes_the_time_of_what_leaves_a_server() {
         );
     }
 }
+
+fn assert_default_is_near(study: &Study, packets: u64, keys: &str, algorithm: &str) {
+    let named = time(study, "allreduce", packets, &format!("{keys}, algorithm = '{algorithm}'"));
+    let default = time(study, "allreduce", packets, keys);
+    assert!(default < 1.2 * named, "{default} against {named}");
+}
+
+#[test]
+fn the_default_takes_no_hop_within_a_server_that_has_no_switch_for_free() {
+    let study = Study::whole(
+        "topology = { kind = 'clos', children = [4, 4], parents = [1, 4] }
+         links = { bandwidth = '100Gbps', latency = { endpoint = '100ns', global = '500ns' } }
+         router = { kind = 'ethernet', delay = '300ns' }
+         transport.kind = 'roce'
+         servers.endpoints = 8",
+    );
+    assert_default_is_near(&study, 3500, ", ranks_per_endpoint = 4", "ring");
+}
+
+#[test]
+fn the_default_of_two_ranks_overrates_no_slow_link_between_them() {
+    let study = Study::whole(
+        "topology = { kind = 'dragonfly', groups = 3, routers_per_group = 2, endpoints_per_router = 2, global_links_per_router = 1 }
+         links.bandwidth = { endpoint = '400Gbps', local = '100Gbps', global = '400Gbps' }
+         links.latency = { endpoint = '500ns', local = '500ns', global = '1us' }
+         router = { delay = '0ns', buffer = '256KiB' }",
+    );
+    assert_default_is_near(&study, 17, ", endpoints.list = [10, 1]", "recursive-doubling");
+}

@@ -99,7 +99,7 @@ impl Tuner<'_, '_> {
         let [local_peers, far_peers] = [run - 1, phase.ranks - run].map(f64::from);
         match phase.exchange {
             Exchange::Ring | Exchange::Chain(_) => {
-                let share = match rings > 1 && run > 1 {
+                let share = match rings > 1 && run > 1 && self.entry.servers().scale_up.is_some() {
                     true => 1.0 - f64::from(spread.servers) / ranks,
                     false => local_share,
                 };
