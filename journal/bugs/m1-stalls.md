@@ -14,6 +14,9 @@
 **A first attempt** kept the time of the next outage in each connection, and numbered profiles by whether there were any. A review saw that a what-if would inherit both from its parent.
 It did: 4.8 s, against 496 µs from zero. A connection now keeps only when it last looked. Test: `a_connection_that_was_under_way_follows_the_detour_of_a_what_if`.
 
+A later test of the models found three more faults where a path changes under a flow: `nscc` kept the old base, `swift` slept for 517 ms after a long detour, and a detour's timeout outlasted it. The last two were new.
+A connection now also looks at its path when its timer goes off, takes the new timeout whether longer or shorter, and starts its window afresh. A receiver goes by the path without detours, as before.
+
 All 134 figures of `scripts/compare-ethernet` are still within tolerance. `scripts/compare-transports` was not run again.
 
 **Cost.** A connection has 16 bytes more. Where links die, a new one follows four more paths.

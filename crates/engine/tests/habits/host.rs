@@ -40,11 +40,10 @@ fn simulate_with<M: Model>(
         });
     }
     if has_fast_path_failed {
-        return simulate_with(
-            model,
-            count,
-            Options { optimism: Optimism::None, is_cautious: true, ..options },
-        );
+        let outcome =
+            simulate_with(model, count, Options { optimism: Optimism::None, is_cautious: true, ..options });
+        assert!(outcome.is_err(), "a fast path failed where the handler does not");
+        return outcome;
     }
     bug.map_or(Ok(ledger), |bug| Err(Box::new(bug)))
 }

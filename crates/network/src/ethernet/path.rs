@@ -85,7 +85,7 @@ impl Paths {
     pub fn between(
         &self,
         [from, to]: [EndpointId; 2],
-        now: Time,
+        now: Option<Time>,
         queue_time: impl Fn(LinkKind) -> Time,
         parts @ Parts { topology, placement, routing, .. }: Parts,
     ) -> Path {
@@ -108,8 +108,8 @@ impl Paths {
         };
         let samples = if topology.table_bytes() > 0 { SAMPLES } else { 1 };
         let shortest = (0..samples).map(|sample| follow(sample, None)).max();
-        let samples = if routing.detours.are_none() { 0 } else { SAMPLES };
-        let live = (0..samples).map(|sample| follow(sample, Some(now))).min();
+        let samples = if now.is_none() || routing.detours.are_none() { 0 } else { SAMPLES };
+        let live = (0..samples).map(|sample| follow(sample, now)).min();
         let (cost, queues) = shortest.max(live).unwrap_or_default();
         let own = self.costs.round_trip(cost).min(LONGEST_DELAY);
         let may_go_anywhere = self.has_waypoints && (start != goal || self.leaves_own_router);

@@ -76,8 +76,9 @@ impl Forest {
                 )
             })?;
             let pairs = group.endpoints.iter().map(|&other| [group.endpoints[0], other]);
-            let timeout =
-                pairs.filter_map(|ends| Some(nic?.terms(ends, ends[0], Time::ZERO, network).timeout)).max();
+            let timeout = pairs
+                .filter_map(|ends| Some(nic?.terms(ends, ends[0], Some(Time::ZERO), network).timeout))
+                .max();
             let tree = Tree { group, branches, timeout, window: 0 };
             let packets =
                 buffer.map_or_else(|| ROUND_TRIPS * tree.packets_in_flight(network), |it| it.0 / mtu.0);

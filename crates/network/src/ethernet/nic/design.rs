@@ -40,8 +40,6 @@ pub struct NicDesign {
     pub is_selective: bool,
     pub takes_gaps_for_losses: bool,
     pub shape: Shape,
-    /// Classes are hashed from this on, so that one class for all traffic is the same as none.
-    pub lowest_class: u8,
     profiles: Vec<Profile>,
     ladder: Ladder,
     /// For each pair and class, unless each message has its own.
@@ -94,7 +92,7 @@ pub struct Profile {
     pub span: u32,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
 pub struct ProfileId(u32);
 
 /// Profiles for consecutive [steps](step_of) of the round trip. Each step has one for each sort of NIC, so that the steps
@@ -207,7 +205,6 @@ impl NicDesign {
                 classes: parts.classes.iter().max().map_or(1, |most| most + 1),
                 has_queues_by_plane: !is_sprayed && parts.planes > 1,
             },
-            lowest_class: parts.classes.iter().copied().min().unwrap_or(0),
             profiles,
             ladder: Ladder { steps, sorts: sorts.len() as u32, sort_of },
             connections,
@@ -238,8 +235,8 @@ impl NicDesign {
         (self.is_lossless, self.queue_times) = (is_lossless, expects_losses.then(|| queue_times.collect()));
     }
 
-    /// For a connection between these `ends`, with the profile that it has `at` one of them.
-    pub fn terms(&self, ends: [EndpointId; 2], at: EndpointId, now: Time, parts: Parts) -> Terms {
+    /// For a connection between these `ends`, with the profile that it has `at` one of them. Outages count if `now` is given.
+    pub fn terms(&self, ends: [EndpointId; 2], at: EndpointId, now: Option<Time>, parts: Parts) -> Terms {
         let queue_time =
             |link: LinkKind| self.queue_times.as_ref().map_or(Time::ZERO, |all| all[link.index()]);
         let Path { round_trip, on_wires, queues } = self.paths.between(ends, now, queue_time, parts);
@@ -255,7 +252,7 @@ impl NicDesign {
 
     /// The timeout on the longest path.
     pub fn longest_timeout(&self, parts: Parts) -> Time {
-        self.terms(self.paths.furthest, self.paths.furthest[0], Time::ZERO, parts).timeout
+        self.terms(self.paths.furthest, self.paths.furthest[0], Some(Time::ZERO), parts).timeout
     }
 
     /// What `warpsim check` says of it, with the defaults that follow from the topology.

@@ -110,7 +110,7 @@ impl<L: LinkLayer> Endpoint<L> {
         let sender = &mut self.sender;
         match *event {
             Event::Manifest(Announcement { source, manifest }) => {
-                self.receiver.expect([source, sender.id], manifest, cx.now(), network);
+                self.receiver.expect([source, sender.id], manifest, network);
             }
             Event::Traffic { entry, tag } => self.host.on_timer((entry, tag), sender, network, cx)?,
             Event::Fault(_) => {}

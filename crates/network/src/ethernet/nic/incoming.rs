@@ -65,8 +65,9 @@ pub enum Reception {
 impl Incoming {
     /// For the first `part` that it is to carry.
     #[inline]
-    pub fn new(ends @ [source, me]: [EndpointId; 2], part: Part, now: Time, network: &Network) -> Self {
-        let terms = network.nic().terms(ends, me, now, network.parts());
+    pub fn new(ends @ [source, me]: [EndpointId; 2], part: Part, network: &Network) -> Self {
+        // It must not hold an acknowledgement past its sender's timeout, which is shortest without detours.
+        let terms = network.nic().terms(ends, me, None, network.parts());
         Self {
             id: (source, part.first),
             lane: part.lane,

@@ -8,7 +8,7 @@ use warpsim_model::{Bytes, Portable, Time};
 use crate::congestion::Grants;
 use crate::containers::capacity::ReleaseSpare;
 use crate::containers::portable_map::PortableMap;
-use crate::ethernet::frame::{Frame, Kind, serial_difference};
+use crate::ethernet::frame::{Flag, Frame, Kind, serial_difference};
 use crate::ids::{EndpointId, PortId};
 
 /// A flow's grants go round so many entropies.
@@ -35,7 +35,9 @@ struct Demand {
     first_entropy: u16,
     entropy_offset: u16,
     plane: PortId,
+    /// It counts as 0 once the flow is held up before the last hop, or it would take grants that it can't use.
     class: u8,
+    is_held_up: bool,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -67,7 +69,8 @@ impl Pacer {
         }
         demand.plane = frame.input;
         if frame.kind() != Kind::Request {
-            demand.class = frame.class();
+            demand.is_held_up |= frame.kind() == Kind::Trimmed && !frame.has(Flag::TrimmedAtLastHop);
+            demand.class = if demand.is_held_up { 0 } else { frame.class() };
         }
         if (asks_more || frame.kind() != Kind::Data) && !std::mem::replace(&mut demand.is_active, true) {
             self.activate(key);

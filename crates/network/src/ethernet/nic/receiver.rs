@@ -50,18 +50,12 @@ pub struct Closed {
 
 impl Receiver {
     #[inline]
-    pub fn expect(
-        &mut self,
-        ends @ [source, _]: [EndpointId; 2],
-        manifest: Manifest,
-        now: Time,
-        network: &Network,
-    ) {
+    pub fn expect(&mut self, ends @ [source, _]: [EndpointId; 2], manifest: Manifest, network: &Network) {
         let parts = parts(manifest, network);
         let count = parts.len() as u16;
         for (nth, part) in (0..).zip(parts) {
             let (handle, connection) =
-                self.connections.open(source, part.lane, || Incoming::new(ends, part, now, network));
+                self.connections.open(source, part.lane, || Incoming::new(ends, part, network));
             let span = Span {
                 first: part.first,
                 start: connection.expect(part.packets),

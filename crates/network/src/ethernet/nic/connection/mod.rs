@@ -132,10 +132,9 @@ impl Connection {
         network: &Network,
     ) -> Self {
         let design = nic.design;
-        let terms = design.terms([nic.me, destination], nic.me, nic.now, network.parts());
+        let terms = design.terms([nic.me, destination], nic.me, Some(nic.now), network.parts());
         // A pair's connections are evenly spaced, and so take the planes in turn.
         let entropy_of = |Lane { class, number }| {
-            let class = class - design.lowest_class;
             let pair = u64::from(nic.me.0) << 32 | u64::from(destination.0) << 8 | u64::from(class);
             let offset = (u32::from(number) << u16::BITS) / u32::from(design.connections.unwrap_or(1));
             (mix(!mix(network.seed) ^ pair) as u16).wrapping_add(offset as u16)

@@ -16,11 +16,16 @@ impl Connection {
 
     #[cold]
     fn renew_terms(&mut self, NicContext { design, me, now, .. }: NicContext, network: &Network) {
-        let terms = design.terms([me, self.destination], me, now, network.parts());
+        let terms = design.terms([me, self.destination], me, Some(now), network.parts());
+        // A window, and the round trips behind it, say nothing of a path of another length.
+        let control = &design.profile(terms.profile).control;
+        let fresh = control.start(now);
+        if let window @ Some(_) = control.window(&fresh).filter(|_| terms.profile != self.profile) {
+            (self.congestion.control, self.window, self.has_news) = (fresh, window, true);
+        }
         (self.profile, self.on_wires, self.terms_taken) = (terms.profile, terms.on_wires, now);
         (self.span, self.routine_until) = (design.profile(terms.profile).span, 0);
-        // Its receiver still holds acknowledgements for as long as the first timeout allows.
-        self.timeout = self.timeout.max(terms.timeout);
+        self.timeout = terms.timeout;
     }
 
     /// The [head start](Self::head_start) of one of its packets.
