@@ -11,3 +11,5 @@
 **Test.** In `folders/expectations.rs`: `a_design_that_deadlocks_misses_its_expectations_unless_it_is_expected_to`, `times_and_rates_that_leave_lost_messages_out_meet_no_bound`, `a_run_that_stops_early_has_no_verdicts`.
 
 **Cost.** One lost message is enough to make an entry's p99 meet no bound. Counting it as endlessly slow would be kinder, but the result does not say which lost messages fell in the measuring window.
+
+**Checked independently.** Expecting `deadlocked` to be false waived the implied expectation, and no longer does: `expecting_no_deadlock_does_not_excuse_a_job_that_never_ends`.

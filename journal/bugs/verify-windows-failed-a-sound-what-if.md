@@ -11,3 +11,5 @@
 **Test.** `windows_of_a_what_if_that_adds_a_fault_match`. The random what-ifs that keep their checkpoints are now verified in windows too.
 
 **Cost.** None.
+
+**Checked independently.** It still happens on Ethernet. From reading, a connection's `routine_until` and `has_news` differ between its two paths. No fix has been tried: `windows_of_an_ethernet_what_if_that_adds_a_fault_match` is expected to fail, and the random what-ifs that have connections are not verified in windows.

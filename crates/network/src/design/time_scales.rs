@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Bytes, Time};
+use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::link_layer::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::traffic::OfferedLoad;
@@ -48,11 +48,12 @@ impl Network {
         self.hello.map_or(Time::ZERO, |hello| Time(hello.every.0.saturating_mul(hello.dead_after + 1)))
     }
 
-    /// The picoseconds that a stream's mean message takes at the slowest link or scale-up port.
-    pub fn slowest_service(&self, stream: &OfferedLoad) -> f64 {
+    /// The rate of the slowest link or scale-up port.
+    pub fn slowest_port(&self) -> Bandwidth {
         let links = self.links.kinds().iter().map(|link| link.bandwidth);
-        let slowest = links.chain(self.servers.scale_up.map(|switch| switch.bandwidth)).min();
-        slowest.map_or(0.0, |bandwidth| stream.bit_picoseconds / bandwidth.0 as f64)
+        links
+            .chain(self.servers.scale_up.map(|switch| switch.bandwidth))
+            .fold(self.injection_bandwidth, Ord::min)
     }
 
     /// About the longest round trip while the network is empty.

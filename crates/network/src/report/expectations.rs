@@ -69,10 +69,13 @@ impl Missing {
     }
 }
 
-/// A finished run's `expectations`. Traffic that got stuck misses them, unless one of them says how the run must end.
+/// A finished run's `expectations`. Traffic that got stuck misses them, unless one of them is on the outcome, or is that
+/// the network deadlocks.
 pub fn judge_all(expectations: &[Expectation], result: &Value, missing: Missing) -> Vec<Value> {
-    let is_of_the_ending =
-        |it: &Expectation| matches!(steps(&it.figure).next(), Some("outcome" | "deadlocked"));
+    let is_of_the_ending = |it: &Expectation| match steps(&it.figure).next() {
+        Some("deadlocked") => it.bounds.iter().all(|(_, bound)| bound == true),
+        figure => figure == Some("outcome"),
+    };
     let is_implied =
         missing == Missing::TheRest && !expectations.is_empty() && !expectations.iter().any(is_of_the_ending);
     let [.., equals] = RELATIONS;

@@ -243,7 +243,13 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
                 if recording.window.contains(message.created)
                     && network.traffic[message.entry.index()].is_timed()
                 {
-                    totals.trends.at((message.entry, None)).add(message.created, message.delivered);
+                    // Twice, since headers and hosts add to it.
+                    let own = Time((message.size.0 as f64 * 8e12 / network.slowest_port().0 as f64) as u64);
+                    totals.trends.at((message.entry, None)).add(
+                        message.created,
+                        message.delivered,
+                        own.saturating_add(own),
+                    );
                 }
             }
             if recording.messages && network.nic.is_none() {
@@ -264,7 +270,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Waited { entry, distribution, since, until } => {
             if recording.window.contains(since) {
                 totals.patterns.at(entry).distributions.at(distribution).record((until - since).0);
-                totals.trends.at((entry, Some(distribution))).add(since, until);
+                totals.trends.at((entry, Some(distribution))).add(since, until, Time::ZERO);
             }
         }
         Observation::ReductionLoss { is_final } => totals.reduction_losses[usize::from(is_final)] += 1,

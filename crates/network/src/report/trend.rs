@@ -14,6 +14,8 @@ const LEAST_RISE: f64 = 1.3;
 const DEVIATIONS: f64 = 5.0;
 /// Waits that grow faster than this are those of a burst, which is meant to come all at once.
 const STEEPEST: f64 = 20.0;
+/// But what goes on for so many times the quickest one's latency is no burst.
+const LONGEST_BURST: f64 = 100.0;
 
 statistics! {
     /// Sums over some waits and their beginnings, in whole nanoseconds.
@@ -27,12 +29,19 @@ statistics! {
         /// From the first beginning to the end of time.
         since_first: Max<Time>,
         last: Max<Time>,
+        /// The end of time, less the shortest latency.
+        after_quickest: Max<Time>,
+        longest: Max<Time>,
     }
 }
 
 impl TrendTally {
-    pub fn add(&mut self, since: Time, until: Time) {
-        let [time, wait] = [since, until - since].map(|time| u128::from(time.0 / 1000));
+    /// Adds something that may need so long for its `own` service, which is no wait.
+    pub fn add(&mut self, since: Time, until: Time, own: Time) {
+        let wait = (until - since).saturating_sub(own);
+        self.after_quickest.record(Time::MAX - (until - since));
+        self.longest.record(wait);
+        let [time, wait] = [since, wait].map(|time| u128::from(time.0 / 1000));
         self.count += 1;
         self.times += time;
         self.waits += wait;
@@ -59,9 +68,10 @@ impl Trend {
         let (covariance, variance) = (product - time * wait, time_squared - time * time);
         let (slope, correlation) =
             (covariance / variance, covariance / (variance * (wait_squared - wait * wait)).sqrt());
-        let rise = slope * self.last.saturating_sub(self.first()).0 as f64;
+        let span = self.last.saturating_sub(self.first()).0 as f64;
+        let rise = (slope * span).min(self.longest.0 as f64);
+        let is_burst = slope >= STEEPEST && span < LONGEST_BURST * (Time::MAX - self.after_quickest).0 as f64;
         let is_clear = count >= FEWEST && correlation * count.sqrt() >= DEVIATIONS;
-        (is_clear && (LEAST_GROWTH..STEEPEST).contains(&slope) && rise >= LEAST_RISE * 1000.0 * wait)
-            .then_some(rise)
+        (is_clear && slope >= LEAST_GROWTH && !is_burst && rise >= LEAST_RISE * 1000.0 * wait).then_some(rise)
     }
 }

@@ -111,3 +111,34 @@ fn a_queue_of_over_four_gibibytes_has_its_true_peak() {
     let peak = run.rows("links", ["peak_queue_bytes"]).into_iter().flatten().max();
     assert!(peak > Some(5 << 30), "the peak is cut to fit: {peak:?}");
 }
+
+/// Each row has its nanosecond, its source, its destination and its bytes.
+fn is_list_unsteady(rows: impl Iterator<Item = [u64; 4]>) -> bool {
+    let text = String::from_iter(
+        rows.map(|[time, from, to, bytes]| format!("{},{from},{to},{bytes}\n", time * 1000)),
+    );
+    switch(33).traffic("kind = 'trace', file = 't.csv'").file(&text).run().warns_of("not_steady")
+}
+
+#[test]
+fn messages_that_grow_in_size_are_no_overload() {
+    assert!(!is_list_unsteady((0..104).map(|nth| [
+        nth / 8 * 200_000,
+        nth % 8,
+        8 + nth % 8,
+        256 << (nth / 8)
+    ])));
+}
+
+#[test]
+fn a_lasting_incast_is_no_burst_however_many_send() {
+    assert!(is_list_unsteady((0..32 * 500).map(|nth| [nth / 32 * 100, 1 + nth % 32, 0, 1200])));
+}
+
+// Expected to fail: one far point flattens the line that is fitted through the waits.
+#[test]
+#[should_panic(expected = "the overload has no warning")]
+fn one_late_message_does_not_hide_a_lists_overload() {
+    let rows = (0..2000).map(|nth| [nth / 4 * 200, 1 + nth % 4, 0, 1200]);
+    assert!(is_list_unsteady(rows.chain([[1_000_000_000, 1, 2, 64]])), "the overload has no warning");
+}

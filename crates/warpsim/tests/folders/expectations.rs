@@ -145,3 +145,11 @@ fn the_help_lists_the_status_of_an_unmet_expectation() {
     let help = Desk::new().call("--help").stdout;
     assert!(Vec::from_iter(help.split_whitespace()).join(" ").contains("4 a result was published"), "{help}");
 }
+
+#[test]
+fn expecting_no_deadlock_does_not_excuse_a_job_that_never_ends() {
+    let stuck = "--set traffic=[{kind='allreduce',size='64KiB'}] --set faults=[{kind='link-down',endpoint=0,at='1us'}]";
+    let run =
+        format!("run design.toml --sequential {stuck} --set expect=[{{figure='deadlocked',equals=false}}]");
+    Desk::new().call(&run).ends_with(4, "outcome is unfinished");
+}

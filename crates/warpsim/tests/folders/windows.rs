@@ -81,3 +81,20 @@ fn windows_of_a_what_if_that_adds_a_fault_match() {
         desk.call(&format!("verify {out} --windows 999")).ends_with(0, "");
     }
 }
+
+// Expected to fail: a connection's state shows whether it has sent by the quick path, which a link that will fail never takes.
+#[test]
+#[should_panic(expected = "not as the replay")]
+fn windows_of_an_ethernet_what_if_that_adds_a_fault_match() {
+    let desk = Desk::new();
+    let flags = format!(
+        "--workers 1 {KEEP} --set router={{kind='ethernet',delay='100ns'}} --set transport.kind=roce \
+         --set traffic.0.size=16KiB --set traffic.0.load=0.6"
+    );
+    desk.run(&format!("{flags} --out parent --until 30us"));
+    let faults = Vec::from_iter(
+        (0..8).map(|it| format!("{{kind='link-down',endpoint={it},at='40us',repair_at='45us'}}")),
+    );
+    desk.run(&format!("{flags} --from parent --out out --until 50us --set faults=[{}]", faults.join(",")));
+    desk.call("verify out --windows 999").ends_with(0, "");
+}

@@ -233,6 +233,7 @@ fn packets_that_wait_for_a_timeout_do_not_set_the_limit() {
     let flags = "--messages 400 --set transport.retransmit_after=500us";
     for losses in [
         "--set faults=[{kind='link-down',endpoint=0,at='20us',repair_at='120us'}]",
+        "--set traffic.0.start=10s --set faults=[{kind='link-down',endpoint=0,at='10.00002s',repair_at='10.00012s'}]",
         "--set links.loss=0.02 --set transport.window=4MiB --set transport.backoff=false",
     ] {
         let workdir = study_of(&PAIR.replace("transport.kind = \"none\"", ""));
