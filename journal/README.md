@@ -81,6 +81,7 @@ Some things that the entries take for granted:
 
 ## Surviving failures
 
+- [One roster](roster.md): hosts pass the list of hosts on to each other.
 - [etcd as the one authority](one-authority.md): anyone may compute, and only etcd decides what is announced.
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
@@ -150,6 +151,7 @@ Some things that the entries take for granted:
 - [The model's version 27](version-27.md): lasting connections, a ring through each NIC, and the defaults of real systems.
 - [The model's version 28](version-28.md): algorithms by an estimate of time, and Ethernet's new random numbers.
 - [The model's version 29](version-29.md): Ethernet's slices and sweeps, GOAL's digests, and a trace's start.
+- [The model's version 30](version-30.md): the kept results, and what the fixes of 0.2.1 cost.
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.

@@ -263,7 +263,9 @@ fn workers_find_a_chakra_trace_that_has_no_dependencies_or_no_nodes() {
             fs::write(folder.path().join(name), chakra_writer::file(nodes)).unwrap();
         }
         let run = |flags| {
-            program.run(&format!("--set traffic=[{{kind='trace',file='job.0.et'}}] {flags}")).result()
+            program
+                .run(&format!("--set traffic=[{{kind='trace',file='job.0.et',endpoints.count=2}}] {flags}"))
+                .result()
         };
         assert_eq!(run("--workers 2"), run("--sequential"));
     }
@@ -272,7 +274,6 @@ fn workers_find_a_chakra_trace_that_has_no_dependencies_or_no_nodes() {
 #[test]
 fn a_what_if_notices_that_files_of_a_trace_have_come_or_gone() {
     let (program, folder) = workload(1);
-    let flags = "--set traffic=[{kind='trace',file='job.0.et'}] --workers 2";
     let allreduce = || chakra_writer::Node::collective(0, 64 << 10, "");
     let nodes = Vec::from_iter([allreduce()].into_iter().chain((0..9).map(|last| allreduce().after(last))));
     let set_ranks = |ranks| {
@@ -285,12 +286,15 @@ fn a_what_if_notices_that_files_of_a_trace_have_come_or_gone() {
         }
     };
     for (before, after) in [(4, 8), (8, 4)] {
+        let flags =
+            format!("--set traffic=[{{kind='trace',file='job.0.et',endpoints.count={before}}}] --workers 2");
         set_ranks(before);
         let parent = program.run(&format!("{flags} --keep-checkpoints"));
         set_ranks(after);
         let what_if = program.run(&format!("{flags} --from {}", parent.folder().display()));
-        assert_eq!(what_if.result(), program.run(flags).result());
-        assert_ne!(what_if.result(), parent.result());
+        assert_eq!((what_if.status, what_if.file("result.json")), (Some(2), None));
+        assert_eq!(what_if.stderr, program.run(&flags).stderr);
+        assert_eq!(parent.status, Some(0));
     }
 }
 

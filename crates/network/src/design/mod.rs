@@ -192,7 +192,11 @@ impl FromScenario for Network {
         if let Some(protocol) = protocol {
             network.add_nics(&given, protocol, inputs)?;
         }
-        network.forest = Forest::new(reducing, &given, (network.parts(), network.nic.as_ref()), inputs)?;
+        let (parts, nic) = (network.parts(), network.nic.as_ref());
+        let max_retries = nic.map_or(parts.transport.max_retries, |nic| nic.max_retries.into());
+        let timeout =
+            |ends @ [first, _]: [_; 2]| Some(nic?.terms(ends, first, Some(Time::ZERO), parts).timeout);
+        network.forest = Forest::new(reducing, &given, parts, max_retries, timeout, inputs)?;
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
         network.traffic_often_reacts = often_reacts(&network.traffic);

@@ -7,7 +7,6 @@ use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Time, impossible};
 
 use super::signal::TreeId;
 use super::tree::{Branch, Planner};
-use crate::ethernet::nic::design::NicDesign;
 use crate::ethernet::parts::Parts;
 use crate::ids::{EndpointId, EntryId, RouterId};
 use crate::link_layer::link::LinkKind;
@@ -49,7 +48,9 @@ impl Forest {
     pub fn new(
         groups: Vec<Group>,
         given: &Scenario,
-        (network, nic): (Parts, Option<&NicDesign>),
+        network: Parts,
+        max_retries: u32,
+        timeout_between: impl Fn([EndpointId; 2]) -> Option<Time>,
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
         let (mtu, is_enabled) = (Bytes(network.transport.mtu.into()), given.router.reduction);
@@ -76,15 +77,12 @@ impl Forest {
                 )
             })?;
             let pairs = group.endpoints.iter().map(|&other| [group.endpoints[0], other]);
-            let timeout = pairs
-                .filter_map(|ends| Some(nic?.terms(ends, ends[0], Some(Time::ZERO), network).timeout))
-                .max();
+            let timeout = pairs.filter_map(&timeout_between).max();
             let tree = Tree { group, branches, timeout, window: 0 };
             let packets =
                 buffer.map_or_else(|| ROUND_TRIPS * tree.packets_in_flight(network), |it| it.0 / mtu.0);
             Ok(Tree { window: (packets * u64::from(network.placement.planes)) as usize, ..tree })
         });
-        let max_retries = nic.map_or(network.transport.max_retries, |nic| nic.max_retries.into());
         Ok(Self { trees: trees.collect::<Result<_, Invalid>>()?, is_enabled, max_retries })
     }
 

@@ -14,14 +14,12 @@ use super::bottleneck::LinkName;
 use super::link_load::{LinkAtLimit, has_job};
 use super::quarters::{FEWEST_MESSAGES, Quarter};
 use super::totals::{Messages, Totals};
+use super::trend::LEAST_GROWTH;
 use crate::Network;
 use crate::ids::EntryId;
 use crate::report::rounding::roughly;
 use crate::traffic::OfferedLoad;
 
-/// Queues count as growing if this share more is offered than carried. Latency then grows by the same share of
-/// the time that passes.
-pub const LEAST_GROWTH: f64 = 0.01;
 /// Each source's messages pass a few queues, which together may gain so many times what one random walk does.
 const WALKS_OF_A_SOURCE: f64 = 2.0;
 /// The unluckiest of a network's queues may gain so many standard deviations of a random walk.

@@ -4,10 +4,11 @@
 
 use warpsim_model::{Max, Sum, Time, statistics};
 
-use super::saturation::LEAST_GROWTH;
-
 /// Fewer waits show no trend.
 const FEWEST: f64 = 100.0;
+/// Queues count as growing if this share more is offered than carried. Latency then grows by the same share of
+/// the time that passes.
+pub const LEAST_GROWTH: f64 = 0.01;
 /// The line must rise by so many times their mean.
 const LEAST_RISE: f64 = 1.3;
 /// And by so many standard errors.

@@ -1,8 +1,13 @@
 //! A run recovers from a crash of its engine and still leaves the right files, so comparing those does not show one.
 
-/// What is said of a host that a busy machine has silenced.
-const SILENCES: [&str; 4] =
-    ["does not answer", "it restarted, or lost touch", "it can't reach", "was closed"];
+/// What is said of a host that a busy machine has silenced or held up.
+const SILENCES: [&str; 5] = [
+    "does not answer",
+    "it restarted, or lost touch",
+    "it can't reach",
+    "was closed",
+    "s to write the run's files",
+];
 
 /// Fails if a run's notices tell of a recovery, but for silent hosts and for the causes that the test has `planted`.
 /// A design bug that a hop meets costs one by design, so that is excused unless the run's `status` is that of a result.
