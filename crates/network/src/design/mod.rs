@@ -13,7 +13,7 @@ use std::cell::RefCell;
 use schemars::Schema;
 use serde_json::{Value, json};
 use warpsim_model::{
-    Bandwidth, Bytes, FromScenario, Inputs, Invalid, Malformed, Summary, Warning, schema_of,
+    Bandwidth, Bytes, FromScenario, Inputs, Invalid, Malformed, Summary, Time, Warning, schema_of,
 };
 
 use crate::credits::priority::Priorities;

@@ -7,9 +7,10 @@ use warpsim_model::{Time, Warning};
 
 use super::link_load::{LinkAtLimit, link_in_doubt};
 use super::saturation::{
-    Growth, LEAST_GROWTH, Saturation, growth_beside_a_job, growth_in_a_server, is_filling_wires, is_short,
+    Growth, Saturation, growth_beside_a_job, growth_in_a_server, is_filling_wires, is_short,
 };
 use super::totals::{Messages, Totals};
+use super::trend::LEAST_GROWTH;
 use super::window::Window;
 use crate::Network;
 use crate::ids::EntryId;
