@@ -8,7 +8,8 @@ use warpsim_catalog::{CheckpointId, EpochId, Inventory, PieceRange};
 use warpsim_fuzz::sow;
 use warpsim_model::Time;
 use warpsim_recovery::{
-    Action, AuthorityKind, Config, Failure, HostId, Input, Location, Message, Node, Pids, RunState, Stored,
+    Action, AuthorityKind, Config, Failure, HostId, Input, Location, Message, Node, Pids, Roster, RunState,
+    Stored,
 };
 
 const HOSTS: u32 = 3;
@@ -35,16 +36,27 @@ struct Host {
     steps: u32,
     epoch: Option<EpochId>,
     etcd: RunState,
+    /// The hosts whose addresses have come with later rosters.
+    added: Vec<HostId>,
 }
 
 impl Host {
     fn new(me: u32) -> Self {
         let hosts = || (0..HOSTS).map(HostId);
+        let roster = Roster {
+            version: Default::default(),
+            locations: hosts()
+                .map(|host| (host, Location { machine: host, rack: Some(HostId(0)) }))
+                .collect(),
+            voters: hosts().collect(),
+            lines: 0,
+            addresses: Vec::new(),
+        };
         let config = Config {
             outlook: Default::default(),
             me: HostId(me),
-            locations: hosts().map(|host| (host, Location { machine: host, rack: HostId(0) })).collect(),
-            voters: hosts().collect(),
+            locations: roster.locations.clone(),
+            roster: roster.into(),
             guests: Default::default(),
             size: HOSTS as usize,
             machine_id: Some(me.into()),
@@ -56,18 +68,24 @@ impl Host {
             layout: Default::default(),
             authority: AuthorityKind::Etcd,
             takes_over: false,
-            lines: 0,
+            keeps_checkpoints: false,
             shared_store: false,
             checkpoint_every: Some(STEP),
             until: None,
             is_launched: false,
-            has_launcher_caught_up: false,
             floor: Time::ZERO,
             launchers: Default::default(),
             copy_of: None,
             memory: Default::default(),
         };
-        Self { me: config.me, node: Node::new(config), steps: 0, epoch: None, etcd: RunState::default() }
+        Self {
+            me: config.me,
+            node: Node::new(config),
+            steps: 0,
+            epoch: None,
+            etcd: RunState::default(),
+            added: Vec::new(),
+        }
     }
 
     /// Returns the messages that it sends.
@@ -78,10 +96,17 @@ impl Host {
         for input in messages.chain([self.work()]) {
             self.node.handle(STEP * self.steps, input);
             while let Some(action) = self.node.poll_action() {
-                assert!(named_in(&action).iter().all(|host| host.0 < HOSTS), "{action:?}");
+                assert!(
+                    named_in(&action).iter().all(|host| host.0 < HOSTS || self.added.contains(host)),
+                    "{action:?}"
+                );
                 let answer = match action {
                     Action::Send(to, message) => {
                         sent.push((to, message));
+                        continue;
+                    }
+                    Action::Adopt(roster) => {
+                        self.added.extend(roster.locations.keys());
                         continue;
                     }
                     Action::ListDisk(epoch) => Input::DiskListed(epoch, Inventory::default()),

@@ -267,7 +267,7 @@ impl Node {
 
     /// Goes by this roster if it is a later one, whoever has sent it.
     fn adopt(&mut self, roster: Arc<Roster>) {
-        if roster.version <= self.config.roster.version {
+        if roster.version <= self.config.roster.version || !roster.is_well_formed() {
             return;
         }
         (self.out.roster, self.laggards) = (roster.version, Laggards::default());

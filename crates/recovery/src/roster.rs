@@ -32,6 +32,12 @@ pub struct Roster {
     pub addresses: Vec<u8>,
 }
 
+impl Roster {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        !self.voters.is_empty() && self.voters.iter().all(|host| self.locations.contains_key(host))
+    }
+}
+
 /// Orders rosters. The default is that of the file with which the run was launched.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RosterVersion {

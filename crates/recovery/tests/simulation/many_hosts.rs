@@ -43,13 +43,8 @@ fn a_thousand_hosts_commit_within_three_seconds_of_the_freezing_of_a_spare_or_of
 #[test]
 fn a_host_that_comes_to_a_thousand_has_work_within_ten_seconds() {
     let mut world = World::new(1, Setup { starter: Starter::Launcher, ..in_racks(1000) });
-    world.boot_all();
-    assert!(world.commits_within(10 * SECOND));
-    world.destroy(HostId(999));
-    assert!(
-        world.run_until(10 * SECOND, |world| world.working().len() == 999)
-            && world.commits_within(10 * SECOND)
-    );
+    (0..999).for_each(|host| world.boot(HostId(host)));
+    assert!(world.records_within(10 * SECOND));
     world.boot_all();
     assert!(world.run_until(10 * SECOND, |world| world.process(HostId(999)).unwrap().epoch.is_some()));
     assert_eq!(world.working().len(), 1000);

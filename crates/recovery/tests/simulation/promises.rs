@@ -121,7 +121,8 @@ impl Promises {
     /// A checkpoint that has all its copies and records by now may have been committed, though its line comes after the edit.
     pub fn before_edit(&mut self) {
         let has_copies = |id: CheckpointId| {
-            self.files.range((id, 0)..=(id, u32::MAX)).all(|(_, holders)| self.is_durable(Some(holders)))
+            (0..self.plan_of(id.epoch).working().count() as u32)
+                .all(|rank| self.is_durable(self.files.get(&(id, rank))))
         };
         let durable =
             self.records.iter().filter(|&(&id, holders)| self.is_durable(Some(holders)) && has_copies(id));
