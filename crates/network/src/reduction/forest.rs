@@ -87,6 +87,10 @@ impl Forest {
         Ok(Self { trees: trees.collect::<Result<_, Invalid>>()?, is_enabled, max_retries })
     }
 
+    pub fn is_used(&self) -> bool {
+        !self.trees.is_empty()
+    }
+
     pub fn len(&self) -> usize {
         self.trees.len()
     }

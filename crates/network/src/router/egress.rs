@@ -24,9 +24,9 @@ pub struct EgressQueues {
 }
 
 impl EgressQueues {
-    /// A router has them only if its traffic has several classes or it can reduce, and it sends whole packets.
+    /// A router has them only if its traffic has several classes or reduces in the network, and it sends whole packets.
     pub fn if_needed(ports: usize, network: &Network) -> Option<Box<Self>> {
-        let may_be_overtaken = network.priorities.are_several() || network.forest.is_enabled;
+        let may_be_overtaken = network.priorities.are_several() || network.forest.is_used();
         (may_be_overtaken && !network.router.is_wormhole).then(|| {
             let queues = vec![VecDeque::new(); ports * network.priorities.count()];
             Box::new(Self { queues, backlogs: vec![Time::ZERO; ports] })

@@ -138,7 +138,7 @@ impl Router {
                 && !has_mixed_links
                 && !is_watched
                 && network.marking.is_none()
-                && !network.forest.is_enabled
+                && !network.forest.is_used()
                 && !network.priorities.are_several(),
             has_mixed_links,
             plane,

@@ -67,6 +67,10 @@ impl<'a> Differences<'a> {
         let at_zero = |reason: &str| Err(Divergence { time: Time::ZERO, reason: reason.into() });
         if BTreeSet::from_iter(&old.classes) != BTreeSet::from_iter(&new.classes) {
             return at_zero("other priority classes are in use, which changes every router's queues");
+        } else if old.forest.is_used() != new.forest.is_used() && new.ethernet.is_none() {
+            return at_zero(
+                "only one of the runs reduces in the network, which changes every router's queues",
+            );
         } else if entries.iter().any(|&change| change != EntryChange::None)
             && [old, new].iter().any(|it| it.traffic_scopes.iter().any(|scope| scope.after.is_some()))
         {

@@ -69,3 +69,9 @@ fn the_ranks_of_an_endpoint_send_the_vector_over_its_link_once() {
         assert_near(time(&study.with(servers)), VECTOR_PS, 0.05);
     }
 }
+
+#[test]
+fn routers_that_could_reduce_and_are_not_asked_to_change_nothing() {
+    let study = Study::new(DRAGONFLY).with("links.loss = 0.01").uniform(20, 0.9);
+    assert_eq!(study.with("router.reduction = true").run().totals, study.run().totals);
+}
