@@ -18,9 +18,10 @@ use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, Simulation, note_laun
 use warpsim_store::{FileId, is_absent};
 use warpsim_transport::Secret;
 
-use super::checkpoint_transfer::{self, Transfer};
+use super::checkpoint_transfer;
 use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
 use super::grace_period::GracePeriod;
+use super::holdings::Transfer;
 use super::protocol::{self, HostConfig, HostMessage, Update};
 use super::starts::{Login, Starts};
 use super::subscribers::Subscribers;
@@ -250,9 +251,21 @@ fn send_partial_result(
         send(Contribution::Part(part));
     }
     if !is_local && let Ok(commit) = stores.commit(checkpoint) {
-        let ids = commit.rows.iter().flat_map(|pieces| pieces.ids()).filter(|id| is_mine(id.rank));
-        let read = |id| {
-            Some(Contribution::Piece(id, stores.get(FileId::Piece(id)).ok()?.rows().ok()?.to_vec().into()))
+        let disk = Stores::of_host(folder, &settings.job)?;
+        let spares = disk.pieces().unwrap_or_default();
+        let ids = commit.rows.iter().flat_map(|pieces| pieces.ids());
+        let ids = ids.filter(|id| is_mine(id.rank) || spares.contains(id));
+        let read = |id: warpsim_catalog::PieceId| {
+            let piece = match stores.get(FileId::Piece(id)) {
+                Ok(piece) => is_mine(id.rank).then_some(piece)?,
+                Err(error) => {
+                    let spare = disk.get(FileId::Piece(id)).ok()?;
+                    display::warn(&format!("{error}; its spare is used"));
+                    _ = stores.put(&spare);
+                    spare
+                }
+            };
+            Some(Contribution::Piece(id, piece.rows().ok()?.to_vec().into()))
         };
         [Contribution::Record(commit.clone())].into_iter().chain(ids.filter_map(read)).all(send);
     }
@@ -263,7 +276,10 @@ fn send_partial_result(
 fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
     match status.status {
         Status::Files(_) => !is_local,
-        Status::Announcement(Announcement::Notice(_)) | Status::EpochOver | Status::Roster(..) => true,
+        Status::Announcement(Announcement::Notice(_))
+        | Status::EpochOver
+        | Status::Roster(..)
+        | Status::Remember(_) => true,
         Status::HandingOver => false,
         _ => status.source != Source::Follower,
     }
