@@ -157,6 +157,9 @@ fn a_run_that_is_not_over_or_not_what_it_seems_is_refused() {
     let mut result = run.json("result.json");
     result["digest"] = "0".into();
     fs::write(run.folder().join("result.json"), result.to_string()).unwrap();
+    assert_eq!((status(&run), run.file("explanation.json")), (Some(2), None));
+    // Without receipts, only the replay shows it.
+    fs::remove_dir_all(run.folder().join("warpsim-receipts")).unwrap();
     assert_eq!((status(&run), run.file("explanation.json")), (Some(1), None));
 }
 
