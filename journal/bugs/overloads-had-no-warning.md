@@ -14,4 +14,4 @@
 
 **What is left.** Scale-up ports keep no count of their busy time, so the warning can't name one, and a short stream can miss it by chance. A list that overloads one link with a small share of its messages may show no clear line. A late list's rates are still too low until `output.measure` is set.
 
-**Checked independently.** Growing sizes were taken for growing waits, and an incast of over 21 to 1 for a burst. Both are mended. One much later message still hides an overload: `one_late_message_does_not_hide_a_lists_overload` is expected to fail.
+**Checked independently.** Growing sizes were taken for growing waits, and an incast of over 21 to 1 for a burst. One busy period at the end of 100 requests passed for an overload, so the slope must now exceed what a random walk gains. All three are mended. One much later message still hides an overload: `one_late_message_does_not_hide_a_lists_overload` is expected to fail.

@@ -12,6 +12,8 @@ const FEWEST: f64 = 100.0;
 const LEAST_RISE: f64 = 1.3;
 /// And by so many standard errors.
 const DEVIATIONS: f64 = 5.0;
+/// A queue that is not overloaded may gain so many standard deviations of a random walk, in one busy period.
+const WALKS: f64 = 2.0;
 /// Waits that grow faster than this are those of a burst, which is meant to come all at once.
 const STEEPEST: f64 = 20.0;
 /// But what goes on for so many times the quickest one's latency is no burst.
@@ -72,6 +74,10 @@ impl Trend {
         let rise = (slope * span).min(self.longest.0 as f64);
         let is_burst = slope >= STEEPEST && span < LONGEST_BURST * (Time::MAX - self.after_quickest).0 as f64;
         let is_clear = count >= FEWEST && correlation * count.sqrt() >= DEVIATIONS;
-        (is_clear && slope >= LEAST_GROWTH && !is_burst && rise >= LEAST_RISE * 1000.0 * wait).then_some(rise)
+        (is_clear
+            && slope >= LEAST_GROWTH.max(WALKS / count.sqrt())
+            && !is_burst
+            && rise >= LEAST_RISE * 1000.0 * wait)
+            .then_some(rise)
     }
 }

@@ -142,3 +142,9 @@ fn one_late_message_does_not_hide_a_lists_overload() {
     let rows = (0..2000).map(|nth| [nth / 4 * 200, 1 + nth % 4, 0, 1200]);
     assert!(is_list_unsteady(rows.chain([[1_000_000_000, 1, 2, 64]])), "the overload has no warning");
 }
+
+#[test]
+fn one_busy_period_at_the_end_of_a_short_list_is_no_overload() {
+    // The link is half idle, until the last 30 of 100 messages come at twice its rate.
+    assert!(!is_list_unsteady((0..100).map(|nth: u64| [nth * 50 + nth.min(70) * 150, 1 + nth % 4, 0, 1200])));
+}
