@@ -4,7 +4,7 @@ It holds the fixes of release 0.2.1. [The changelog](../CHANGELOG.md) lists the 
 
 ## The kept results
 
-All four were run again with `--sequential` at `ef70fa65`, side by side on a busy machine, in 26 minutes or more each. Only `model_version` changed in them.
+All four were run again with `--sequential` at `ef70fa65`, side by side on a busy machine, in 26 to 39 minutes. Only `model_version` changed in them.
 That run now [uses only the plain handler](bugs/t3-the-reference-took-hops.md), so it checks the hops too.
 
 ## What the fixes cost

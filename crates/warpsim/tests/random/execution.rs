@@ -19,8 +19,12 @@ pub fn compare(trial: &Trial, reference: &Run) -> bool {
         let verified = trial.verify("parallel");
         assert_eq!(verified.status, Some(0), "verify objects: {}", verified.stderr);
     }
-    // The check compares whole states at every event, which takes many minutes with thousands of open flows.
-    let is_checked = (dice.chance(0.05) || trial.seed.is_multiple_of(12)) && trial.scenario.crowd == 0;
+    // The check compares whole states at every event, which takes many minutes with thousands of open flows, or
+    // with the long queues that the later families have in their longest runs.
+    let is_quick = trial.scenario.crowd == 0 && trial.reference_events("sequential") < Some(1 << 20);
+    let is_drawn = dice.chance(0.05);
+    let is_checked = (is_drawn && trial.seed < crate::generator::CROWDED_SEEDS.start)
+        || (is_quick && (is_drawn || trial.seed.is_multiple_of(12)));
     if is_checked {
         assert_same_files(&trial.run("checked", "--check-handlers"), reference);
     }

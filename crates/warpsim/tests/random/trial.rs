@@ -144,7 +144,7 @@ impl Trial {
     }
 
     /// How many events the same scenario's sequential run took, once it has ended.
-    fn reference_events(&self, reference: &str) -> Option<u64> {
+    pub fn reference_events(&self, reference: &str) -> Option<u64> {
         let text = fs::read(self.folder.path().join(reference).join("run.json")).ok()?;
         serde_json::from_slice::<Value>(&text).ok()?["events_processed"].as_u64()
     }
