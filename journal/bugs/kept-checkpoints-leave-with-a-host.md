@@ -11,3 +11,5 @@
 **Cost.** With that flag a hand-over copies more, still within 60 s, and a spare that leaves ends the epoch.
 
 **What is left.** An independent test found that they are not handed over once the run has gone on without the flag. `rosters::kept_checkpoints_are_handed_over_though_…` is expected to fail.
+
+**The first fix had a race,** which its test met in CI: the leader did not wait for the leaving host's listing. Now it does, and it names the checkpoints by the copies that stay.

@@ -34,7 +34,7 @@ pub struct Plan {
     pub guests: BTreeMap<HostId, String>,
     /// The checkpoint to load. With none, work begins at zero.
     pub origin: Option<Origin>,
-    /// The earlier ones that are kept for good, and of which a host that is leaving has a file.
+    /// The earlier ones that are kept for good, and would lack copies without the hosts that are leaving.
     pub handed_over: Vec<Origin>,
     /// The latest commit whose record can be read.
     pub latest: Option<Commit>,

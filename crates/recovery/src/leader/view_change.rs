@@ -108,7 +108,10 @@ impl ViewChange {
                 }
             }
         }
-        let is_due = awaited.iter().all(|&host| evictions.contains(host)) && self.store.is_some();
+        let has_kept_files =
+            |host| config.keeps_checkpoints && evictions.penalty(host) == Some(Penalty::Leaving);
+        let is_due = awaited.iter().all(|&host| evictions.contains(host) && !has_kept_files(host))
+            && self.store.is_some();
         if !is_due || !self.has_waited_enough(followers, &reports, cx)? {
             return Ok(None);
         }
@@ -280,9 +283,11 @@ impl ViewChange {
         let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));
         let mut whole = Origin::all_whole(&inventories);
         let is_leaving = |host: &HostId| evictions.penalty(*host) == Some(Penalty::Leaving);
-        let are_any_leaving = reports.keys().any(is_leaving);
-        let has_leaving_holder =
-            |kept: &Origin| kept.files.iter().flat_map(|(_, holders)| holders).any(is_leaving);
+        let are_any_leaving = config.locations.keys().any(is_leaving);
+        let would_keep = |holders: &[HostId]| {
+            config.is_durable_on(holders.iter().copied().filter(|host| !is_leaving(host)))
+        };
+        let would_lack_copies = |kept: &Origin| !kept.files.iter().all(|(_, holders)| would_keep(holders));
         let mut plan = Plan {
             epoch: self.epoch,
             leader: config.me,
@@ -295,7 +300,7 @@ impl ViewChange {
             origin: whole.next(),
             handed_over: whole
                 .take_while(|_| config.keeps_checkpoints && are_any_leaving)
-                .filter(has_leaving_holder)
+                .filter(would_lack_copies)
                 .collect(),
             floor: latest_totals.map_or(recorded, |(time, _)| time.max(recorded)),
             recoveries: last.map_or(latest_totals.is_some().into(), |last| {
