@@ -121,15 +121,7 @@ pub fn for_each_seed(trial: fn(&mut World)) {
     let (first, end) = seeds.split_once("..").expect("a range such as 0..100");
     let seeds: std::ops::Range<u64> = first.parse().unwrap()..end.parse().unwrap();
     let fails = |&seed: &u64| {
-        let mut world = World::new(seed, draw_setup(seed));
-        world.trace = seeds.end - seeds.start == 1;
-        world.log(format_args!("{:?} {:?}", world.setup.starter, world.promises.locations));
-        let is_late = |world: &mut World| world.random.chance(0.1);
-        world.hosts().for_each(|host| {
-            if !is_late(&mut world) {
-                world.boot(host)
-            }
-        });
+        let mut world = draw_world(seed, seeds.end - seeds.start == 1);
         catch_unwind(AssertUnwindSafe(|| trial(&mut world))).is_err()
     };
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
@@ -144,4 +136,17 @@ pub fn for_each_seed(trial: fn(&mut World)) {
             .collect()
     });
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
+}
+
+pub fn draw_world(seed: u64, trace: bool) -> World {
+    let mut world = World::new(seed, draw_setup(seed));
+    world.trace = trace;
+    world.log(format_args!("{:?} {:?}", world.setup.starter, world.promises.locations));
+    let is_late = |world: &mut World| world.random.chance(0.1);
+    world.hosts().for_each(|host| {
+        if !is_late(&mut world) {
+            world.boot(host)
+        }
+    });
+    world
 }

@@ -90,6 +90,7 @@ enum Event {
 pub struct World {
     pub setup: Setup,
     pub now: Duration,
+    pub seed: u64,
     pub random: Random,
     pub machines: Vec<Machine>,
     pub store: Disk,
@@ -150,6 +151,7 @@ impl World {
         promises.has_store = setup.has_store;
         Self {
             now: Duration::ZERO,
+            seed,
             random: Random::new(seed, 0),
             machines: setup.racks.iter().map(|_| Machine::default()).collect(),
             store: Disk::default(),
