@@ -455,6 +455,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A removal that failed left a folder that `--overwrite` refused for good](bugs/overwrite-ignores-a-failed-removal.md)
 - [`--overwrite` removed a launched run whose hosts were at work](bugs/overwrite-removes-a-run-that-goes-on.md)
 - [A partial result had the tables of another time, or replaced a later one](bugs/partial-results-and-their-tables.md)
+- [Partial tables counted bytes that were only booked](bugs/partial-tables-counted-booked-bytes.md)
 - [A password in a URL reached messages and logs](bugs/passwords-in-urls.md)
 - [Python calls that keep other checkpoints shared a folder](bugs/python-calls-shared-a-folder.md)
 - [Readers took another run's figures for a folder's own](bugs/readers-believe-another-runs-figures.md)

@@ -60,8 +60,8 @@ impl World {
         self.despite(habits, limit, |world| !world.promises.records.is_empty())
             && self.despite(habits, LISTENING, |world| world.now >= LISTENING)
             && self.despite(habits, 2 * SECOND, |world| world.has_said("never answered"))
-// Each step of the commit may meet a member that is paused.
-&& self.despite(habits, 5 * SECOND, |world| world.promises.announced > Time::ZERO)
+            // Each step of the commit may meet a member that is paused.
+            && self.despite(habits, 5 * SECOND, |world| world.promises.announced > Time::ZERO)
             && self.keeps_committing(habits, limit)
     }
 
