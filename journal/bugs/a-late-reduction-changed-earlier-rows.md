@@ -8,6 +8,6 @@
 
 **Fix.** Only the messages of an entry that reduces are.
 
-**Test.** `a_late_job_that_reduces_in_the_network_changes_no_earlier_row`.
+**Test.** `a_late_job_that_reduces_in_the_network_changes_no_earlier_row`. It uses Ethernet, since such a what-if starts from zero among credit routers.
 
 **Cost.** None.

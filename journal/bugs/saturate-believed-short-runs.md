@@ -20,3 +20,5 @@ That alone hid slight overloads, and gave 0.962 for 0.943. So growth that the al
 **What is left.** Behind many ports that are 20 times slower than the sources, the answer is 0.365 for 0.412, where it was 0.308. A large network that loses packets is not followed through enough timeouts to judge single flows, and its answer says so.
 
 **Checked independently.** Warm-ups were counted from time zero, so a stream that starts at 10 s got 10 s more traffic. They count from its start.
+
+Beside seven other suites, four of the longer searches passed the `folders` suite's limit of 240 s. Alone they take under 40 s, so that suite now has the machine to itself.

@@ -47,7 +47,9 @@ fn a_designs_quoted_keys_apply_in_the_order_given() {
 #[test]
 fn a_late_job_that_reduces_in_the_network_changes_no_earlier_row() {
     let desk = Desk::new();
-    let flags = "--sequential --set router.reduction=true --set output.records=['messages'] \
+    // Among credit routers, a what-if that adds the first reduction starts from zero.
+    let flags = "--sequential --set output.records=['messages'] --set transport.kind=uet \
+        --set router={kind='ethernet',delay='100ns',reduction=true} \
         --set traffic.0={kind='rpc',servers.count=4,exponent=1,requests=50,request_size='200B',response_size='4KiB'} \
         --set traffic.1={kind='allreduce',algorithm='ring',size='64KiB',start='60us'}";
     desk.run(&format!("{flags} --out ring --keep-checkpoints --until 30us"));
