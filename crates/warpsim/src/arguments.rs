@@ -48,8 +48,8 @@ pub(crate) struct Run {
     // It names a faulty handler before a parallel run goes wrong by it; how many it catches was not measured. It is
     // off since it is sequential and repeats every event: `failing-link.toml` took 114 s of processor time. Turn it
     // on, with a small scenario, after any change to a model. See journal/bugs/w12-shared-state-passes-the-check.md.
-    /// Run sequentially, undoing and repeating every event, and name any handler that is not
-    /// deterministic or whose state does not come back
+    /// Run sequentially, undoing and repeating every event, and name a handler that proves not
+    /// to be deterministic or whose state does not come back
     #[arg(long)]
     pub check_handlers: bool,
 
@@ -166,7 +166,8 @@ pub(crate) struct Verify {
     #[arg(long, value_name = "URL", value_parser = ServiceUrl::Store, requires = "windows")]
     pub store: Option<String>,
 
-    /// The processor time after which one call of a handler counts as endless, and stops the run
+    /// How long one call of a handler may run or wait. A longer one stops the run, unless only
+    /// speculation led to it
     #[arg(long, value_name = "WALL", default_value = HANDLER_LIMIT, value_parser = wall_time)]
     pub handler_limit: Duration,
 }
@@ -182,7 +183,8 @@ pub(crate) struct CommonFlags {
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
 
-    /// Worker processes in all, of which each host gets one at least [default: one for each core]
+    /// Worker processes in all, of which each host gets one at least [default: one for each core,
+    /// or none for a tiny run]
     #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(1..=16_384))]
     pub workers: Option<usize>,
 
@@ -211,7 +213,8 @@ pub(crate) struct CommonFlags {
     )]
     pub checkpoint_at: Vec<Time>,
 
-    /// The processor time after which one call of a handler counts as endless, and stops the run
+    /// How long one call of a handler may run or wait. A longer one stops the run, unless only
+    /// speculation led to it
     #[arg(long, value_name = "WALL", default_value = HANDLER_LIMIT, value_parser = wall_time, help_heading = "Tuning")]
     pub handler_limit: Duration,
 

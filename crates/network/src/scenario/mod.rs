@@ -328,11 +328,12 @@ pub struct Transport {
     pub header: Option<Bytes>,
     /// For `reliable`, `uet`: the most unacknowledged payload from one source to one destination. Under `uet` it is
     /// each connection's first and largest window, in bytes on the wire. Default: what an endpoint can send in 15us, and at
-    /// least 32 × `mtu`; under `uet`, what it can send in 1.5 round trips of the connection's path.
+    /// least 32 × `mtu`; under `uet`, what it can send in 1.5 round trips of the connection's path, and at least one round
+    /// trip and five packets.
     pub window: Option<Bytes>,
     /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered.
-    /// Default: 4ms; under `uet`, and selective `roce` without PFC, 15us or two round trips if that is longer,
-    /// plus the time to drain a queue for each link of the path.
+    /// Default: 4ms, and under `uet` and `roce` at least two round trips; on Ethernet under `uet`, and selective `roce`
+    /// without PFC, 15us or two round trips if that is longer, plus the time to drain a queue for each link of the path.
     pub retransmit_after: Option<Time>,
     /// For `reliable`: whether that time doubles at each retry. Default: `true` if `retransmit_after` is given.
     pub backoff: Option<bool>,

@@ -44,12 +44,13 @@ pub struct HostCosts {
     pub bandwidth: Option<Bandwidth>,
     /// How fast a collective adds the data that it receives to its own. Default: no limit.
     pub reduce_rate: Option<Bandwidth>,
-    /// How fast a collective copies and packs data in memory. Default: no limit.
+    /// How fast a collective copies and packs data in memory, and a message passes between two ranks of one endpoint.
+    /// Default: no limit.
     pub copy_rate: Option<Bandwidth>,
     /// The cost of touching fresh temporary memory, which a collective on a large vector needs.
     pub allocation: Option<Allocation>,
     /// The operations that an endpoint computes each second, as a bare number such as `4e14`, or `inf` if computing
-    /// is to take no time. Training jobs need it, and so do Chakra nodes that have `num_ops` and no duration.
+    /// is to take no time. Training and inference need it, and so do Chakra nodes that have `num_ops` and no duration.
     pub flops: Option<f64>,
 }
 

@@ -20,7 +20,8 @@ const STREAMS: u64 = 2 << 32;
 pub struct EntryKeys {
     /// What results, tables and charts call it. Default: none.
     name: Option<String>,
-    /// The `name` of an earlier entry. At each endpoint, this one begins when that has finished there. Default: none.
+    /// The `name` of an earlier entry. At each endpoint, this one begins when that has finished there. Inference, and a
+    /// stream with a `duration`, can't follow another entry. Default: none.
     after: Option<String>,
     /// When it begins, or with `after` the pause before it does. Default: `"0ns"`.
     #[serde(default)]
@@ -28,7 +29,8 @@ pub struct EntryKeys {
     /// The endpoints that take part; all of them, if this is left out.
     #[serde(default)]
     endpoints: Selection,
-    /// So many consecutive ranks of a collective, a halo, a sweep or a trace share each of `endpoints`. Default: `1`.
+    /// So many consecutive ranks of a collective, a halo, a sweep or a trace share each of `endpoints`. Chakra's and
+    /// SimAI's traces can't. Default: `1`.
     ranks_per_endpoint: Option<u64>,
     /// Its priority class, from 0 to 7. A higher one goes first, and has queues and buffers of its own. Default: `0`.
     #[serde(default)]
