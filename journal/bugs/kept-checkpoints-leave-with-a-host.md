@@ -10,6 +10,7 @@
 
 **Cost.** With that flag a hand-over copies more, still within 60 s, and a spare that leaves ends the epoch.
 
-**What is left.** An independent test found that they are not handed over once the run has gone on without the flag. `rosters::kept_checkpoints_are_handed_over_though_…` is expected to fail.
+**It fell short.** An independent test found that they were not handed over once the run had gone on without the flag. Now each listing says which of its checkpoints are kept, the leader goes by those, and members mark their copies as kept.
+The epoch's own origin is among them, and so are the files of a host that had been left out. Test: `rosters::kept_checkpoints_are_handed_over_though_…`, which was expected to fail. A listing reads one more folder.
 
 **The first fix had a race,** which its test met in CI: the leader did not wait for the leaving host's listing. Now it does, and it names the checkpoints by the copies that stay.

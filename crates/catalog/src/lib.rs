@@ -126,6 +126,8 @@ pub struct CheckpointFileId {
 pub struct Inventory {
     /// Its checkpoint files.
     pub files: Vec<CheckpointFileId>,
+    /// The epochs of those files whose checkpoints are never pruned.
+    pub kept: Vec<EpochId>,
     /// Its pieces of table rows.
     pub rows: Vec<PieceRange>,
     /// Its latest commit record, and those of its checkpoint files.

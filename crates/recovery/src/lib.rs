@@ -26,6 +26,7 @@ mod node;
 mod outbox;
 mod participant;
 mod parts;
+mod pauses;
 mod plan;
 mod relay;
 mod replicas;

@@ -100,6 +100,8 @@ pub(crate) enum Participation {
 pub(crate) struct Orders {
     pub claim: Claim,
     pub reach: Reach,
+    /// Whether commits need hosts that keep being [paused](crate::pauses).
+    pub needs_paused_hosts: bool,
     /// Whether etcd does not answer the leader, so that its followers are to try.
     pub probe_etcd: bool,
     /// The [digest](Evictions::digest) of the evictions, and the leader's own penalty.
@@ -170,6 +172,8 @@ pub(crate) struct Status {
     pub commit_age: Option<Duration>,
     /// Whether its [login](crate::login) is steady.
     pub has_steady_login: bool,
+    /// Whether its disk may have files of checkpoints that are kept.
+    pub has_kept_files: bool,
     /// The greatest number of any term that it has heard of.
     pub term: u64,
     /// Its [`Config::machine_id`](crate::Config::machine_id).

@@ -14,6 +14,7 @@ use crate::leader::Leader;
 use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Reach, Signal, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
+use crate::pauses::Pauses;
 use crate::shutdown::Shutdown;
 use crate::sickness::eviction::Penalty;
 use crate::sickness::reach::Candidate;
@@ -36,6 +37,7 @@ pub struct Node {
     /// for timeouts of its peers.
     now: Duration,
     clock: Duration,
+    pauses: Pauses,
     next_heartbeat: Duration,
     /// Until then, a leader only takes note of its inputs.
     next_step: Duration,
@@ -100,6 +102,7 @@ impl Node {
             leaving_since: None,
             now,
             clock: now,
+            pauses: Pauses::default(),
             next_heartbeat: now,
             last_messages,
             used: BTreeMap::new(),
@@ -157,6 +160,11 @@ impl Node {
         self.config.guests.keys().any(|guest| shutdown.awaited.contains(guest))
     }
 
+    /// Whether this host knows that its start has read the run's authority.
+    pub fn has_read_authority(&self) -> bool {
+        self.participant.voter.knowledge.has_listened
+    }
+
     /// Whether the leader is seeing this host off, so that others will take its work and its files over.
     pub fn is_handing_over(&self) -> bool {
         self.participant.evictions.penalty(self.config.me) == Some(Penalty::Leaving)
@@ -172,6 +180,7 @@ impl Node {
         let heartbeat = timeouts::heartbeat(self.config.size);
         self.now += (clock - self.clock).min(timeouts::QUICK_HEARTBEAT);
         self.out.age = self.out.age.saturating_add(clock - self.clock);
+        self.participant.interruptions.keeps_pausing = self.pauses.note(self.clock, clock);
         (self.clock, self.participant.interruptions.paused) = (clock, clock - self.now);
         self.out.lease.clock = clock;
         if let Input::Gone(host) = input {

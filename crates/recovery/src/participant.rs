@@ -33,6 +33,7 @@ pub(crate) struct Participant {
     report: Encoded,
     listed_records: Vec<CheckpointId>,
     next_plan: Assembly<Arc<Plan>>,
+    has_kept_files: bool,
     measurements: Measurements,
     pub voter: Voter,
     pub login: Login,
@@ -83,6 +84,8 @@ pub(crate) struct Participant {
     pub recent_view_changes: u32,
     /// Counts view changes too, but only a commit lowers it, and only by half. Timeouts stretch with it.
     strain: u32,
+    /// Whether its leader has had them stretch all the way, for the sake of hosts that keep being paused.
+    needs_paused_hosts: bool,
     /// The last commit that a heartbeat has told of.
     pub last_commit: Option<CheckpointId>,
     /// When that was, by the real clock.
@@ -104,7 +107,12 @@ enum Resumption {
 
 impl Participant {
     pub fn new(config: &Config) -> Self {
-        Self { voter: Voter::new(config), floor: config.floor, ..Self::default() }
+        Self {
+            voter: Voter::new(config),
+            floor: config.floor,
+            has_kept_files: config.keeps_checkpoints,
+            ..Self::default()
+        }
     }
 
     pub fn status(&self, now: Duration, config: &Config) -> Status {
@@ -132,6 +140,7 @@ impl Participant {
             take_over_age: config.takes_over.then_some(clock),
             commit_age: self.commit_heard_at.map(|at| clock - at),
             has_steady_login: self.login.is_steady(now),
+            has_kept_files: self.has_kept_files && !config.shared_store,
             machine_id: config.machine_id,
             disk_silence: self.disk_silence.max((now - task_since) / patience),
             evictions: self.evictions_digest,
@@ -179,11 +188,16 @@ impl Participant {
 
     /// How many times as long as usual timeouts are.
     pub fn stretch(&self) -> u32 {
-        self.strain.saturating_sub(TOLERATED_VIEW_CHANGES).max(1)
+        if self.needs_paused_hosts {
+            MOST_STRETCH
+        } else {
+            self.strain.saturating_sub(TOLERATED_VIEW_CHANGES).max(1)
+        }
     }
 
+    /// Whether epochs that failed have stretched them all the way.
     pub fn is_most_stretched(&self) -> bool {
-        self.stretch() >= MOST_STRETCH
+        self.strain >= TOLERATED_VIEW_CHANGES + MOST_STRETCH
     }
 
     /// Asks for a listing, unless the disk is too far behind. The current one is then asked for once there is room.
@@ -208,6 +222,7 @@ impl Participant {
         if let Some(evictions) = &heartbeat.evictions {
             (self.evictions, self.evictions_digest) = (evictions.clone(), orders.evictions);
         }
+        self.needs_paused_hosts = orders.needs_paused_hosts;
         self.failure_counts.clone_from(&orders.failure_counts);
         if orders.stage != Stage::ViewChange {
             self.epoch_seen_at = now;
@@ -308,6 +323,7 @@ impl Participant {
         known.dedup_by_key(|commit| commit.checkpoint);
         known.retain(|commit| !self.listed_records.contains(&commit.checkpoint));
         known.into_iter().for_each(|commit| out.act(Action::Record(commit.clone())));
+        self.has_kept_files |= !plan.handed_over.is_empty();
         self.activity = Activity::Working(plan.epoch, Work::default());
         self.failure_rate
             .note_epoch(now, self.plan.as_ref().is_some_and(|last| last.recoveries < plan.recoveries));
@@ -504,6 +520,7 @@ impl Participant {
                 }
                 inventory.recorded = inventory.recorded.max(self.floor);
                 self.floor = inventory.recorded;
+                self.has_kept_files |= !inventory.kept.is_empty();
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
                 if *activity == Activity::Listing(of) {
                     let whole = inventory.commits.iter().filter(|commit| !commit.is_abridged());

@@ -251,3 +251,48 @@ impl Plan {
         Some(format!("it names {unknown}, which is not on the roster"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The workers of the only host that works, of two on one machine with four each.
+    fn workers_of_leader(are_listed: [bool; 2]) -> u32 {
+        let member = |(host, is_listed)| Member {
+            host: HostId(host),
+            incarnation: 0,
+            location: Location { machine: HostId(0), rack: None },
+            is_listed,
+            workers: 4,
+            stolen: 0,
+            replicas: Vec::new(),
+            is_needed: true,
+        };
+        let (epoch, roster, guests, origin, handed_over, latest, latest_totals) = Default::default();
+        let (floor, conservative_until, recoveries, moves, evicted) = Default::default();
+        let mut plan = Plan {
+            leader: HostId(0),
+            members: (0..).zip(are_listed).map(member).collect(),
+            sharing: Sharing::among(1, Default::default()).into(),
+            epoch,
+            roster,
+            guests,
+            origin,
+            handed_over,
+            latest,
+            latest_totals,
+            floor,
+            conservative_until,
+            recoveries,
+            moves,
+            evicted,
+        };
+        plan.set_spares_aside(true);
+        plan.working().map(|member| member.workers).sum()
+    }
+
+    #[test]
+    fn only_listed_hosts_give_and_take_the_cores_of_spares() {
+        assert_eq!([[true, true], [true, false], [false, true]].map(workers_of_leader), [8, 4, 4]);
+    }
+}

@@ -39,6 +39,8 @@ pub(crate) const ANSWER: Duration = millis(500);
 pub(crate) const RELAY: Duration = millis(1_000);
 /// How many times its usual length a wait may stretch to.
 pub(crate) const MOST_STRETCH: u32 = 12;
+/// A host keeps being paused if that has happened twice within this time.
+pub(crate) const PAUSES: Duration = millis(20_000);
 /// A link that is silent for this many times the [`suspicion`] timeout is broken.
 pub const LINK_FACTOR: u32 = 4;
 /// When the leader is lost, each host waits this long for each one before it, and then leads.

@@ -82,6 +82,9 @@ pub(crate) async fn serve(
                 if let Some(shared) = shared.as_ref().filter(|_| started.leader == context.me) {
                     keep_origin(context, shared, &started).await.unwrap_or_else(notice);
                 }
+                for kept in &started.handed_over {
+                    context.disk.keep(kept.commit.checkpoint.epoch).await.unwrap_or_else(notice);
+                }
                 let started = plan.insert(started);
                 let has_more = started.lost().is_some()
                     && std::mem::take(&mut may_salvage)

@@ -13,9 +13,14 @@ impl Leader {
         self.followers.iter().all(|(&host, it)| it.status.knowledge.is_leaving || !config.is_voter(host))
     }
 
-    pub(super) fn see_hosts_off(&mut self, is_review: bool, cx: &mut Context) {
+    /// The followers that are to leave, with their incarnations.
+    pub(super) fn leavers(&self) -> impl Iterator<Item = (HostId, u64)> {
         let leaving = self.followers.iter().filter(|(_, it)| it.status.knowledge.is_leaving);
-        let leaving = Vec::from_iter(leaving.map(|(&host, it)| (host, it.incarnation)));
+        leaving.map(|(&host, it)| (host, it.incarnation))
+    }
+
+    pub(super) fn see_hosts_off(&mut self, is_review: bool, cx: &mut Context) {
+        let leaving = Vec::from_iter(self.leavers());
         let are_all = self.are_all_leaving(cx.config);
         // It is for a launcher to stop its run, or to find it other hosts.
         if leaving.is_empty() || are_all && cx.config.is_launched {
@@ -26,9 +31,9 @@ impl Leader {
             self.recall_leaving_hosts(cx);
         }
         let Phase::Epoch(epoch) = &mut self.phase else { return };
-        // A spare may have files of kept checkpoints, which only a new epoch looks for.
+        // A host without work may have files of kept checkpoints, which only a new epoch looks for.
         let has_kept_files =
-            |host| cx.config.keeps_checkpoints && !cx.config.shared_store && epoch.attendance.counts(host);
+            |host| self.followers[&host].status.has_kept_files && !epoch.leavers.contains(&host);
         let (needed, others): (Vec<_>, Vec<_>) =
             leaving.iter().map(|it| it.0).partition(|&host| epoch.plan.needs(host) || has_kept_files(host));
         if !needed.is_empty() && !std::mem::replace(&mut epoch.is_handing_over, true) {

@@ -72,6 +72,8 @@ pub(crate) struct Epoch {
     pub migration: Option<Migration>,
     /// Whether that is for the sake of hosts that are to leave.
     pub is_handing_over: bool,
+    /// The hosts that were leaving when it was planned.
+    pub leavers: Vec<HostId>,
     /// Its first failure, and until when the leader waits to hear of more.
     pub failure: Option<(HostId, Failure, Duration)>,
     pub slow_hosts: SlowHostDetector,
@@ -187,6 +189,7 @@ impl Epoch {
             balancer: Balancer::new(now, placement, config.size, plan.moves),
             has_advised: false,
             is_handing_over: false,
+            leavers: Vec::new(),
             failure: None,
             encoded_plan: plan.encoded(),
             relayed_until: timeouts::are_many(plan.members.len()).then_some(now + timeouts::RELAY),

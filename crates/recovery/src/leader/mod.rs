@@ -43,6 +43,7 @@ pub(crate) struct Leader {
     suspects: Suspects,
     is_experienced: bool,
     lapses: Lapses,
+    needs_paused_hosts: bool,
     phase: Phase,
     authority: Session,
     /// That of its last epoch which could print lines.
@@ -77,6 +78,7 @@ impl Leader {
             suspects: Suspects::default(),
             is_experienced: cx.me.plan.is_some() || cx.me.is_most_stretched(),
             lapses: Lapses::default(),
+            needs_paused_hosts: false,
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             authority: Session::new(cx),
             term: None,
@@ -231,6 +233,7 @@ impl Leader {
                 self.holdup_notice.update(until.or_else(leases).filter(|_| epoch.may_print()), cx);
             }
         }
+        self.needs_paused_hosts = self.lacks_steady_hosts(cx.config);
         self.answers.review(cx);
         self.release_needed_hosts(cx);
         let why = if self.authority.etcd.fails_only_here(&self.followers) {
@@ -252,6 +255,13 @@ impl Leader {
             cx.out.announce(self.evictions.evict((me, cx.config.incarnation), why, cx.out.age));
             self.change_view(true, cx);
         }
+    }
+
+    /// Whether some hosts keep being [paused](crate::pauses), and the rest are too few to leave them out.
+    fn lacks_steady_hosts(&self, config: &Config) -> bool {
+        let steady = self.followers.keys().copied().filter(|&host| !self.lapses.keeps_pausing(host));
+        config.hosts().any(|host| self.lapses.keeps_pausing(host))
+            && (config.votes(steady.clone()) * 2 < config.host_count() || !config.can_commit(steady))
     }
 
     /// Whether the launcher hears a host that could lead, and not this one.
@@ -334,6 +344,7 @@ impl Leader {
         let outsiders = cx.out.lease.left_to_outsiders(&plan);
         let mut epoch = Epoch::new(cx.now, plan, cx.config);
         epoch.inherited_cost = self.checkpoint_cost;
+        epoch.leavers = self.leavers().map(|(host, _)| host).collect();
         if cx.config.needs_leases() {
             epoch.await_leases(cx.now + outsiders);
         }

@@ -24,6 +24,7 @@ impl Leader {
         let common = Orders {
             claim: self.claim(config),
             reach: self.answers.reach,
+            needs_paused_hosts: self.needs_paused_hosts,
             probe_etcd: self.authority.etcd.has_long_failed(now),
             evictions: self.evictions.digest(),
             penalty: self.evictions.penalty(config.me),

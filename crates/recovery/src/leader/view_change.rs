@@ -1,7 +1,7 @@
 //! A view change: the leader asks every host what its disk holds, and plans an epoch for those that answer.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use warpsim_catalog::{EpochId, Inventory};
@@ -108,8 +108,9 @@ impl ViewChange {
                 }
             }
         }
-        let has_kept_files =
-            |host| config.keeps_checkpoints && evictions.penalty(host) == Some(Penalty::Leaving);
+        let has_kept_files = |host| {
+            followers[&host].status.has_kept_files && evictions.penalty(host) == Some(Penalty::Leaving)
+        };
         let is_due = awaited.iter().all(|&host| evictions.contains(host) && !has_kept_files(host))
             && self.store.is_some();
         if !is_due || !self.has_waited_enough(followers, &reports, cx)? {
@@ -281,13 +282,17 @@ impl ViewChange {
             });
         let last = history(reports);
         let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));
-        let mut whole = Origin::all_whole(&inventories);
+        let mut whole = Origin::all_whole(&inventories).peekable();
+        let kept = BTreeSet::from_iter(reports.values().flat_map(|report| &report.inventory.kept));
         let is_leaving = |host: &HostId| evictions.penalty(*host) == Some(Penalty::Leaving);
         let are_any_leaving = config.locations.keys().any(is_leaving);
         let would_keep = |holders: &[HostId]| {
             config.is_durable_on(holders.iter().copied().filter(|host| !is_leaving(host)))
         };
-        let would_lack_copies = |kept: &Origin| !kept.files.iter().all(|(_, holders)| would_keep(holders));
+        let would_lack_copies = |old: &Origin| {
+            let holders = old.files.iter().map(|(_, holders)| holders);
+            !holders.chain(old.rows.iter().map(|rows| &rows.holders)).all(|holders| would_keep(holders))
+        };
         let mut plan = Plan {
             epoch: self.epoch,
             leader: config.me,
@@ -297,10 +302,10 @@ impl ViewChange {
                 .keys()
                 .filter_map(|&host| Some((host, config.guests.get(&host)?.clone())))
                 .collect(),
-            origin: whole.next(),
+            origin: whole.peek().cloned(),
             handed_over: whole
-                .take_while(|_| config.keeps_checkpoints && are_any_leaving)
-                .filter(would_lack_copies)
+                .take_while(|_| are_any_leaving && !config.shared_store)
+                .filter(|old| kept.contains(&old.commit.checkpoint.epoch) && would_lack_copies(old))
                 .collect(),
             floor: latest_totals.map_or(recorded, |(time, _)| time.max(recorded)),
             recoveries: last.map_or(latest_totals.is_some().into(), |last| {

@@ -15,6 +15,8 @@ use crate::{Config, HostId, timeouts};
 pub(crate) struct Interruptions {
     /// The time for which it was not running.
     pub paused: Duration,
+    /// See [`crate::pauses`].
+    pub keeps_pausing: bool,
     pub changes_of_leader: u32,
 }
 
@@ -43,6 +45,11 @@ impl Lapses {
         {
             self.recent.insert(host, (now, self.recent.contains_key(&host)));
         }
+    }
+
+    /// Whether a host kept being paused when it was last heard.
+    pub fn keeps_pausing(&self, host: HostId) -> bool {
+        self.last_heard.get(&host).is_some_and(|(_, its)| its.keeps_pausing)
     }
 
     /// The hosts that have lately had lapses, if those are the leader's fault.

@@ -115,6 +115,7 @@ impl Disk {
         let loadable = self.files.keys().filter_map(|file| self.commits.get(&file.checkpoint)?.as_ref());
         Inventory {
             files: self.files.keys().copied().collect(),
+            kept: Vec::new(),
             rows: PieceRange::covering(&self.pieces),
             commits: loadable.chain(latest).cloned().collect(),
             recorded: self.commits.keys().next_back().map_or(Time::ZERO, |last| last.time),

@@ -213,3 +213,16 @@ fn edit_at_random(world: &mut World, known: usize) {
     world.log(format_args!("the hosts are now {listed:?}, at {:?}", world.promises.locations));
     world.list_only(listed);
 }
+
+/// As a spare it has no link whose failure would end the epoch.
+#[test]
+fn a_member_that_cannot_begin_for_want_of_the_roster_is_left_out_after_thirty_seconds() {
+    let mut world = under_way(Setup { most_working: 1, ..launched(5) });
+    let spare = world.hosts().find(|&host| !world.last_plan().needs(host)).unwrap();
+    (world.launcher.lost_logins, world.miss_rosters) = ([spare].into(), [spare].into());
+    world.list_only(0..5);
+    world.kill_worker(HostId(0));
+    let has_left_it_out = |world: &mut World| world.has_said("it does not begin the epoch");
+    assert!(!world.run_until(29 * SECOND, has_left_it_out) && world.run_until(3 * SECOND, has_left_it_out));
+    assert!(world.commits_again_within(5 * SECOND) && world.last_plan().member(spare).is_none());
+}

@@ -95,6 +95,22 @@ fn a_host_that_keeps_restarting_does_not_keep_the_others_waiting_even_if_it_is_t
     }
 }
 
+/// No listed host is missing at these starts, so their first commits wait for no listening.
+#[test]
+fn hosts_that_keep_pausing_or_restarting_delay_neither_a_full_start_nor_the_recovery_from_a_crash() {
+    let restarting =
+        |host| vec![Habit { host, spans: [2 * SECOND, SECOND], phase: Duration::ZERO, restarts: true }];
+    for (habits, limit) in
+        [(Habit::turns(4..6, SECOND), 20), (restarting(HostId(0)), 30), (restarting(HostId(3)), 30)]
+    {
+        let mut world = World::new(1, Setup { has_site_etcd: true, ..endless(7) });
+        world.boot_all();
+        assert!(world.keeps_committing(&habits, limit * SECOND), "{habits:?}");
+        world.crash(HostId(6));
+        assert!(world.keeps_committing(&habits, limit * SECOND), "{habits:?}");
+    }
+}
+
 /// With both a store and the site's etcd, any hosts can commit, however few.
 #[test]
 fn a_new_leader_after_many_view_changes_in_vain_does_not_leave_every_host_out() {
@@ -297,22 +313,18 @@ fn a_leader_that_loses_packets_hands_the_lead_over_and_leaves_no_sound_host_out(
 /// Any hosts may pause for a few seconds at a time, or list their disks slowly.
 #[test]
 fn no_short_pauses_or_slow_listings_stop_the_commits() {
-    for_each_seed(|world| pause_briefly(world, MOSTLY_PAUSED.contains(&world.seed)));
+    for_each_seed(pause_briefly);
 }
 
-/// With these seeds, hosts that commits need are seldom awake together. That test gives them longer waking spells.
-const MOSTLY_PAUSED: [u64; 4] = [169, 699, 727, 1841];
-
-/// Expected to fail: there is no commit for five minutes.
+/// With these seeds, hosts that commits need are seldom awake together.
 #[test]
-#[should_panic(expected = "commits stop")]
 fn launched_hosts_commit_though_they_are_mostly_paused() {
-    MOSTLY_PAUSED
+    [169, 699, 727, 1841]
         .into_iter()
-        .for_each(|seed| pause_briefly(&mut crate::random::draw_world(seed, false), false));
+        .for_each(|seed| pause_briefly(&mut crate::random::draw_world(seed, false)));
 }
 
-fn pause_briefly(world: &mut World, wake_for_longer: bool) {
+fn pause_briefly(world: &mut World) {
     world.boot_all();
     let mut habits = Vec::new();
     let share = [0.2, 0.5, 1.0][world.random.below(3) as usize];
@@ -323,16 +335,12 @@ fn pause_briefly(world: &mut World, wake_for_longer: bool) {
             world.machines[host.index()].listing_delay = STEP * world.random.below(750) as u32;
         }
     }
-    if wake_for_longer {
-        habits.iter_mut().for_each(|habit| habit.spans[0] += habit.spans[1] * 2);
-    }
     world.log(format_args!("{habits:?}"));
     assert!(world.keeps_committing(&habits, 300 * SECOND), "commits stop");
 }
 
 /// Seed 4469 of the test of short pauses draws these hosts. The first is awake for a twenty-fourth of the time.
 #[test]
-#[should_panic(expected = "commits stop")]
 fn two_hosts_commit_though_both_are_mostly_paused() {
     let setup = Setup { racks: vec![0, 1], starter: Starter::Launcher, has_site_etcd: true, ..endless(2) };
     let mut world = World::new(4469, Setup { checkpoint_every: None, ..setup });
@@ -344,6 +352,23 @@ fn two_hosts_commit_though_both_are_mostly_paused() {
     });
     world.boot_all();
     assert!(world.keeps_committing(&habits, 300 * SECOND), "commits stop");
+}
+
+#[test]
+fn timeouts_stretch_for_paused_hosts_within_a_few_epochs_and_not_for_long_after_the_pauses() {
+    let mut world = under_way(Setup { starter: Starter::Hand, ..endless(3) });
+    let habits = [(0, [30, 190]), (1, [40, 140]), (2, [35, 160])].map(|(host, spans)| Habit {
+        host: HostId(host),
+        spans: spans.map(|steps| STEP * steps),
+        phase: Duration::ZERO,
+        restarts: false,
+    });
+    assert!(world.keeps_committing(&habits, 60 * SECOND));
+    assert!(world.promises.plans.len() <= 4, "{} epochs", world.promises.plans.len());
+    world.run_for(30 * SECOND);
+    let (silent, epochs) = (HostId((world.last_plan().leader.0 + 1) % 3), world.promises.plans.len());
+    world.pause(silent, 60 * SECOND);
+    assert!(world.run_until(2 * SECOND, |world| world.promises.plans.len() > epochs));
 }
 
 /// Hosts that commits can do without may be away for any time, and may restart.

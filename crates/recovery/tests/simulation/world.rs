@@ -90,7 +90,6 @@ enum Event {
 pub struct World {
     pub setup: Setup,
     pub now: Duration,
-    pub seed: u64,
     pub random: Random,
     pub machines: Vec<Machine>,
     pub store: Disk,
@@ -113,6 +112,8 @@ pub struct World {
     pub cuts: BTreeSet<(HostId, HostId)>,
     /// Nothing gets from the first host to the second, so only messages get the other way.
     pub one_way_cuts: BTreeSet<(HostId, HostId)>,
+    /// No roster that another host sends reaches these.
+    pub miss_rosters: BTreeSet<HostId>,
     /// Hosts form a grid with rows this long, and report every peer in their row or column that they can't reach.
     pub grid_side: Option<u32>,
     /// The chance that a message is lost, and that one is late.
@@ -151,7 +152,6 @@ impl World {
         promises.has_store = setup.has_store;
         Self {
             now: Duration::ZERO,
-            seed,
             random: Random::new(seed, 0),
             machines: setup.racks.iter().map(|_| Machine::default()).collect(),
             store: Disk::default(),
@@ -165,6 +165,7 @@ impl World {
             is_etcd_down: false,
             cuts: BTreeSet::new(),
             one_way_cuts: BTreeSet::new(),
+            miss_rosters: BTreeSet::new(),
             grid_side: None,
             loss: 0.0,
             late_lines: 0.0,
@@ -516,6 +517,8 @@ impl World {
         let has_disk = !self.suffers(host, Sickness::DiskHangs);
         match action {
             Action::Send(to, _) if self.is_cut(host, to) || self.random.chance(self.loss) => {}
+            Action::Send(to, sent)
+                if self.miss_rosters.contains(&to) && format!("{sent:?}").contains("body: Roster") => {}
             Action::Send(to, _) if !self.use_link(host, to) => {}
             Action::Send(to, _) if self.process(to).is_none() => self.tell(host, Input::Gone(to)),
             Action::Send(to, message) => {

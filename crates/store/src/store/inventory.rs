@@ -55,7 +55,9 @@ impl Store {
     pub async fn inventory(&self, mut damaged: impl FnMut(Error)) -> Result<Inventory, Error> {
         let (files, pieces) = (self.checkpoint_files().await?, self.pieces().await?);
         let loadable: BTreeSet<_> = files.iter().map(|file| file.checkpoint).collect();
+        let epochs = loadable.iter().map(|checkpoint| checkpoint.epoch).collect();
         let mut inventory = Inventory {
+            kept: self.list(name::KEPT, name::to_epoch).await?.intersection(&epochs).copied().collect(),
             files: files.into_iter().collect(),
             rows: PieceRange::covering(&pieces),
             has_joined: self.has(&name::JOINED.into()).await?,

@@ -112,9 +112,7 @@ fn a_host_that_leaves_hands_over_the_checkpoints_that_are_kept() {
     hand_over_kept_checkpoints(|_| {});
 }
 
-/// Expected to fail: a listing does not say which checkpoints are kept, so only the flag has them handed over.
 #[test]
-#[should_panic(expected = "some were not handed over")]
 fn kept_checkpoints_are_handed_over_though_the_run_has_gone_on_without_the_flag() {
     hand_over_kept_checkpoints(|site| {
         site.cut_power();
@@ -132,6 +130,8 @@ fn hand_over_kept_checkpoints(meanwhile: fn(&mut Site)) {
     meanwhile(&mut site);
     signal(&site.pid(3), Signal::TERM);
     assert_eq!(site.await_exit(3), Some(1));
+    // The copies must outlast a pruning.
+    (0..2).for_each(|_| site.await_commit());
     let [files @ .., handed_over] = [0, 1, 2, 3].map(|host| {
         let folder = site.disk(host).join(format!("hosts/{host}"));
         let names = files_in(&folder)
