@@ -413,12 +413,14 @@ impl Supervisor {
             }
             Action::Propose(request, proposal, limit) => {
                 let (etcd, context) = (self.etcd.clone(), self.context.clone());
+                // Once etcd has let the run in, a refusal is an outage, even for a host that has never asked before.
+                let is_starting = !self.node.has_read_authority();
                 self.context.spawn(async move {
                     if let Some(etcd) = etcd {
                         let answer = etcd.propose(&proposal, limit).await;
                         match etcd.check_access(&answer) {
-                            Ok(()) => context.tell(Input::Proposed(request, answer)),
-                            Err(refusal) => context.raise(Event::Fatal(refusal)),
+                            Err(refusal) if is_starting => context.raise(Event::Fatal(refusal)),
+                            _ => context.tell(Input::Proposed(request, answer)),
                         }
                     }
                 });

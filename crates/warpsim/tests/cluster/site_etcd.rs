@@ -132,6 +132,28 @@ fn a_user_logs_in_by_password_and_is_told_if_it_is_wrong() {
 }
 
 #[test]
+fn followers_wait_out_a_refusal_that_comes_after_the_first_commit() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let etcd = Etcd::start(&mut site, "http", "");
+    etcd.enable_authentication(&mut site, &[]);
+    start_three_hosts(&mut site, &[("ETCDCTL_USER", "alice:secret".into())]);
+    site.await_commit();
+    let change_role =
+        |how| shell(&format!("etcdctl --endpoints {} --user root:secret user {how}-role alice runs", etcd.1));
+    let follower = (site.leader() + 1) % 3;
+    change_role("revoke");
+    site.wait_until("a follower has been refused three times", |site| {
+        assert!(!site.stderr().contains("can't use --etcd"), "a host has given up");
+        let log = fs::read_to_string(site.disk(follower).join(format!("hosts/{follower}/log"))).ok()?;
+        (log.matches("permission denied").count() >= 3).then_some(())
+    });
+    change_role("grant");
+    site.await_commit();
+    etcd.stop();
+    site.finish();
+}
+
+#[test]
 fn a_user_logs_in_by_certificate() {
     let mut site = Site::new(Wiring::loopback(3));
     let (folder, address) = (site.path(""), site.wiring.address(0));
