@@ -17,4 +17,6 @@ And a follower that has the files already counts as a keeper only once all their
 `a_user_may_edit_a_file_the_moment_that_the_result_is_there` guards what was legal before.
 
 **Cost.** Each folder's tables are read once more as its verdict is written, and again when a host of several machines starts in a finished folder (twice, if by hand). A keeper that has them already reads them once more. A publication on the wire has a hash for each table.
-A damaged file can't be told from an edited one, and is never replaced. If every host has one, the launcher names it and keeps trying, for 15 minutes or until it is moved.
+
+**If every host's copy had changed,** the launcher kept trying for 15 minutes, since damage can't be told from an edit. A launched host that has computed the result again now renames such a file on its own disk, and writes a sound one.
+Test: `last_files::a_table_that_is_damaged_on_every_host_is_made_again`, which was expected to fail.

@@ -26,3 +26,6 @@ Lines are now dropped for 5 s at most after each stall: `messages_are_not_old_fo
 To drop lines after every slow login would cost sound runs their `resumed` line. Shorter stalls, and the other [narrow windows](../../docs/recovery.md#late-lines), are left too.
 
 A link that stalled for over 2 s again and again never counted as caught up, as an independent tester found. Only a stall of over 5 s now begins the wait afresh: `messages_are_not_old_for_good_on_a_link_that_keeps_stalling`.
+
+**A launcher that was always slow never ended at `--until`,** since it started its hosts again for each late last line. It now believes the second, if that is at most 2 s later than the first was.
+Tests: `last_files::a_launcher_ends_at_until_though_…`, which was expected to fail, and `a_late_ending_is_believed_only_…`. The cost is that this line can be late, if another start passes it during the second delay.

@@ -12,13 +12,15 @@ use std::sync::Arc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use warpsim_recovery::{HostId, Input, Plan, timeouts};
+use warpsim_store::is_absent;
 
 use crate::context::{Context, Event, offload};
 use crate::net::bulk::{self, Request};
 use crate::publishing::keepers::Verdict;
+use crate::publishing::manifest::Changed;
 use crate::publishing::transfer::{self, Failure, cannot_hand_on};
 use crate::storage::hangs;
-use crate::{Completion, Error, Publication, PublicationWriter, Status};
+use crate::{Completion, Error, Folder, Publication, PublicationWriter, Status};
 
 /// How many hosts get the files, however large.
 const KEEPERS: usize = 3;
@@ -43,6 +45,7 @@ pub(crate) async fn publish(
         {
             return Err(Error::other(why));
         }
+        set_changed_files_aside(&here);
         write().map_err(Error::Other)?;
         let advise = |why| {
             leave_if_over(&here, &why);
@@ -51,7 +54,7 @@ pub(crate) async fn publish(
         show_published(&here, read_files(&here, Publication::read).map_err(advise)?)
     }));
     let task = "write the run's files";
-    let in_time = hangs::limit(&context, task, bytes, &mut publish);
+    let in_time = hangs::limit_waiting(&context, task, bytes, &mut publish);
     let published = match context.say_if_slow(format!("{} to {task}", context.me), in_time).await {
         Ok(published) => published,
         Err(hung) => {
@@ -72,6 +75,26 @@ pub(crate) async fn publish(
         }
         Err(error) => context.raise(Event::Fatal(error)),
     }
+}
+
+/// Makes room for a result that has been computed again, since no host had a sound copy for the launcher. A change may be the
+/// user's, so the file only gets another name. In the launcher's own folder the result has arrived, and nothing is moved.
+fn set_changed_files_aside(context: &Context) -> Option<()> {
+    let out = &context.settings.out;
+    let is_hosts_own =
+        context.has_launcher && context.hands_on_files && is_absent(&Folder::launchers_secret(out));
+    while is_hosts_own && Publication::is_in(out) && (context.confirm_claim)().is_ok() {
+        let Changed(path) = Publication::read(out).err()?.downcast().ok()?;
+        let name = Path::new(&path).file_name()?.display();
+        let aside =
+            (1..100).map(|count| format!("changed-{count}-{name}")).find(|it| is_absent(&out.join(it)))?;
+        std::fs::rename(out.join(&path), out.join(&aside)).ok()?;
+        context.notice(format!(
+            "{}: its {path} had changed, so it is now {aside}, and is written again",
+            context.me
+        ));
+    }
+    None
 }
 
 /// Shows the files that were in this host's folder when it started. If they are no longer as they were published, it says so

@@ -66,9 +66,14 @@ impl Table {
     }
 }
 
-/// The error of a file that has been damaged, edited or removed.
+/// A file that has been damaged, edited or removed, by its path from the run's folder.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is missing, or is not as it was published")]
+pub(crate) struct Changed(pub String);
+
+/// The error of such a file.
 pub(crate) fn changed(name: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("{name} is missing, or is not as it was published"))
+    io::Error::new(io::ErrorKind::InvalidData, Changed(name.into()))
 }
 
 /// It is named after the verdict's receipt, and so belongs to one job.

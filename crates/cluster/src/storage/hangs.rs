@@ -6,6 +6,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use warpsim_recovery::{Failure, timeouts};
 use warpsim_store::{DataFile, Error, FileId, Store};
 
@@ -46,10 +47,33 @@ pub(crate) async fn limit<T>(
     bytes: u64,
     call: impl Future<Output = T>,
 ) -> Result<T, Hung> {
+    limit_unless(context, task, bytes, call, || false).await
+}
+
+/// Likewise for a call that also has any amount to compute. No second counts in which this process keeps half a core busy.
+pub(crate) async fn limit_waiting<T>(
+    context: &Context,
+    task: &str,
+    bytes: u64,
+    call: impl Future<Output = T>,
+) -> Result<T, Hung> {
+    let used = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    let mut last = used();
+    let has_computed = move || std::mem::replace(&mut last, used()) + timeouts::DISK_PROBE / 2 <= last;
+    limit_unless(context, task, bytes, call, has_computed).await
+}
+
+async fn limit_unless<T>(
+    context: &Context,
+    task: &str,
+    bytes: u64,
+    call: impl Future<Output = T>,
+    has_computed: impl FnMut() -> bool,
+) -> Result<T, Hung> {
     let me = context.me;
     let overdue = async {
         let on_slow = || context.notice(format!("waiting for {me} to {task}"));
-        let allowed = await_deadline(&context.hangs, bytes, on_slow).await;
+        let allowed = await_deadline(&context.hangs, bytes, on_slow, has_computed).await;
         let why =
             format!("{me} has taken over {} s to {task}, on a disk that answers all else", allowed.as_secs());
         Hung { waited: allowed, why }
@@ -62,13 +86,21 @@ pub(crate) async fn limit<T>(
 }
 
 /// Returns once a call is overdue, with the time that it was allowed.
-async fn await_deadline(hangs: &Hangs, bytes: u64, on_slow: impl Fn()) -> Duration {
+async fn await_deadline(
+    hangs: &Hangs,
+    bytes: u64,
+    on_slow: impl Fn(),
+    mut has_computed: impl FnMut() -> bool,
+) -> Duration {
     let doublings = hangs.doublings.load(Relaxed);
     let allowed = timeouts::for_file(bytes) * (1 << doublings);
     for waited in (1..).map(|count| timeouts::DISK_PROBE * count).take_while(|&it| it <= allowed) {
         hangs.probe_answers.notified().await;
         if waited == timeouts::WAIT_NOTICE {
             on_slow();
+        }
+        while has_computed() && waited >= timeouts::WAIT_NOTICE {
+            hangs.probe_answers.notified().await;
         }
         // On a slow store the first host to give up ends all others' calls, and they must learn from it too.
         if waited * 2 >= allowed {
@@ -98,11 +130,23 @@ mod tests {
 
     /// Whether a call is given up by the time that the probe has been answered so often.
     fn is_overdue(hangs: &Hangs, answers: u32) -> bool {
-        let mut deadline = pin!(await_deadline(hangs, 0, || {}));
+        is_overdue_after_computing(hangs, 0, answers)
+    }
+
+    fn is_overdue_after_computing(hangs: &Hangs, seconds: u32, answers: u32) -> bool {
+        let mut computing = 0..seconds;
+        let mut deadline = pin!(await_deadline(hangs, 0, || {}, || computing.next().is_some()));
         (0..=answers).any(|_| {
             hangs.probe_answers.notify_waiters();
             deadline.as_mut().now_or_never().is_some()
         })
+    }
+
+    #[test]
+    fn a_call_is_not_overdue_for_the_time_in_which_it_computes() {
+        let are_overdue =
+            [110, 140].map(|answers| is_overdue_after_computing(&Hangs::default(), 100, answers));
+        assert_eq!(are_overdue, [false, true]);
     }
 
     #[test]

@@ -68,7 +68,10 @@ impl Launcher<'_> {
             self.refuse_another_run(commit.time())?;
         }
         // Another start may have passed that commit since. The hosts are started again, and find out.
-        if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit)) && self.may_be_old(host) {
+        if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit))
+            && self.can_be_overtaken
+            && self.supervisors[host.index()].is_ending_old()
+        {
             return Ok(None);
         }
         let has_never_committed = self.floor() == Time::ZERO;

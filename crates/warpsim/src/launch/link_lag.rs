@@ -26,6 +26,8 @@ pub(super) struct LinkLag {
     least_round_trip: Option<Duration>,
     /// That of the link before, if its host ended before it could be measured.
     allowance: Duration,
+    /// For how long the end of an earlier command was held up, if that was taken for old.
+    late_ending: Option<Duration>,
     /// The host's last clock, and when it came.
     last_clock: Option<(Duration, Instant)>,
     lag: Duration,
@@ -37,7 +39,7 @@ impl LinkLag {
     /// That of the host's next command. A network that is always slow must not keep a short run from ending.
     pub fn successor(&self) -> Self {
         let allowance = self.least_round_trip.filter(|_| !self.is_measured).unwrap_or_default();
-        Self { allowance, ..Self::default() }
+        Self { allowance, late_ending: self.late_ending, ..Self::default() }
     }
 
     /// The number of a ping that is to be sent now. It is random, since other launchers get the answer too.
@@ -73,6 +75,17 @@ impl LinkLag {
         if self.stall.is_some_and(|(ended, _)| now - ended > SETTLED) {
             (self.lag, self.stall) = (Duration::ZERO, None);
         }
+    }
+
+    /// Whether a host's end at `--until` may be old, so that it must be started again to confirm it.
+    /// A delay that comes again is the usual one, or a launcher that is always slow would never end.
+    pub fn is_ending_old(&mut self, now: Instant) -> bool {
+        let unanswered = self.pings.values().min().map(|&sent| now - sent);
+        let delay = unanswered.max(self.last_clock.map(|(_, came)| self.lag + (now - came)));
+        let is_usual = self.late_ending.zip(delay).is_some_and(|(last, delay)| delay <= last + STALLED);
+        let is_old = self.is_behind(now) && !is_usual;
+        self.late_ending = delay.filter(|_| is_old);
+        is_old
     }
 
     /// Whether the message that has come after the last clock may be old.
@@ -122,6 +135,18 @@ mod tests {
         assert!(is_answer_old(&mut link, began, [0, 3]));
         assert!(!is_answer_old(&mut link.successor(), began, [4, 7]));
         assert!(!is_answer_old(&mut link, began, [4, 7]));
+    }
+
+    #[test]
+    fn a_late_ending_is_believed_only_once_one_has_been_about_as_late_before() {
+        let (mut link, began) = (LinkLag::default(), Instant::now());
+        let are_old = [4, 60, 61].map(|seconds| {
+            let came = began + Duration::from_secs(seconds);
+            link = LinkLag { is_measured: true, ..link.successor() };
+            [began, came].into_iter().for_each(|now| link.note_clock(Duration::ZERO, now));
+            link.is_ending_old(came)
+        });
+        assert_eq!(are_old, [true, true, false]);
     }
 
     /// Expected to fail: another start waits only half a second for lines that are on their way.

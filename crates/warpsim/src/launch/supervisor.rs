@@ -167,6 +167,12 @@ impl Supervisor {
         self.state.link.is_behind(Instant::now())
     }
 
+    /// See [`LinkLag::is_ending_old`].
+    pub fn is_ending_old(&mut self) -> bool {
+        crate::display::await_room();
+        self.state.link.is_ending_old(Instant::now())
+    }
+
     /// Sends a ping, if one is due.
     pub fn ping(&mut self) {
         if let Some(process) = &self.process
