@@ -2,8 +2,10 @@
 
 import copy
 import dataclasses
+import filecmp
 import multiprocessing
 import re
+import shutil
 import subprocess
 import tempfile
 import unittest
@@ -11,7 +13,7 @@ from itertools import product
 from pathlib import Path
 from random import Random
 
-from .campaign import judge
+from .campaign import change_build_hash, judge
 from .disks import Disks
 from .plan import fixed
 from .promises import breaches
@@ -38,7 +40,7 @@ def run(tools):
         outcomes = pool.starmap(judge, trials, chunksize=1)
     Checker.tools = tools
     Checker.records = {plan: Record.load(f"{o['kept']}/record.jsonl") for (_, plan), o in zip(trials, outcomes)}
-    tests = unittest.TestSuite(map(unittest.defaultTestLoader.loadTestsFromTestCase, [Checker, PowerLoss]))
+    tests = unittest.TestSuite(map(unittest.defaultTestLoader.loadTestsFromTestCase, [Checker, PowerLoss, OtherBuild]))
     return unittest.TextTestRunner().run(tests).wasSuccessful()
 
 
@@ -316,3 +318,15 @@ class PowerLoss(unittest.TestCase):
             self.assertEqual((root / "safe").read_text(), "content")
             self.assertNotEqual((root / "torn").read_text(), "content")
             self.assertFalse((root / "nameless").exists())
+
+
+class OtherBuild(unittest.TestCase):
+    def test_a_program_is_changed_though_a_process_still_runs_it(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            program = Path(shutil.copy(Checker.tools.program, folder))
+            # It waits for a launcher's query, until its standard input is closed.
+            with subprocess.Popen([program, "name-build"], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as user:
+                change_build_hash(program)
+                self.assertIsNone(user.poll())
+                user.kill()
+            self.assertFalse(filecmp.cmp(program, Checker.tools.program, shallow=False))

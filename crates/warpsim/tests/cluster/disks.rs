@@ -61,7 +61,7 @@ fn check_copies(mut site: Site) -> bool {
     let counts = copies(&site, site.committed());
     assert!(counts.len() >= 3 && counts.iter().all(|&count| count >= 3), "{counts:?}");
     if has_missed_a_host(&site, since) {
-        return false;
+        return undisturbed::void(&site.stderr());
     }
     assert!(has_three_copies(&site, site.committed(), reliefs), "{counts:?}");
     assert!(
@@ -86,7 +86,7 @@ fn check_copies(mut site: Site) -> bool {
     if is_undisturbed {
         assert_eq!(files(&site), survivors + 3);
     }
-    is_undisturbed
+    is_undisturbed || undisturbed::void(&site.stderr())
 }
 
 #[test]

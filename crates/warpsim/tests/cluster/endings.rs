@@ -38,7 +38,10 @@ fn large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing() {
     let accounts = (0..3).map(|host| json_in(&site.disk(host).join("run.json")).unwrap());
     let relieved = Vec::from_iter(accounts.flat_map(|it| it["relieved_hosts"].as_array().unwrap().clone()));
     let is_among_the_first = |host: &Value| host.as_u64().unwrap() < 3;
-    let keepers = 3 + usize::from(relieved.iter().any(is_among_the_first));
+    // So does the third member of the last epoch, if one of the first three has missed that.
+    let starts = site.lines().into_iter().rev().filter(|(_, line)| line["type"] == "started");
+    let third = starts.filter_map(|(_, line)| line["hosts"][2]["host"].as_u64()).next().unwrap() as usize;
+    let keepers = (3 + usize::from(relieved.iter().any(is_among_the_first))).max(third + 1);
     for host in keepers..5 {
         site.start(host);
         assert_eq!(site.await_exit(host), Some(0));

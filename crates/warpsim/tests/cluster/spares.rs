@@ -50,7 +50,7 @@ fn lose_one_of_ten_hosts() -> bool {
     };
     assert!(counts.iter().sum::<usize>() <= 9, "{account}");
     if site.lines().iter().any(has_missed_one) {
-        return false;
+        return undisturbed::void(&site.stderr());
     }
     assert_eq!(counts[..2], [8.min(9 - relieved.len()), 1_usize.saturating_sub(relieved.len())]);
     true
@@ -128,7 +128,7 @@ fn start_two_hosts_too_many() -> bool {
     assert_eq!(BTreeSet::from_iter(working).len(), GROUPS);
     // A run tells of its spares as it begins, and on a busy machine some hosts may come later.
     if !began_with_spares {
-        return false;
+        return undisturbed::void("its spares missed the first epoch");
     }
     let notice =
         lines(run.child.stderr.take().unwrap()).find(|line| line.contains("hosts get work")).unwrap();

@@ -116,7 +116,7 @@ fn hold_first_host_back(meanwhile: impl FnOnce(Pid)) -> bool {
     assert!(run.count("memory_stalls") > 0);
     assert!((16 << 20..=96 << 20).contains(&peak), "{peak}");
     if run.stderr.contains("it does not answer") || run.stderr.contains("lost touch") {
-        return false;
+        return undisturbed::void(&run.stderr);
     }
     assert_eq!(run.count("recoveries"), 0, "{}", run.stderr);
     true
