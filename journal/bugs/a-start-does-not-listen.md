@@ -10,10 +10,6 @@
 
 **Cost.** A start with a dead machine prints its first line with a time after 40 s. Going on with one machine of three, or the second of two, takes `--take-over`.
 
-**What no program can mend.** In each of these, all that the running hosts can read is what they would read in a sound run whose other machines are dead, or in a new run. Those must commit. Each has a test that is expected to fail.
-
-- The hosts that know better stay away for longer: `starts::a_restored_store_takes_no_commit_back_though_…`, `floors::a_commit_outlives_the_launchers_record_and_three_disks`.
-- A disk is old, and the hosts file drops the machines that know better: `floors::a_commit_outlives_an_old_record_…`, `a_commit_of_hosts_started_by_hand_outlives_…`.
-- No record is left: `starts::a_commit_outlives_every_record_of_it`.
+**What no program can mend** is argued [apart](../limits-of-recovery.md).
 
 **The first fix fell short.** One host that had outlived the last start ended the wait, as an independent test found. Now it takes half of the listed hosts, or with a store or an etcd half of those that answer. Test: `starts::a_launcher_listens_though_…`.

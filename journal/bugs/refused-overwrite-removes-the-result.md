@@ -11,8 +11,11 @@ Moving the old run aside and back was considered and not built: by the time that
 
 **Test.** `folders/overwrite.rs`: `overwriting_removes_nothing_for_a_run_that_cannot_begin`.
 
-**Cost.** One more login to each machine, only if there is a run to remove. The launcher's machine must reach the store and the etcd then, and no outage is waited out.
-What only a host can find, such as a full disk or an edited output on its own disk, still comes after the launcher's removal.
+**Cost.** One more login to each machine, only if there is a run to remove. No outage of the store or the etcd is waited out.
 
 **Checked independently.** One of the new checks refused a run that had lost its checkpoints: `a_run_that_has_lost_its_checkpoints_can_be_overwritten_and_one_of_a_sweeps_cannot`.
 A store with a commit past `--until` still refused only afterwards, so the trial now looks at that too: `overwriting_removes_nothing_for_a_run_whose_store_is_past_its_until`.
+
+**A host's own refusal still came too late,** as for an edited output on its disk. Now each host makes the trial, on its own disk and by its own way to the store, the etcd and large files. That is also done if the launcher's folder is empty,
+since one host could otherwise remove its copy while most refused. Test: `overwriting::overwriting_removes_nothing_if_most_hosts_refuse_their_own_disks`, in the cluster suite.
+What shows only once hosts run still comes after the removal: a full disk, closed ports, two names for one machine, or this very scenario's earlier run past `--until`.

@@ -10,7 +10,7 @@
 
 **Cost.** A stop sends the checkpoint and its rows through the logins, after the `preempted` line, and they take room in `DIR/launcher` until the next commit. That was not timed on a large run. Nothing is copied with a store or a shared folder.
 
-**Not built.** The next launcher could have started the former machines as removed hosts. That is less code, but it logs in to machines that the user has taken off the list, and fails if they are gone.
+**Not built.** The next launcher could have started the former machines as removed hosts. That is less code, but it logs in to machines that the user has taken off the list, and fails if they are gone. They are now [asked as well](former-machines-are-not-asked.md).
 
 **The first fix fell short.** An independent test found the copy unused on cleaned disks, without `--hosts`, with a new `--store`, and when both hosts that were to fetch a file were down. Tests: `stops::a_stopped_run_resumes_on_…`.
 

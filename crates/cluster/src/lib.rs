@@ -22,6 +22,7 @@ mod trial;
 
 pub use authority::{
     LauncherId, LaunchersMemory, admit_start, last_recorded, may_lack_a_commit, note_first_launch,
+    remembered_in,
 };
 pub use build::{build_hash, saved_name, set_source_hash};
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};

@@ -56,7 +56,7 @@ pub(crate) enum Command {
     /// Make the runs that a sweep on another machine deals to this one
     #[command(name = crate::sweep::remote::AGENT_COMMAND, hide = true)]
     Agent,
-    /// Tell a launcher which build this is
+    /// Tell a launcher which build this is, and answer its query
     #[command(name = crate::launch::BUILD_COMMAND, hide = true)]
     NameBuild,
     /// Be one of a run's worker processes

@@ -114,7 +114,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Schema(arguments) => scenario::schema::print(&arguments, models),
         Command::Report { folders } => report::report(&folders, models),
         Command::Agent => sweep::remote::serve(),
-        Command::NameBuild => launch::name_build(),
+        Command::NameBuild => launch::answer_query(),
         Command::Worker => work(models),
         Command::Witness => witness(models),
     };

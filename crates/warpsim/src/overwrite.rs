@@ -7,7 +7,7 @@ use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
 use warpsim_store::entries_of;
 
-use crate::claim::{another_run_in, users_folder};
+use crate::claim::{another_run_in, require_claimable, users_folder};
 use crate::directory::{self, BY_PRODUCTS, EXPLANATIONS, HOSTS, JOB, LAUNCHER, TABLES, VERDICT};
 use crate::failure::{Failure, While};
 use crate::launched_hosts::LaunchedHosts;
@@ -27,6 +27,24 @@ pub(crate) fn remove_other_run(
     out: &Path,
     job: &Job,
     trial: impl FnOnce() -> Result<(), Failure>,
+) -> Result<Option<String>, Failure> {
+    with_removable_run(out, job, |out| trial().and_then(|()| directory::remove_files_of_run(out)))
+}
+
+/// Refuses a disk that a launched host could neither clear nor use as it is. It removes nothing.
+pub(crate) fn try_disk(out: &Path, job: &Job) -> Result<(), Failure> {
+    if with_removable_run(out, job, |_| Ok(()))?.is_none() {
+        require_claimable(out, job)?;
+        directory::hold(out)?;
+    }
+    Ok(())
+}
+
+/// Calls `act` on the folder, locked, if it holds another run that may be removed. Returns that run's name.
+fn with_removable_run(
+    out: &Path,
+    job: &Job,
+    act: impl FnOnce(&Path) -> Result<(), Failure>,
 ) -> Result<Option<String>, Failure> {
     if another_run_in(out, job)?.is_none() {
         return Ok(None);
@@ -53,8 +71,7 @@ pub(crate) fn remove_other_run(
         return Err(directory::occupied(out, &format!("{name} from elsewhere")));
     }
     require_unedited(out)?;
-    trial()?;
-    directory::remove_files_of_run(out).map(|()| Some(other))
+    act(out).map(|()| Some(other))
 }
 
 fn require_unedited(out: &Path) -> Result<(), Failure> {

@@ -1,6 +1,8 @@
 //! What a launcher that was given `--overwrite` tells its hosts.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use warpsim_recovery::HostId;
@@ -36,5 +38,16 @@ impl Overwrite {
     pub fn covers(&self, host: HostId, found: impl FnOnce() -> Option<String>) -> bool {
         self.is_at_launch
             || (self.replaced.is_some() && !self.done.contains(&host) && found() == self.replaced)
+    }
+}
+
+/// Is the same on all machines that share a run's folder, and differs in any copy: the inode of its job, and when that last changed.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct FolderMark(u64, i64, i64);
+
+impl FolderMark {
+    pub fn of(out: &Path) -> Option<Self> {
+        let job = out.join(warpsim_cluster::JOB).metadata().ok()?;
+        Some(Self(job.ino(), job.ctime(), job.ctime_nsec()))
     }
 }

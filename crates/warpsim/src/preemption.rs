@@ -241,12 +241,8 @@ impl Preemption {
     }
 
     /// The commit that saves the work up to the signal, once there is one.
-    pub fn last_checkpoint(&self) -> Option<CheckpointId> {
-        self.saved.filter(|saved| saved.time >= self.reached)
-    }
-
     fn last_commit(&self) -> Option<Time> {
-        self.last_checkpoint().map(|checkpoint| checkpoint.time)
+        self.saved.map(|saved| saved.time).filter(|&time| time >= self.reached)
     }
 
     /// Prints the `preempted` line, and returns the error to exit with.

@@ -62,11 +62,14 @@ fn try_out(arguments: &arguments::Run, scenario: &Scenario, fleet: Option<&Fleet
     if arguments.from.iter().flat_map(|from| from.canonicalize()).any(|from| from == full_path) {
         return Err(directory::occupied(&out, "the run that --from starts from"));
     }
-    if !arguments.is_sequential() {
-        let settings = arguments.common.settings(scenario, &full_path.to_string_lossy())?;
-        records::runtime()?.block_on(settings.try_services())?;
+    if arguments.is_sequential() {
+        return Ok(());
     }
-    fleet.map_or(Ok(()), Fleet::try_logins)
+    let settings = arguments.common.settings(scenario, &full_path.to_string_lossy())?;
+    match fleet.filter(|fleet| !fleet.is_local()) {
+        Some(fleet) => fleet.try_logins(settings),
+        None => Ok(records::runtime()?.block_on(settings.try_services())?),
+    }
 }
 
 fn run_in_folder(
@@ -108,7 +111,12 @@ fn run_in_folder(
     drop(starting);
     let overwrite = arguments.overwrite.then(|| {
         let trial = || try_out(arguments, &scenario, fleet.as_ref());
-        overwrite::remove_other_run(&out, &scenario.job, trial).map(Overwrite::new)
+        let replaced = overwrite::remove_other_run(&out, &scenario.job, trial)?;
+        // The hosts may have a run to remove, though this folder has none.
+        if replaced.is_none() && !exclusive && !claim::has_job(&out, &scenario.job) {
+            overwrite::try_disk(&out, &scenario.job).and_then(|()| trial())?;
+        }
+        Ok::<_, Failure>(Overwrite::new(replaced))
     });
     let overwrite = overwrite.transpose()?.unwrap_or_default();
     let starting = warn_if_disk_is_slow(&out);

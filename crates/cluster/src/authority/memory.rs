@@ -85,6 +85,11 @@ pub fn last_recorded(folder: &Path, job: &str) -> Result<Time, Error> {
         .map_err(|error| Error::Other(format!("can't list {}: {error}", store.display())))
 }
 
+/// What a host's folder remembers of the job's runs.
+pub fn remembered_in(folder: &Path, job: &str) -> Memory {
+    Contents::read(folder, job, drop).memory
+}
+
 /// Has a folder remember that it came as a copy, since nothing else shows that once a host has taken it over.
 pub(crate) fn note_copied(folder: &Path, job: &str) -> io::Result<()> {
     let mut contents = Contents::read(folder, job, drop);

@@ -1,22 +1,21 @@
 //! A host's side of [gathering](super::gathering) a checkpoint at the launcher, and of getting it back from there.
 
-use std::collections::BTreeSet;
 use std::io::{self, BufRead};
 use std::sync::mpsc;
 use std::time::Instant;
 
-use warpsim_catalog::CheckpointId;
+use warpsim_model::Time;
 use warpsim_recovery::{COPIES, HostId, timeouts};
 use warpsim_store::{DataFile, FileId};
 
-use super::holdings::{Holdings, Transfer};
+use super::holdings::{Holdings, Offer, Transfer};
 use super::protocol::{self, HostMessage, Update};
 use super::subscribers::Subscribers;
 use crate::records::Stores;
 
-/// Offers this host's files of a checkpoint, and sends those that are `wanted`, until none is or no launcher is left.
+/// Offers this host's files of a checkpoint and of later ones, and sends those that are `wanted`, until none is or no launcher is left.
 pub(super) fn offer(
-    checkpoint: CheckpointId,
+    time: Time,
     disk: &Stores,
     launchers: &Subscribers,
     wanted: &mpsc::Receiver<Vec<FileId>>,
@@ -26,15 +25,10 @@ pub(super) fn offer(
         launchers.flush()
     };
     // By the time that a distant launcher's order comes, later checkpoints may have taken its place.
-    let held = BTreeSet::from_iter(disk.listing().into_iter().flatten().map(|file| file.checkpoint));
-    let Some(&checkpoint) = held
-        .get(&checkpoint)
-        .or(held.iter().find(|later| later.time > checkpoint.time && later.epoch == checkpoint.epoch))
-    else {
-        return;
-    };
-    if Holdings::of(disk, checkpoint).is_ok_and(|holdings| send(Transfer::Offer(holdings))) {
-        let read = |id| Transfer::File(id, disk.get(id).ok().map(|file| file.bytes().to_vec().into()));
+    let disk = std::slice::from_ref(disk);
+    let offer = Offer::of(disk, time);
+    if !offer.files.is_empty() && send(Transfer::Offer(offer)) {
+        let read = |id| Transfer::of_file(id, disk);
         let mut asked_at = Instant::now();
         while asked_at.elapsed() < timeouts::GIVE_UP && launchers.flush() {
             if let Ok(files) = wanted.recv_timeout(protocol::HEARTBEAT_INTERVAL) {
@@ -47,40 +41,41 @@ pub(super) fn offer(
     }
 }
 
-/// Fetches this host's share of what the launcher has gathered, one file at a time. Returns the other lines that have come meanwhile.
-/// A file that does not arrive is only computed again.
+/// Fetches this host's share of what the launcher has gathered, one file at a time. Returns the other lines that have come meanwhile,
+/// unless the login has ended. A file that can't be read is only computed again.
 pub(super) fn fetch(
     (gathered, lacks_machines): &(Holdings, bool),
     (me, hosts): (HostId, usize),
     disk: &Stores,
     launchers: &Subscribers,
-) -> String {
+) -> Option<String> {
     // Nothing has changed for this host, so it still has its share of the copies.
     if !lacks_machines && disk.commit(gathered.commit.checkpoint).is_ok() {
-        return String::new();
+        return Some(String::new());
     }
     let is_mine =
         |place: usize| (0..COPIES).any(|turn| (place + turn * hosts / COPIES) % hosts == me.index());
     let (mut lines, mut others) = (io::stdin().lock().lines().map_while(Result::ok), String::new());
-    let here = disk.record(&gathered.commit).and_then(|()| Holdings::of(disk, gathered.commit.checkpoint));
-    let Ok(here) = here else { return others };
+    let here = Offer::of(std::slice::from_ref(disk), gathered.commit.time());
     for (_, &id) in
         gathered.files.iter().enumerate().filter(|&(place, id)| is_mine(place) && !here.files.contains(id))
     {
         launchers.broadcast(&HostMessage::Transfer(Transfer::Want(vec![id])));
         let bytes = loop {
-            let Some(line) = lines.next() else { return others };
+            let line = lines.next()?;
             if let Some(Update::Transfer(Transfer::File(_, bytes))) = protocol::decode(&line) {
                 break bytes;
             }
             others.extend([&line, "\n"]);
             if line == protocol::STOP_REQUEST.trim_end() {
-                return others;
+                return Some(others);
             }
         };
         _ = bytes
             .and_then(|bytes| DataFile::check(id, bytes.into_vec().into()).ok())
             .map(|file| disk.put(&file));
     }
-    others
+    // It comes last, since it stands for the whole share.
+    _ = disk.record(&gathered.commit);
+    Some(others)
 }

@@ -88,6 +88,16 @@ impl Fleet {
     /// If `is_for_shell`, the program's path is quoted for a shell behind the template, as `ssh` has one and `env` has
     /// not. Only plain words may follow it.
     pub fn program_on(&self, host: HostId, is_for_shell: bool) -> Command {
+        self.program_at((host, self.hosts[host].name.as_str()), is_for_shell)
+    }
+
+    /// Whether it has a way to machines that it does not list.
+    pub(super) fn reaches_any_machine(&self) -> bool {
+        matches!(self.method, LaunchMethod::Template(_))
+    }
+
+    /// Like [`Self::program_on`], for a host of this launch or of an earlier one.
+    pub(super) fn program_at(&self, (host, machine): (HostId, &str), is_for_shell: bool) -> Command {
         let (program, index) = (&self.program, host.0.to_string());
         match &self.method {
             LaunchMethod::Local => {
@@ -103,9 +113,7 @@ impl Fleet {
                 command
             }
             LaunchMethod::Template(template) => {
-                let fill = |word: &String| {
-                    word.replace("{host}", self.hosts[host].name.as_str()).replace("{index}", &index)
-                };
+                let fill = |word: &String| word.replace("{host}", machine).replace("{index}", &index);
                 let quoted = shlex::bytes::try_quote(program.as_os_str().as_bytes()).ok();
                 let quoted = quoted.filter(|_| is_for_shell && !template.is_empty());
                 let program = quoted.map_or(program.into(), |quoted| OsString::from_vec(quoted.into()));

@@ -13,6 +13,7 @@ use warpsim_cluster::{
     Error, Folder, FolderLock, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash,
     say_if_slow,
 };
+use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, Simulation, note_launched, on_out_of_memory};
 use warpsim_store::{FileId, is_absent};
@@ -146,10 +147,13 @@ fn serve(
     // the run must compute them again.
     let host_count = hosts.0.len() as u32;
     let disk = || Stores::of_host(&folder, &settings.job);
-    let fetch =
-        |gathered| Some(checkpoint_transfer::fetch(gathered, (me, hosts.0.len()), &disk().ok()?, launchers));
-    let unread = io::Cursor::new(config.gathered.as_ref().and_then(fetch).unwrap_or_default());
-    let (stopped_at, (wants, wanted)) = (Arc::<OnceLock<CheckpointId>>::default(), mpsc::channel());
+    let mut unread = io::Cursor::default();
+    if let Some((gathered, disk)) = config.gathered.as_ref().and_then(|it| Some((it, disk().ok()?))) {
+        // Were it to go on, it would compute from zero, and the next launcher would only attach to it.
+        let lines = checkpoint_transfer::fetch(gathered, (me, hosts.0.len()), &disk, launchers);
+        unread = io::Cursor::new(lines.ok_or("the login has ended").while_("fetching the checkpoint")?);
+    }
+    let (stopped_at, (wants, wanted)) = (Arc::<OnceLock<Time>>::default(), mpsc::channel());
     let place = Place {
         me,
         cluster: Some((hosts, run_secret)),
@@ -204,10 +208,9 @@ fn serve(
         on_start,
         on_status,
     );
-    let offer =
-        |checkpoint| disk().map(|disk| checkpoint_transfer::offer(checkpoint, &disk, launchers, &wanted));
-    if let Some(&checkpoint) = stopped_at.get() {
-        _ = offer(checkpoint);
+    let offer = |time| disk().map(|disk| checkpoint_transfer::offer(time, &disk, launchers, &wanted));
+    if let Some(&time) = stopped_at.get() {
+        _ = offer(time);
         return ending;
     }
     let ending = ending?;
@@ -222,7 +225,7 @@ fn serve(
         if !is_local && settings.store.is_none() {
             // The launcher publishes before it asks for any file.
             launchers.broadcast(&HostMessage::Finished(Ok(ending.clone())));
-            _ = offer(commit.checkpoint);
+            _ = offer(commit.time());
         }
     }
     Ok(ending)
@@ -292,7 +295,7 @@ struct RequestHandler {
     /// The one that has started this host.
     first_start: u64,
     /// The checkpoint that the host has been told to stop at, and the files of it that the launcher wants. None means no more.
-    stopped_at: Arc<OnceLock<CheckpointId>>,
+    stopped_at: Arc<OnceLock<Time>>,
     wants: mpsc::Sender<Vec<FileId>>,
     stop_handle: StopHandle,
     grace_period: Arc<GracePeriod>,

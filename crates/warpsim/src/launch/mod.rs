@@ -8,17 +8,19 @@
 //! | --- | --- |
 //! | keeping hosts running | `fleet`, `hosts_file`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
 //! | showing their lines | `lines`, `recorder`, `link_lag`, `waits` |
-//! | ending the run | `endings`, `download`, `gathering`, `gathered`, `signals`, `shutdown` |
+//! | ending the run | `endings`, `download`, `gathering`, `collection`, `gathered`, `signals`, `shutdown` |
 //! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period`, `checkpoint_transfer` |
-//! | what `--overwrite` must know | `trial_login` |
+//! | asking machines before hosts start | `trial_login`, `former_machines`, `logins`, `query_side` |
 //! | both sides | `protocol`, `holdings` |
 
 mod checkpoint_transfer;
+mod collection;
 mod control_socket;
 mod download;
 mod endings;
 mod failures;
 mod fleet;
+mod former_machines;
 mod gathered;
 mod gathering;
 mod grace_period;
@@ -27,9 +29,11 @@ mod host_side;
 mod hosts_file;
 mod lines;
 mod link_lag;
+mod logins;
 mod outage;
 mod process;
 mod protocol;
+mod query_side;
 mod recorder;
 mod restarts;
 mod shutdown;
@@ -42,24 +46,28 @@ mod tests;
 mod trial_login;
 mod waits;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use collection::Collection;
 use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
-use gathered::Gathering;
+use former_machines::{Recalled, find_checkpoint};
+use gathered::Gathered;
 pub(crate) use gathered::link_gathered_checkpoint;
 pub(crate) use host_side::run_host;
 use hosts_file::HostsFile;
+pub(crate) use logins::BUILD_COMMAND;
 use outage::OutageTimer;
 pub(crate) use process::Process;
 use process::ProcessEvent;
 use protocol::{HostConfig, HostMessage};
 pub(crate) use protocol::{MARK, decode, encode};
+pub(crate) use query_side::answer_query;
 use recorder::Recorder;
 use supervisor::Supervisor;
-pub(crate) use trial_login::{BUILD_COMMAND, name_build};
 use waits::Waits;
 use warpsim_catalog::CommitDelta;
 use warpsim_cluster::{
@@ -112,7 +120,9 @@ struct Launcher<'a> {
     /// Whether another start of the run can overtake this one's hosts.
     can_be_overtaken: bool,
     partial_result: Parts,
-    gathering: Option<Gathering>,
+    /// There is none for hosts that share the launcher's machine.
+    gathered: Option<Gathered>,
+    collection: Collection,
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
     starts: Vec<(HostId, Announcement)>,
@@ -154,22 +164,25 @@ pub(crate) fn run(
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings, id)).transpose()?;
     drop(starting);
     let floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.synced().max(recorder.hosts_floor));
-    config.launch.floor = floor;
-    config.memory = recorder.as_ref().map(|recorder| recorder.remembered.clone()).unwrap_or_default();
-    if !fleet.is_local() {
-        config.overwrite = claim.overwrite.clone();
+    let (mut gathered, mut recalled, mut _lock) = (None, Recalled::default(), None);
+    if let Some(recorder) = &recorder {
+        (config.memory, config.overwrite) = (recorder.remembered.clone(), claim.overwrite.clone());
+        recorder.remember_machines(&config);
+        let gathered = gathered.insert(Gathered::new(out, &config.settings.job));
+        let has_run_here = recorder.hosts_floor > recorder.synced();
+        (recalled, _lock) =
+            find_checkpoint((&fleet, &mut config), out, (floor, has_run_here), gathered, &signals);
     }
+    let floor = floor.max(recalled.floor);
+    config.launch.floor = floor;
     let until = config.settings.options.until;
     admit_start(out, until, floor)?;
     if let Some(until) = until.filter(|_| recorder.is_some() && floor == Time::ZERO) {
         note_first_launch(out, until).while_(format_args!("writing in {}", out.display()))?;
     }
-    let gathering = Gathering::new(out, &config);
-    let machines = fleet.hosts.0.iter().map(|host| host.name.as_str()).collect();
-    config.gathered = gathering.as_ref().and_then(|gathering| gathering.inherited(&machines));
     let mut launcher = Launcher {
         recorder,
-        gathering,
+        gathered,
         floor,
         first_floor: floor,
         until,
@@ -202,7 +215,9 @@ pub(crate) fn run(
                 .map(|it| launcher.fleet.hosts[it.host].name.as_str())
                 .collect()
         };
-        _ = launched.close(&machines(|host| host.has_stopped), &machines(|host| host.may_be_at_work));
+        let mut stopped: BTreeSet<_> = machines(|host| host.has_stopped);
+        stopped.extend(recalled.stopped.iter().map(String::as_str));
+        _ = launched.close(&stopped, &machines(|host| host.may_be_at_work));
     }
     ending
 }
@@ -274,7 +289,8 @@ impl<'a> Launcher<'a> {
             held_back: None,
             can_be_overtaken: false,
             partial_result: Parts::default(),
-            gathering: None,
+            gathered: None,
+            collection: Collection::default(),
             preemption: Preemption::new(signals),
             starts: Vec::new(),
             leader_failures: LeaderFailures::default(),
@@ -302,7 +318,7 @@ impl<'a> Launcher<'a> {
             config.launch.has_committed = self.last_commit.is_some();
             if self.last_commit.is_some() {
                 config.gathered = None;
-                self.gathering.iter_mut().for_each(Gathering::note_progress);
+                self.gathered.iter_mut().for_each(Gathered::note_progress);
             }
             self.ping_links();
             self.release_commit(Duration::ZERO);
@@ -338,18 +354,20 @@ impl<'a> Launcher<'a> {
                         // A signal cuts the wait for the parts short, but all the work has been committed.
                         self.preemption.signals.answer(self.display, Some(checkpoint.time));
                     }
+                    if !matches!(published, Err(Failure::BadInput(_))) {
+                        self.gather(config);
+                    }
                     published?;
-                    self.gather(checkpoint);
                 } else if let Ending::Published(_) = ending {
-                    self.gathering.iter_mut().for_each(Gathering::note_progress);
+                    self.gathered.iter_mut().for_each(Gathered::note_progress);
                 }
                 partial::withdraw_if_over(self.out);
                 return self.display.ending(self.out, ending);
             }
             if self.should_stop_for_signal() {
                 let stopped = self.preemption.conclude(self.display);
-                if let Some(checkpoint) = self.preemption.last_checkpoint() {
-                    self.gather(checkpoint);
+                if self.worked_at.is_some() {
+                    self.gather(config);
                 }
                 return Err(stopped);
             }

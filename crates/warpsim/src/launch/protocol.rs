@@ -2,6 +2,7 @@
 //! `ssh`, `srun` and login scripts add lines and labels of their own.
 
 use std::io::Read;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -11,16 +12,16 @@ use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_catalog::CheckpointId;
+use warpsim_catalog::RunId;
 use warpsim_cluster::{Edits, Error, Launch, Settings, StatusEvent};
 use warpsim_model::Time;
-use warpsim_recovery::{Ending, Memory};
+use warpsim_recovery::{AuthorityKind, Ending, Memory};
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
 use super::holdings::{Holdings, Transfer};
 use super::starts::Login;
-use crate::overwrite_order::Overwrite;
+use crate::overwrite_order::{FolderMark, Overwrite};
 use crate::partial::Contribution;
 use crate::preemption::StopSignal;
 
@@ -60,11 +61,25 @@ pub(super) struct HostConfig {
     /// What the launcher knows of the run's past.
     pub launch: Launch,
     pub memory: Memory,
-    /// The checkpoint that it has gathered, and whether any machine that had it is no longer listed.
+    /// A checkpoint on its disk that hosts may lack, and whether any machine that had it is no longer listed.
     pub gathered: Option<(Holdings, bool)>,
     /// Whether the command is only to stop the host, if that is running.
     pub only_stop: bool,
     pub overwrite: Overwrite,
+}
+
+/// What a launcher asks of a machine without starting a host there.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Query {
+    /// Whether a host with `--overwrite` could start. It comes with what tells the launcher's own folder from any other.
+    Trial(Box<Settings>, Option<FolderMark>),
+    /// The hosts that the run has left there are to stop, and their files to be offered.
+    Recall {
+        out: PathBuf,
+        /// The [name](warpsim_cluster::saved_name) of its checkpoints' folders.
+        name: String,
+        run: (AuthorityKind, RunId),
+    },
 }
 
 /// What a launcher tells a host that is running.
@@ -74,8 +89,8 @@ pub(super) enum Update {
     Heard(Option<Time>),
     /// See [`HostConfig::hosts`].
     Roster(Hosts, Edits),
-    /// The host is to stop, and to offer its files of this checkpoint.
-    StopAt(CheckpointId),
+    /// The host is to stop, and to offer its files of checkpoints from this time on.
+    StopAt(Time),
     Transfer(Transfer),
 }
 

@@ -9,13 +9,15 @@ use std::time::{Duration, Instant};
 
 use warpsim_catalog::{Commit, CommitDelta};
 use warpsim_cluster::{
-    Folder, LauncherId, LaunchersMemory, Settings, last_recorded, note_removal, saved_name,
+    Folder, LauncherId, LaunchersMemory, Settings, last_recorded, note_removal, saved_name, write_atomically,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Memory, Note, timeouts};
 use warpsim_runtime::start_thread;
 use warpsim_store::{Error, Store, is_absent, unless_absent};
 
+use super::former_machines::{self, FormerMachines};
+use super::protocol::HostConfig;
 use crate::failure::{Failure, While};
 use crate::{directory, display, records};
 
@@ -55,6 +57,8 @@ pub(super) struct Recorder {
     /// What the folder remembered of a store or an etcd then, and where to send what it is to remember by the next commit.
     pub remembered: Memory,
     notes: mpsc::Sender<Note>,
+    /// Likewise for the machines that are listed.
+    rosters: mpsc::Sender<Vec<u8>>,
     /// Whether the user has been told that lines are held back, and not yet that they no longer are.
     has_complained: bool,
 }
@@ -80,6 +84,8 @@ impl Recorder {
         let mut memory = LaunchersMemory::read(out, &name, |text| display::warn(&text));
         let (remembered, (notes, to_note), mut noted) = (memory.memory(), mpsc::channel(), Vec::new());
         let (out, has_other_authority) = (out.to_owned(), settings.can_be_overtaken());
+        let ((rosters, new_rosters), mut roster, records) =
+            (mpsc::channel::<Vec<u8>>(), None, folder.clone());
         let mut record = move |commit: &Commit| {
             // Only a launcher that starts makes the secret, so the folder has been removed since.
             if is_absent(&directory::secret(&out)) {
@@ -89,6 +95,11 @@ impl Recorder {
             noted.extend(to_note.try_iter());
             memory.update(has_other_authority.then_some(&noted)).map_err(|error| error.to_string())?;
             noted.clear();
+            roster = new_rosters.try_iter().last().or(roster.take());
+            if let Some(text) = &roster {
+                write_atomically(&records, former_machines::FILE, text).map_err(|error| error.to_string())?;
+                roster = None;
+            }
             // If the folder is being removed, the next commit gives it the id again.
             unless_absent(id.renew(&out, &name, commit.time())).map(drop).map_err(|error| error.to_string())
         };
@@ -118,12 +129,17 @@ impl Recorder {
             hosts_floor,
             remembered,
             notes,
+            rosters,
             has_complained: false,
         })
     }
 
     pub fn remember(&self, note: Note) {
         _ = self.notes.send(note);
+    }
+
+    pub fn remember_machines(&self, config: &HostConfig) {
+        _ = self.rosters.send(FormerMachines::describe(config));
     }
 
     /// The time of the last commit that is recorded.
@@ -200,6 +216,7 @@ mod tests {
             hosts_floor: Time::ZERO,
             remembered: Memory::default(),
             notes: mpsc::channel().0,
+            rosters: mpsc::channel().0,
             has_complained: false,
         };
         assert!((0..100).filter_map(|_| recorder.look()).count() < 100);

@@ -140,6 +140,11 @@ fn a_run_that_began_on_the_launchers_machine_goes_on_from_its_last_commit_on_oth
     site.run(&["--workers", "2"]);
     site.await_commit();
     go_on(&mut site, |site| {
+        // Only its records are left to go by.
+        site.assert_no_process_is_left();
+        let files = crate::files::files_in(&site.disk(0)).into_iter();
+        let checkpoints = files.filter(|file| file.iter().any(|part| part == "checkpoints"));
+        checkpoints.for_each(|file| fs::remove_file(file).unwrap());
         launch_on_own_disks(site);
         site.await_line("recomputing", |_| true);
     });

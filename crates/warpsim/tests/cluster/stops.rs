@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 
 use crate::files::files_in;
-use crate::launcher::{launch, launch_on_own_disks, pid_of};
+use crate::launcher::{launch, launch_on_own_disks, own_disk, pid_of};
 use crate::membership::list;
 use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::{Wiring, shell};
@@ -165,11 +165,11 @@ fn the_partial_result_is_published_before_the_checkpoint_is_gathered() {
     site.flags = "--until 20us".into();
     launch_on_own_disks(&mut site);
     assert_eq!(site.await_exit(0), Some(0));
-    let written = |name| {
-        let file = files_in(&site.disk(0)).into_iter().find(|file| file.ends_with(name));
+    let written = |name: &str| {
+        let file = files_in(&site.disk(0)).into_iter().find(|file| file.to_string_lossy().contains(name));
         file.unwrap().metadata().unwrap().modified().unwrap()
     };
-    assert!(written("partial.json") <= written("gathered/machines"));
+    assert!(written("machine0/partial.json") <= written("gathered/checkpoints/"));
 }
 
 #[test]
@@ -185,4 +185,77 @@ fn a_launcher_that_attaches_is_told_which_store_to_remember() {
     site.await_commit();
     assert!(fs::read_to_string(memory).is_ok_and(|text| text.contains("Store")));
     site.finish();
+}
+
+#[test]
+fn a_run_that_stops_without_a_new_commit_resumes_on_other_machines() {
+    let stop = |site: &mut Site| {
+        site.await_commit();
+        // Two of four are too few to commit, and have a copy of every file.
+        let paused = [2, 3].map(|host| pid_of(site, host));
+        site.await_notice("2 of 4", |_| paused.iter().for_each(|pid| signal(pid, Signal::STOP)));
+        signal(&site.pid(0), Signal::TERM);
+        assert_eq!(site.await_exit(0), Some(1));
+    };
+    resumes_on_other_machines("", stop, launch_again);
+}
+
+#[test]
+fn a_checkpoint_in_the_hosts_folders_on_the_launchers_disk_is_given_to_other_machines() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(6));
+    list(&site, 0..3);
+    site.flags = "--until 20us".into();
+    launch(&mut site, "6", "");
+    assert_eq!(site.await_exit(0), Some(0));
+    fs::remove_file(site.path("ssh")).unwrap();
+    list(&site, 3..6);
+    site.flags.clear();
+    launch_again(&mut site);
+    assert!(!site.has_recomputed());
+    site.finish();
+}
+
+/// Has each login but the first signal the launcher at its first line that begins with these letters, and hold that line up.
+fn signal_launcher_at(site: &Site, letters: &str, how: &str) {
+    let filter = format!(
+        r#"while read -r line; do case "$seen$line" in 'warpsim>'{letters}*)
+             seen=yes; mkdir {:?} || {{ sleep 1; kill -{how} $PPID; sleep 2; }};; esac; printf '%s\n' "$line"; done"#,
+        site.path("first")
+    );
+    let login = format!("machine=$1; shift; {} sh -c \"$*\" | {filter}", own_disk(site));
+    fs::write(site.path("ssh"), login).unwrap();
+}
+
+#[test]
+fn a_signal_while_the_partial_result_is_sent_does_not_skip_the_gathering() {
+    let stop = |site: &mut Site| {
+        assert_eq!(site.await_exit(0), Some(0));
+        signal_launcher_at(site, "A[w-z0-9+/]", "TERM");
+        site.flags = "--until 100us".into();
+        launch_on_own_disks(site);
+        site.await_exit(0);
+        assert!(site.committed() == 100_000_000 && site.path("first").exists());
+        fs::remove_file(site.path("ssh")).unwrap();
+    };
+    resumes_on_other_machines("--until 10us", stop, launch_again);
+}
+
+#[test]
+fn hosts_whose_launcher_is_killed_as_they_fetch_the_checkpoint_fetch_it_from_the_next() {
+    resumes_after_until(|site| {
+        list(site, 0..4);
+        fs::create_dir(site.path("first")).unwrap();
+        signal_launcher_at(site, "C[Q-Za-f]", "KILL");
+        launch_on_own_disks(site);
+        assert_eq!(site.await_exit(0), None);
+        site.wait_until("the hosts have ended, or begun without it", |site| {
+            let has_begun = files_in(&site.path("")).iter().any(|file| file.ends_with("probe"));
+            (has_begun || site.alive().is_empty()).then_some(())
+        });
+        fs::remove_file(site.path("ssh")).unwrap();
+        site.survive(4, launch_on_own_disks);
+    });
 }

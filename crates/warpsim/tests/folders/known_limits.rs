@@ -89,22 +89,3 @@ fn a_sweeps_report_draws_no_run_that_was_put_in_the_place_of_its_own() {
     desk.shell("set out/runs/*; rm -r $1; mv other $1");
     assert_ne!(desk.call("report out").status, Some(0), "another run is drawn");
 }
-
-// Expected to fail: the trial of a launch does not look at the hosts' own disks.
-#[test]
-#[should_panic(expected = "the result is gone")]
-fn overwriting_removes_nothing_if_a_host_refuses_its_own_disk() {
-    assert!(has_root(), "without root it is assumed that the result is gone");
-    let desk = Desk::new();
-    desk.run("--sequential --out out");
-    desk.write("hosts.txt", "127.0.0.1\n");
-    desk.write("disk/result.json", "the user's");
-    desk.write(
-        "login",
-        "#!/bin/sh\nexec unshare --mount sh -c 'mount --bind disk out; exec \"$@\"' - \"$@\"",
-    );
-    desk.shell("install login launch");
-    desk.call("run design.toml --set seed=2 --overwrite --out out --hosts hosts.txt --launch ./launch")
-        .ends_with(2, "");
-    assert!(desk.path("out/result.json").exists(), "the result is gone");
-}

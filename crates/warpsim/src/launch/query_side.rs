@@ -1,0 +1,67 @@
+//! What answers a launcher's [`Query`] on each machine.
+
+use std::io;
+use std::path::Path;
+
+use warpsim_catalog::RunId;
+use warpsim_cluster::{Error, Folder, Settings, build_hash, remembered_in};
+use warpsim_model::Time;
+use warpsim_recovery::{AuthorityKind, Memory};
+use warpsim_transport::Secret;
+
+use super::control_socket::stop_other_launches;
+use super::holdings::{Offer, Transfer};
+use super::protocol::{Query, decode, encode};
+use crate::failure::{Failure, While};
+use crate::overwrite_order::FolderMark;
+use crate::records::{self, Stores};
+use crate::{directory, display, overwrite};
+
+pub(crate) fn answer_query() -> Result<(), Failure> {
+    say(&build_hash().while_("reading this program")?);
+    let mut lines = io::stdin().lines().map_while(Result::ok);
+    match lines.next().as_deref().and_then(decode) {
+        Some(Query::Trial(settings, mark)) => {
+            say(&try_host(&settings, mark).map_err(|failure| Error::from(failure).named()))
+        }
+        Some(Query::Recall { out, name, run }) => {
+            let places = recall(&out, &name, run)?;
+            say(&Transfer::Offer(Offer::of(&places, Time::ZERO)));
+            while let Some(Transfer::Want(files)) = lines.next().as_deref().and_then(decode) {
+                files.into_iter().for_each(|id| say(&Transfer::of_file(id, &places)));
+            }
+        }
+        None => eprintln!("the command in --launch must pass standard input on"),
+    }
+    Ok(())
+}
+
+fn say(answer: &impl serde::Serialize) {
+    display::print(encode(answer).trim_end());
+}
+
+fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result<(), Failure> {
+    // The launcher has judged its own folder, and holds its locks.
+    if launchers_folder.is_none() || launchers_folder != FolderMark::of(&settings.out) {
+        overwrite::try_disk(&settings.out, &settings.job)?;
+    }
+    for file in settings.job.large_files.values() {
+        let file: &Path = file.as_ref();
+        let open = std::fs::File::open(file);
+        open.map_err(|error| Error::of_path(format_args!("can't read {}", file.display()), &error))?;
+    }
+    Ok(records::runtime()?.block_on(settings.try_services())?)
+}
+
+/// Stops the run's hosts, and opens their checkpoints. A machine that another run has taken over is left alone.
+fn recall(out: &Path, name: &str, (authority, run): (AuthorityKind, RunId)) -> Result<Vec<Stores>, Failure> {
+    directory::require_own(out, &[directory::HOSTS])?;
+    let (folders, mut memory) = (Folder::all(out).while_("listing the hosts' folders")?, Memory::default());
+    folders.iter().for_each(|(_, folder)| memory.merge(&remembered_in(folder, name)));
+    if memory.run_under(authority) != Some(run) {
+        return Ok(Vec::new());
+    }
+    stop_other_launches(out, &Secret::generate());
+    let places = folders.iter().map(|(_, folder)| folder.join(name)).filter(|place| place.exists());
+    Ok(places.filter_map(|place| Stores::in_folder(&place).ok()).collect())
+}

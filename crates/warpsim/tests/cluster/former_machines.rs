@@ -1,0 +1,84 @@
+//! A launch that leaves out the machines of the last commit asks them for it.
+
+use std::fs;
+
+use crate::launcher::launch_on_own_disks;
+use crate::membership::list;
+use crate::site::{Site, has_root};
+use crate::wiring::Wiring;
+
+fn launched_on_four_of_seven() -> Site {
+    let mut site = Site::new(Wiring::loopback(7));
+    list(&site, 0..4);
+    launch_on_own_disks(&mut site);
+    site.await_commit();
+    site
+}
+
+/// The launcher's record is then behind the hosts', as it would be if its disk had been rolled back.
+#[test]
+fn a_run_whose_launcher_was_killed_resumes_on_other_machines_from_the_former_ones_last_commit() {
+    if !has_root() {
+        return;
+    }
+    let mut site = launched_on_four_of_seven();
+    let (former, leader) = (site.roster()["hosts"].clone(), site.leader());
+    site.kill(0);
+    let disk = site.path(&format!("disk-of-{}", site.wiring.address(leader)));
+    let recorded = site.wait_until("the hosts have gone on", |site| {
+        let records =
+            crate::files::files_in(&disk).into_iter().filter(|it| it.with_file_name("").ends_with("commits"));
+        let times = records.filter_map(|record| record.file_name()?.to_str()?.get(..20)?.parse::<u64>().ok());
+        // The last may still be a draft.
+        std::collections::BTreeSet::from_iter(times)
+            .into_iter()
+            .nth_back(1)
+            .filter(|&time| time > site.committed())
+    });
+    list(&site, 4..7);
+    site.skip_lines();
+    launch_on_own_disks(&mut site);
+    assert!(site.await_line("resumed", |_| true)["time_ps"].as_u64() >= Some(recorded));
+    assert!(!site.has_recomputed());
+    site.wait_until("the former hosts have ended", |site| {
+        let is_former = |pid| former.as_array().unwrap().iter().any(|host| host["pid"] == pid);
+        (!site.alive().into_iter().any(|(pid, _)| is_former(pid))).then_some(())
+    });
+    site.finish();
+    assert!(!site.disk(0).join("launcher/launched").exists());
+}
+
+#[test]
+fn a_run_whose_former_machines_have_lost_their_files_computes_its_last_commit_again() {
+    if !has_root() {
+        return;
+    }
+    let mut site = launched_on_four_of_seven();
+    site.kill(0);
+    site.wait_until("the hosts are dead", |site| {
+        let alive = site.alive();
+        let pids = alive.iter().filter_map(|(pid, _)| rustix::process::Pid::from_raw(pid.as_i64()? as i32));
+        pids.for_each(|pid| _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL));
+        alive.is_empty().then_some(())
+    });
+    for host in 0..4 {
+        fs::remove_dir_all(site.path(&format!("disk-of-{}", site.wiring.address(host)))).unwrap();
+    }
+    list(&site, 4..7);
+    launch_on_own_disks(&mut site);
+    site.finish();
+    assert!(site.has_recomputed());
+}
+
+#[test]
+fn a_run_that_was_stopped_on_one_machine_resumes_on_others() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    site.run(&["--workers", "2", "--until", "20us"]);
+    assert_eq!(site.await_exit(0), Some(0));
+    site.survive(3, launch_on_own_disks);
+    assert!(!site.has_recomputed());
+    site.finish();
+}
