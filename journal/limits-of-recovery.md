@@ -30,7 +30,7 @@ A line is printed after a check, and a process can be stopped between the two fo
 Two starts that share no store, etcd or folder get no message from each other, so each is in a history in which it is the only one.
 
 The other [cases](../docs/recovery.md#late-lines) are trades. To close the launcher's 2 s, every start that overtakes another would wait that long before its first commit, or a launcher would drop lines at each short stall.
-A store that is always slow, or a launcher that is, could be refused its lines, and the run would then never commit. None of these was built.
+A store that is always slow, or a launcher that is, could be refused its lines, and the run would then never commit. None of these was built. A slow etcd's case [is closed](bugs/slow-etcd-stops-commits.md), and a store's marks could name their leases in the same way.
 
 ## A host that first starts after the end
 

@@ -132,6 +132,8 @@ pub const ETCD_RETRY: Duration = millis(40);
 pub const ETCD_PROBE: Duration = millis(3_000);
 /// For this long after it was asked, the site's etcd's answer lets an epoch print lines.
 pub const ETCD_LEASE: Duration = millis(1_000);
+/// If it is slow to answer, the lease may be this much longer at most.
+pub const ETCD_ALLOWANCE: Duration = millis(30_000);
 /// How long a host that is to leave tries to hand over.
 pub const HAND_OVER: Duration = millis(60_000);
 /// How long a host that is done stays up for another that has yet to hear of it, or to fetch the files.

@@ -24,6 +24,8 @@ pub(crate) struct Etcd {
     pub state: Option<RunState>,
     /// When the lease of that answer ends, by the real clock.
     lease_end: Duration,
+    /// The [allowance](RunState::allowance) that answers as slow as that one call for.
+    wanted_allowance: Duration,
     /// Since when it has granted no epochs but this leader's.
     granted_since: Option<Duration>,
     /// The last of those, with its number, which is another each time that it has been started there.
@@ -61,10 +63,10 @@ impl Authority for Etcd {
         let is_news = state.commit.as_ref().is_some_and(|it| Some(it.checkpoint) != cx.me.last_commit);
         let lacks_hosts = epoch.plan.may_have_outsiders(cx.config);
         if before != self.granted && (lacks_hosts || is_news || before.is_some_and(|it| it.0 == *id)) {
-            epoch.await_leases(self.granted_since.unwrap_or(cx.now) + leases(cx));
+            epoch.await_leases(self.granted_since.unwrap_or(cx.now) + leases(&state, cx));
         }
         if !self.grants_lease(*id, cx) && !epoch.have_all_printed() {
-            self.propose(Proposal::Read, cx);
+            self.propose(Proposal::Renew(*id, self.wanted_allowance), cx);
         }
         let others = state.commit.filter(|commit| commit.checkpoint.epoch != *id);
         Ok(Latest { run: state.run, time: others.map_or(Time::ZERO, |commit| commit.time()) })
@@ -74,7 +76,11 @@ impl Authority for Etcd {
         let holders = |member: &Member| [&[member.host][..], &member.replicas].concat();
         let manifest = epoch.plan.working().filter(|_| !cx.config.shared_store).map(holders);
         if self.taken(epoch.plan.epoch) != Some(commit) {
-            self.propose(Proposal::Commit(commit.clone(), manifest.collect()), cx);
+            // Once etcd has a lower allowance, nobody waits for the lease that it has given under a higher one.
+            if self.state.as_ref().is_some_and(|state| self.wanted_allowance < state.allowance) {
+                self.lease_end = Duration::ZERO;
+            }
+            self.propose(Proposal::Commit(commit.clone(), manifest.collect(), self.wanted_allowance), cx);
             return Err(Holdup::Pending);
         }
         Ok(())
@@ -82,8 +88,8 @@ impl Authority for Etcd {
 }
 
 /// The longest time from shutting an epoch out to that epoch's last line.
-fn leases(cx: &Context) -> Duration {
-    timeouts::ETCD_LEASE + cx.out.lease.until_last_line()
+fn leases(state: &RunState, cx: &Context) -> Duration {
+    timeouts::ETCD_LEASE + state.allowance.min(timeouts::ETCD_ALLOWANCE) + cx.out.lease.until_last_line()
 }
 
 impl Etcd {
@@ -123,9 +129,10 @@ impl Etcd {
         let Some((_, clock, since)) = self.proposing.take_if(|(sent, ..)| *sent == request) else { return };
         match answer {
             Ok(state) => {
-                // Where one process prints all lines, a slow etcd is no reason to hold them back. A pause is.
-                let allowance = if cx.config.needs_leases() { Duration::ZERO } else { cx.now - since };
-                self.lease_end = clock + allowance + timeouts::ETCD_LEASE;
+                let took = cx.now - since;
+                self.lease_end = clock + took.min(state.allowance) + timeouts::ETCD_LEASE;
+                let is_slow = took >= timeouts::ETCD_LEASE / 2;
+                self.wanted_allowance = (took * 2 * u32::from(is_slow)).min(timeouts::ETCD_ALLOWANCE);
                 // The leader of another start may have the same index.
                 let is_shut_out = Some(state.epoch) != self.started;
                 let is_next = |last: &RunState| {
@@ -136,11 +143,11 @@ impl Etcd {
                 if self.has_long_failed(cx.now) {
                     cx.out.notice("etcd answers again".into());
                 }
-                (self.state, self.outage) = (Some(state), None);
                 // Two leaders that reach etcd but not each other should each get some work done.
                 if is_shut_out {
-                    self.next_proposal = cx.now + leases(cx) + timeouts::TURN;
+                    self.next_proposal = cx.now + leases(&state, cx) + timeouts::TURN;
                 }
+                (self.state, self.outage) = (Some(state), None);
             }
             Err(why) => {
                 self.next_proposal = cx.now + timeouts::ETCD_RETRY;

@@ -1,5 +1,7 @@
 //! What is asked of etcd and of the store, and what they answer.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::{CommitDelta, EpochId, RunId};
 use warpsim_model::Time;
@@ -21,6 +23,8 @@ pub struct RunState {
     pub commit: Option<CommitDelta>,
     /// For each of that commit's files, the hosts that hold it.
     pub manifest: Vec<Vec<HostId>>,
+    /// How much longer than usual a lease may last, since answers are slow. The next epoch waits that much longer too.
+    pub allowance: Duration,
 }
 
 /// A change to the [`RunState`].
@@ -30,8 +34,10 @@ pub enum Proposal {
     Read,
     /// Grant the right to commit to this epoch of these hosts, and so take it from the last.
     StartEpoch(EpochId, Vec<HostId>),
-    /// Record this commit, with its manifest.
-    Commit(CommitDelta, Vec<Vec<HostId>>),
+    /// Raise the allowance to this, if the epoch is still the one that may commit.
+    Renew(EpochId, Duration),
+    /// Record this commit, with its manifest and the allowance from now on.
+    Commit(CommitDelta, Vec<Vec<HostId>>, Duration),
 }
 
 impl Proposal {
@@ -47,11 +53,14 @@ impl Proposal {
                 members,
                 ..current.clone()
             }),
-            Self::Commit(commit, manifest) => {
+            Self::Renew(epoch, allowance) => (epoch == current.epoch && allowance > current.allowance)
+                .then(|| RunState { allowance, ..current.clone() }),
+            Self::Commit(commit, manifest, allowance) => {
                 let is_onward = current.commit.as_ref().is_none_or(|last| last.time() <= commit.time());
                 (commit.checkpoint.epoch == current.epoch && is_onward).then(|| RunState {
                     commit: Some(commit),
                     manifest,
+                    allowance,
                     ..current.clone()
                 })
             }

@@ -157,3 +157,30 @@ fn a_commit_that_waits_for_the_leases_of_absent_hosts_says_so() {
         world.commits_within(10 * SECOND) && world.has_said("until the leases of the hosts that are absent")
     );
 }
+
+#[test]
+fn hosts_started_by_hand_commit_though_etcd_takes_longer_to_answer_than_its_lease_lasts() {
+    let setup = Setup { has_site_etcd: true, starter: Starter::Hand, end: Time::MAX, ..Setup::of(4) };
+    let mut world = World::new(1, setup);
+    world.etcd_delay = 2 * SECOND;
+    world.boot_all();
+    assert!((0..3).all(|_| world.commits_within(20 * SECOND)));
+}
+
+/// The answer to the first group's commit is still on its way when the second shuts that group out.
+#[test]
+fn no_slow_answer_of_etcd_lets_a_group_print_below_the_commit_of_one_that_it_answers_at_once() {
+    for wait in 0..40 {
+        let setup = Setup { has_site_etcd: true, starter: Starter::Hand, end: Time::MAX, ..Setup::of(7) };
+        let mut world = World::new(wait.into(), Setup { most_working: 1, ..setup });
+        world.etcd_delay = 8 * SECOND;
+        world.boot_all();
+        assert!(world.commits_within(60 * SECOND));
+        world.run_for(STEP * 10 * wait);
+        let plan = world.last_plan();
+        world.cut_off(&Vec::from_iter(world.hosts().filter(|&host| plan.needs(host))));
+        world.etcd_delay = STEP;
+        world.run_for(30 * SECOND);
+        assert!(world.commits_within(30 * SECOND));
+    }
+}
