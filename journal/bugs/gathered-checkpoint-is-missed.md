@@ -7,7 +7,7 @@
 | The launcher's machine was a host, and had every file | Nothing was gathered, and `DIR/hosts` was never offered | It is offered if any former machine is missing | `stops::a_checkpoint_in_the_hosts_folders_…` |
 | A signal came while parts were sent at `--until` | The failure to publish skipped the gathering | It gathers all the same | `stops::a_signal_while_the_partial_result_…` |
 | The hosts were too few for a last commit | Only a new commit was gathered | The last one is, however old | `stops::a_run_that_stops_without_a_new_commit_…` |
-| A launch ended while hosts fetched | A host wrote the record first, and later took it for its whole share | The record comes last, and a host whose login ends meanwhile exits | `stops::hosts_whose_launcher_is_killed_as_they_fetch_…` |
+| A launch ended while hosts fetched | A host wrote the record first, and later took it for its whole share | A host looks for each file, and exits if its login ends meanwhile | `stops::hosts_whose_launcher_is_killed_as_they_fetch_…`, `hosts_that_have_the_record_of_a_stop_…` |
 | A run on one machine was launched on others | As in the first case | Its checkpoint is offered too | `former_machines::a_run_that_was_stopped_on_one_machine_…` |
 | Some hosts had pruned the checkpoint | Each offered one, and the launcher kept to the first offer | Hosts offer all, and the launcher takes one that is whole | `launch::collection::tests` |
 

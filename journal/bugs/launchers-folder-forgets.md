@@ -11,3 +11,6 @@
 **Cost.** One more file in `DIR/launcher`.
 
 **The first fix fell short.** A launcher that attached to running hosts heard no note, as an independent test found. Hosts now replay their last. Test: `stops::a_launcher_that_attaches_is_told_which_store_to_remember`.
+
+**It also caused a bug.** The folder went on naming a store that a run on the launcher's machine had taken over from, as an independent test found. The launcher now allows for the commits that `DIR/hosts` remembers.
+Test: `stops::a_launcher_forgets_a_store_…`.

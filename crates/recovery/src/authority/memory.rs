@@ -75,6 +75,11 @@ impl Memory {
         *self = Self::of_all([&*self, other]);
     }
 
+    /// Forgets the runs which another folder knows to have been taken over from.
+    pub fn note_commits_of(&mut self, other: &Self) {
+        self.merge(&Self { committed: other.committed, runs: Vec::new() });
+    }
+
     /// Notes that the folder is a copy. It may be of any age, so it does not answer for the machine that it came from.
     pub fn note_copied(&mut self) {
         self.runs.iter_mut().for_each(|run| run.machines.clear());

@@ -1,17 +1,20 @@
 //! A host's side of [gathering](super::gathering) a checkpoint at the launcher, and of getting it back from there.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead};
+use std::path::Path;
 use std::sync::mpsc;
 use std::time::Instant;
 
+use warpsim_catalog::CheckpointId;
 use warpsim_model::Time;
 use warpsim_recovery::{COPIES, HostId, timeouts};
-use warpsim_store::{DataFile, FileId};
+use warpsim_store::{DataFile, FileId, Store};
 
 use super::holdings::{Holdings, Offer, Transfer};
 use super::protocol::{self, HostMessage, Update};
 use super::subscribers::Subscribers;
-use crate::records::Stores;
+use crate::records::{self, Stores};
 
 /// Offers this host's files of a checkpoint and of later ones, and sends those that are `wanted`, until none is or no launcher is left.
 pub(super) fn offer(
@@ -41,25 +44,36 @@ pub(super) fn offer(
     }
 }
 
+/// The files of a checkpoint that a host's `folder` was given when it was recorded, if it has noted those.
+pub(super) fn given_files(folder: &Path, checkpoint: CheckpointId) -> BTreeSet<FileId> {
+    let read = || records::runtime().ok()?.block_on(Store::existing(folder).ok()?.holdings(checkpoint)).ok();
+    read().unwrap_or_default()
+}
+
 /// Fetches this host's share of what the launcher has gathered, one file at a time. Returns the other lines that have come meanwhile,
 /// unless the login has ended. A file that can't be read is only computed again.
 pub(super) fn fetch(
     (gathered, lacks_machines): &(Holdings, bool),
     (me, hosts): (HostId, usize),
-    disk: &Stores,
+    (disk, given): (&Stores, BTreeSet<FileId>),
     launchers: &Subscribers,
 ) -> Option<String> {
-    // Nothing has changed for this host, so it still has its share of the copies.
-    if !lacks_machines && disk.commit(gathered.commit.checkpoint).is_ok() {
-        return Some(String::new());
-    }
     let is_mine =
         |place: usize| (0..COPIES).any(|turn| (place + turn * hosts / COPIES) % hosts == me.index());
+    // On the same machines, a host that knows which files it was given needs only those.
+    let share = match !lacks_machines && !given.is_empty() {
+        true => given,
+        false => gathered
+            .files
+            .iter()
+            .enumerate()
+            .filter(|&(place, _)| is_mine(place))
+            .map(|(_, &id)| id)
+            .collect(),
+    };
     let (mut lines, mut others) = (io::stdin().lock().lines().map_while(Result::ok), String::new());
     let here = Offer::of(std::slice::from_ref(disk), gathered.commit.time());
-    for (_, &id) in
-        gathered.files.iter().enumerate().filter(|&(place, id)| is_mine(place) && !here.files.contains(id))
-    {
+    for &id in share.difference(&here.files) {
         launchers.broadcast(&HostMessage::Transfer(Transfer::Want(vec![id])));
         let bytes = loop {
             let line = lines.next()?;
@@ -75,7 +89,6 @@ pub(super) fn fetch(
             .and_then(|bytes| DataFile::check(id, bytes.into_vec().into()).ok())
             .map(|file| disk.put(&file));
     }
-    // It comes last, since it stands for the whole share.
     _ = disk.record(&gathered.commit);
     Some(others)
 }

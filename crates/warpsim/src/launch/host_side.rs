@@ -2,6 +2,7 @@
 //! standard input. If the host is running already, this process only attaches to it.
 
 use std::io::{self, BufRead, Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread;
 use std::time::Instant;
@@ -11,7 +12,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{
     Error, Folder, FolderLock, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash,
-    say_if_slow,
+    saved_name, say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
@@ -149,11 +150,14 @@ fn serve(
     let disk = || Stores::of_host(&folder, &settings.job);
     let mut unread = io::Cursor::default();
     if let Some((gathered, disk)) = config.gathered.as_ref().and_then(|it| Some((it, disk().ok()?))) {
+        let place = folder.path().join(saved_name(&settings.job));
+        let given = checkpoint_transfer::given_files(&place, gathered.0.commit.checkpoint);
         // Were it to go on, it would compute from zero, and the next launcher would only attach to it.
-        let lines = checkpoint_transfer::fetch(gathered, (me, hosts.0.len()), &disk, launchers);
+        let lines = checkpoint_transfer::fetch(gathered, (me, hosts.0.len()), (&disk, given), launchers);
         unread = io::Cursor::new(lines.ok_or("the login has ended").while_("fetching the checkpoint")?);
     }
     let (stopped_at, (wants, wanted)) = (Arc::<OnceLock<Time>>::default(), mpsc::channel());
+    let only_sends_files = Arc::<AtomicBool>::default();
     let place = Place {
         me,
         cluster: Some((hosts, run_secret)),
@@ -168,6 +172,7 @@ fn serve(
         let (grace_period, launchers) = (grace_period.clone(), launchers.clone());
         let handler = RequestHandler {
             starts: Arc::default(),
+            only_sends_files: only_sends_files.clone(),
             first_start: login.start,
             stopped_at: stopped_at.clone(),
             wants,
@@ -208,6 +213,7 @@ fn serve(
         on_start,
         on_status,
     );
+    only_sends_files.store(stopped_at.get().is_some() || matches!(ending, Ok(Ending::Reached(_))), Relaxed);
     let offer = |time| disk().map(|disk| checkpoint_transfer::offer(time, &disk, launchers, &wanted));
     if let Some(&time) = stopped_at.get() {
         _ = offer(time);
@@ -292,6 +298,8 @@ fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
 #[derive(Clone)]
 struct RequestHandler {
     starts: Arc<Mutex<Starts>>,
+    /// Whether the host has stopped, and is sending its last files.
+    only_sends_files: Arc<AtomicBool>,
     /// The one that has started this host.
     first_start: u64,
     /// The checkpoint that the host has been told to stop at, and the files of it that the launcher wants. None means no more.
@@ -355,6 +363,11 @@ impl RequestHandler {
 
     /// Serves a new launcher with the same flags. For one with others, this host stops to make room.
     fn attach(&self, mut caller: Caller, secret: &Secret) {
+        // A new login has missed what was sent so far, and the old one may never read the rest. All of it is on the disk, for the
+        // host that the new one starts.
+        if self.only_sends_files.load(Relaxed) && (caller.login.is_some() || caller.secret != *secret) {
+            std::process::exit(0);
+        }
         let mut starts = self.starts();
         if caller.secret != *secret {
             _ = self.wants.send(Vec::new());

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use warpsim_catalog::{Commit, CommitDelta};
 use warpsim_cluster::{
-    Folder, LauncherId, LaunchersMemory, Settings, last_recorded, note_removal, saved_name, write_atomically,
+    Folder, LauncherId, LaunchersMemory, Settings, last_recorded, note_removal, remembered_in, saved_name,
+    write_atomically,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Memory, Note, timeouts};
@@ -70,8 +71,9 @@ impl Recorder {
         let store = Store::folder(&folder).while_("preparing to record commits")?;
         let synced = last_recorded(&directory::of_launcher(out), &name)?;
         let mut hosts_floor = Time::ZERO;
-        for (_, folder) in Folder::all(out).while_("listing the hosts' folders")? {
-            match last_recorded(&folder, &name) {
+        let folders = Folder::all(out).while_("listing the hosts' folders")?;
+        for (_, folder) in &folders {
+            match last_recorded(folder, &name) {
                 // With a record of its own, a launcher can do without any host's disk.
                 Err(error) if synced > Time::ZERO => display::warn(&format!("{error}; it is passed over")),
                 recorded => hosts_floor = hosts_floor.max(recorded?),
@@ -82,7 +84,11 @@ impl Recorder {
         start_thread(thread::Builder::new(), move || scrubber.block_on(discard_damaged(&scrubbed)))
             .while_("starting")?;
         let mut memory = LaunchersMemory::read(out, &name, |text| display::warn(&text));
-        let (remembered, (notes, to_note), mut noted) = (memory.memory(), mpsc::channel(), Vec::new());
+        let (mut remembered, (notes, to_note), mut noted) = (memory.memory(), mpsc::channel(), Vec::new());
+        // A run on this machine may have taken over since.
+        if hosts_floor > synced && !remembered.is_empty() {
+            folders.iter().for_each(|(_, folder)| remembered.note_commits_of(&remembered_in(folder, &name)));
+        }
         let (out, has_other_authority) = (out.to_owned(), settings.can_be_overtaken());
         let ((rosters, new_rosters), mut roster, records) =
             (mpsc::channel::<Vec<u8>>(), None, folder.clone());

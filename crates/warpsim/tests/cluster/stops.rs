@@ -259,3 +259,62 @@ fn hosts_whose_launcher_is_killed_as_they_fetch_the_checkpoint_fetch_it_from_the
         site.survive(4, launch_on_own_disks);
     });
 }
+
+#[test]
+fn hosts_that_have_the_record_of_a_stop_fetch_the_files_that_they_have_lost() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    site.flags = "--until 20us".into();
+    launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(0));
+    site.assert_no_process_is_left();
+    shell(&format!("rm {:?}*/hosts/*/*/checkpoints/*", site.path("disk-of-")));
+    site.flags.clear();
+    launch_again(&mut site);
+    assert!(!site.has_recomputed());
+    site.finish();
+}
+
+#[test]
+fn a_launcher_gets_the_partial_result_from_hosts_that_have_sent_it_to_a_paused_one() {
+    let mut site = Site::new(Wiring::loopback(3));
+    site.flags = "--until 400us".into();
+    launch(&mut site, "6", "");
+    site.await_commit();
+    signal(&site.pid(0), Signal::STOP);
+    site.remove_pause_file();
+    site.wait_until("the workers have ended", |site| {
+        let has_reached = files_in(&site.disk(0))
+            .iter()
+            .any(|it| it.to_string_lossy().contains("commits/00000000000400000000"));
+        let is_worker =
+            |pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("\0worker"));
+        (has_reached && !site.alive().into_iter().any(|(pid, _)| is_worker(pid))).then_some(())
+    });
+    launch(&mut site, "6", "");
+    assert_eq!(site.await_exit(0), Some(0));
+    assert!(site.disk(0).join("partial.json").exists());
+}
+
+#[test]
+fn a_launcher_forgets_a_store_that_a_run_on_its_machine_has_taken_over_from() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(4));
+    list(&site, 0..2);
+    site.flags = format!("--until 10us --store {}", site.path("store").display());
+    launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(0));
+    site.flags.clear();
+    site.run(&["--workers", "1", "--until", "20us", "--take-over"]);
+    assert_eq!(site.await_exit(0), Some(0));
+    list(&site, 2..4);
+    launch_on_own_disks(&mut site);
+    site.wait_until("it commits", |site| {
+        assert!(!site.stderr().contains("the store that keeps"), "it asks for --take-over again");
+        (site.committed() > 20_000_000).then_some(())
+    });
+}
