@@ -251,9 +251,10 @@ fn hosts_whose_launcher_is_killed_as_they_fetch_the_checkpoint_fetch_it_from_the
         signal_launcher_at(site, "C[Q-Za-f]", "KILL");
         launch_on_own_disks(site);
         assert_eq!(site.await_exit(0), None);
-        site.wait_until("the hosts have ended, or begun without it", |site| {
+        site.wait_until("the hosts have ended", |site| {
             let has_begun = files_in(&site.path("")).iter().any(|file| file.ends_with("probe"));
-            (has_begun || site.alive().is_empty()).then_some(())
+            assert!(!has_begun, "a host has begun without the checkpoint");
+            site.alive().is_empty().then_some(())
         });
         fs::remove_file(site.path("ssh")).unwrap();
         site.survive(4, launch_on_own_disks);
@@ -279,21 +280,24 @@ fn hosts_that_have_the_record_of_a_stop_fetch_the_files_that_they_have_lost() {
 
 #[test]
 fn a_launcher_gets_the_partial_result_from_hosts_that_have_sent_it_to_a_paused_one() {
+    if !has_root() {
+        return;
+    }
     let mut site = Site::new(Wiring::loopback(3));
     site.flags = "--until 400us".into();
-    launch(&mut site, "6", "");
+    launch_on_own_disks(&mut site);
     site.await_commit();
     signal(&site.pid(0), Signal::STOP);
     site.remove_pause_file();
     site.wait_until("the workers have ended", |site| {
-        let has_reached = files_in(&site.disk(0))
+        let has_reached = files_in(&site.path(""))
             .iter()
             .any(|it| it.to_string_lossy().contains("commits/00000000000400000000"));
         let is_worker =
             |pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("\0worker"));
         (has_reached && !site.alive().into_iter().any(|(pid, _)| is_worker(pid))).then_some(())
     });
-    launch(&mut site, "6", "");
+    launch_on_own_disks(&mut site);
     assert_eq!(site.await_exit(0), Some(0));
     assert!(site.disk(0).join("partial.json").exists());
 }
