@@ -192,8 +192,9 @@ fn a_run_that_stops_without_a_new_commit_resumes_on_other_machines() {
     let stop = |site: &mut Site| {
         site.await_commit();
         // Two of four are too few to commit, and have a copy of every file.
-        let paused = [2, 3].map(|host| pid_of(site, host));
-        site.await_notice("2 of 4", |_| paused.iter().for_each(|pid| signal(pid, Signal::STOP)));
+        let dead = [2, 3].map(|host| pid_of(site, host));
+        fs::remove_file(site.path("ssh")).unwrap();
+        site.await_notice("going on with 2 of 4", |_| dead.iter().for_each(|pid| signal(pid, Signal::KILL)));
         signal(&site.pid(0), Signal::TERM);
         assert_eq!(site.await_exit(0), Some(1));
     };
