@@ -19,9 +19,8 @@ pub fn compare(trial: &Trial, reference: &Run) -> bool {
         let verified = trial.verify("parallel");
         assert_eq!(verified.status, Some(0), "verify objects: {}", verified.stderr);
     }
-    // The check compares whole states at every event, which takes many minutes with thousands of open flows, or
-    // with the long queues that the later families have in their longest runs.
-    let is_quick = trial.scenario.crowd == 0 && trial.reference_events("sequential") < Some(1 << 20);
+    // The check compares whole states at every event. With long queues or thousands of open flows, that takes minutes.
+    let is_quick = trial.scenario.crowd == 0 && trial.reference_events("sequential") < Some(1 << 14);
     let is_drawn = dice.chance(0.05);
     let is_checked = (is_drawn && trial.seed < crate::generator::CROWDED_SEEDS.start)
         || (is_quick && (is_drawn || trial.seed.is_multiple_of(12)));

@@ -18,8 +18,8 @@ use crate::table::Table;
 const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
 /// A run hangs if it gets no further for this long. One with no lookahead between its hosts may take much longer in all.
 const STALL_TIMEOUT: Duration = Duration::from_secs(150);
-/// A sequential run that takes more has no end but for maintenance events. No seed comes near it.
-const MOST_EVENTS: u64 = 1 << 31;
+/// The budget of a run that has no reference. The longest of the default seeds takes a third of it.
+const MOST_EVENTS: u64 = 1 << 25;
 /// The folder of the sequential run of the seed's own scenario.
 const REFERENCE: &str = "sequential";
 
