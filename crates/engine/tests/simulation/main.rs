@@ -9,6 +9,7 @@
 //! WARPSIM_SEEDS=1000000 cargo test -p warpsim-engine --test simulation -- --nocapture  # try more
 //! ```
 
+mod after_report;
 mod cluster;
 mod coverage;
 mod design;
