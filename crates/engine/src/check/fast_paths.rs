@@ -18,7 +18,8 @@ const EVENTS_AT_A_TIME: u64 = 1 << 14;
 #[derive(PartialEq)]
 struct Standing {
     totals: Totals,
-    published: Published,
+    /// Or the LP whose `finish` has failed, as it may in any run that has not ended.
+    published: Result<Published, LpId>,
     /// The [fingerprints](Sequential::fingerprints) of its LPs, unless it has ended.
     lps: Vec<u128>,
 }
@@ -32,7 +33,7 @@ pub(super) fn check<M: Model>(model: &M, end: End) -> Result<(), Box<Diagnostic>
     for until in [Some(end.time), (!end.is_partial).then_some(Time::MAX)].into_iter().flatten() {
         let expected = by_reference(model, until);
         for options in all_options.iter().flatten() {
-            if by_worker(model, options, until) != expected {
+            if !agree(&by_worker(model, options, until), &expected) {
                 return Err(blame(model, options, until.min(end.time + Time(1))).into());
             }
         }
@@ -40,12 +41,17 @@ pub(super) fn check<M: Model>(model: &M, end: End) -> Result<(), Box<Diagnostic>
     Ok(())
 }
 
+/// A run that has failed agrees with none.
+fn agree(one: &Option<Standing>, other: &Option<Standing>) -> bool {
+    one.is_some() && one == other
+}
+
 /// Finds out when and where a worker goes wrong, as it has by the time `wrong`.
 fn blame<M: Model>(model: &M, options: &Options, mut wrong: Time) -> Diagnostic {
     let mut right = Time::ZERO;
     while right + Time(1) < wrong {
         let middle = Time(right.0.midpoint(wrong.0));
-        let is_right = by_worker(model, options, middle) == by_reference(model, middle);
+        let is_right = agree(&by_worker(model, options, middle), &by_reference(model, middle));
         *if is_right { &mut right } else { &mut wrong } = middle;
     }
     let expected = by_reference(model, wrong);
@@ -79,8 +85,8 @@ fn by_reference<M: Model>(model: &M, until: Time) -> Option<Standing> {
     loop {
         match run.run(until, EVENTS_AT_A_TIME).ok()? {
             Pause::BudgetSpent(_) => whole.take_rows(run.output(), &tables),
-            Pause::Reached => return Standing::of_stopped(model, whole, run, until),
-            Pause::Ended => return Standing::new(model, whole, run.finish(), Vec::new()),
+            Pause::Reached => return Some(Standing::of_stopped(model, whole, run, until)),
+            Pause::Ended => return Some(Standing::new(model, whole, run.finish(), Vec::new())),
         }
     }
 }
@@ -95,14 +101,12 @@ fn by_worker<M: Model>(model: &M, options: &Options, until: Time) -> Option<Stan
             // A cut would move part of the time series out of the statistics.
             Step::Closed(_) if worker.next_cut().is_some() => whole.take_all(worker.output(), &tables),
             Step::Outcome(Outcome::Cut(checkpoint)) => {
-                return Standing::of_stopped(
-                    model,
-                    whole,
-                    Sequential::resume(model, &checkpoint).ok()?,
-                    until,
-                );
+                let run = Sequential::resume(model, &checkpoint).ok()?;
+                return Some(Standing::of_stopped(model, whole, run, until));
             }
-            Step::Outcome(Outcome::Ended(ledger)) => return Standing::new(model, whole, ledger, Vec::new()),
+            Step::Outcome(Outcome::Ended(ledger)) => {
+                return Some(Standing::new(model, whole, ledger, Vec::new()));
+            }
             Step::Outcome(Outcome::Halted(_)) => return None,
             _ => whole.take_rows(worker.output(), &tables),
         }
@@ -110,21 +114,21 @@ fn by_worker<M: Model>(model: &M, options: &Options, until: Time) -> Option<Stan
 }
 
 impl Standing {
-    fn of_stopped<M: Model>(model: &M, whole: Part<M>, run: Sequential<M>, until: Time) -> Option<Self> {
+    fn of_stopped<M: Model>(model: &M, whole: Part<M>, run: Sequential<M>, until: Time) -> Self {
         let lps = run.fingerprints();
         Self::new(model, whole, run.finish_early(until), lps)
     }
 
-    /// There is none if `finish` has failed.
     fn new<M: Model>(
         model: &M,
         mut whole: Part<M>,
         Ledger { totals, mut output, failure }: Ledger<M::Statistics>,
         lps: Vec<u128>,
-    ) -> Option<Self> {
+    ) -> Self {
         let (tables, stop) = (model.tables(), output.stopped_at());
         whole.take_all(&mut output, &tables);
         let end = End { time: stop.unwrap_or(totals.end), is_partial: stop.is_some() };
-        failure.is_none().then(|| Self { totals, published: whole.publish(model, end, &tables), lps })
+        let published = failure.map_or_else(|| Ok(whole.publish(model, end, &tables)), |(lp, _)| Err(lp));
+        Self { totals, published, lps }
     }
 }

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::sequential::simulate;
 use warpsim_engine::worker::Optimism;
 use warpsim_model::{
-    Context, Event, Header, Impossible, LpId, Model, Portable, Segment, Time, Visitor, Visits, ensure, mix,
+    Context, Event, Header, Impossible, LpId, Model, Output, Portable, Segment, Time, Visitor, Visits,
+    ensure, mix,
 };
 
 use crate::{assert_named, host};
@@ -19,7 +20,10 @@ struct Tickers {
     rarity: u64,
     /// The LP at which the handler does more than the visitor, if any.
     odd_one: Option<LpId>,
+    can_finish: bool,
 }
+
+const SOUND: Tickers = Tickers { seed: 5, rarity: u64::MAX, odd_one: None, can_finish: true };
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 enum Happening {
@@ -133,6 +137,10 @@ impl Model for Tickers {
         }
         Ok(())
     }
+
+    fn finish(&self, _: LpId, _: &u64, _: Time, _: &mut Output<()>) {
+        assert!(self.can_finish);
+    }
 }
 
 /// Returns whether it failed.
@@ -145,21 +153,27 @@ fn assert_ends_as_the_reference(model: &Tickers) -> bool {
 #[test]
 fn visits_keep_the_order_of_packets_alarms_and_other_events_that_tie() {
     for seed in 0..24 {
-        assert!(!assert_ends_as_the_reference(&Tickers { seed, rarity: u64::MAX, odd_one: None }));
+        assert!(!assert_ends_as_the_reference(&Tickers { seed, ..SOUND }));
     }
 }
 
 #[test]
 fn the_earliest_failure_halts_the_run_whichever_lp_is_visited_first() {
     for seed in 0..60 {
-        assert!(assert_ends_as_the_reference(&Tickers { seed, rarity: 60, odd_one: None }));
+        assert!(assert_ends_as_the_reference(&Tickers { seed, rarity: 60, ..SOUND }));
     }
 }
 
 #[test]
 fn the_check_names_when_and_where_a_visitor_differs_from_the_handler() {
-    let model = Tickers { seed: 5, rarity: u64::MAX, odd_one: Some(LpId(0)) };
+    let model = Tickers { odd_one: Some(LpId(0)), ..SOUND };
     let diagnostic = assert_named(&model, "`Model::visit`");
     assert!(diagnostic.lp == "LP 0" && (5000..5250).contains(&diagnostic.time_ps), "{diagnostic:?}");
     assert!(warpsim_engine::check::simulate(&Tickers { odd_one: None, ..model }).is_ok());
+}
+
+#[test]
+fn the_check_names_a_visitor_that_differs_though_finish_panics_in_both_runs() {
+    assert_named(&Tickers { odd_one: Some(LpId(0)), can_finish: false, ..SOUND }, "`Model::visit`");
+    assert!(warpsim_engine::check::simulate(&Tickers { can_finish: false, ..SOUND }).is_ok());
 }
