@@ -31,6 +31,8 @@ const MOST_STRETCHES: usize = 4;
 /// An arena's zones grow while no more than so many of their bytes are unused, and one in so many of those in use.
 const MOST_UNUSED: usize = 2 << 20;
 const UNUSED_ONE_IN: usize = 4;
+/// A huge page is all in memory at once, so an arena grows by those only once it has so many granules.
+const FEW_GRANULES: usize = 16;
 /// What `dlmalloc` puts before an allocation. A zone leaves room for that, so that the next stretch can be allocated.
 const HEADER: usize = 2 * size_of::<usize>();
 
@@ -53,8 +55,8 @@ impl Arena {
     pub fn new(granules: Granules, number: usize) -> Self {
         // The kernel leaves shared memory out of its limit on a process's data, so each arena keeps to that itself.
         let limit = getrlimit(Resource::Data).current.map_or(usize::MAX, |bytes| bytes as usize / GRANULE);
-        let (first, taken) = Default::default();
-        Self::with(Source { granules, number, first, taken, limit: limit.into(), parent: None })
+        let (small, taken) = Default::default();
+        Self::with(Source { granules, number, small, taken, limit: limit.into(), parent: None })
     }
 
     /// The zone that has this `number` among all of the heap's.
@@ -62,7 +64,7 @@ impl Arena {
         Self::with(Source {
             granules,
             number,
-            first: Cell::new(None),
+            small: Cell::new(None),
             taken: Cell::new(0),
             limit: usize::MAX.into(),
             parent: Some(self),
@@ -162,8 +164,8 @@ impl Arena {
 pub(super) struct Source {
     granules: Granules,
     number: usize,
-    /// Its first granule, until it has outgrown that.
-    first: Cell<Option<NonZero<usize>>>,
+    /// A granule that stays on small pages until the arena has outgrown it.
+    small: Cell<Option<NonZero<usize>>>,
     /// How many of those it has, and may have.
     taken: Cell<usize>,
     limit: Cell<usize>,
@@ -173,13 +175,14 @@ pub(super) struct Source {
 impl Source {
     fn take_granules(&self, size: usize) -> Option<(*mut u8, usize)> {
         let (count, taken) = (size.div_ceil(GRANULE), self.taken.get());
-        // An arena that stays small stays on small pages, and so does a large list, which may never be filled.
-        let wants_huge_page = taken > 0 && count == 1;
+        // A large list stays on small pages, since it may never be filled.
+        let wants_huge_page = taken >= FEW_GRANULES && count == 1;
         let is_allowed = count <= self.limit.get() - taken;
         let start = is_allowed.then(|| self.granules.take(count, self.number, wants_huge_page))??;
         self.taken.set(taken + count);
-        if let Some(first) = self.first.replace(NonZero::new(start.addr()).filter(|_| taken + count == 1)) {
-            self.granules.make_huge(start.with_addr(first.get()));
+        let small = NonZero::new(start.addr()).filter(|_| count == 1 && !wants_huge_page);
+        if let Some(outgrown) = self.small.replace(small) {
+            self.granules.make_huge(start.with_addr(outgrown.get()));
         }
         Some((start, count * GRANULE))
     }
@@ -256,6 +259,22 @@ mod tests {
                 assert_eq!(granules.zone_of(byte), (size < LARGE).then_some(number));
                 assert_eq!(granules.owner_of(byte), Some(0));
             }
+        }
+    }
+
+    #[test]
+    fn an_arena_never_grows_by_a_tenth_at_once() {
+        let granules = Granules::map(1, AddressSpace::All).unwrap();
+        let arena = Arena::new(granules, 0);
+        let grow = |kibibytes| {
+            // SAFETY: the size is not zero, and the alignment is a power of two.
+            (0..kibibytes).for_each(|_| _ = arena.allocate(1024, |heap| unsafe { heap.malloc(1024, 8) }));
+            granules.resident_bytes(0)
+        };
+        let mut resident = grow(1024);
+        while resident < 40 << 20 {
+            let before = std::mem::replace(&mut resident, grow(64));
+            assert!(resident <= before + before / 10, "it grew from {before} bytes to {resident}");
         }
     }
 
