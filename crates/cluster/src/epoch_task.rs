@@ -312,7 +312,7 @@ impl Work {
                     PoolEvent::Halted(bug) => diagnostic = Some(bug),
                     PoolEvent::Done(worker_result) => _ = log.send(Entry::Ending(Marker::Done(Box::new((worker_result, diagnostic.take()))))),
                     PoolEvent::FastPathFailed(time) => return Err(Failure::FastPath(time)),
-                    PoolEvent::HookPanicked(why) => return Err(Failure::Fatal(why)),
+                    PoolEvent::Panicked(why) => return Err(Failure::Fatal(why)),
                     PoolEvent::Failed { worker: Some(worker), .. } => {
                         return Err(diagnose(context, plan, tokio::task::block_in_place(|| workers.cause_of_death(worker))));
                     }

@@ -42,7 +42,7 @@ pub use execution::count_lps;
 pub use host_id::HostId;
 pub use ledger::{Digest, Ledger, Totals};
 pub use owners::Owners;
-pub use panics::{HookPanic, catch_hook_panics, on_poisoned_lock};
+pub use panics::{EnginePanic, HookPanic, catch_engine_panics, catch_hook_panics, on_poisoned_lock};
 pub use profile::{Load, Profile};
 pub use scaling::{Scaling, round_trips_in_a_round};
 pub use traffic::Traffic;

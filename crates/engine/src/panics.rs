@@ -2,7 +2,7 @@
 //!
 //! One in a handler, or in another method that every engine calls alike, is an impossible state. A *hook* is any other
 //! code of the model's, such as `anticipate` or an event's `Hash`. Engines differ in when they call those, so a
-//! panic in one is no verdict on the design: it ends the run with a [`HookPanic`].
+//! panic in one is no verdict on the design: it ends the run with a [`HookPanic`]. Nor is any other, which is an [`EnginePanic`].
 
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
@@ -16,6 +16,8 @@ thread_local! {
     static LAST_PANIC: Cell<Option<(String, String)>> = const { Cell::new(None) };
     /// The hook out of which a panic is unwinding.
     static PANICKED_HOOK: Cell<Option<&'static str>> = const { Cell::new(None) };
+    /// Whether one is unwinding out of a [`handler`].
+    static HAS_HANDLER_PANICKED: Cell<bool> = const { Cell::new(false) };
     /// How many panics there have been, and how many when a failure was last [described](describe).
     static PANICS: Cell<u64> = const { Cell::new(0) };
     static DESCRIBED: Cell<u64> = const { Cell::new(0) };
@@ -29,19 +31,55 @@ static ON_POISONED_LOCK: OnceLock<fn() -> !> = OnceLock::new();
 #[error("{0}. That is a fault in the model's code and no verdict on the design, and nothing was published")]
 pub struct HookPanic(String);
 
-/// Runs the hook that is called `name`. It costs nothing unless the hook panics.
+/// A panic outside any handler or hook, as the user is told of it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}. That is a bug in the program and no verdict on the design")]
+pub struct EnginePanic(String);
+
+/// Runs the hook that is called `name`.
 #[inline(always)]
 pub(crate) fn hook<T>(name: &'static str, call: impl FnOnce() -> T) -> T {
-    struct Blame(&'static str);
-    impl Drop for Blame {
+    blame_on_panic(move || PANICKED_HOOK.set(Some(name)), call)
+}
+
+/// Runs a handler, in a loop that [`catch_in_loop`] runs.
+#[inline(always)]
+pub(crate) fn handler<T>(call: impl FnOnce() -> T) -> T {
+    blame_on_panic(|| HAS_HANDLER_PANICKED.set(true), call)
+}
+
+/// It costs nothing unless the call panics.
+#[inline(always)]
+fn blame_on_panic<T>(blame: impl Fn(), call: impl FnOnce() -> T) -> T {
+    struct Blame<F: Fn()>(F);
+    impl<F: Fn()> Drop for Blame<F> {
         fn drop(&mut self) {
-            PANICKED_HOOK.set(Some(self.0));
+            self.0();
         }
     }
-    let blame = Blame(name);
+    let blame = Blame(blame);
     let value = call();
     std::mem::forget(blame);
     value
+}
+
+/// Runs a loop of the engine's, and returns the failure of a [`handler`] in it. A panic elsewhere in it is the outer error.
+#[inline(always)]
+pub(crate) fn catch_in_loop(
+    run: impl FnOnce() -> Result<(), Impossible>,
+) -> Result<Result<(), Impossible>, String> {
+    catch_quietly(run).or_else(|panic| match (HAS_HANDLER_PANICKED.take(), PANICKED_HOOK.get()) {
+        (_, Some(_)) => panic::resume_unwind(panic),
+        (true, None) => Ok(Err(reason_for_panic("the handler"))),
+        (false, None) => Err(reason_for_panic("its loop over events").to_string()),
+    })
+}
+
+/// Runs an engine, and stops any panic that comes out of it. The engine must not be used again after one.
+pub fn catch_engine_panics<T>(run: impl FnOnce() -> T) -> Result<T, EnginePanic> {
+    silence_model_panics();
+    panic::catch_unwind(AssertUnwindSafe(run))
+        .map_err(|_| EnginePanic(reason_for_panic("the engine").to_string()))
 }
 
 /// Runs an engine, and stops a panic in a hook. The engine must not be used again after one.

@@ -10,6 +10,8 @@ enum Sample {
     Serialised([u64; 5]),
     OnLink([u32; 2]),
     Credit(u32),
+    /// Only a wrong guess makes one that takes more than a field.
+    Count(u64),
     Widest([u32; Packed::FIELDS]),
 }
 
@@ -19,6 +21,7 @@ impl Event for Sample {
             Self::Serialised(_) => None,
             Self::OnLink(fields) => Some(Packed::new(0, fields).on_link()),
             Self::Credit(size) => Some(Packed::new(1, [size]).on_link()),
+            Self::Count(count) => Some(Packed::new(2, [count.try_into().unwrap()])),
             Self::Widest(fields) => Some(Packed::new(Packed::FORMS - 1, fields)),
         }
     }
@@ -27,6 +30,7 @@ impl Event for Sample {
         Some(match form {
             0 => Self::OnLink([fields[0], fields[1]]),
             1 => Self::Credit(fields[0]),
+            2 => Self::Count(fields[0].into()),
             _ => Self::Widest(fields),
         })
     }
@@ -161,4 +165,11 @@ fn a_batch_that_is_cut_short_or_garbled_causes_no_panic() {
             _ = Connection::default().read(&garbled);
         }
     }
+}
+
+#[test]
+fn an_event_whose_packing_panics_is_serialised() {
+    let envelope =
+        |count| Envelope { key: Key::from_plain([count, 1]), to: LpId(1), event: Sample::Count(count) };
+    Connection::default().carry(&[7, 1 << 40].map(envelope).map(Entry::Event));
 }

@@ -85,7 +85,7 @@ pub trait Event: Portable + Copy + Debug + Hash + Serialize + DeserializeOwned +
     }
 
     /// For speed only: the event as a few numbers, for sending to another worker. Events that have
-    /// none go through serde.
+    /// none go through serde, and so does one for which it panics.
     #[inline]
     fn pack(&self) -> Option<Packed> {
         None

@@ -83,8 +83,8 @@
 //! If no call writes, or the states run out, then no order of the run's calls changes what any of them does. For each
 //! 64 MiB of calls it tries from 8 to 256 states, first those that change a byte which none has changed. It can't catch:
 //!
-//! - an input that is the same in all of those processes, but not elsewhere: a coarse clock, the environment, a file,
-//!   the platform's `ln`, or by chance the order of a very small hash map;
+//! - an input that is the same in all of those processes, but not elsewhere: a coarse clock, a file, the platform's `ln`,
+//!   an environment variable that is not set here or that `build` reads, or by chance the order of a very small hash map;
 //! - a call that differs only in a state which is not tried, such as one value of a counter that the run never has;
 //! - a mistake in code that the scenario never reaches, or that only a speculative state does.
 //!

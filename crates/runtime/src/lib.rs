@@ -6,6 +6,8 @@
 
 mod compiled;
 mod failures;
+mod finisher;
+mod helper;
 mod job;
 mod metrics;
 mod pool;
@@ -26,6 +28,7 @@ pub use failures::process_limit::{
 };
 pub use failures::sequential_watchdog::{stop_watching, watch_this_thread};
 pub use failures::watchdog::{Watchdog, WatchdogLimits};
+pub use finisher::{FINISHER_COMMAND, FailedFinish, Finished, Finisher, FinisherProcess};
 pub use job::Job;
 pub use metrics::procfs::stolen_percent;
 pub use metrics::starvation::Starvation;

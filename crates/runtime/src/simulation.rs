@@ -2,7 +2,6 @@
 
 use std::any::Any;
 use std::io;
-use std::sync::{Mutex, PoisonError};
 
 use rayon::prelude::*;
 use warpsim_engine::check::{Checker, Failure};
@@ -17,7 +16,7 @@ use warpsim_model::kernel::{DeferredRows, Rows, Shares, TableSize};
 use warpsim_model::{Divergence, Model, Segment, Statistics, Summary, Table, TableId, Time};
 
 use crate::shared::{AddressSpace, SharedHeap};
-use crate::{Template, Witness, WitnessProcess};
+use crate::{FailedFinish, Template, Witness, WitnessProcess};
 
 /// What the runtime and the program need of a model.
 pub trait Simulation: Any + Send + Sync {
@@ -83,7 +82,12 @@ pub trait Simulation: Any + Send + Sync {
     fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Verdict>;
 
     /// The ledger of some shards of the checkpoint at `until`, with what their LPs know, and the rows that those add.
-    fn partial_ledger(&self, shards: &[Shard], until: Time) -> io::Result<(Vec<u8>, Rows)>;
+    /// It calls `finish` on this thread, which must be [watched](crate::watch_this_thread).
+    fn partial_ledger(
+        &self,
+        shards: &[Shard],
+        until: Time,
+    ) -> io::Result<Result<(Vec<u8>, Rows), FailedFinish>>;
 
     /// Draws the conclusions from such ledgers of a whole checkpoint.
     fn conclude_partial(&self, ledgers: &[&[u8]], until: Time) -> io::Result<Verdict>;
@@ -224,18 +228,23 @@ impl<M: Model> Simulation for M {
         Ok(Conclusion::new(self, merge_encoded(ledgers)?))
     }
 
-    fn partial_ledger(&self, shards: &[Shard], until: Time) -> io::Result<(Vec<u8>, Rows)> {
-        crate::start_rayon();
-        // Rows that stayed in their ledgers would be copied again by each merge.
-        let rows = Mutex::new(Rows::default());
-        let whole = merge(shards.par_iter().map(|shard| {
+    fn partial_ledger(
+        &self,
+        shards: &[Shard],
+        until: Time,
+    ) -> io::Result<Result<(Vec<u8>, Rows), FailedFinish>> {
+        let mut shards = Vec::from_iter(shards);
+        shards.sort_by_key(|shard| shard.lps.start);
+        let (mut whole, mut rows) = (Ledger::default(), Rows::default());
+        for shard in shards {
             let mut ledger = shard.partial_ledger(self, until).map_err(io::Error::other)?;
-            let own = ledger.output.take_rows();
-            rows.lock().unwrap_or_else(PoisonError::into_inner).extend(&own);
-            Ok(ledger)
-        }))?;
-        let rows = rows.into_inner().unwrap_or_else(PoisonError::into_inner);
-        Ok((postcard::to_stdvec(&whole).map_err(io::Error::other)?, rows))
+            if let Some((lp, panic)) = ledger.failure {
+                return Ok(Err(FailedFinish { lp, is_panic: true, why: panic.reason }));
+            }
+            rows.extend(&ledger.output.take_rows());
+            whole.merge(ledger);
+        }
+        Ok(Ok((postcard::to_stdvec(&whole).map_err(io::Error::other)?, rows)))
     }
 
     fn conclude_partial(&self, ledgers: &[&[u8]], until: Time) -> io::Result<Verdict> {
@@ -251,10 +260,7 @@ impl<M: Model> Simulation for M {
 
 fn merge_encoded<S: Statistics>(ledgers: &[&[u8]]) -> io::Result<Ledger<S>> {
     crate::start_rayon();
-    merge(ledgers.par_iter().map(|bytes| postcard::from_bytes(bytes).map_err(io::Error::other)))
-}
-
-fn merge<S: Statistics>(parts: impl ParallelIterator<Item = io::Result<Ledger<S>>>) -> io::Result<Ledger<S>> {
+    let parts = ledgers.par_iter().map(|bytes| postcard::from_bytes(bytes).map_err(io::Error::other));
     parts.try_reduce(Ledger::default, |mut whole, part| {
         whole.merge(part);
         Ok(whole)

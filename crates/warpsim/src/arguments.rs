@@ -325,6 +325,10 @@ impl CommonFlags {
     }
 }
 
+pub(crate) fn default_handler_limit() -> Duration {
+    wall_time(HANDLER_LIMIT).expect("it is a time")
+}
+
 fn wall_time(text: &str) -> Result<Duration, String> {
     const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
     let time =

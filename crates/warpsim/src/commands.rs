@@ -65,4 +65,7 @@ pub(crate) enum Command {
     /// Repeat the calls of a run with --check-handlers
     #[command(name = warpsim_runtime::WITNESS_COMMAND, hide = true)]
     Witness,
+    /// Sum up a checkpoint for a partial result
+    #[command(name = warpsim_runtime::FINISHER_COMMAND, hide = true)]
+    Finisher,
 }

@@ -57,7 +57,7 @@ pub use scenario::ModelKind;
 use scenario::Scenario;
 use warpsim_model::Bytes;
 use warpsim_recovery::HostId;
-use warpsim_runtime::{Simulation, Template, Witness};
+use warpsim_runtime::{Finisher, Simulation, Template, Witness};
 
 #[cfg(feature = "allocator")]
 #[global_allocator]
@@ -80,7 +80,7 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
     };
     // A handler whose stack overflows may hold its heap's lock, and a watchdog in the same process must still report it.
     match &command {
-        Command::Verify(_) => warpsim_runtime::use_a_heap_for_each_thread(),
+        Command::Verify(_) | Command::Finisher => warpsim_runtime::use_a_heap_for_each_thread(),
         Command::Explain(explain) if explain.is_of_bug() => warpsim_runtime::use_a_heap_for_each_thread(),
         Command::Run(run) if run.is_sequential() => warpsim_runtime::use_a_heap_for_each_thread(),
         _ => warpsim_runtime::use_one_heap(),
@@ -117,6 +117,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::NameBuild => launch::name_build(),
         Command::Worker => work(models),
         Command::Witness => witness(models),
+        Command::Finisher => finish(models),
     };
     exit_code(outcome.and_then(|()| if is_run { Ok(()) } else { display::check_output() }))
 }
@@ -153,6 +154,15 @@ pub fn load<'a>(
 fn witness(models: &[ModelKind]) -> Result<(), Failure> {
     let witness = Witness::receive().while_("waiting for a run's orders")?;
     scenario::rebuild_for_witness(witness.job(), models)?.witness(witness).while_("repeating a run's calls")
+}
+
+fn finish(models: &[ModelKind]) -> Result<(), Failure> {
+    // What a stop signal means is for its parent to decide.
+    preemption::StopSignals::catch()?;
+    preemption::ignore_interrupt()?;
+    let finisher = Finisher::receive().while_("waiting for a run's orders")?;
+    let simulation = scenario::rebuild(finisher.job(), models)?;
+    finisher.serve(simulation).while_("summing up a checkpoint")
 }
 
 fn work(models: &[ModelKind]) -> Result<(), Failure> {

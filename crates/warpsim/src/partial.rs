@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -14,7 +15,7 @@ use warpsim_catalog::{CheckpointId, Commit, PieceId, PieceRange};
 use warpsim_cluster::{Publication, Settings, Turn, withdraw_output};
 use warpsim_model::Time;
 use warpsim_rows::Sorter;
-use warpsim_runtime::{Conclusion, Job, Simulation, Verdict};
+use warpsim_runtime::{Conclusion, FailedFinish, Finished, FinisherProcess, Job, Simulation, Verdict};
 use warpsim_store::{DataFile, FileId};
 
 use crate::directory::{self, PARTIAL};
@@ -33,9 +34,7 @@ pub(crate) struct Part {
     rank: u32,
     /// How many files the checkpoint has.
     of: u32,
-    ledger: ByteBuf,
-    /// The rows that those LPs add to the tables, packed.
-    rows: ByteBuf,
+    finished: Result<Finished, FailedFinish>,
 }
 
 /// What a host sends its launcher towards a partial result.
@@ -48,12 +47,10 @@ pub(crate) enum Contribution {
 }
 
 impl Part {
-    pub fn new(file: &DataFile, simulation: &dyn Simulation) -> io::Result<Self> {
+    fn new(file: &DataFile, finisher: &mut FinisherProcess) -> io::Result<Self> {
         let FileId::Checkpoint(id) = file.id() else { return Err(io::Error::other("it is no checkpoint")) };
         let shards = crate::what_if::all_shards(file).map_err(io::Error::other)?;
-        let (ledger, rows) = simulation.partial_ledger(&shards, id.checkpoint.time)?;
-        let rows = warpsim_rows::pack(&simulation.tables(), &rows).into();
-        Ok(Self { checkpoint: id.checkpoint, rank: id.rank, of: id.of, ledger: ledger.into(), rows })
+        Ok(Self { checkpoint: id.checkpoint, rank: id.rank, of: id.of, finished: finisher.finish(shards)? })
     }
 
     /// The parts of a checkpoint whose files are in these stores, and have a rank that `is_wanted`.
@@ -61,12 +58,13 @@ impl Part {
         stores: &Stores,
         checkpoint: CheckpointId,
         is_wanted: impl Fn(u32) -> bool,
-        simulation: &dyn Simulation,
+        settings: &Settings,
     ) -> Result<Vec<Result<Self, Failure>>, Failure> {
         let mut ids = stores.listing().while_(READING)?;
         ids.retain(|id| id.checkpoint == checkpoint && is_wanted(id.rank));
         let files = ids.into_iter().map(|id| stores.get(FileId::Checkpoint(id)).while_(READING));
-        Ok(files.map(|file| Self::new(&file?, simulation).while_(READING)).collect())
+        let finisher = &mut FinisherProcess::new(&settings.job, settings.limits.handler, checkpoint.time);
+        Ok(files.map(|file| Self::new(&file?, finisher).while_(READING)).collect())
     }
 }
 
@@ -99,6 +97,10 @@ impl Parts {
         self.parts.values().filter(move |part| part.checkpoint == checkpoint)
     }
 
+    fn finished(&self, checkpoint: CheckpointId) -> impl Iterator<Item = &Finished> {
+        self.of(checkpoint).flat_map(|part| &part.finished)
+    }
+
     /// The pieces of a checkpoint, if all have come.
     pub fn pieces(&self, checkpoint: CheckpointId) -> Option<Vec<PieceId>> {
         let ids = self.listed_pieces.get(&checkpoint)?.iter().flat_map(|pieces| pieces.ids());
@@ -113,34 +115,41 @@ impl Parts {
         scratch: &Path,
     ) -> io::Result<Sorter> {
         let mut rows = Sorter::new(simulation.tables(), scratch)?;
-        self.of(checkpoint).try_for_each(|part| rows.add_piece(&part.rows)).map(|()| rows)
+        self.finished(checkpoint).try_for_each(|part| rows.add_piece(&part.rows)).map(|()| rows)
     }
 
-    /// The ledgers of a checkpoint, if all have come.
-    pub fn ledgers(&self, checkpoint: CheckpointId) -> Option<Vec<&[u8]>> {
-        let parts = Vec::from_iter(self.of(checkpoint));
-        (parts.first()?.of as usize == parts.len())
-            .then(|| parts.iter().map(|part| &part.ledger[..]).collect())
+    /// Whether all parts of a checkpoint have come.
+    pub fn has_all(&self, checkpoint: CheckpointId) -> bool {
+        self.of(checkpoint).next().is_some_and(|part| part.of as usize == self.of(checkpoint).count())
     }
 
-    /// What they add up to, or why that can't be said.
-    pub fn conclude(
+    /// What they add up to, or why that can't be said. A `finish` that did not return is an error.
+    fn conclude(
         &self,
         checkpoint: CheckpointId,
         simulation: &dyn Simulation,
-    ) -> Result<Conclusion, String> {
-        let ledgers =
-            self.ledgers(checkpoint).ok_or("not all of its checkpoint can be read from this machine")?;
-        unless_panicked(
-            simulation.conclude_partial(&ledgers, checkpoint.time).map_err(|error| error.to_string())?,
-        )
+    ) -> io::Result<Result<Conclusion, String>> {
+        if !self.has_all(checkpoint) {
+            return Ok(Err("not all of its checkpoint can be read from this machine".into()));
+        }
+        let failures = self.of(checkpoint).filter_map(|part| part.finished.as_ref().err());
+        if let Some(FailedFinish { is_panic, why, .. }) = failures.min_by_key(|failure| failure.lp) {
+            return if *is_panic { Ok(Err(explain_panic(why))) } else { Err(io::Error::other(why.clone())) };
+        }
+        let ledgers = Vec::from_iter(self.finished(checkpoint).map(|part| &part.ledger[..]));
+        let verdict = simulation.conclude_partial(&ledgers, checkpoint.time);
+        Ok(verdict.map_err(|error| error.to_string()).and_then(unless_panicked))
     }
 }
 
 /// A model's `finish` or `conclude` may assume that the run has ended, and panic on a partial one. That is reported as
 /// a missing partial result, and not as a bug in the design.
 pub(crate) fn unless_panicked(verdict: Verdict) -> Result<Conclusion, String> {
-    verdict.map_err(|panic| format!("the model can't sum up a run that has not ended: {}", panic.reason))
+    verdict.map_err(|panic| explain_panic(&panic.reason))
+}
+
+fn explain_panic(reason: &str) -> String {
+    format!("the model can't sum up a run that has not ended: {reason}")
 }
 
 /// Publishes the partial result of a checkpoint, from the `parts` at hand or else the files that are in reach. That
@@ -154,18 +163,19 @@ pub(crate) fn publish_checkpoint(
 ) -> Result<(), Failure> {
     let (out, job, until) = (&settings.out, &settings.job, checkpoint.time);
     let stores = Stores::for_reading(out, job, settings.store.as_deref());
-    match stores.map(|stores| with_rows(checkpoint, &stores, simulation, out)) {
+    match stores.map(|stores| with_rows(checkpoint, &stores, (job, simulation), settings.limits.handler, out))
+    {
         Ok(Ok((conclusion, rows))) => return publish(out, job, until, Ok(conclusion), Some(rows), display),
         Ok(Err(error)) if error.is::<io::Error>() => return Err(error).while_(READING),
         // What the stores lack, the hosts may have sent.
         _ => {}
     }
-    if parts.ledgers(checkpoint).is_none() {
+    if !parts.has_all(checkpoint) {
         let stores = Stores::of_run(out, job, settings.own_store()?)?;
-        let found = Part::all_in(&stores, checkpoint, |_| true, simulation)?;
+        let found = Part::all_in(&stores, checkpoint, |_| true, settings)?;
         parts.extend(Result::<Vec<_>, _>::from_iter(found)?);
     }
-    if parts.ledgers(checkpoint).is_none() && !may_be_elsewhere {
+    if !parts.has_all(checkpoint) && !may_be_elsewhere {
         return Err("not all of its files have reached this machine").while_(READING);
     }
     let sort = |pieces: Vec<PieceId>| {
@@ -173,7 +183,7 @@ pub(crate) fn publish_checkpoint(
         pieces.into_iter().try_for_each(|id| rows.add_piece(&parts.pieces.read(id)?)).map(|()| rows)
     };
     let rows = parts.pieces(checkpoint).map(sort).transpose().while_(READING)?;
-    publish(out, job, until, parts.conclude(checkpoint, simulation), rows, display)
+    publish(out, job, until, parts.conclude(checkpoint, simulation).while_(READING)?, rows, display)
 }
 
 /// What a run would publish if it ended at a checkpoint whose files and rows are all in these stores. The rows are
@@ -181,16 +191,19 @@ pub(crate) fn publish_checkpoint(
 pub(crate) fn with_rows(
     checkpoint: CheckpointId,
     stores: &Stores,
-    simulation: &dyn Simulation,
+    (job, simulation): (&Job, &dyn Simulation),
+    handler_limit: Duration,
     scratch: &Path,
 ) -> Result<(Conclusion, Sorter), Box<dyn Error>> {
     let files: Vec<_> = stores.files_of(checkpoint).and_then(Iterator::collect)?;
     let mut parts = Parts::default();
+    let mut finisher = FinisherProcess::new(job, handler_limit, checkpoint.time);
     for file in files {
-        parts.extend([Part::new(&file, simulation)?]);
+        parts.extend([Part::new(&file, &mut finisher)?]);
     }
+    drop(finisher);
     let (conclusion, mut rows) =
-        (parts.conclude(checkpoint, simulation)?, parts.sorter(checkpoint, simulation, scratch)?);
+        (parts.conclude(checkpoint, simulation)??, parts.sorter(checkpoint, simulation, scratch)?);
     for piece in stores.commit(checkpoint)?.rows.into_iter().flat_map(|pieces| pieces.ids()) {
         rows.add_piece(stores.get(FileId::Piece(piece))?.rows()?)?;
     }

@@ -14,6 +14,7 @@ use warpsim_cluster::{REPORT, report_page};
 use warpsim_report::{Snapshot, Study};
 use warpsim_runtime::{Job, Simulation};
 
+use crate::arguments::default_handler_limit;
 use crate::directory::{PARTIAL, TABLES};
 use crate::failure::{Failure, While};
 use crate::provenance::Subjects;
@@ -102,7 +103,8 @@ fn write_files(
     scratch: &Path,
 ) -> Result<PathBuf, Box<dyn Error>> {
     let folder = tempfile::tempdir_in(scratch)?.keep();
-    let (conclusion, rows) = partial::with_rows(checkpoint, stores, simulation, &folder)?;
+    let (conclusion, rows) =
+        partial::with_rows(checkpoint, stores, (job, simulation), default_handler_limit(), &folder)?;
     fs::create_dir(folder.join(TABLES))?;
     tables::write_into(&folder.join(TABLES), &conclusion, rows)?;
     fs::write(folder.join("summary.txt"), summary_text(&conclusion, job))?;

@@ -321,7 +321,8 @@ impl<'m, M: Model> Isolation<'m, M> {
 }
 
 const ADVICE: &str = "It reads something that changes outside its LP, in the model or a `static`, or that differs \
-    between processes, such as the order of a hash map. Send an event instead, and use ordered collections";
+    between processes, such as the environment or the order of a hash map. Send an event instead, take settings from \
+    the scenario, and use ordered collections";
 
 impl PastCall {
     /// The LP that it is made for, if any.

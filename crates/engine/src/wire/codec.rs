@@ -17,7 +17,7 @@ use super::links::Links;
 use super::plain;
 use super::row::{self, NARROW, WIDE};
 use super::table::{MOST_ROWS, Table};
-use crate::panics::hook;
+use crate::panics::attempt;
 
 /// The first byte of a batch.
 const TAG: u8 = 0;
@@ -80,13 +80,12 @@ impl Codec {
         let narrow = |number| row::from_fields(key, to, Packed::split(number));
         match entry {
             Entry::AntiMessage(Envelope { event, .. }) => self.narrow[ANTI_MESSAGES].rows.push(narrow(event)),
-            Entry::Event(Envelope { event, .. }) => match hook(
-                "`pack`",
+            Entry::Event(Envelope { event, .. }) => match attempt(
+                // An event that was sent on a wrong guess may be one that the model can't pack.
                 #[inline(always)]
-                || event.pack(),
+                || event.pack().filter(|packed| packed.form < Packed::FORMS),
             ) {
                 Some(Packed { form, is_on_link, fields }) => {
-                    assert!(form < Packed::FORMS, "an event was packed with a form that is too large");
                     let table = 2 * usize::from(form) + usize::from(is_on_link);
                     self.wide[table].rows.push(row::from_fields(key, to, fields));
                 }

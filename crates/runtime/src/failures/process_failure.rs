@@ -51,6 +51,17 @@ impl ProcessFailure {
         }
     }
 
+    /// The call that it was in, if that may be to blame.
+    pub(crate) fn call(&self) -> Option<Call> {
+        match *self {
+            Self::Interfered(_) | Self::Crashed(_) => None,
+            Self::OutOfMemory(call) => call,
+            Self::Looping(call, _) | Self::Blocked(call, _) | Self::Aborted(call) | Self::Growing(call) => {
+                Some(call)
+            }
+        }
+    }
+
     /// What the user is told, should the run stop for this reason. `describe` names a call of a handler.
     pub fn explain(&self, describe: impl Fn(Call) -> String) -> String {
         let name = |call: &Call| describe(*call);

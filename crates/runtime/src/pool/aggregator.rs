@@ -54,7 +54,7 @@ impl Aggregator {
             WorkerMessage::Halted(diagnostic) => self.emit(PoolEvent::Halted(diagnostic)),
             WorkerMessage::Load(load) => self.emit(PoolEvent::Load(load)),
             WorkerMessage::Failed(reason) => self.emit(PoolEvent::Failed { worker: None, reason }),
-            WorkerMessage::HookPanicked(why) => self.emit(PoolEvent::HookPanicked(why)),
+            WorkerMessage::Panicked(why) => self.emit(PoolEvent::Panicked(why)),
             WorkerMessage::FastPathFailed(time) => self.emit(PoolEvent::FastPathFailed(time)),
             WorkerMessage::WorkerStats(stats) => self.lock().stats[worker] = stats,
             WorkerMessage::Rows(rows) => self.pass_rows_on(worker, rows),

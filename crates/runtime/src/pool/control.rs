@@ -57,8 +57,8 @@ pub(crate) enum WorkerMessage {
     Halted(Diagnostic),
     /// The worker has received a corrupt frame or checkpoint, and exits.
     Failed(String),
-    /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, and it exits.
-    HookPanicked(String),
+    /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, or the engine of a debug build, and it exits.
+    Panicked(String),
     /// A [fast path](warpsim_engine::worker::FastPathFailure) has failed by this time, and it exits.
     FastPathFailed(Time),
     /// It has left its [seat](crate::pool::seat), and sleeps until it is given it again.

@@ -31,8 +31,8 @@ pub enum PoolEvent {
     /// The workers are done: the run has ended, halted, or taken the checkpoint that it was to stop at.
     /// Other hosts may still need the frames that this one has sent.
     Done(WorkerResult),
-    /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, so the run can't go on.
-    HookPanicked(String),
+    /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, or the engine of a debug build, so the run can't go on.
+    Panicked(String),
     /// A [fast path](warpsim_engine::worker::FastPathFailure) has failed by this time, so this epoch can't go on.
     FastPathFailed(Time),
     /// A worker or the gateway has failed, and this epoch can't go on.

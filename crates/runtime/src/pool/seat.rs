@@ -61,7 +61,7 @@ impl SeatWorkers {
                     message,
                     WorkerMessage::Done(_)
                         | WorkerMessage::Failed(_)
-                        | WorkerMessage::HookPanicked(_)
+                        | WorkerMessage::Panicked(_)
                         | WorkerMessage::FastPathFailed(_)
                 );
                 let is_shift_over = matches!(message, WorkerMessage::ShiftOver);

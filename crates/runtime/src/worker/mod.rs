@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 
 use spin::mutex::SpinMutex;
 use warpsim_engine::gvt::Report;
-use warpsim_engine::worker::{BadInput, Demand, Outcome, Pool, Step, Work, Worker};
-use warpsim_engine::{Ledger, catch_hook_panics, on_poisoned_lock};
+use warpsim_engine::worker::{BadInput, Demand, Optimism, Outcome, Pool, Step, Work, Worker};
+use warpsim_engine::{Ledger, Malformed, catch_engine_panics, catch_hook_panics, on_poisoned_lock};
 use warpsim_model::{Bytes, Model, Random};
 
 use crate::metrics::load;
@@ -128,8 +128,15 @@ impl Template {
                     memory: MemoryGauge::new(heap, me, seats, inherited),
                 })
             });
-            let flow = catch_hook_panics(|| seat.work_a_shift())
-                .or_else(|panic| seat.fail(&WorkerMessage::HookPanicked(panic.to_string())))??;
+            let flow = match catch_engine_panics(|| catch_hook_panics(|| seat.work_a_shift())) {
+                Ok(Ok(flow)) => flow,
+                Ok(Err(panic)) => seat.fail(&WorkerMessage::Panicked(panic.to_string())),
+                // No test may pass by recovering from it. A user's run may, since another epoch has other timing.
+                Err(panic) if cfg!(debug_assertions) => {
+                    seat.fail(&WorkerMessage::Panicked(panic.to_string()))
+                }
+                Err(panic) => seat.fail(&WorkerMessage::Failed(panic.to_string())),
+            }?;
             let used = Usage::own_cpu();
             seat.cpu += used - std::mem::replace(&mut counted, used);
             if let Break(ledger) = flow {
@@ -181,6 +188,12 @@ impl<M: Model> Seat<'_, M> {
             let step = self.worker.step(&mut transport, may_steal || self.waiter.steals_at_once());
             let step = step.or_else(|error| match error {
                 BadInput::FastPath(failure) => self.fail(&WorkerMessage::FastPathFailed(failure.0)),
+                // A wrong guess may have sent an event that breaks the model's layers, or that can't be unpacked.
+                BadInput::Frame(Malformed::Time(key) | Malformed::Event(key))
+                    if self.config.options.optimism != Optimism::None =>
+                {
+                    self.fail(&WorkerMessage::FastPathFailed(key.time()))
+                }
                 _ => self.fail(&WorkerMessage::Failed(error.to_string())),
             });
             match step? {

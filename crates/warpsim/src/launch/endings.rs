@@ -29,7 +29,7 @@ impl Launcher<'_> {
             say_if_slow("the hosts' parts of the partial result".into(), |text| display::warn(&text));
         // Local hosts' pieces are read from their folders.
         let needs_pieces = !self.fleet.is_local();
-        while (parts.ledgers(checkpoint).is_none() || needs_pieces && parts.pieces(checkpoint).is_none())
+        while (!parts.has_all(checkpoint) || needs_pieces && parts.pieces(checkpoint).is_none())
             && self.supervisors.iter().any(Supervisor::is_up)
             && self.preemption.signals.strongest().is_none()
             && Instant::now() < deadline

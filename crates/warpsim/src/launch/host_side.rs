@@ -14,7 +14,7 @@ use warpsim_cluster::{
     say_if_slow,
 };
 use warpsim_recovery::{Announcement, Ending, HostId};
-use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, Simulation, note_launched, on_out_of_memory};
+use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, note_launched, on_out_of_memory};
 use warpsim_store::{FileId, is_absent};
 use warpsim_transport::Secret;
 
@@ -218,7 +218,7 @@ fn serve(
         };
         let place = place_in_epoch.unwrap_or((me.0, host_count));
         // Other hosts have copies of what can't be read here, and the launcher says so if none sends them.
-        _ = send_partial_result(commit.checkpoint, (place, is_local), &folder, &settings, &*simulation, send);
+        _ = send_partial_result(commit.checkpoint, (place, is_local), &folder, &settings, send);
         if !is_local && settings.store.is_none() {
             // The launcher publishes before it asks for any file.
             launchers.broadcast(&HostMessage::Finished(Ok(ending.clone())));
@@ -236,7 +236,6 @@ fn send_partial_result(
     ((place, hosts), is_local): ((u32, u32), bool),
     folder: &Folder,
     settings: &Settings,
-    simulation: &dyn Simulation,
     send: impl Fn(Contribution) -> bool,
 ) -> Result<(), Failure> {
     let stores = match settings.own_store()? {
@@ -247,7 +246,7 @@ fn send_partial_result(
     let is_mine = |rank| {
         settings.store.is_none() || (0..SENDERS).any(|turn| (rank + turn * hosts / SENDERS) % hosts == place)
     };
-    for part in Part::all_in(&stores, checkpoint, is_mine, simulation)?.into_iter().flatten() {
+    for part in Part::all_in(&stores, checkpoint, is_mine, settings)?.into_iter().flatten() {
         send(Contribution::Part(part));
     }
     if !is_local && let Ok(commit) = stores.commit(checkpoint) {

@@ -317,7 +317,7 @@ impl<'a> Launcher<'a> {
                 self.claim.confirm()?;
                 if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
                     let parts = self.await_partial_result(checkpoint)?;
-                    let is_whole = parts.ledgers(checkpoint).is_some() && parts.pieces(checkpoint).is_some();
+                    let is_whole = parts.has_all(checkpoint) && parts.pieces(checkpoint).is_some();
                     self.check_not_overtaken(checkpoint.time)?;
                     let published = partial::publish_checkpoint(
                         checkpoint,

@@ -42,7 +42,10 @@ impl<'a> PartialResult<'a> {
         let &Self { out, until, ref text } = self;
         let object = |problem| Err(Failure::Other(miette!("{} {problem}", out.join(PARTIAL).display())));
         let Some(replay) = replay else { return object(EXTRA) };
-        let (ledger, rows) = simulation.partial_ledger(&replay.cut(until).shards, until).while_(DOING)?;
+        let Ok((ledger, rows)) = simulation.partial_ledger(&replay.cut(until).shards, until).while_(DOING)?
+        else {
+            return object(EXTRA);
+        };
         let Ok(conclusion) = simulation.conclude_partial(&[&ledger], until).while_(DOING)? else {
             return object(EXTRA);
         };

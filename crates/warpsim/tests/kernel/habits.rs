@@ -135,6 +135,21 @@ fn a_panic_in_a_hook_is_reported_as_that_and_not_as_a_bug_of_the_design() {
 }
 
 #[test]
+fn a_panic_between_two_handlers_is_blamed_on_no_design_handler_or_machine() {
+    let run = Program::habit("panics-in-from-alarm").run("--workers 2 --optimism none");
+    assert_named(&run, &["the engine panicked", "habits.rs", "butterfingers", "a bug in the program"]);
+    assert_eq!(run.stderr.contains("recovering"), !cfg!(debug_assertions), "{}", run.stderr);
+}
+
+#[test]
+fn an_event_that_breaks_the_layers_changes_no_result() {
+    let game = Program::habit("overstates-layers");
+    let run = game.start("--hosts 2 --workers 2").finish();
+    assert_eq!(run.result(), game.run("--sequential").result());
+    assert!(run.stderr.contains("run again with care"), "{}", run.stderr);
+}
+
+#[test]
 fn a_panic_in_start_or_finish_halts_the_run_though_a_later_lp_would_abort_it() {
     for game in ["fails-twice-in-start", "fails-twice-in-finish"].map(Program::habit) {
         let expected = game.run("--sequential").json("diagnostic.json");
@@ -160,11 +175,22 @@ fn a_finish_that_needs_a_large_stack_gives_a_partial_result() {
     assert_eq!(partial, expected);
 }
 
-/// Expected to fail: a partial result's calls of `finish` are made in the host's own process, in no order and with no watchdog.
+const STOPPED_EARLY: [&str; 3] =
+    ["--sequential --until 100ns", "--workers 2 --until 100ns", "--hosts 2 --workers 2 --until 100ns"];
+
 #[test]
-#[should_panic(expected = "it ends in another way")]
 fn a_panic_in_finish_only_costs_the_partial_result_though_a_later_lp_would_abort() {
-    let [expected, status] = ["--sequential", "--workers 2"]
-        .map(|flags| Program::habit("fails-twice-in-finish").run(&format!("{flags} --until 100ns")).status);
-    assert_eq!(status, expected, "it ends in another way");
+    for flags in STOPPED_EARLY {
+        let run = Program::habit("fails-twice-in-finish").run(flags);
+        assert_eq!((run.status, run.file("partial.json")), (Some(0), None), "{flags}: {}", run.stderr);
+        assert!(run.stderr.contains("`finish` panicked"), "{flags}: {}", run.stderr);
+    }
+}
+
+#[test]
+fn the_first_finish_of_a_partial_result_that_never_returns_is_named() {
+    for flags in STOPPED_EARLY {
+        let run = Program::habit("loops-in-finish").run(&format!("{flags} --handler-limit 300ms"));
+        assert_named(&run, &["the finish of LP 5,", "endless loop"]);
+    }
 }

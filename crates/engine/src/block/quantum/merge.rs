@@ -10,7 +10,7 @@ use super::run::{Run, Running};
 use crate::Totals;
 use crate::block::calendar::sorting::Ticket;
 use crate::current_event::CurrentEvent;
-use crate::panics::catch;
+use crate::panics::{catch, catch_in_loop};
 
 impl<M: Model> Run<'_, M> {
     /// Runs the events that have the tickets, and the late ones that come among them and after them. If there are
@@ -26,11 +26,13 @@ impl<M: Model> Run<'_, M> {
             }
             return;
         }
-        while let Err(reason) = catch("the handler", || self.run_rest()).flatten() {
-            if let Running::Hop = self.running {
-                return self.abandon();
+        loop {
+            match (catch_in_loop(|| self.run_rest()), self.running) {
+                (Ok(Ok(())), _) => return,
+                (_, Running::Hop) => return self.abandon(),
+                (Ok(Err(reason)), _) => self.fail(&reason),
+                (Err(why), _) => panic!("{why}"),
             }
-            self.fail(&reason);
         }
     }
 

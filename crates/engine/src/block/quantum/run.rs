@@ -13,7 +13,7 @@ use crate::block::quantum_room::Late;
 use crate::block::{Bug, FastPathFailure, Lp};
 use crate::current_event::{self, CurrentEvent};
 use crate::lookahead::Lookaheads;
-use crate::panics::attempt;
+use crate::panics::{attempt, handler};
 use crate::{Diagnostic, Totals};
 
 /// Which event is running.
@@ -288,5 +288,14 @@ fn deliver<M: Model>(
 ) -> Result<(), Impossible> {
     let process = &mut lps[to.0.wrapping_sub(first_lp) as usize].process;
     note_event(key, to);
-    kernel::deliver(&mut process.state, event, &mut kernel::context(call, to, key, &mut process.counters))
+    handler(
+        #[inline(always)]
+        || {
+            kernel::deliver(
+                &mut process.state,
+                event,
+                &mut kernel::context(call, to, key, &mut process.counters),
+            )
+        },
+    )
 }
