@@ -35,7 +35,7 @@ pub fn check(scenario: &Scenario, run: &Run) {
     messages(scenario, network);
     outcome(scenario, network);
     latencies(network);
-    totals_of_tables(run, network);
+    totals_of_tables(scenario, run, network);
     utilisations(run, network);
     accepted_load(scenario, run, network);
     message_records(run, network);
@@ -86,8 +86,18 @@ fn packets(scenario: &Scenario, network: &Value) {
     if network["deadlocked"] == false {
         law!(count(network, "credits_owed_bytes"), ==, 0);
         // The switches keep the packets that wait for one which a reduction has lost for good.
-        law!(packets("stuck") > 0, ==, network["reduction"]["lost"].as_u64() > Some(0));
+        let has_lost = network["reduction"]["lost"].as_u64() > Some(0);
+        // Or for that of a rank which never starts, since it is stuck in an earlier entry.
+        let may_lack_a_rank = network["outcome"] == "unfinished"
+            && in_network(scenario).any(|entry| entry["after"].is_string());
+        law!(packets("stuck") > 0, >=, has_lost);
+        law!(packets("stuck") > 0, <=, has_lost || may_lack_a_rank);
     }
+}
+
+/// The traffic entries whose collectives the switches carry out.
+fn in_network(scenario: &Scenario) -> impl Iterator<Item = &Value> {
+    scenario.keys["traffic"].as_array().unwrap().iter().filter(|entry| entry["algorithm"] == "in-network")
 }
 
 fn messages(scenario: &Scenario, network: &Value) {
@@ -148,7 +158,7 @@ fn latencies(network: &Value) {
     }
 }
 
-fn totals_of_tables(run: &Run, network: &Value) {
+fn totals_of_tables(scenario: &Scenario, run: &Run, network: &Value) {
     let [endpoints, series] = ["endpoints", "time_series"].map(|name| run.table(name).unwrap());
     law!(endpoints.rows as u64, ==, count(network, "endpoints"));
     for (table, column, total) in [
@@ -170,7 +180,10 @@ fn totals_of_tables(run: &Run, network: &Value) {
     let through_fabric =
         count(network, "bytes_delivered") - network["scale_up"]["bytes"].as_u64().unwrap_or(0);
     law!(series.sum("bytes_delivered"), ==, through_fabric);
-    law!(endpoints.sum("wire_bytes"), >=, through_fabric);
+    let switches_copy = in_network(scenario)
+        .any(|entry| entry["operation"] == "broadcast" || entry["operation"] == "allgather");
+    let most_copies = if switches_copy { scenario.endpoints - 1 } else { 1 };
+    law!(endpoints.sum("wire_bytes") * most_copies, >=, through_fabric);
 }
 
 fn utilisations(run: &Run, network: &Value) {

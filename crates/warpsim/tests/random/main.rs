@@ -3,6 +3,7 @@
 //! ```sh
 //! cargo test -p warpsim --test random                            # the first 550 seeds, and some of each later family
 //! WARPSIM_SEEDS=550..10000 cargo test -p warpsim --test random   # more
+//! WARPSIM_SEEDS=77000100..77010000 cargo test -p warpsim --test random   # more, in which all features meet
 //! WARPSIM_SEEDS=17..18 cargo test -p warpsim --test random       # one that failed
 //! WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --ignored --nocapture
 //! ```
@@ -50,6 +51,7 @@ const DEFAULT_SEEDS: &[Range<u64>] = &[
     generator::CONNECTED_CREDIT_SEEDS,
     generator::TELEMETRY_SEEDS,
     generator::HARDWARE_SEEDS,
+    generator::OPEN_SEEDS,
 ];
 /// No more seeds are begun after this many have failed.
 const MAX_FAILURES: usize = 10;

@@ -117,17 +117,23 @@ impl Trial {
     }
 
     fn finish(&self, mut child: Child, out: &str, reference: &str, should_kill: impl Fn() -> bool) -> Run {
-        let (mut last_look, mut events) = (Instant::now(), None);
+        let is_a_run = self.read("commands").lines().last().is_some_and(|line| line.contains(" run "));
+        let (mut last_look, mut earlier) = (Instant::now(), None);
         while child.try_wait().unwrap().is_none() && !should_kill() {
             sleep(Duration::from_millis(2));
             if last_look.elapsed() > STALL_TIMEOUT {
-                let latest =
+                let events =
                     json_lines(&self.read("stdout")).filter_map(|line| line["events"].as_u64()).max();
-                if !gets_on([events, latest], self.reference_events(reference)) {
+                let (latest, budget) = match is_a_run {
+                    true => (events, self.reference_events(reference)),
+                    // Other commands tell of no events.
+                    false => (processor_nanoseconds(&child), Some(STALL_TIMEOUT.as_nanos() as u64)),
+                };
+                if !gets_on([earlier, latest], budget) {
                     _ = child.kill().and(child.wait());
                     panic!("the last command hangs");
                 }
-                (last_look, events) = (Instant::now(), latest);
+                (last_look, earlier) = (Instant::now(), latest);
             }
         }
         _ = child.kill();
@@ -139,7 +145,6 @@ impl Trial {
             stderr: self.read("stderr"),
             stdout: self.read("stdout"),
         };
-        let is_a_run = self.read("commands").lines().last().is_some_and(|line| line.contains(" run "));
         if is_a_run { run.with_verdicts_checked() } else { run }
     }
 
@@ -152,6 +157,10 @@ impl Trial {
     fn read(&self, name: &str) -> String {
         String::from_utf8_lossy(&fs::read(self.folder.path().join(name)).unwrap()).into()
     }
+}
+
+fn processor_nanoseconds(child: &Child) -> Option<u64> {
+    fs::read_to_string(format!("/proc/{}/schedstat", child.id())).ok()?.split(' ').next()?.parse().ok()
 }
 
 /// By a run's events at two looks. Going past those of its `reference` is no progress, since maintenance events could go

@@ -37,7 +37,7 @@ pub fn add_overrides(dice: &mut Dice, keys: &mut Value, scenario: &Scenario) {
                 ("credit_delay", _) => json!(dice.time(0..=200)),
                 ("speedup" | "dynamic_threshold", _) => json!(value.as_f64().unwrap() * 2.0),
                 ("ecn", _) => dice.pick(&[json!(false), json!({ "probability": 0.5 })]),
-                ("pause_frame" | "flit", _) | (_, None) => continue,
+                ("pause_frame" | "flit" | "reduction_buffer", _) | (_, None) => continue,
                 (_, Some(Bytes(size))) => json!(format!("{}B", dice.number(size..=3 * size))),
             };
         }

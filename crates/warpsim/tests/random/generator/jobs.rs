@@ -55,7 +55,9 @@ pub fn add(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
 
 pub fn reduce_in_network(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
     for (entry, messages) in keys["traffic"].as_array_mut().unwrap().iter_mut().zip(&mut scenario.messages) {
-        let has_no_tree = ["alltoall", "gather", "scatter"].iter().any(|&it| entry["operation"] == it);
+        let has_no_tree =
+            ["alltoall", "gather", "scatter", "scan"].iter().any(|&it| entry["operation"] == it)
+                || scenario.is_rail_only;
         if let Some(algorithm) = entry.get_mut("algorithm").filter(|_| !has_no_tree) {
             (*algorithm, *messages) = (json!("in-network"), None);
         }

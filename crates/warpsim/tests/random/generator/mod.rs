@@ -8,6 +8,7 @@ mod applications;
 mod crowds;
 mod ethernet;
 mod fabric;
+mod families;
 mod faults;
 mod graph;
 mod graph_formats;
@@ -22,55 +23,20 @@ mod traces;
 mod traffic;
 mod transformers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde_json::{Value, json};
 
+pub use self::families::*;
 pub use self::hardware::circuits;
 pub use self::rails::rail_only;
 use crate::dice::Dice;
-
-/// These seeds make Ethernet fabrics, and so do those that are a multiple of the range's end higher.
-pub const ETHERNET_SEEDS: Range<u64> = 400..550;
-
-/// From the first of these seeds on, the traffic of credit routers has priority classes.
-pub const PRIORITY_SEEDS: Range<u64> = 1_100_000..1_100_100;
-
-/// From the first of these seeds on, an endpoint takes thousands of steps at one instant. Half of them are Ethernet's.
-pub const CROWDED_SEEDS: Range<u64> = 2_200_394..2_200_406;
-
-/// From the first of these seeds on, only one in ten is crowded, and more have [`mixtures`]. Half of these are Ethernet's.
-pub const MIXED_SEEDS: Range<u64> = 3_300_360..3_300_440;
-
-/// These seeds have servers on [`rails`]. Half of them are Ethernet's.
-pub const RAIL_SEEDS: Range<u64> = 9_900_376..9_900_424;
-
-/// The jobs of these seeds reduce in the network. Half of them are Ethernet's.
-pub const REDUCING_SEEDS: Range<u64> = 11_000_340..11_000_460;
-
-/// These seeds have an [application](applications). Half of them are Ethernet's.
-pub const APPLICATION_SEEDS: Range<u64> = 12_100_360..12_100_440;
-
-/// These seeds have [`imports`]. Half of them are Ethernet's.
-pub const IMPORT_SEEDS: Range<u64> = 13_200_380..13_200_420;
-
-/// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
-pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
-
-/// These seeds have `uet` or `roce` among routers with credits, and so do the next ones up to Ethernet's.
-pub const CONNECTED_CREDIT_SEEDS: Range<u64> = 66_000_550..66_000_620;
-
-/// These seeds, and the Ethernet seeds that directly follow them, have HPCC under RoCE, and may mark on arrival.
-pub const TELEMETRY_SEEDS: Range<u64> = 66_000_950..66_001_010;
 
 /// Whether a scenario's transport is `uet` or `roce`.
 pub fn has_connections(keys: &Value) -> bool {
     ["uet", "roce"].iter().any(|&kind| keys["transport"]["kind"] == kind)
 }
-
-/// From the first of these seeds on, links and switches may have the features of [`hardware`]. A third of these are Ethernet's.
-pub const HARDWARE_SEEDS: Range<u64> = 55_000_300..55_000_450;
 
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
@@ -102,6 +68,8 @@ pub struct Scenario {
     pub is_rail_only: bool,
     /// The numbers of a plane's routers, unless they begin at 0.
     router_numbers: Range<u64>,
+    /// Those that have changed it.
+    features: BTreeSet<Feature>,
 }
 
 impl Scenario {
@@ -135,7 +103,17 @@ impl Scenario {
 
 pub fn generate(seed: u64) -> Scenario {
     let (mut scenario, dice) = (Scenario::default(), |purpose| Dice::new(seed, purpose));
-    let (topology, servers) = match RAIL_SEEDS.contains(&seed) {
+    let add = |feature: Feature,
+               keys: &mut Value,
+               scenario: &mut Scenario,
+               vary: &dyn Fn(&mut Value, &mut Scenario)| {
+        if feature.is_drawn(seed) {
+            let before = keys.clone();
+            vary(keys, scenario);
+            scenario.features.extend((*keys != before).then_some(feature));
+        }
+    };
+    let (topology, servers) = match Feature::Rails.is_drawn(seed) {
         true => rails::generate(&mut dice("rails"), &mut scenario),
         false => (topology::generate(&mut dice("topology"), &mut scenario), Value::Null),
     };
@@ -149,63 +127,72 @@ pub fn generate(seed: u64) -> Scenario {
     keys["faults"] = faults::generate(&mut dice("faults"), &topology, &keys, &mut scenario);
     keys["output"] = output(&mut dice("output"));
     traffic::vary_streams(&mut dice("streams"), &mut keys, &mut scenario);
-    if ETHERNET_SEEDS.contains(&(seed % ETHERNET_SEEDS.end)) {
-        ethernet::convert(&mut dice("ethernet"), &mut keys, &mut scenario);
-        ethernet::vary_flood_limits(&mut dice("flood limits"), &mut keys);
-        ethernet::vary_defaults(&mut dice("defaults"), &mut keys);
-        if seed >= TRANSPORT_SEEDS.start {
-            ethernet::vary_transport(&mut dice("transport"), &mut keys["transport"]);
-        }
-        if seed / ETHERNET_SEEDS.end == TELEMETRY_SEEDS.start / ETHERNET_SEEDS.end {
-            ethernet::vary_signals(&mut dice("signals"), &mut keys);
-        }
-    }
-    if (CONNECTED_CREDIT_SEEDS.start..CONNECTED_CREDIT_SEEDS.start + ETHERNET_SEEDS.start).contains(&seed) {
-        ethernet::connect_over_credits(&mut dice("connections"), &mut keys, &mut scenario);
+    add(Feature::Ethernet, &mut keys, &mut scenario, &|keys, scenario| {
+        ethernet::convert(&mut dice("ethernet"), keys, scenario);
+        ethernet::vary_flood_limits(&mut dice("flood limits"), keys);
+        ethernet::vary_defaults(&mut dice("defaults"), keys);
+    });
+    if keys["router"]["kind"] == "ethernet" {
+        add(Feature::LaterTransports, &mut keys, &mut scenario, &|keys, _| {
+            ethernet::vary_transport(&mut dice("transport"), &mut keys["transport"])
+        });
+        add(Feature::Telemetry, &mut keys, &mut scenario, &|keys, _| {
+            ethernet::vary_signals(&mut dice("signals"), keys)
+        });
+    } else {
+        add(Feature::ConnectedCredits, &mut keys, &mut scenario, &|keys, scenario| {
+            ethernet::connect_over_credits(&mut dice("connections"), keys, scenario)
+        });
     }
     keys["topology"] = topology.keys;
     fabric::vary_router(&mut dice("variants"), &mut keys);
     jobs::add(&mut dice("jobs"), &mut keys, &mut scenario);
-    if !servers.is_null() {
-        rails::add(&mut dice("rings"), servers, &mut keys, &mut scenario);
-    }
-    if APPLICATION_SEEDS.contains(&seed) {
-        applications::add(&mut dice("applications"), &mut keys, &mut scenario);
-    }
-    if IMPORT_SEEDS.contains(&seed) {
-        imports::add(&mut dice("imports"), &mut keys, &mut scenario);
-    }
+    add(Feature::Rails, &mut keys, &mut scenario, &|keys, scenario| {
+        rails::add(&mut dice("rings"), servers.clone(), keys, scenario)
+    });
+    add(Feature::Applications, &mut keys, &mut scenario, &|keys, scenario| {
+        applications::add(&mut dice("applications"), keys, scenario)
+    });
+    add(Feature::Imports, &mut keys, &mut scenario, &|keys, scenario| {
+        imports::add(&mut dice("imports"), keys, scenario)
+    });
     transformers::vary(&mut dice("transformers"), &mut keys);
-    if seed >= PRIORITY_SEEDS.start && keys["router"]["kind"] != "ethernet" {
-        fabric::add_classes(&mut dice("classes"), &mut keys, &mut scenario);
+    if keys["router"]["kind"] != "ethernet" {
+        add(Feature::CreditClasses, &mut keys, &mut scenario, &|keys, scenario| {
+            fabric::add_classes(&mut dice("classes"), keys, scenario)
+        });
     }
-    if seed >= MIXED_SEEDS.start {
-        mixtures::vary(&mut dice("mixtures"), &mut keys, &mut scenario);
-    }
-    if seed >= CROWDED_SEEDS.start && (seed < MIXED_SEEDS.start || dice("is crowded").chance(0.1)) {
-        crowds::add(&mut dice("crowds"), &mut keys, &mut scenario);
-    }
-    if REDUCING_SEEDS.contains(&seed) {
-        jobs::reduce_in_network(&mut dice("reduction"), &mut keys, &mut scenario);
-    }
+    add(Feature::Mixtures, &mut keys, &mut scenario, &|keys, scenario| {
+        mixtures::vary(&mut dice("mixtures"), keys, scenario)
+    });
+    add(Feature::Crowds, &mut keys, &mut scenario, &|keys, scenario| {
+        crowds::add(&mut dice("crowds"), keys, scenario)
+    });
+    add(Feature::Reduction, &mut keys, &mut scenario, &|keys, scenario| {
+        jobs::reduce_in_network(&mut dice("reduction"), keys, scenario)
+    });
     faults::narrow(&mut dice("cables"), topology.neighbours, &mut keys, &scenario);
-    let has = |feature| seed >= HARDWARE_SEEDS.start && dice(feature).chance(0.4);
-    if has("has bit errors") {
-        hardware::add_bit_errors(&mut dice("bit errors"), &mut keys, &mut scenario);
+    add(Feature::BitErrors, &mut keys, &mut scenario, &|keys, scenario| {
+        hardware::add_bit_errors(&mut dice("bit errors"), keys, scenario)
+    });
+    if !has_connections(&keys) {
+        add(Feature::Flits, &mut keys, &mut scenario, &|keys, _| {
+            hardware::add_flits(&mut dice("flits"), keys)
+        });
     }
-    if has("has flits") && !has_connections(&keys) {
-        hardware::add_flits(&mut dice("flits"), &mut keys);
+    if let Some(ends) = topology.neighbours {
+        add(Feature::Circuits, &mut keys, &mut scenario, &|keys, scenario| {
+            keys["circuits"] =
+                circuits(&mut dice("circuits"), &[ends.map(|end| scenario.router_number(end))]);
+            scenario.may_drop = true;
+        });
     }
-    if let Some(ends) = topology.neighbours.filter(|_| has("has circuits")) {
-        keys["circuits"] = circuits(&mut dice("circuits"), &[ends.map(|end| scenario.router_number(end))]);
-        scenario.may_drop = true;
-    }
-    if has("has overrides") {
-        hardware::add_overrides(&mut dice("overrides"), &mut keys, &scenario);
-    }
-    if dice("is probed").chance(0.2) {
-        sign_off::add_probes(&mut dice("probes"), topology.neighbours, &mut keys, &scenario);
-    }
+    add(Feature::Overrides, &mut keys, &mut scenario, &|keys, scenario| {
+        hardware::add_overrides(&mut dice("overrides"), keys, scenario)
+    });
+    add(Feature::Probes, &mut keys, &mut scenario, &|keys, scenario| {
+        sign_off::add_probes(&mut dice("probes"), topology.neighbours, keys, scenario)
+    });
     sign_off::add(&mut dice("sign-off"), &mut keys, &scenario);
     scenario.renumber_routers(&mut keys["faults"]);
     scenario.renumber_routers(&mut keys["links"]["slow"]);
