@@ -30,9 +30,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, panic, thread};
 
 use coverage::{Coverage, Situation};
+use rayon::prelude::*;
 use warpsim_engine::check;
 
 const DEFAULT_SEEDS: u64 = 30_000;
+/// No more seeds are begun after this many have failed.
+const MAX_FAILURES: usize = 3;
 
 #[test]
 fn time_warp_commits_exactly_what_the_sequential_reference_does() {
@@ -45,7 +48,7 @@ fn time_warp_commits_exactly_what_the_sequential_reference_does() {
     let (coverage, failures) = try_seeds(0..seeds);
     println!("{coverage}");
     if let Some(first) = failures.iter().min() {
-        panic!("{} of {seeds} seeds failed; replay the first with WARPSIM_SEED={first}", failures.len());
+        panic!("seeds {failures:?} failed; replay the first with WARPSIM_SEED={first}");
     }
     if seeds >= DEFAULT_SEEDS {
         coverage.assert_complete(Situation::RollbackCascade..=Situation::Resume);
@@ -95,13 +98,13 @@ fn try_seeds_with_layers(first: u64, every: u64) {
 
 #[test]
 fn the_test_model_keeps_the_rules_of_the_model_api() {
-    for seed in (0..1000)
+    let seeds = (0..1000)
         .chain(layering::SEEDS.take(100))
-        .chain(extras::SEEDS.take(400).filter(|&seed| !extras::Extras::random(seed).has_flawed_fast_path()))
-    {
+        .chain(extras::SEEDS.take(400).filter(|&seed| !extras::Extras::random(seed).has_flawed_fast_path()));
+    seeds.par_bridge().for_each(|seed| {
         let ending = check::simulate(&tangle::Tangle::new(seed));
         assert!(!matches!(ending, Err(check::Failure::Handler(_))), "seed {seed}: {:?}", ending.err());
-    }
+    });
 }
 
 /// Runs the trials of these seeds on all cores. Returns what they reached, and the seeds that failed.
@@ -110,7 +113,9 @@ fn try_seeds(seeds: Range<u64>) -> (Coverage, Vec<u64>) {
     let (coverage, failures) = (Mutex::new(Coverage::default()), Mutex::new(Vec::new()));
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&seed| seed < seeds.end) {
-            if seed >= design::FIRST_DISTINCT_SEED && !tangle::Tangle::new(seed).has_credits() {
+            if failures.lock().unwrap().len() >= MAX_FAILURES {
+                return;
+            } else if seed >= design::FIRST_DISTINCT_SEED && !tangle::Tangle::new(seed).has_credits() {
                 continue;
             }
             match panic::catch_unwind(|| trial::run(seed)) {
