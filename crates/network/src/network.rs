@@ -73,6 +73,8 @@ pub struct Network {
     /// If its routers are Ethernet switches.
     pub(crate) ethernet: Option<Fabric>,
     pub(crate) transits: Transits,
+    /// Routers with credits book no packet ahead for a later time, since a higher class or a reduction may overtake it.
+    pub(crate) booking_horizon: Time,
     /// If its transport has connections.
     pub(crate) nic: Option<NicDesign>,
     /// If its routers have credits, and mark packets for such a transport.

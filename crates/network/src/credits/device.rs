@@ -12,6 +12,7 @@ use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
 use crate::layout::placement::Node;
 use crate::link_layer::link_end::{Booking, Loan};
+use crate::link_layer::port::Port;
 use crate::packet::Packet;
 use crate::probe::readings::{ConnectionReading, OutputReading};
 use crate::reduction::Aggregator;
@@ -151,6 +152,10 @@ impl AnyDevice for Device {
         }
     }
 
+    fn link_free_at(&mut self, port: PortId, _: &Network, _: &mut Context) -> Time {
+        self.ports_mut()[port.index()].free_at
+    }
+
     fn endpoint(&self) -> Option<EndpointId> {
         match self {
             Self::Endpoint(endpoint) => Some(endpoint.nic.id()),
@@ -170,12 +175,20 @@ impl AnyDevice for Device {
     }
 
     fn refit_ports(&mut self, network: &Network) -> Vec<Booking> {
-        let ports = match self {
-            Self::Router(router) => &mut router.ports.all[..],
+        if let Self::Router(router) = self {
+            router.refit_egress(network);
+        }
+        self.ports_mut().iter_mut().filter_map(|port| port.refit(network)).collect()
+    }
+}
+
+impl Device {
+    fn ports_mut(&mut self) -> &mut [Port] {
+        match self {
+            Self::Router(router) => &mut router.ports.all,
             Self::Endpoint(endpoint) => std::slice::from_mut(&mut endpoint.nic.port),
             Self::MultiQueue(endpoint) => &mut endpoint.nic.ports_mut().all,
             Self::Connected(endpoint) => &mut endpoint.ports_mut().all,
-        };
-        ports.iter_mut().filter_map(|port| port.refit(network)).collect()
+        }
     }
 }

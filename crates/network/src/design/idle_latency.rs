@@ -133,10 +133,8 @@ pub fn there_and_back(path: impl DoubleEndedIterator<Item = Stage> + Clone, netw
 fn hop(input: Stage, output: Stage, bytes: Bytes, network: &Network) -> Time {
     // A packet that cuts through may leave so long before its tail has come.
     let head_start = match &network.ethernet {
-        None => output.rate.time_for(bytes),
-        Some(fabric) => {
-            fabric.switch.cuts_through_to.map_or(Time::ZERO, |link| link.bandwidth.time_for(bytes))
-        }
+        Some(fabric) if !fabric.switch.cuts_through => Time::ZERO,
+        _ => output.rate.time_for(bytes),
     };
     network.links[input.link].latency
         + network.links[input.link].delay

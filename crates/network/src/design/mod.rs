@@ -121,7 +121,8 @@ impl FromScenario for Network {
         let overhead = router.least_overhead(&links, transport.wire_bytes(0));
         let hello = given.hello.as_ref().map(|given| Hello::new(given, overhead)).transpose()?;
         let overhead = hello.map_or(overhead, |hello| hello.lead);
-        let may_slice = slices::are_ports_independent(&given, routing.name) && !given.keeps_switches_whole;
+        let may_slice =
+            slices::are_ports_independent(&given, routing.name, &links) && !given.keeps_switches_whole;
         let slicing = may_slice.then(|| Slicing::new(&*topology)).flatten();
         let hello = hello.map(|hello| match slicing {
             Some(_) => hello.with_lead(slices::layers::lead_of_greetings(&*topology, &links, overhead)),
@@ -162,6 +163,7 @@ impl FromScenario for Network {
             priorities,
             ethernet: None,
             transits: Transits::default(),
+            booking_horizon: Time::MAX,
             nic: None,
             marking: None,
             timings: Timings::default(),
@@ -197,6 +199,12 @@ impl FromScenario for Network {
         let timeout =
             |ends @ [first, _]: [_; 2]| Some(nic?.terms(ends, first, Some(Time::ZERO), parts).timeout);
         network.forest = Forest::new(reducing, &given, parts, max_retries, timeout, inputs)?;
+        if network.priorities.are_several() {
+            network.booking_horizon = Time::ZERO;
+        } else if !is_ethernet && !network.router.is_wormhole {
+            network.booking_horizon =
+                network.forest.begins(|entry| network.traffic_scopes[entry.index()].start);
+        }
         network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
         network.traffic_often_reacts = often_reacts(&network.traffic);
@@ -320,10 +328,10 @@ impl Network {
         let mut nic = NicDesign::new(given, protocol, self.parts(), inputs)?;
         if given.router.kind == RouterKind::Ethernet {
             let fabric = ethernet::design::Fabric::new(given, &mut nic, self.parts(), inputs)?;
-            self.transits = Transits::new(fabric.switch.cuts_through_to, nic.ack_bytes, self.parts());
+            self.transits = Transits::new(fabric.switch.cuts_through, nic.ack_bytes, self.parts());
             self.ethernet = Some(fabric);
         } else {
-            self.marking = RouterMarking::new(nic.needs.grants.is_some(), self.parts())?.map(Box::new);
+            self.marking = RouterMarking::new(self.parts())?.map(Box::new);
         }
         ethernet::nic::mismatches::warn(given, &nic, self.parts(), inputs);
         self.transport.retransmit_after = nic.longest_timeout(self.parts());

@@ -8,6 +8,7 @@ use warpsim_model::{Impossible, Portable, Time};
 use super::frame::Frame;
 use super::nic::endpoint::Endpoint;
 use super::nic::link_layer::Ethernet;
+use super::port::Port;
 use super::switch::Switch;
 use super::{Context, Event};
 use crate::endpoint::HostState;
@@ -85,11 +86,11 @@ impl AnyDevice for Device {
     }
 
     fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
-        let port = match self {
-            Self::Switch(switch) => switch.caught_up(port, network, cx),
-            Self::Endpoint(endpoint) => &mut endpoint.sender.ports[port.index()],
-        };
-        port.lend(bytes, network, cx)
+        self.caught_up(port, network, cx).lend(bytes, network, cx)
+    }
+
+    fn link_free_at(&mut self, port: PortId, network: &Network, cx: &mut Context) -> Time {
+        self.caught_up(port, network, cx).free_at
     }
 
     fn endpoint(&self) -> Option<EndpointId> {
@@ -106,6 +107,15 @@ impl AnyDevice for Device {
             Self::Endpoint(endpoint) => &mut endpoint.sender.ports,
         };
         ports.iter_mut().filter_map(|port| port.refit(network)).collect()
+    }
+}
+
+impl Device {
+    fn caught_up(&mut self, port: PortId, network: &Network, cx: &mut Context) -> &mut Port {
+        match self {
+            Self::Switch(switch) => switch.caught_up(port, network, cx),
+            Self::Endpoint(endpoint) => &mut endpoint.sender.ports[port.index()],
+        }
     }
 }
 

@@ -38,13 +38,12 @@ impl UsualTransits {
 pub struct Transits {
     /// By kind of link, and then by whether it leads to a switch.
     usual: Vec<[UsualTransits; 2]>,
-    /// Under cut-through: the fastest link that a packet might leave by.
-    cuts_through_to: Option<Link>,
+    cuts_through: bool,
 }
 
 impl Transits {
-    pub fn new(cuts_through_to: Option<Link>, ack_bytes: u32, parts: Parts) -> Self {
-        let rule = Self { usual: Vec::new(), cuts_through_to };
+    pub fn new(cuts_through: bool, ack_bytes: u32, parts: Parts) -> Self {
+        let rule = Self { usual: Vec::new(), cuts_through };
         let usual = |link, to_switch| UsualTransits {
             full: rule.of(parts.transport.largest_packet(), link, to_switch),
             ack: rule.of(ack_bytes, link, to_switch),
@@ -57,11 +56,7 @@ impl Transits {
     #[inline(always)]
     pub fn of(&self, bytes: u32, link: &Link, to_switch: bool) -> Transit {
         let length = link.time_for(bytes);
-        let slack = match &self.cuts_through_to {
-            // Even the fastest link must not send a packet's last bit before it has come.
-            Some(fastest) if to_switch => length - fastest.time_for(bytes),
-            _ => length,
-        };
+        let slack = if self.cuts_through && to_switch { Time::ZERO } else { length };
         // A packet's time and a scenario's delays are far too short to overflow.
         let rest = link.latency.0 + u64::from(to_switch) * link.delay.0;
         // With no latency, a frame's place in its instant would depend on whether it is sent at the last moment.

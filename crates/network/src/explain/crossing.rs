@@ -77,11 +77,8 @@ pub fn departure(bytes: u32, arrival: Time, kind: LinkKind, network: &Network, t
     let (length, delay) = (network.links[kind].time_for(bytes), network.links[kind].delay);
     let after_head = match &network.ethernet {
         _ if !to_router => length,
-        None => delay,
-        Some(fabric) => {
-            let saved = fabric.switch.cuts_through_to.map(|fastest| fastest.time_for(bytes));
-            length + delay - saved.unwrap_or_default()
-        }
+        Some(fabric) if !fabric.switch.cuts_through => length + delay,
+        _ => delay,
     };
     let start = arrival - network.links[kind].latency - after_head;
     [start, start + length]

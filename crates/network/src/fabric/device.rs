@@ -60,13 +60,16 @@ pub trait AnyDevice: Portable + Debug + Serialize + DeserializeOwned + 'static {
         cx: &mut Context<Self::Model>,
     ) -> Loan<'_>;
 
+    /// When a port's link will have sent all that it has begun to, or is booked for.
+    fn link_free_at(&mut self, port: PortId, network: &Network, cx: &mut Context<Self::Model>) -> Time;
+
     /// The endpoint that it is, if it is one.
     fn endpoint(&self) -> Option<EndpointId>;
 
     /// What an endpoint has above its NIC.
     fn host(&mut self) -> Option<&mut HostState>;
 
-    /// Fits its ports to the faults of another network, and returns how far those that are wired are booked.
+    /// Fits its ports to the faults and reductions of another network, and returns how far those that are wired are booked.
     fn refit_ports(&mut self, network: &Network) -> Vec<Booking>;
 
     /// Exchanges an endpoint's parts in the traffic entries. A router has none.

@@ -35,7 +35,7 @@ use crate::{Context, Network, Wires};
 pub struct Port {
     /// The bytes of each far buffer that are spoken for.
     pub credits: Credits,
-    /// The most bytes that were ever yet to be sent, booked or not, when a packet had to wait.
+    /// The most bytes that were ever yet to be sent, booked or not, when a packet had to wait. See [`Self::true_peak_queue`].
     pub peak_queue: u32,
     end: LinkEnd,
 }
@@ -100,6 +100,8 @@ impl Slot {
 #[repr(C)]
 pub struct PortCounters {
     pub meter: Meter,
+    /// [`Port::peak_queue`], once it is too large for that.
+    large_peak: u64,
     /// How many packets found no credit.
     pub stalls: u32,
     #[serde(skip)]
@@ -255,7 +257,7 @@ impl Port {
         bytes: u32,
         network: &Network,
     ) {
-        self.note_queue(was_free_at.saturating_sub(now), bytes, network.links[self.link].rate);
+        self.note_any_queue(counters, was_free_at.saturating_sub(now), bytes, network);
         counters.meter.update(&mut self.end, was_free_at, bytes.into(), network);
     }
 
@@ -275,12 +277,40 @@ impl Port {
     }
 
     /// Keeps [`Self::peak_queue`] up to date, where a link of this `rate` is booked so far `ahead` of a packet of so many
-    /// `bytes`. Those are zero if it is counted as [waiting](LinkEnd::waiting) already.
+    /// `bytes`. Those are zero if it is counted as [waiting](LinkEnd::waiting) already. It returns the queue.
     #[inline(always)]
-    pub fn note_queue(&mut self, ahead: Time, bytes: u32, rate: Rate) {
+    pub fn note_queue(&mut self, ahead: Time, bytes: u32, rate: Rate) -> u64 {
         let own = select_unpredictable(ahead > Time::ZERO, bytes, 0);
         let queue = rate.bytes_in(ahead) + u64::from(self.waiting) + u64::from(own);
         self.peak_queue = self.peak_queue.max(queue.try_into().unwrap_or(u32::MAX));
+        queue
+    }
+
+    /// The same for a queue that may be too long for the port to count by itself.
+    #[inline(always)]
+    pub fn note_any_queue(
+        &mut self,
+        counters: &mut PortCounters,
+        ahead: Time,
+        bytes: u32,
+        network: &Network,
+    ) {
+        let queue = self.note_queue(ahead, bytes, network.links[self.link].rate);
+        if queue >= u32::MAX.into() {
+            std::hint::cold_path();
+            counters.large_peak = counters.large_peak.max(queue - u64::from(self.waiting) + counters.waiting);
+        }
+    }
+
+    /// Whether it can count the queue ahead of any [uneventful](Self::is_uneventful) slot, as it can below 8 Tb/s.
+    pub fn counts_uneventful_queues(&self, network: &Network) -> bool {
+        let ahead = network.links[self.link].bytes_in(Time(u32::MAX.into()));
+        ahead + u64::from(network.transport.largest_packet()) < u32::MAX.into()
+    }
+
+    /// [`Self::peak_queue`], however large.
+    pub fn true_peak_queue(&self, counters: &PortCounters) -> u64 {
+        counters.large_peak.max(self.peak_queue.into())
     }
 
     /// Whether the far buffer of one of the channels that it counts itself has room for so many `bytes`.

@@ -86,8 +86,9 @@ impl Forest {
         Ok(Self { trees: trees.collect::<Result<_, Invalid>>()?, is_enabled, max_retries })
     }
 
-    pub fn is_used(&self) -> bool {
-        !self.trees.is_empty()
+    /// No reduction begins sooner, where each entry has the `start_of` this time.
+    pub fn begins(&self, start_of: impl Fn(EntryId) -> Time) -> Time {
+        self.trees.iter().map(|tree| start_of(tree.group.entry)).min().unwrap_or(Time::MAX)
     }
 
     pub fn len(&self) -> usize {

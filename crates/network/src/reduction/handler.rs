@@ -1,6 +1,6 @@
 //! Joins a device's aggregator to its links.
 
-use warpsim_model::Impossible;
+use warpsim_model::{Impossible, Time};
 
 use super::aggregator::Aggregator;
 use super::lanes::{Lender, Outlet};
@@ -32,5 +32,9 @@ impl<M: AnyNetwork, D: AnyDevice<Model = M>> Lender for D {
 
     fn lend(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context<M>) -> Loan<'_> {
         self.lend_link(port, bytes, network, cx)
+    }
+
+    fn free_at(&mut self, port: PortId, network: &Network, cx: &mut Context<M>) -> Time {
+        self.link_free_at(port, network, cx)
     }
 }

@@ -1,6 +1,7 @@
 //! How reductions share a link with other traffic, and get over its losses.
 //!
-//! They have buffers of their own, so they need no credit and no pause holds them. Each link gives them every other turn at least.
+//! They have buffers of their own, so they need no credit and no pause holds them. A busy link gives them every other turn.
+//! The turn in between is one packet, or as many small ones as take as long as theirs did.
 
 use std::collections::VecDeque;
 
@@ -27,6 +28,8 @@ pub trait Lender {
         network: &Network,
         cx: &mut Context<Self::Model>,
     ) -> Loan<'_>;
+
+    fn free_at(&mut self, port: PortId, network: &Network, cx: &mut Context<Self::Model>) -> Time;
 }
 
 /// A device's links, for one event.
@@ -42,6 +45,8 @@ pub struct Lanes(PortableMap<PortId, Lane>);
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct Lane {
     next_turn: Time,
+    /// From the end of its last packet, other traffic may keep the link for as long as that one took.
+    others_turn: [Time; 2],
     /// While any wait, a [`Signal::Turn`] is on its way.
     waiting: VecDeque<Piece>,
 }
@@ -69,8 +74,15 @@ impl Lanes {
 impl Lane {
     fn serve(&mut self, outlet: &mut Outlet<impl Lender>) {
         let now = outlet.cx.now();
+        let [from, until] = self.others_turn;
+        if let Some(next) = self.waiting.front().filter(|_| self.next_turn <= now && from < now) {
+            let free_at = outlet.device.free_at(next.port, outlet.network, outlet.cx);
+            if (now..until).contains(&free_at) {
+                self.next_turn = free_at + Time(1);
+            }
+        }
         if let Some(piece) = self.waiting.pop_front_if(|_| self.next_turn <= now) {
-            self.next_turn = outlet.transmit(piece);
+            (self.next_turn, self.others_turn) = outlet.transmit(piece);
         }
         match self.waiting.front() {
             Some(next) => outlet.cx.schedule(self.next_turn - now, Event::Reduction(Signal::Turn(next.port))),
@@ -80,8 +92,8 @@ impl Lane {
 }
 
 impl<D: Lender> Outlet<'_, '_, D> {
-    /// Gives a packet the next free stretch of its link, and returns the lane's next turn.
-    fn transmit(&mut self, piece: Piece) -> Time {
+    /// Gives a packet the next free stretch of its link, and returns the lane's next turn and that of others.
+    fn transmit(&mut self, piece: Piece) -> (Time, [Time; 2]) {
         let Self { device, network, cx } = self;
         let (transport, bytes) = (&network.transport, network.transport.wire_bytes(piece.payload));
         let Loan { end, start, gets_across } = device.lend(piece.port, bytes, network, cx);
@@ -102,6 +114,7 @@ impl<D: Lender> Outlet<'_, '_, D> {
             cx.observe(Observation::ReductionLoss { is_final: true });
         }
         // The last picosecond lets any other packet that waits for the link go first.
-        cx.now() + length + wait.min(link.time_for(transport.largest_packet())) + Time(1)
+        let next_turn = cx.now() + length + wait.min(link.time_for(transport.largest_packet())) + Time(1);
+        (next_turn, [end.free_at, end.free_at + length])
     }
 }

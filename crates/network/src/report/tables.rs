@@ -181,7 +181,7 @@ pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut
             bytes_sent(port, output.stopped_at(), network).into(),
             super::utilisation::cell(network.links[port.link].bandwidth, measured, network, output),
             counters.stalls.into(),
-            port.peak_queue.into(),
+            port.true_peak_queue(counters).into(),
         ];
         output.record(LINKS, &row);
     }

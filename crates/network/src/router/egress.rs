@@ -1,7 +1,7 @@
 //! Strict-priority scheduling of a router's outputs.
 //!
 //! With one class, a packet that has its credit is booked on its link at once, however far ahead. A booking can't be
-//! overtaken, so with several classes, or with reductions, the packet waits here, and each link takes its next packet only when it is free.
+//! overtaken, so with several classes, or once reductions may have begun, the packet waits here, and each link takes its next packet only when it is free.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -26,8 +26,7 @@ pub struct EgressQueues {
 impl EgressQueues {
     /// A router has them only if its traffic has several classes or reduces in the network, and it sends whole packets.
     pub fn if_needed(ports: usize, network: &Network) -> Option<Box<Self>> {
-        let may_be_overtaken = network.priorities.are_several() || network.forest.is_used();
-        (may_be_overtaken && !network.router.is_wormhole).then(|| {
+        (network.booking_horizon < Time::MAX && !network.router.is_wormhole).then(|| {
             let queues = vec![VecDeque::new(); ports * network.priorities.count()];
             Box::new(Self { queues, backlogs: vec![Time::ZERO; ports] })
         })

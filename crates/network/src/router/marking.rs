@@ -14,8 +14,8 @@ use crate::link_layer::link::{LinkKind, Links, Tier};
 pub struct RouterMarking(Vec<Marking>);
 
 impl RouterMarking {
-    /// There is none if no router marks. If `receivers_grant`, the last hop does not mark by default.
-    pub fn new(receivers_grant: bool, parts: Parts) -> Result<Option<Self>, Invalid> {
+    /// There is none if no router marks.
+    pub fn new(parts: Parts) -> Result<Option<Self>, Invalid> {
         let overrides = &parts.router.overrides;
         let by_variant = overrides.each(|_, given| Ok(Features::ecn_of(given)))?;
         let marking = |kind| {
@@ -24,7 +24,7 @@ impl RouterMarking {
             let packet = parts.transport.largest_packet();
             let marking = Marking::new(given, Some(link.most_held.into()), link.bandwidth, packet.into())
                 .map_err(|it| overrides.blame(link.near, it))?;
-            let is_on = link.tier != Tier::Endpoint || given.last_hop.unwrap_or(!receivers_grant);
+            let is_on = link.tier != Tier::Endpoint || given.last_hop.unwrap_or(true);
             Ok(if is_on { marking } else { Marking::NEVER })
         };
         let by_link = parts.links.numbers().map(marking).collect::<Result<_, Invalid>>()?;

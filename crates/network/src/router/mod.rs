@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, prefetch_at, touch};
 
 use self::crossbar::Crossbar;
+use self::egress::EgressQueues;
 use self::hello::HelloState;
 pub use self::per_channel::PerChannel;
 pub use self::ports::Ports;
@@ -130,16 +131,10 @@ impl Router {
             Some(_) => Queues::Crossbar(Crossbar::new(ports.all.len(), network)),
         };
         let has_mixed_links = network.links.mixed && ports.differ_in_bandwidth(network);
-        Self {
+        let router = Self {
             id,
             first_endpoint_port,
-            is_express: ports.fit_wires(network)
-                && speedup.is_none()
-                && !has_mixed_links
-                && !is_watched
-                && network.marking.is_none()
-                && !network.forest.is_used()
-                && !network.priorities.are_several(),
+            is_express: false,
             has_mixed_links,
             plane,
             seat: topology.compass().map(|compass| compass.seat(id)).unwrap_or_default(),
@@ -148,6 +143,26 @@ impl Router {
             hello: HelloState::start(first_endpoint_port, network, cx),
             routing: network.routing.start(),
             aggregator: None,
+        };
+        Self { is_express: router.may_be_express(network), ..router }
+    }
+
+    fn may_be_express(&self, network: &Network) -> bool {
+        self.ports.fit_wires(network)
+            && matches!(self.queues, Queues::Voq(_))
+            && !self.has_mixed_links
+            && self.ports.occupancy.is_none()
+            && self.ports.egress.is_none()
+            && !self.ports.duplicates_next_credit
+            && network.marking.is_none()
+    }
+
+    /// For a what-if that adds the first reduction or removes the last. Egress queues are empty until a link is booked past its start.
+    pub fn refit_egress(&mut self, network: &Network) {
+        let fresh = EgressQueues::if_needed(self.ports.all.len(), network);
+        if fresh.is_some() != self.ports.egress.is_some() {
+            self.ports.egress = fresh;
+            self.is_express = self.may_be_express(network);
         }
     }
 

@@ -236,13 +236,13 @@ impl Ports {
     fn forward_by_priority(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) {
         let (Some(egress), port) = (&mut self.egress, &mut self.all[hop.output.index()]) else { return };
         let (busy_for, backlog) = (port.free_at.saturating_sub(cx.now()), egress.backlog(hop.output));
-        if busy_for + backlog == Time::ZERO {
+        if backlog == Time::ZERO && port.free_at <= cx.now().max(network.booking_horizon) {
             return self.depart(packet, hop, network, cx);
         }
         if backlog == Time::ZERO {
             cx.schedule(busy_for, Event::Wake(hop.output));
         }
-        port.note_queue(busy_for + backlog, hop.bytes, network.links[port.link].rate);
+        port.note_any_queue(&mut self.counters[hop.output.index()], busy_for + backlog, hop.bytes, network);
         egress.push(Buffered { packet: *packet, hop }, network.links[port.link].time_for(hop.bytes), network);
     }
 
@@ -267,6 +267,7 @@ impl Ports {
             let is_instant = port.far == Far::Router
                 && network.links[port.link].latency + network.links[port.link].delay == Time::ZERO;
             !is_instant
+                && (port.far == Far::Nothing || port.counts_uneventful_queues(network))
                 && (port.far == Far::Nothing || network.timings.has(port.link))
                 && Credit::new(port.peer_port.0, 0, network.transport.largest_packet()).is_some()
         };
@@ -318,7 +319,7 @@ impl Ports {
         let (port, counters) = self.add_waiting(output, bytes.into());
         counters.stalls = counters.stalls.saturating_add(is_stalled.into());
         port.credits.await_credit_at(wires);
-        port.note_queue(port.free_at.saturating_sub(wires.now()), 0, network.links[port.link].rate);
+        port.note_any_queue(counters, port.free_at.saturating_sub(wires.now()), 0, network);
         Ok(())
     }
 

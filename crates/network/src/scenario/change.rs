@@ -67,10 +67,6 @@ impl<'a> Differences<'a> {
         let at_zero = |reason: &str| Err(Divergence { time: Time::ZERO, reason: reason.into() });
         if BTreeSet::from_iter(&old.classes) != BTreeSet::from_iter(&new.classes) {
             return at_zero("other priority classes are in use, which changes every router's queues");
-        } else if old.forest.is_used() != new.forest.is_used() && new.ethernet.is_none() {
-            return at_zero(
-                "only one of the runs reduces in the network, which changes every router's queues",
-            );
         } else if entries.iter().any(|&change| change != EntryChange::None)
             && [old, new].iter().any(|it| it.traffic_scopes.iter().any(|scope| scope.after.is_some()))
         {
@@ -97,14 +93,17 @@ impl<'a> Differences<'a> {
         starts[0].min(starts[1])
     }
 
-    /// A port books its link ahead, and has then settled whether those packets are lost, whether they are measured, and which slice gets them.
+    /// A port books its link ahead, and has then settled whether those packets are lost, whether they are measured, which slice gets them,
+    /// and that no reduction overtakes them.
     fn check_booking(&self, Booking { far_end, until }: Booking) -> Result<(), String> {
+        let [old, new] = [self.old, self.new].map(|network| network.booking_horizon);
         match self
             .new
             .faults
             .first_difference_at(&self.old.faults, far_end)
             .min(self.window)
             .min(self.foresight)
+            .min(if old == new { Time::MAX } else { old.min(new) })
         {
             change if change < until => {
                 Err(format!("has already booked a link until {until}, past the change at {change}"))

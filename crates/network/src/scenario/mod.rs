@@ -271,7 +271,7 @@ pub enum Forwarding {
     /// Once all of it has arrived.
     #[default]
     StoreAndForward,
-    /// Once its head has. If its link is not the network's fastest, it is held until that one could not outrun it.
+    /// Once its head has. If it leaves by a faster link, it is held until that one can't outrun it.
     CutThrough,
 }
 

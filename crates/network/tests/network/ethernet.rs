@@ -83,7 +83,8 @@ fn a_packet_is_not_cut_through_faster_than_a_slow_link_brings_it() {
     let study =
         tree().with("router.forwarding = 'cut-through'\nlinks.slow = [{ router = 0, factor = 0.25 }]");
     let fixed = 2 * 100_000 + 2 * 500_000 + 3 * 30_000;
-    assert_eq!(one_flow(&study, 1).run().count("completion_time_ps"), fixed + (3 + 3 + 1) * PACKET_PS);
+    // Its two slow links carry it at the same time.
+    assert_eq!(one_flow(&study, 1).run().count("completion_time_ps"), fixed + 4 * PACKET_PS);
 }
 
 #[test]

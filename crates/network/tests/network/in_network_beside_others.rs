@@ -75,3 +75,30 @@ fn routers_that_could_reduce_and_are_not_asked_to_change_nothing() {
     let study = Study::new(DRAGONFLY).with("links.loss = 0.01").uniform(20, 0.9);
     assert_eq!(study.with("router.reduction = true").run().totals, study.run().totals);
 }
+
+#[test]
+fn small_messages_get_half_of_a_link_beside_a_reduction() {
+    // Each takes a tenth of a full packet's time.
+    let small = "kind = 'incast', to = [0], endpoints.first = 8, arrivals = 'together', messages = 2000, size = '75B'";
+    let traffic = format!("traffic = [{{ {SUM}, endpoints.count = 8 }}, {{ {small}, start = '10us' }}]");
+    let credits = switch(9).with("router.reduction = true").with(&traffic);
+    for study in [credits.with(UNRELIABLE), credits.with("router.flit = '125B'"), ethernet(&credits)] {
+        assert_near(study.run().real("traffic/1/completion_time_ps") - 10e6, 400.0 * PACKET_PS as f64, 0.1);
+        assert_near(time(&study), 1.2 * VECTOR_PS, 0.05);
+    }
+}
+
+#[test]
+fn a_late_reduction_changes_no_earlier_message_on_lossy_links() {
+    let stream = "{ kind = 'uniform', size = '1200B', messages = 20, load = 0.9 }";
+    let [without, with] =
+        [String::new(), format!("{{ {SUM}, endpoints.count = 2, start = '1s' }}")].map(|late| {
+            let study = Study::new(DRAGONFLY).with("links.loss = 0.01\nrouter.reduction = true");
+            let study = study.with("output = { records = ['messages'], sample_every = '1s' }");
+            study
+                .with(&format!("traffic = [{stream}, {late}]"))
+                .run()
+                .rows("messages", ["delivered_ps", "source"])
+        });
+    assert!(with.starts_with(&without));
+}

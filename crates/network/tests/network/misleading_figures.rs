@@ -101,9 +101,7 @@ fn a_lone_message_whose_connections_take_several_planes_has_no_slowdown() {
     }
 }
 
-// Expected to fail: a port keeps its peak in 32 bits.
 #[test]
-#[should_panic(expected = "the peak is cut to fit")]
 fn a_queue_of_over_four_gibibytes_has_its_true_peak() {
     let deep = switch(8).with(UNRELIABLE).with("router.buffer = '1GiB'\ntransport.mtu = '1MiB'");
     // Seven links bring a gibibyte each while one takes a gibibyte away.

@@ -125,9 +125,7 @@ fn lossless_flood(kind: &str, control: &str, buffer: &str) -> Outcome {
     under(&flood, kind, control).run()
 }
 
-/// Expected to fail: the default `target_delay` takes no notice of `router.buffer`.
 #[test]
-#[should_panic(expected = "it is too slow")]
 fn nscc_aims_for_a_queue_that_fits_a_credit_routers_buffer() {
     assert_within(
         microseconds(&lossless_flood("uet", "nscc", "64KiB"), 1) - 200.0,
@@ -135,9 +133,7 @@ fn nscc_aims_for_a_queue_that_fits_a_credit_routers_buffer() {
     );
 }
 
-/// Expected to fail: the flood's first windows stay in the buffers, and drain at only 1% of the link's rate.
 #[test]
-#[should_panic(expected = "it is too slow")]
 fn rccc_spares_a_floods_victim_among_small_buffers() {
     assert_within(
         microseconds(&lossless_flood("uet", "rccc", "64KiB"), 1) - 200.0,
@@ -167,17 +163,57 @@ fn reps_leaves_a_dead_path_though_it_is_frozen() {
     assert!(broken.traffic("kind = 'alltoall', size = '128KiB'").run().delivered_everything());
 }
 
-/// Expected to fail: a connection that sprays gives each packet to whichever port is free, and so half to the dead plane.
+/// Two switches in each of so many `planes`, and a timeout of 50 us. The link between those of the first is down from some time.
+fn dead_plane(planes: u32, transport: &str, times: &str) -> Study {
+    study(RING)
+        .with(&format!("topology = {{ kind = 'mesh', dimensions = [2], planes = {planes} }}"))
+        .with(&format!("transport = {{ retransmit_after = '50us', {transport} }}"))
+        .fault(&format!("kind = 'link-down', routers = [0, 1], {times}"))
+}
+
+const SPRAYING: [&str; 5] = [
+    "kind = 'uet'",
+    "kind = 'uet', congestion_control = 'rccc'",
+    "kind = 'uet', load_balancing = 'oblivious'",
+    "kind = 'roce', load_balancing = 'oblivious'",
+    "kind = 'roce', load_balancing = 'oblivious', recovery = 'selective'",
+];
+
 #[test]
-#[should_panic(expected = "it is too slow")]
-fn uet_avoids_a_dead_plane() {
-    let planes =
-        under(&study(RING), "uet", "nscc").with("topology = { kind = 'mesh', dimensions = [2], planes = 2 }");
-    let run = planes
-        .fault("kind = 'link-down', routers = [0, 1], at = '0us'")
-        .flow(0, 1, &at_once(1, "4MiB"))
-        .run();
-    assert_within(microseconds(&run, 0), 3.0 * on_the_wire(4.0, 400.0));
+fn a_connection_that_sprays_leaves_a_dead_plane() {
+    for transport in SPRAYING {
+        for (planes, at) in [(2, "at = '0us'"), (2, "at = '30us'"), (4, "at = '30us'")] {
+            let run = dead_plane(planes, transport, at).flow(0, 1, &at_once(1, "32MiB")).run();
+            assert_within(microseconds(&run, 0), 200.0 + on_the_wire(32.0, 400.0 * f64::from(planes - 1)));
+        }
+    }
+}
+
+#[test]
+fn a_connection_goes_back_to_a_plane_that_is_repaired() {
+    for transport in SPRAYING {
+        let flow =
+            dead_plane(2, transport, "at = '0us', repair_at = '200us'").flow(0, 1, &at_once(1, "64MiB"));
+        assert_within(microseconds(&flow.run(), 0), 250.0 + on_the_wire(64.0, 800.0));
+    }
+}
+
+#[test]
+fn short_messages_keep_out_of_a_plane_for_as_long_as_it_is_dead() {
+    for transport in SPRAYING {
+        let run = dead_plane(2, transport, "at = '0us', repair_at = '2ms'")
+            .with("output.records = ['messages']")
+            .flow(0, 1, "size = '64KiB', load = 0.01, messages = 60")
+            .check();
+        let messages = run.rows("messages", ["created_ps", "latency_ps", "idle_latency_ps"]);
+        let slowdowns_from = |microseconds: u64| {
+            let later = messages.iter().filter(move |[created, ..]| *created > microseconds * 1_000_000);
+            later.map(|&[_, latency, idle]| latency as f64 / idle as f64)
+        };
+        // A timeout would make one 25 times as slow, and a single plane a third slower.
+        assert_within(slowdowns_from(500).fold(0.0, f64::max), 5.0);
+        assert_within(slowdowns_from(2500).fold(f64::MAX, f64::min), 1.05);
+    }
 }
 
 /// Priority is strict, so it should take about as long as alone.
@@ -207,12 +243,43 @@ fn shift_in_class(class: u8) -> Study {
     tree.traffic(&format!("kind = 'shift', by = 4, class = {class}, {}", at_once(1, "256KiB")))
 }
 
-/// Expected to fail: a connection's class is hashed into its entropy, so another class draws other paths.
 #[test]
-#[should_panic(expected = "the class matters")]
 fn one_class_for_all_is_the_same_as_none_on_ethernet() {
     let time = |class| microseconds(&shift_in_class(class).run(), 0);
     (1..8).for_each(|class| assert_eq!(time(class), time(0), "the class matters"));
+}
+
+#[test]
+fn one_class_for_all_is_the_same_as_none_where_some_flows_are_trimmed_on_the_way() {
+    let tree = under(&leaves_and_spines(4, "100Gbps"), "uet", "rccc").with("topology.parents = [1, 1]");
+    let [none, one] = [0, 5].map(|class| {
+        let flood =
+            tree.traffic(&format!("kind = 'incast', to = [0], class = {class}, {}", at_once(1, "512KiB")));
+        flood.run().json["traffic"][0]["message_latency_ps"].take()
+    });
+    assert_eq!(one, none);
+}
+
+/// A burst of its own class trims it between the switches at first. A lower class comes much later.
+#[test]
+fn a_higher_class_gets_its_precedence_back_once_it_is_no_longer_held_up() {
+    let two_switches = study(&format!(
+        "topology = {{ kind = 'mesh', dimensions = [2], endpoints_per_router = 5 }}
+         links = {{ bandwidth = '100Gbps', latency = {{ endpoint = '500ns', local = '500ns' }} }}
+         router = {{ kind = 'ethernet', delay = '300ns', trimming = true }}
+         traffic = [
+             {{ kind = 'incast', endpoints.list = [5], to = [0], class = 1, {} }},
+             {{ kind = 'incast', endpoints.first = 6, to = [4], class = 1, {} }},
+             {{ kind = 'incast', endpoints.list = [1, 2, 3], to = [0], start = '200us', {} }},
+         ]",
+        at_once(1, "16MiB"),
+        at_once(1, "128KiB"),
+        at_once(1, "16MiB")
+    ));
+    assert_within(
+        microseconds(&under(&two_switches, "uet", "rccc").run(), 0),
+        1.1 * on_the_wire(16.5, 100.0),
+    );
 }
 
 #[test]
@@ -274,9 +341,7 @@ fn an_idle_endpoint_that_is_faster_changes_no_others_window() {
     assert_eq!(faster, same);
 }
 
-/// Expected to fail: a switch holds each packet until the network's fastest link could not outrun it, whatever its output.
 #[test]
-#[should_panic(expected = "the unused link matters")]
 fn an_unused_fast_link_does_not_delay_packets_that_cut_through() {
     let packet = study(
         "topology = { kind = 'graph', file = 'g.csv' }
@@ -287,9 +352,10 @@ fn an_unused_fast_link_does_not_delay_packets_that_cut_through() {
     .flow(0, 1, &at_once(1, "4KiB"));
     let used =
         "from,to,latency,bandwidth\n0,e0,50ns,100Gbps\n0,1,50ns,100Gbps\n1,e1,50ns,100Gbps\n1,2,50ns,100Gbps";
-    let [same, faster] = [100, 800]
-        .map(|rate| microseconds(&packet.file(&format!("{used}\n2,e2,50ns,{rate}Gbps\n")).run(), 0));
-    assert_eq!(faster, same, "the unused link matters");
+    for (switch, rate) in [(2, 100), (2, 800), (1, 800)] {
+        let run = packet.file(&format!("{used}\n{switch},e2,50ns,{rate}Gbps\n")).check();
+        assert_near(microseconds(&run, 0), 3.0 * 0.05 + 2.0 * 0.1 + on_the_wire(1.0 / 256.0, 100.0), 1e-9);
+    }
 }
 
 /// The times of a flood from seven endpoints under `ugal`, in a dragonfly whose global links are short and then long.

@@ -47,7 +47,6 @@ fn a_designs_quoted_keys_apply_in_the_order_given() {
 #[test]
 fn a_late_job_that_reduces_in_the_network_changes_no_earlier_row() {
     let desk = Desk::new();
-    // Among credit routers, a what-if that adds the first reduction starts from zero.
     let flags = "--sequential --set output.records=['messages'] --set transport.kind=uet \
         --set router={kind='ethernet',delay='100ns',reduction=true} \
         --set traffic.0={kind='rpc',servers.count=4,exponent=1,requests=50,request_size='200B',response_size='4KiB'} \
@@ -57,6 +56,25 @@ fn a_late_job_that_reduces_in_the_network_changes_no_earlier_row() {
     desk.run(&format!("{changed} --out zero"));
     assert_eq!(desk.run(&format!("{changed} --out what-if --from ring")).times("branched"), [30]);
     assert!(desk.files("what-if/tables") == desk.files("zero/tables"));
+}
+
+#[test]
+fn a_what_if_adds_the_first_reduction_among_credit_routers_or_removes_it() {
+    let desk = Desk::new();
+    let flags = |algorithm| {
+        format!(
+            "--sequential --set output.records=['messages'] --set router.reduction=true --set links.loss=0.001 \
+             --set traffic.0={{kind='uniform',size='4KiB',load=0.5,messages=150}} \
+             --set traffic.1={{kind='allreduce',algorithm='{algorithm}',size='64KiB',start='60us'}}"
+        )
+    };
+    for algorithm in ["ring", "in-network"] {
+        desk.run(&format!("{} --out {algorithm} --checkpoint-at 30us", flags(algorithm)));
+    }
+    for [old, new] in [["ring", "in-network"], ["in-network", "ring"]] {
+        assert_eq!(desk.run(&format!("{} --out to-{new} --from {old}", flags(new))).times("branched"), [30]);
+        assert_eq!(desk.json(&format!("to-{new}/result.json")), desk.json(&format!("{new}/result.json")));
+    }
 }
 
 #[test]

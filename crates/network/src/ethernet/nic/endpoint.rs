@@ -260,7 +260,7 @@ impl<L: LinkLayer> Endpoint<L> {
         {
             self.pacers.resize_with(pacers, Pacer::default);
             let pacer = &mut self.pacers[usize::from(place)];
-            pacer.on_packet(connection.id, frame, grants);
+            pacer.on_packet(connection.id, frame, cx.now(), grants);
             if frame.asks_only_for_grants() {
                 answer = pacer.repeat_grants(connection.id, frame);
             }

@@ -5,7 +5,7 @@ use warpsim_model::{Impossible, Portable, Time, ensure};
 
 use super::feedback::{Feedback, Overdue, Progress};
 use super::send_queue::SendQueue;
-use crate::ethernet::frame::Frame;
+use crate::ethernet::frame::{Flag, Frame};
 use crate::scenario::keys::LONGEST_DELAY;
 
 const MOST_DOUBLINGS: u8 = 10;
@@ -52,7 +52,8 @@ impl GoBackN {
             }
             (self.since, self.timeouts, self.extra_tries, self.is_watching) = (now, 0, 0, false);
         }
-        Ok(Feedback { bytes: progress.arrived_bytes - before, round_trip: Some(now - ack.sent()) })
+        let round_trip = (!ack.has(Flag::Probe)).then(|| now - ack.sent());
+        Ok(Feedback { bytes: progress.arrived_bytes - before, round_trip })
     }
 
     /// Goes back to the `packet` that the receiver expects, unless that is acknowledged or due to be sent anyway.

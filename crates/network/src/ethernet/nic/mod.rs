@@ -27,6 +27,7 @@ pub mod over_credits;
 mod pacer;
 mod packet_set;
 mod part;
+mod plane_watch;
 mod ready;
 mod receiver;
 mod scheduler;

@@ -16,6 +16,10 @@ const ENTROPIES: u16 = 128;
 /// A pacer that has no flow left goes on for so long. Its line can be as long as the run, and would keep that going.
 const LINGER: Time = Time::from_ns(500_000);
 
+/// A flow is no longer held up once so many windows have come with no trim before the last hop. If that is wrong, it wastes
+/// about one window of grants.
+const CLEAR_WINDOWS: u32 = 4;
+
 /// A connection's source, and the sequence number of the packet with which it got busy.
 pub type ConnectionId = (EndpointId, u32);
 
@@ -35,9 +39,11 @@ struct Demand {
     first_entropy: u16,
     entropy_offset: u16,
     plane: PortId,
-    /// It counts as 0 once the flow is held up before the last hop, or it would take grants that it can't use.
+    /// It is zero until a packet has told it.
     class: u8,
-    is_held_up: bool,
+    /// A flow that is held up before the last hop has no precedence, or it would take grants that it can't use. It is held
+    /// up until so much more of its payload has arrived.
+    held_up_for: u32,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -46,6 +52,8 @@ pub struct Pacer {
     /// The highest class first.
     active: VecDeque<ConnectionId>,
     idle: VecDeque<ConnectionId>,
+    /// Of all the flows that it has had.
+    lowest_class: Option<u8>,
     /// When it may give the next grant, and whether a timer is set for then.
     pub free_at: Time,
     pub has_timer: bool,
@@ -56,8 +64,12 @@ pub struct Pacer {
 impl Pacer {
     /// Takes note of what a flow's packet asks for.
     #[inline]
-    pub fn on_packet(&mut self, key: ConnectionId, frame: &Frame, grants: &Grants) {
+    pub fn on_packet(&mut self, key: ConnectionId, frame: &Frame, now: Time, grants: &Grants) {
         self.unused_since = None;
+        if grants.yields_to_marks && frame.kind() == Kind::Data && frame.has(Flag::Marked) {
+            self.free_at =
+                self.free_at.max(now) + grants.rate.time_for(Bytes(u64::from(frame.payload()) / 2));
+        }
         let demand = self.demands.entry(key, || Demand {
             ahead: grants.ahead,
             first_entropy: frame.entropy,
@@ -69,8 +81,15 @@ impl Pacer {
         }
         demand.plane = frame.input;
         if frame.kind() != Kind::Request {
-            demand.is_held_up |= frame.kind() == Kind::Trimmed && !frame.has(Flag::TrimmedAtLastHop);
-            demand.class = if demand.is_held_up { 0 } else { frame.class() };
+            demand.class = frame.class();
+            self.lowest_class = Some(demand.class.min(self.lowest_class.unwrap_or(u8::MAX)));
+        }
+        match frame.kind() {
+            Kind::Data => demand.held_up_for = demand.held_up_for.saturating_sub(frame.payload()),
+            Kind::Trimmed if !frame.has(Flag::TrimmedAtLastHop) => {
+                demand.held_up_for = CLEAR_WINDOWS * demand.ahead
+            }
+            _ => {}
         }
         if (asks_more || frame.kind() != Kind::Data) && !std::mem::replace(&mut demand.is_active, true) {
             self.activate(key);
@@ -80,11 +99,14 @@ impl Pacer {
     /// Puts a flow in line behind all the active ones but those of lower classes.
     #[inline]
     fn activate(&mut self, key: ConnectionId) {
-        let class_of = |&key: &ConnectionId| self.demands.get(key).map_or(0, |demand| demand.class);
-        match class_of(&key) {
+        let precedence_of = |&key: &ConnectionId| {
+            let demand = self.demands.get(key).filter(|demand| demand.held_up_for == 0);
+            demand.map_or(0, |demand| demand.class.saturating_sub(self.lowest_class.unwrap_or(0)))
+        };
+        match precedence_of(&key) {
             0 => self.active.push_back(key),
-            class => {
-                let before = self.active.iter().rposition(|other| class_of(other) >= class);
+            own => {
+                let before = self.active.iter().rposition(|other| precedence_of(other) >= own);
                 self.active.insert(before.map_or(0, |place| place + 1), key);
             }
         }

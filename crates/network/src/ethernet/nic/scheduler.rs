@@ -137,7 +137,8 @@ impl<L: LinkLayer> Sender<L> {
         if shape.planes > 1 { self.earliest_start } else { Time::ZERO }
     }
 
-    /// The connection whose turn it is in a plane, and its queue. That is of the highest class that is not paused there.
+    /// The connection whose turn it is in a plane, and its queue. That is of the highest class that is not paused there,
+    /// and whose next connection does not avoid the plane.
     #[inline(always)]
     fn next_turn(&self, plane: usize, shape: Shape) -> Option<(Handle, usize)> {
         self.turn_at((plane, &self.ports[plane]), shape)
@@ -149,6 +150,9 @@ impl<L: LinkLayer> Sender<L> {
             let queue = shape.queue(plane, class);
             if let Some(handle) = self.ready.front(queue)
                 && !port.is_paused(class)
+                && !(shape.planes > 1
+                    && self.has_met_silence
+                    && self.connections.peek(handle).is_some_and(|it| it.avoids(plane)))
             {
                 return Some((handle, queue));
             }

@@ -49,6 +49,14 @@ impl<C> Table<C> {
         }
     }
 
+    /// The same, for reading.
+    pub fn peek(&self, handle: Handle) -> Option<&C> {
+        match self.slots.get(handle.slot as usize)? {
+            Slot::Used { serial, connection } if *serial == handle.serial => Some(connection),
+            _ => None,
+        }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &C> {
         self.slots
             .iter()

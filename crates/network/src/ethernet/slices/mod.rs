@@ -5,13 +5,16 @@ pub mod foresight;
 pub mod layers;
 
 use super::switch::features::Features;
-use crate::scenario::{RouterKind, Scenario};
+use crate::link_layer::link::Links;
+use crate::scenario::{Forwarding, RouterKind, Scenario};
 
 /// Whether each output of a switch depends on nothing but the packets that are routed to it, under the `rule` of this name.
-pub fn are_ports_independent(given: &Scenario, rule: &str) -> bool {
+pub fn are_ports_independent(given: &Scenario, rule: &str, links: &Links) -> bool {
     given.router.kind == RouterKind::Ethernet
         && super::design::is_hashed(rule)
         && !Features::of(given).is_shared
         && !given.router.reduction
         && given.circuits.is_empty()
+        // A slice does not know the rate at which a packet comes in.
+        && !(given.router.forwarding == Forwarding::CutThrough && links.mixed)
 }

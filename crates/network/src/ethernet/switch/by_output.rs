@@ -45,6 +45,7 @@ impl Switch {
             && self.is_dense(batch.count())
             && self.queues.totals.unusual == 0
             && self.control.is_empty()
+            && !self.lags.are_possible()
             && self.records.is_in_interval(batch.end())
     }
 

@@ -37,8 +37,7 @@ pub struct SwitchDesign {
     /// While both wait, so many control packets go for each data packet; or else as many as take half the link.
     pub control_weight: Option<u32>,
     pub pause_frame: u32,
-    /// Under cut-through: the fastest link that a packet might leave by.
-    pub cuts_through_to: Option<Link>,
+    pub cuts_through: bool,
 }
 
 pub enum Buffer {
@@ -268,7 +267,6 @@ impl SwitchDesign {
         let control_weight =
             given.control_weight.map(|weight| KEYS.within("control_weight", weight, 1..=u32::MAX.into()));
         let control_weight = control_weight.transpose()?.map(|weight| weight as u32);
-        let fastest = links.kinds().iter().max_by_key(|link| link.bandwidth).copied();
         let design = Self {
             classes: parts.classes.iter().max().map_or(1, |highest| highest + 1),
             buffer,
@@ -277,7 +275,7 @@ impl SwitchDesign {
             trims: features.trims,
             control_weight: if features.pfc { Some(u32::MAX) } else { control_weight },
             pause_frame,
-            cuts_through_to: fastest.filter(|_| given.forwarding == Forwarding::CutThrough),
+            cuts_through: given.forwarding == Forwarding::CutThrough,
         };
         design.check_pools(parts)?;
         Ok(design)

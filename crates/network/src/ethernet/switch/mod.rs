@@ -16,6 +16,7 @@ mod control;
 mod departures;
 pub mod design;
 pub mod features;
+mod lag;
 mod output;
 mod pfc;
 mod queues;
@@ -30,6 +31,7 @@ use warpsim_model::{Impossible, Portable, prefetch_one};
 
 use self::control::ControlQueues;
 use self::design::{Buffer, Pfc, Pool};
+use self::lag::Lags;
 use self::pfc::{Ingress, Input};
 use self::queues::Queues;
 use self::records::Records;
@@ -68,6 +70,7 @@ pub struct Switch {
     queues: Queues,
     sweeps: Sweeps,
     control: ControlQueues,
+    lags: Lags,
     /// What its queues share, if they do.
     pool: Pool,
     records: Records,
@@ -94,7 +97,8 @@ impl Switch {
             Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link).at_switch(network)
         });
         let switch = Self::new(id, to_routers.chain(to_endpoints).collect(), network);
-        Self { hello: HelloState::start(switch.first_endpoint_port, network, cx), ..switch }
+        let lags = Lags::new(id, &switch.ports, network);
+        Self { hello: HelloState::start(switch.first_endpoint_port, network, cx), lags, ..switch }
     }
 
     fn start_slice(slice: &Slice, network: &Network, cx: &Context) -> Self {
@@ -120,6 +124,7 @@ impl Switch {
             sweeps: Sweeps::new(&ports, network),
             queues: Queues::new(ports.len(), design.classes),
             control: ControlQueues::default(),
+            lags: Lags::default(),
             ports,
             pool: design.pool(id, network.parts()),
             records: Records::default(),
@@ -133,7 +138,9 @@ impl Switch {
     #[inline(always)]
     pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match event {
-            Event::Arrival(frame) => self.on_frame(frame, network, cx),
+            Event::Arrival(frame) if !(self.lags.are_possible() && cx.is_own()) => {
+                self.on_frame(frame, network, cx)
+            }
             _ => self.handle_other(event, network, cx),
         }
     }
@@ -141,6 +148,7 @@ impl Switch {
     #[inline(never)]
     fn handle_other(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match *event {
+            Event::Arrival(ref frame) => self.enter(frame, self.lags.output_of(frame), network, cx)?,
             Event::Signal(Signal::Sweep) => self.on_sweep(network, cx),
             Event::Wake(output) => {
                 self.ports[output.index()].is_waking = false;
@@ -197,6 +205,23 @@ impl Switch {
 
     #[inline(always)]
     fn forward(
+        &mut self,
+        frame: &Frame,
+        output: PortId,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        if self.lags.are_possible()
+            && self.lags.hold(frame, (output, &self.ports[output.index()]), network, cx)
+        {
+            return Ok(());
+        }
+        self.enter(frame, output, network, cx)
+    }
+
+    /// Gives a frame to its output.
+    #[inline(always)]
+    fn enter(
         &mut self,
         frame: &Frame,
         output: PortId,

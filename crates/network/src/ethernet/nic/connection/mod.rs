@@ -1,6 +1,7 @@
 //! A connection at its sender, from when it is given a message until all that it has is acknowledged or given up.
 
 mod path;
+mod planes;
 mod timeouts;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use super::feedback::{Feedback, Progress};
 use super::go_back_n::GoBackN;
 use super::idle::IdleConnections;
 use super::part::{Lane, Part};
+use super::plane_watch::PlaneWatch;
 use super::scoreboard::Scoreboard;
 use super::send_queue::SendQueue;
 use crate::Network;
@@ -79,6 +81,8 @@ pub struct Congestion {
     entropies: Entropies,
     other_planes: Box<[Entropies]>,
     control: ControlState,
+    /// If it sprays over several planes.
+    watch: Option<Box<PlaneWatch>>,
 }
 
 impl Congestion {
@@ -86,7 +90,8 @@ impl Congestion {
         let entropies = Entropies::new(nic.design.load_balancing);
         let others = if nic.design.is_sprayed() { planes - 1 } else { 0 };
         let other_planes = vec![entropies; others].into();
-        Self { control: control.start(nic.now), entropies, other_planes, frozen_until: Time::ZERO }
+        let watch = (others > 0).then(|| Box::new(PlaneWatch::new(planes)));
+        Self { control: control.start(nic.now), entropies, other_planes, frozen_until: Time::ZERO, watch }
     }
 
     #[inline(always)]
@@ -133,9 +138,9 @@ impl Connection {
     ) -> Self {
         let design = nic.design;
         let terms = design.terms([nic.me, destination], nic.me, Some(nic.now), network.parts());
-        // A pair's connections are evenly spaced, and so take the planes in turn.
-        let entropy_of = |Lane { class, number }| {
-            let pair = u64::from(nic.me.0) << 32 | u64::from(destination.0) << 8 | u64::from(class);
+        // A pair's connections are evenly spaced, and so take the planes in turn. As in a switch's hash, the class plays no part.
+        let entropy_of = |Lane { number, .. }| {
+            let pair = u64::from(nic.me.0) << 32 | u64::from(destination.0) << 8;
             let offset = (u32::from(number) << u16::BITS) / u32::from(design.connections.unwrap_or(1));
             (mix(!mix(network.seed) ^ pair) as u16).wrapping_add(offset as u16)
         };
@@ -179,13 +184,16 @@ impl Connection {
     /// Now that all is acknowledged: leaves what a new connection would not know with the `idle` ones. A receiver forgets
     /// its grants by then, so credit is not kept.
     #[inline]
-    pub fn rest(self, idle: &mut IdleConnections<Congestion>, nic: NicContext) {
+    pub fn rest(mut self, idle: &mut IdleConnections<Congestion>, nic: NicContext) {
         let Congestion { control: state, frozen_until, .. } = &self.congestion;
         let is_frozen = nic.now < *frozen_until && nic.design.is_sprayed();
+        let has_grants = nic.design.needs.grants.is_some();
         if let Some(lane) = self.lane
-            && nic.design.needs.grants.is_none()
-            && (is_frozen || !self.control(nic).is_as_new(state))
+            && (self.has_silent_planes() || !has_grants && (is_frozen || !self.control(nic).is_as_new(state)))
         {
+            if has_grants {
+                self.congestion.control = self.control(nic).start(nic.now);
+            }
             idle.keep((self.destination, lane), self.congestion, nic.now);
         }
     }
@@ -193,16 +201,6 @@ impl Connection {
     #[inline(always)]
     fn control<'a>(&self, nic: NicContext<'a>) -> &'a dyn AnyControl {
         &*nic.design.profile(self.profile).control
-    }
-
-    /// The plane that it keeps to if it does not spray.
-    #[inline]
-    pub fn pinned_plane(&self, planes: usize) -> usize {
-        (usize::from(self.first_entropy) * planes) >> u16::BITS
-    }
-
-    pub fn plane_of_request(&self, planes: usize, random: &mut Random, nic: NicContext) -> usize {
-        if nic.design.is_sprayed() { random.below(planes as u64) as usize } else { self.pinned_plane(planes) }
     }
 
     /// Whether its first part is acknowledged.
@@ -374,7 +372,7 @@ impl Connection {
     /// Takes the acknowledgement of a `packet`.
     #[inline(always)]
     pub fn on_ack(&mut self, ack: &Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
-        let now = self.note_answer(nic);
+        let now = self.note_answer(ack, nic);
         // It is so old that its count of bytes may have wrapped round, and later ones cover it.
         if self.progress.unacknowledged.saturating_sub(packet) > nic.design.span {
             return Ok(());
@@ -433,7 +431,7 @@ impl Connection {
 
     /// Takes the negative acknowledgement of a `packet`.
     pub fn on_nack(&mut self, nack: &Frame, packet: u32, nic: NicContext) {
-        let now = self.note_answer(nic);
+        let now = self.note_answer(nack, nic);
         // Trimmed headers come back quickly, but a larger window would only make more of them.
         self.filled_window_at = Time::MAX;
         let Self { progress, queue, .. } = self;
@@ -451,7 +449,7 @@ impl Connection {
     }
 
     pub fn on_grant(&mut self, grant: &Frame, nic: NicContext) {
-        self.note_answer(nic);
+        self.note_answer(grant, nic);
         let (bytes, view) =
             (serial_difference(grant.running_total(), self.granted).max(0) as u32, self.view(nic));
         self.granted = self.granted.wrapping_add(bytes);
@@ -459,7 +457,10 @@ impl Connection {
     }
 
     #[inline(always)]
-    fn note_answer(&mut self, nic: NicContext) -> Time {
+    fn note_answer(&mut self, answer: &Frame, nic: NicContext) -> Time {
+        if let Some(watch) = &mut self.congestion.watch {
+            watch.hear(answer.input.index(), nic.now);
+        }
         (self.probes, self.last_active, self.has_news) = (0, nic.now, true);
         nic.now
     }

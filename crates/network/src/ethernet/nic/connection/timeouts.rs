@@ -108,6 +108,9 @@ impl Connection {
         if overdue.bytes > 0 {
             self.window = self.control(nic).on_timeout(&mut self.congestion.control, overdue.bytes, &view);
             self.congestion.frozen_until = now + design.freeze;
+            if let Some(watch) = &mut self.congestion.watch {
+                watch.on_timeout(now, self.timeout);
+            }
         } else {
             ensure!(
                 design.needs.grants.is_some(),
@@ -142,15 +145,21 @@ impl Connection {
         (self.probes, self.last_active) = (self.probes + u16::from(is_counted), nic.now);
         self.requests = self.requests.saturating_add(is_counted.into());
         let is_modest = is_counted && self.requests <= MODEST_REQUESTS;
-        let Progress { unacknowledged, next, unsent, .. } = self.progress;
-        let about = self.queue.packet(next.min(unsent.saturating_sub(1)).max(unacknowledged));
-        let mut request = self.frame(Kind::Request, about.sequence, plane, random, nic);
+        let mut request = self.blank_request(plane, random, nic);
         request.set(Flag::AsksForAck, is_overdue);
-        request.set(Flag::Probe, true);
         if request.asks_only_for_grants() {
             request.set_sent(nic.now);
         }
         request.set_running_total(if is_modest { self.granted } else { self.target(&self.view(nic), nic) });
+        request
+    }
+
+    /// One that asks for nothing yet.
+    pub(super) fn blank_request(&mut self, plane: usize, random: &mut Random, nic: NicContext) -> Frame {
+        let Progress { unacknowledged, next, unsent, .. } = self.progress;
+        let about = self.queue.packet(next.min(unsent.saturating_sub(1)).max(unacknowledged));
+        let mut request = self.frame(Kind::Request, about.sequence, plane, random, nic);
+        request.set(Flag::Probe, true);
         request
     }
 }

@@ -1,0 +1,44 @@
+//! Which planes a connection sends into.
+
+use warpsim_model::Random;
+
+use super::{Connection, NicContext};
+use crate::ethernet::frame::{Flag, Frame};
+use crate::ids::PortId;
+
+impl Connection {
+    /// The plane that it keeps to if it does not spray.
+    #[inline]
+    pub fn pinned_plane(&self, planes: usize) -> usize {
+        (usize::from(self.first_entropy) * planes) >> u16::BITS
+    }
+
+    pub fn plane_of_request(&self, planes: usize, random: &mut Random, nic: NicContext) -> usize {
+        if !nic.design.is_sprayed() {
+            return self.pinned_plane(planes);
+        }
+        let drawn = random.below(planes as u64) as usize;
+        (drawn..planes).chain(0..drawn).find(|&plane| !self.avoids(plane)).unwrap_or(drawn)
+    }
+
+    #[inline]
+    pub fn has_silent_planes(&self) -> bool {
+        self.congestion.watch.as_ref().is_some_and(|watch| watch.has_silent_planes())
+    }
+
+    pub fn avoids(&self, plane: usize) -> bool {
+        self.congestion.watch.as_ref().is_some_and(|watch| watch.avoids(plane))
+    }
+
+    /// A request for an acknowledgement, for each silent plane that is due one.
+    pub fn probe_planes(&mut self, random: &mut Random, nic: NicContext) -> Vec<(Frame, PortId)> {
+        let due = self.congestion.watch.as_mut().map(|watch| watch.take_due(nic.now, self.timeout));
+        let probe = |plane: usize| {
+            let mut probe = self.blank_request(plane, random, nic);
+            probe.set(Flag::AsksForAck, true);
+            probe.set_running_total(self.granted);
+            (probe, PortId(plane as u16))
+        };
+        due.into_iter().flatten().map(probe).collect()
+    }
+}
