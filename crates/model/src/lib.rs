@@ -155,7 +155,7 @@ pub use schema::schema_of;
 pub use snapshot::in_bulk;
 pub use statistics::{
     Convert, Distribution, Histogram, Intervals, Keyed, Max, Min, RealSum, Series, SeriesTable, SeriesTotal,
-    Set, Statistics, Sum, Total,
+    Set, Statistics, Sum, Total, Upcoming,
 };
 pub use table::{Cell, Column, Table, TableId};
 pub use units::{Bandwidth, Bytes, Time};

@@ -10,6 +10,7 @@ mod numbers;
 mod series;
 mod series_table;
 mod ties;
+mod upcoming;
 
 use std::fmt::Debug;
 
@@ -20,6 +21,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use series::{Intervals, Series, first_start};
 pub use series_table::{Convert, DeferredRows, SeriesTable, SeriesTotal};
+pub use upcoming::Upcoming;
 
 use crate::Rows;
 
@@ -34,6 +36,7 @@ use crate::Rows;
 /// | [`Keyed`] | `at(key)`, and then any of these | a `BTreeMap` |
 /// | [`Series`] | `at(time)`, and then any of these | [`Intervals`] |
 /// | [`SeriesTable`] | `containing(time, length)`, and then any of these | [`SeriesTotal`] |
+/// | [`Upcoming`] | `record(now, due)` | a `BTreeMap` |
 /// | an array of any of these | indexing | an array |
 ///
 /// It can't be implemented by hand, so a plain number, whose sum may depend on order, is refused:

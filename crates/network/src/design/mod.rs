@@ -197,7 +197,7 @@ impl FromScenario for Network {
         let (parts, nic) = (network.parts(), network.nic.as_ref());
         let max_retries = nic.map_or(parts.transport.max_retries, |nic| nic.max_retries.into());
         let timeout =
-            |ends @ [first, _]: [_; 2]| Some(nic?.terms(ends, first, Some(Time::ZERO), parts).timeout);
+            |ends @ [first, _]: [_; 2]| Some(nic?.terms(ends, first, Some(Time::ZERO), false, parts).timeout);
         network.forest = Forest::new(reducing, &given, parts, max_retries, timeout, inputs)?;
         if network.priorities.are_several() {
             network.booking_horizon = Time::ZERO;

@@ -84,6 +84,8 @@ pub enum Flag {
     Probe = 16,
     /// It is a last try, and its sender is to be told if it is lost.
     Watched = 32,
+    /// Only in an answer: its packet came by way of a waypoint.
+    ByWaypoint = 64,
 }
 
 impl Frame {

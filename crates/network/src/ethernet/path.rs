@@ -29,6 +29,8 @@ pub fn bytes_in(time: Time, link: Bandwidth) -> u64 {
 /// What a connection knows of its path.
 pub struct Path {
     pub round_trip: Time,
+    /// That of a packet which the routing sends by way of a waypoint, if it ever does.
+    pub by_waypoint: Time,
     /// How much of a round trip goes on transmitting.
     pub on_wires: Time,
     /// The sum of its links' queue times.
@@ -42,6 +44,8 @@ pub struct Paths {
     /// Whether packets may go anywhere by way of waypoints, and whether even those between two ends at one router may.
     has_waypoints: bool,
     leaves_own_router: bool,
+    /// Whether they do so even in an idle network.
+    always_has_waypoints: bool,
     /// The ends of the longest path, and its round trip.
     pub furthest: [EndpointId; 2],
     pub longest: Time,
@@ -55,7 +59,15 @@ impl Paths {
         let ((longest, furthest), given) = (longest_path::find(&costs, parts), given.transport.base_rtt);
         let longest = Keys("transport").period("base_rtt", given.unwrap_or(costs.round_trip(longest)))?;
         let has_waypoints = parts.routing.waypoints_from < u64::MAX;
-        Ok(Self { costs, given, has_waypoints, leaves_own_router: has_credits, furthest, longest })
+        Ok(Self {
+            costs,
+            given,
+            has_waypoints,
+            leaves_own_router: has_credits,
+            always_has_waypoints: parts.routing.waypoints_from == 0,
+            furthest,
+            longest,
+        })
     }
 
     /// The least and the greatest round trip that a connection can go by.
@@ -68,7 +80,7 @@ impl Paths {
 
     /// The round trip that many connections go by whatever their paths, if there is one.
     pub fn common_round_trip(&self) -> Option<Time> {
-        self.given.or(self.has_waypoints.then_some(self.longest))
+        self.given.or(self.always_has_waypoints.then_some(self.longest))
     }
 
     /// The round trip that a port with this `link` is built for: that of six such links, if they were of an ordinary
@@ -113,8 +125,9 @@ impl Paths {
         let (cost, queues) = shortest.max(live).unwrap_or_default();
         let own = self.costs.round_trip(cost).min(LONGEST_DELAY);
         let may_go_anywhere = self.has_waypoints && (start != goal || self.leaves_own_router);
-        let round_trip = self.given.unwrap_or(if may_go_anywhere { own.max(self.longest) } else { own });
-        Path { round_trip, on_wires: cost.on_wires, queues }
+        let by_waypoint = self.given.unwrap_or(if may_go_anywhere { own.max(self.longest) } else { own });
+        let round_trip = if self.always_has_waypoints { by_waypoint } else { self.given.unwrap_or(own) };
+        Path { round_trip, by_waypoint, on_wires: cost.on_wires, queues }
     }
 }
 

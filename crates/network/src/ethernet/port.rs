@@ -399,8 +399,7 @@ pub fn drop_frame(frame: &Frame, time: Time, site: DropSite, network: &Network, 
     report_loss(frame, cause, network, cx);
     if frame.is_counted() {
         let packet = Transmission { source: frame.source(), sequence: frame.sequence, sent: frame.sent() };
-        cx.observe(Observation::Dropped(time.max(cx.now())));
-        cx.observe(Observation::Lost { packet, time, site });
+        loss::count_drop(packet, time, site, cx);
     }
 }
 

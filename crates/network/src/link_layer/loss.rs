@@ -50,11 +50,21 @@ pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network
     if packet.is_ack() {
         return;
     }
-    cx.observe(Observation::Dropped(time));
-    cx.observe(Observation::Lost { packet: Transmission { source, sequence, sent }, time, site });
+    count_drop(Transmission { source, sequence, sent }, time, site, cx);
     if network.nic.is_none() && network.transport.has_few_retries() {
-        tell(destination, Event::Signal(Signal::Loss { source, sequence }), ahead, network, cx);
+        let after = ahead.max(time.saturating_sub(cx.now()));
+        tell(destination, Event::Signal(Signal::Loss { source, sequence }), after, network, cx);
     }
+}
+
+/// Counts a data packet that is dropped at `time`. An Ethernet port may learn of that a little late.
+pub fn count_drop(packet: Transmission, time: Time, site: DropSite, cx: &mut Context<impl AnyNetwork>) {
+    let now = cx.now();
+    cx.observe(Observation::Dropped(time.max(now)));
+    if time > now {
+        cx.observe(Observation::DropBooked { now, time });
+    }
+    cx.observe(Observation::Lost { packet, time, site });
 }
 
 /// The plane in which this LP drops a packet. One end of every link is a router.

@@ -135,6 +135,11 @@ pub enum Observation {
     /// That of one of those, if its message was created in the measuring window.
     Latency(Time),
     Dropped(Time),
+    /// That is settled `now`, and happens at a later `time`.
+    DropBooked {
+        now: Time,
+        time: Time,
+    },
     /// Which packet that was, if it did not reach its receiver, and where. It counts for nothing in the results.
     Lost {
         packet: Transmission,

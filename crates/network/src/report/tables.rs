@@ -290,8 +290,10 @@ fn count_waiting(id: EndpointId, host: &HostState, network: &Network, output: &m
 }
 
 pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
+    let stop = output.stopped_at().unwrap_or(Time::MAX);
+    let later_drops = output.statistics.take_drops_from(stop);
     let (series, every) = (output.statistics.series.clone(), network.recording.sample_every);
-    let fills_gaps = series.last_start().0 / every.0 <= MOST_SAMPLES;
+    let fills_gaps = series.last_start().min(stop).0 / every.0 <= MOST_SAMPLES;
     let (capacity, stopped_at) = (output.statistics.capacity, output.stopped_at());
     let layout = SampleRows {
         every,
@@ -302,7 +304,11 @@ pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
     };
     // The rate is that of the packets that arrive throughout an interval.
     let (mut next, mut rate, mut filled) = (Time::ZERO, 0, 0);
-    output.record_series(series, move |start, sample: Sample, record: &mut dyn FnMut(&[Cell])| {
+    output.record_series(series, move |start: Time, mut sample: Sample, record: &mut dyn FnMut(&[Cell])| {
+        if start >= stop && sample.sent + sample.retransmitted == 0 {
+            return;
+        }
+        sample.dropped -= later_drops.range(start..start.saturating_add(every)).map(|it| it.1).sum::<u64>();
         while next < start && (fills_gaps || (rate > 0 && filled < MOST_SAMPLES_WITHIN_PACKETS)) {
             filled += 1;
             record(&sample_row(next, Sample::default(), rate, layout));

@@ -1,6 +1,8 @@
 //! The sums that observations add up to.
 
-use warpsim_model::{Bytes, Distribution, Keyed, Max, Output, SeriesTable, Sum, Time, statistics};
+use std::collections::BTreeMap;
+
+use warpsim_model::{Bytes, Distribution, Keyed, Max, Output, SeriesTable, Sum, Time, Upcoming, statistics};
 
 use super::arrival::{self, Arrival};
 use super::bottleneck::BottleneckTally;
@@ -21,6 +23,8 @@ statistics! {
     pub struct Tally => Totals {
         /// By the start of each interval in which anything happened.
         pub(super) series: SeriesTable<SampleTally, { series::TABLE }>,
+        /// Of the drops in that, those of packets that are booked for a later turn on their link.
+        pub(super) booked_drops: Upcoming,
         /// Of a packet, even if its message fails. A measuring window with no end lasts until then.
         pub(super) last_delivery: Max<Time>,
         /// When the last bit of any kind left any port.
@@ -106,6 +110,13 @@ impl Messages {
 }
 
 impl Totals {
+    /// Leaves the drops that are yet to come at the `stop` out of the series' sum, and returns them.
+    pub(super) fn take_drops_from(&mut self, stop: Time) -> BTreeMap<Time, u64> {
+        let later = self.booked_drops.split_off(&stop);
+        self.series.sum.dropped -= later.values().sum::<u64>();
+        later
+    }
+
     /// The amount that has [arrived](Arrival) in the measuring window.
     pub(super) fn accepted(&self) -> u128 {
         arrival::amount(self.accepted_whole) + self.accepted_at_edges
@@ -203,6 +214,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::DeliveredMany(many) => _ = totals.deliver_many(many, network.transport.mtu, network),
         Observation::Latency(latency) => totals.packet_latency.record(latency.0),
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
+        Observation::DropBooked { now, time } => totals.booked_drops.record(now, time),
         Observation::Lost { .. } => {}
         Observation::ControlDropped => totals.control_dropped += 1,
         Observation::Delivered(delivery) => totals.deliver(delivery, network),

@@ -380,9 +380,7 @@ fn a_long_link_changes_nothing_within_one_switch_under_a_routing_with_waypoints(
     assert_eq!(long, short);
 }
 
-/// Expected to fail: a connection between two switches goes by the longest path, though it may never take a waypoint.
 #[test]
-#[should_panic(expected = "the unused link matters")]
 fn a_long_link_changes_nothing_between_two_switches_under_a_routing_with_waypoints() {
     let [short, long] = flood_in_a_group(8);
     assert_eq!(long, short, "the unused link matters");

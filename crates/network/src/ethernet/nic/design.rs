@@ -75,8 +75,9 @@ pub struct NicDesign {
 
 /// What a connection takes from its path.
 pub struct Terms {
-    pub round_trip: Time,
-    /// How much of that goes on transmitting.
+    /// That of its longest way, which its timeout allows for.
+    pub slowest_round_trip: Time,
+    /// How much of a round trip goes on transmitting.
     pub on_wires: Time,
     pub timeout: Time,
     pub profile: ProfileId,
@@ -237,15 +238,25 @@ impl NicDesign {
         (self.is_lossless, self.queue_times) = (is_lossless, expects_losses.then(|| queue_times.collect()));
     }
 
-    /// For a connection between these `ends`, with the profile that it has `at` one of them. Outages count if `now` is given.
-    pub fn terms(&self, ends: [EndpointId; 2], at: EndpointId, now: Option<Time>, parts: Parts) -> Terms {
+    /// For a connection between these `ends`, with the profile that it has `at` one of them. Outages count if `now` is given,
+    /// and waypoints if it `has_met_waypoints`.
+    pub fn terms(
+        &self,
+        ends: [EndpointId; 2],
+        at: EndpointId,
+        now: Option<Time>,
+        has_met_waypoints: bool,
+        parts: Parts,
+    ) -> Terms {
         let queue_time =
             |link: LinkKind| self.queue_times.as_ref().map_or(Time::ZERO, |all| all[link.index()]);
-        let Path { round_trip, on_wires, queues } = self.paths.between(ends, now, queue_time, parts);
+        let Path { round_trip, by_waypoint, on_wires, queues } =
+            self.paths.between(ends, now, queue_time, parts);
         let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
-        let usual = least.max(round_trip * 2).saturating_add(queues);
+        let usual = least.max(by_waypoint * 2).saturating_add(queues);
+        let round_trip = if has_met_waypoints { by_waypoint } else { round_trip };
         Terms {
-            round_trip,
+            slowest_round_trip: by_waypoint,
             on_wires,
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
             profile: self.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
@@ -254,7 +265,7 @@ impl NicDesign {
 
     /// The timeout on the longest path.
     pub fn longest_timeout(&self, parts: Parts) -> Time {
-        self.terms(self.paths.furthest, self.paths.furthest[0], Some(Time::ZERO), parts).timeout
+        self.terms(self.paths.furthest, self.paths.furthest[0], Some(Time::ZERO), true, parts).timeout
     }
 
     /// What `warpsim check` says of it, with the defaults that follow from the topology.

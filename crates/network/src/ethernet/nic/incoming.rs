@@ -11,6 +11,7 @@ use crate::Network;
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind};
 use crate::ids::{EndpointId, PortId};
+use crate::packet::Leg;
 
 /// What every packet needs comes first.
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -67,7 +68,7 @@ impl Incoming {
     #[inline]
     pub fn new(ends @ [source, me]: [EndpointId; 2], part: Part, network: &Network) -> Self {
         // It must not hold an acknowledgement past its sender's timeout, which is shortest without detours.
-        let terms = network.nic().terms(ends, me, None, network.parts());
+        let terms = network.nic().terms(ends, me, None, false, network.parts());
         Self {
             id: (source, part.first),
             lane: part.lane,
@@ -80,7 +81,7 @@ impl Incoming {
             has_begun: false,
             held: HeldAck::default(),
             // The other half of what the timeout leaves is for queues.
-            longest_hold: Time(terms.timeout.saturating_sub(terms.round_trip).0 / 2),
+            longest_hold: Time(terms.timeout.saturating_sub(terms.slowest_round_trip).0 / 2),
             has_timer: false,
             has_noted_gap: false,
         }
@@ -145,6 +146,7 @@ impl Incoming {
     pub fn answer(&mut self, frame: &Frame, packet: u32, kind: Kind, design: &NicDesign) -> Frame {
         let mut answer = frame.answer(kind);
         answer.set_acknowledged(packet, self.received.cumulative, self.bytes);
+        answer.set(Flag::ByWaypoint, matches!(frame.leg(), Leg::Outbound | Leg::Inbound));
         if kind == Kind::Ack {
             self.unacknowledged = 0;
             if design.is_selective {

@@ -5,8 +5,8 @@
 use smallvec::SmallVec;
 use warpsim_model::Time;
 
+use super::FlitQueues;
 use super::worm::choose_channel;
-use super::{FlitQueue, FlitQueues};
 use crate::credits::priority::Priority;
 use crate::event::Event;
 use crate::ids::PortId;
@@ -44,13 +44,13 @@ impl FlitQueues {
     /// Sends the flits that can go now, and arranges to be called when the next can.
     #[inline(never)]
     pub fn allocate(&mut self, ports: &mut Ports, network: &Network, cx: &mut Context) {
-        let (mut turns, mut served) = (std::mem::take(&mut self.turns), SmallVec::<[Lane; 8]>::new());
+        let (mut turns, mut served) = (std::mem::take(&mut self.turns), SmallVec::<[_; 8]>::new());
         let (mut claims, mut next) = (Vec::new(), Time::MAX);
         turns.retain(|&lane| {
             match self.prospect(lane, &mut claims, ports, network, cx) {
                 Prospect::Send => {
+                    served.push((lane, self.line_of(lane, network)));
                     self.send(lane, ports, network, cx);
-                    served.push(lane);
                     return false;
                 }
                 Prospect::WaitUntil(time) => next = next.min(time),
@@ -60,7 +60,8 @@ impl FlitQueues {
         });
         self.turns = turns;
         if !served.is_empty() {
-            for lane in served {
+            for (lane, line) in served {
+                line.inspect(|&line| self.move_up(line, network));
                 self.await_turn(lane, network, cx);
             }
             // Those flits have taken ports, and may have freed channels.
@@ -68,18 +69,6 @@ impl FlitQueues {
         } else if next < self.wake_at.unwrap_or(Time::MAX) {
             self.wake_at = Some(next);
             cx.schedule(next - cx.now(), Event::Wake(PortId(0)));
-        }
-    }
-
-    /// Puts a queue behind the others of its class, if it has a packet.
-    pub(super) fn await_turn(&mut self, lane: Lane, network: &Network, cx: &Context) {
-        let (queue, priority) =
-            (self.queues.at(lane.0, lane.1), |lane: &Lane| network.priorities.of_channel(lane.1));
-        if queue.worms.is_empty() {
-            *queue = FlitQueue { to_discard: queue.to_discard, ..FlitQueue::default() };
-        } else {
-            queue.waits_since = cx.now();
-            self.turns.insert(self.turns.partition_point(|other| priority(other) >= priority(&lane)), lane);
         }
     }
 

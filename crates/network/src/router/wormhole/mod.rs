@@ -4,6 +4,7 @@
 //! until the tail has left. Packets on different channels share a link flit by flit, as the [`allocation`] decides.
 
 mod allocation;
+mod lines;
 pub mod worm;
 
 use std::collections::VecDeque;
@@ -11,6 +12,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, impossible};
 
+use self::lines::Lines;
 use self::worm::Worm;
 use super::per_channel::PerChannel;
 use super::ports::Ports;
@@ -26,6 +28,8 @@ pub struct FlitQueues {
     taken: PerChannel<bool>,
     /// The queues that have a packet: by priority, and then the one that has waited longest first.
     turns: Vec<Lane>,
+    /// Those that are left out of the turns for now.
+    lines: Lines,
     /// By input.
     input_free_at: Vec<Time>,
     wake_at: Option<Time>,
@@ -50,6 +54,7 @@ impl FlitQueues {
             queues: PerChannel::new(ports),
             taken: PerChannel::new(ports),
             turns: Vec::new(),
+            lines: Lines::default(),
             input_free_at: vec![Time::ZERO; ports],
             wake_at: None,
         })

@@ -83,6 +83,8 @@ pub struct Congestion {
     control: ControlState,
     /// If it sprays over several planes.
     watch: Option<Box<PlaneWatch>>,
+    /// Whether the routing has sent any of its packets by way of a waypoint. It is forgotten with the rest.
+    has_met_waypoints: bool,
 }
 
 impl Congestion {
@@ -91,7 +93,14 @@ impl Congestion {
         let others = if nic.design.is_sprayed() { planes - 1 } else { 0 };
         let other_planes = vec![entropies; others].into();
         let watch = (others > 0).then(|| Box::new(PlaneWatch::new(planes)));
-        Self { control: control.start(nic.now), entropies, other_planes, frozen_until: Time::ZERO, watch }
+        Self {
+            control: control.start(nic.now),
+            entropies,
+            other_planes,
+            frozen_until: Time::ZERO,
+            watch,
+            has_met_waypoints: false,
+        }
     }
 
     #[inline(always)]
@@ -137,14 +146,16 @@ impl Connection {
         network: &Network,
     ) -> Self {
         let design = nic.design;
-        let terms = design.terms([nic.me, destination], nic.me, Some(nic.now), network.parts());
+        let kept = part.lane.and_then(|lane| idle.take((destination, lane), nic.now));
+        let has_met_waypoints = kept.as_ref().is_some_and(|kept| kept.has_met_waypoints);
+        let terms =
+            design.terms([nic.me, destination], nic.me, Some(nic.now), has_met_waypoints, network.parts());
         // A pair's connections are evenly spaced, and so take the planes in turn. As in a switch's hash, the class plays no part.
         let entropy_of = |Lane { number, .. }| {
             let pair = u64::from(nic.me.0) << 32 | u64::from(destination.0) << 8;
             let offset = (u32::from(number) << u16::BITS) / u32::from(design.connections.unwrap_or(1));
             (mix(!mix(network.seed) ^ pair) as u16).wrapping_add(offset as u16)
         };
-        let kept = part.lane.and_then(|lane| idle.take((destination, lane), nic.now));
         let control = &*design.profile(terms.profile).control;
         let congestion = kept.unwrap_or_else(|| Congestion::new(control, nic, network.planes().into()));
         Self {

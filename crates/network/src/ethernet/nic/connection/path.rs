@@ -4,6 +4,7 @@ use warpsim_model::Time;
 
 use super::{Connection, NicContext};
 use crate::Network;
+use crate::ethernet::frame::{Flag, Frame};
 
 impl Connection {
     /// Takes its terms anew if a link has died or come back.
@@ -14,9 +15,23 @@ impl Connection {
         }
     }
 
+    /// Takes its terms anew at the first `answer` to a packet that went by a waypoint.
+    #[inline(always)]
+    pub fn follow_waypoints(&mut self, answer: &Frame, nic: NicContext, network: &Network) {
+        if answer.has(Flag::ByWaypoint) && !std::mem::replace(&mut self.congestion.has_met_waypoints, true) {
+            self.renew_terms(nic, network);
+        }
+    }
+
     #[cold]
     fn renew_terms(&mut self, NicContext { design, me, now, .. }: NicContext, network: &Network) {
-        let terms = design.terms([me, self.destination], me, Some(now), network.parts());
+        let terms = design.terms(
+            [me, self.destination],
+            me,
+            Some(now),
+            self.congestion.has_met_waypoints,
+            network.parts(),
+        );
         // A window, and the round trips behind it, say nothing of a path of another length.
         let control = &design.profile(terms.profile).control;
         let fresh = control.start(now);
