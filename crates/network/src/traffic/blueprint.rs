@@ -285,7 +285,15 @@ impl<'a> Blueprint<'a> {
         let (shape, hops): (_, f64) = (topology.shape(), path.iter().skip(1).rev().skip(1).map(weight).sum());
         let flows_on_link = f64::from(shape.endpoints) * hops / (2.0 * shape.links.max(1) as f64);
         let crowding = flows_on_link * f64::from(placement.planes);
-        Distance { latency: forwarding.0 as f64 + in_links + in_routers, crowding: crowding.max(1.0) }
+        // Costs are reckoned at the fastest endpoint's bandwidth, and that one may have no part in this.
+        let own = path
+            .first()
+            .map_or(self.given_bandwidth(), |&link| links.full_rate(link) * placement.planes.into());
+        let slowness = (self.given_bandwidth().0 as f64 / own.0 as f64).max(1.0);
+        Distance {
+            latency: forwarding.0 as f64 + in_links + in_routers,
+            crowding: crowding.max(1.0) * slowness,
+        }
     }
 
     /// No message may be larger.
