@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Checked independently.** It still happens on Ethernet. From reading, a connection's `routine_until` and `has_news` differ between its two paths. No fix has been tried: `windows_of_an_ethernet_what_if_that_adds_a_fault_match` is expected to fail, and the random what-ifs that have connections are not verified in windows.
+**Checked independently.** It still happened on Ethernet. A connection sent its routine packets by the quick path only if its link would never fail, and two hints in its state showed which path it had taken.
+Now only the port's own step depends on that. Test: `windows_of_an_ethernet_what_if_that_adds_a_fault_match`. The random what-ifs that have connections are verified in windows too.

@@ -82,9 +82,7 @@ fn windows_of_a_what_if_that_adds_a_fault_match() {
     }
 }
 
-// Expected to fail: a connection's state shows whether it has sent by the quick path, which a link that will fail never takes.
 #[test]
-#[should_panic(expected = "not as the replay")]
 fn windows_of_an_ethernet_what_if_that_adds_a_fault_match() {
     let desk = Desk::new();
     let flags = format!(

@@ -8,7 +8,7 @@ use warpsim_model::Time;
 
 use crate::dice::Dice;
 use crate::execution::{assert_same_files, parallel_flags};
-use crate::generator::{Scenario, has_connections, merge, remove_nulls};
+use crate::generator::{Scenario, merge, remove_nulls};
 use crate::trial::{Run, Trial};
 
 /// Changes a scenario's keys, so that they seem to act from about a time in picoseconds.
@@ -74,8 +74,7 @@ pub fn compare(trial: &Trial) -> String {
             trial.run_variant("old", "back", &format!("--from what-if {}", any_flags(dice, store)), None);
         assert_same_files(&back, &old);
     }
-    // Those with connections are left to `windows_of_an_ethernet_what_if_that_adds_a_fault_match`, which is expected to fail.
-    if !keeps.is_empty() && !has_connections(&trial.scenario.keys) {
+    if !keeps.is_empty() {
         let windows = trial.verify_windows("what-if", store);
         let has_none = windows.stderr.contains("no whole checkpoint");
         assert!(windows.status == Some(0) || has_none, "verify --windows objects: {}", windows.stderr);

@@ -165,7 +165,8 @@ impl<L: LinkLayer> Sender<L> {
         }
     }
 
-    /// Sends a connection's next packet, if that is [routine](Connection::is_next_routine) and its port is plain.
+    /// Sends a connection's next packet, if that is [routine](Connection::is_next_routine). That does not depend on its port, or the
+    /// connection's state would show whether its link will ever fail, and a what-if's checkpoints would not be a replay's.
     #[inline(always)]
     fn send_routine(
         &mut self,
@@ -177,12 +178,15 @@ impl<L: LinkLayer> Sender<L> {
     ) -> bool {
         let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
         let Some(connection) = self.connections.get(handle) else { return false };
-        if !(port.is_plain() && connection.is_next_routine()) {
+        if !connection.is_next_routine() {
             return false;
         }
         let frame =
             connection.send::<true>((plane, nic.now), network.transport.header, &mut self.random, nic);
-        self.link.send_plain_data((plane, port), &frame, network, cx);
+        match port.is_plain() {
+            true => self.link.send_plain_data((plane, port), &frame, network, cx),
+            false => self.link.send_data((plane, port), &frame, network, cx),
+        }
         counter.count_sent(network, cx);
         self.note_sent((plane, nic.now), shape, network);
         self.rotate(queue);
