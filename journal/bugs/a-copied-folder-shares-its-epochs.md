@@ -17,3 +17,13 @@ The checkpoints that stay are no bug. They take room, but lose no commit and cha
 
 **Checked independently.** Folders that had a new inode at each start, were restored from a backup or were seen through FUSE lost no checkpoint and took no commit back. Two hosts that took over one copied folder
 without locks could race to forget its epochs, which failed for the loser. That is mended: `hosts_may_race_to_forget_a_folders_claims`.
+
+**Second fix.** A clone of a whole disk has its original's inodes, and pruned its checkpoints. A host with a store now notes the serial numbers of the disks under its folder, and forgets its epochs if it finds others.
+The host's name was considered instead, but containers get a new one at each start, and would each have left checkpoints behind. Test: `folders/cloned_disks.rs`, on two images.
+
+**What no program can mend.** A clone whose disk reports the same serial number, or none, gives the program exactly what the original would on being restarted: the same files, command and store.
+The original must prune, so that clone does too (`a_clone_that_nothing_tells_from_its_original`). No commit is lost by that. A checkpoint is pruned only once two later ones are whole in the same part of the store, and the original resumes from those.
+It computes again only if it is given a new name and an earlier `--until`.
+
+The litter after a lost disk is the same case the other way round (`a_run_that_has_lost_its_disk_leaves_only_two`). An empty folder under a name that the store knows is either that run or a second one on another machine.
+If it pruned what it found, runs that share a store would not leave each other alone. Of the two promises, the one that protects data is kept.

@@ -15,4 +15,7 @@ Reading again, with no spare, was not built. Only two checkpoints are kept, so e
 **Checked independently.** Hosts that sent a launcher their rows at `--until` read only the store, so a damaged piece cost the tables. They now fall back on their spares, and mend the store: `a_launcher_gets_its_tables_at_until_though_a_piece_is_damaged_in_the_store`.
 Spares also filled the disk of a run that was often restarted, since each start counted only its own. Earlier ones now count, and hosts that share a disk share its room. `the_spares_of_earlier_starts_are_counted` tests only the count.
 
-**Still open.** A piece whose writer's disk is gone gets no new spare: `pieces_that_a_run_takes_over_from_its_store_get_spares`.
+**Second fix.** A piece whose writer's disk was gone got no new spare, as an independent test of a change of machines found. Now each epoch deals the inherited pieces that no needed host has out to its working hosts, which copy them from the store.
+A spare that rots is replaced from there too. Tests: `pieces_that_a_run_takes_over_from_its_store_get_spares` and `a_damaged_spare_is_replaced_from_the_store`.
+
+New machines read all the rows once. Their first checkpoint waits for that for 20 s at most. To wait for all would keep a run with many rows on short-lived machines from ever committing.

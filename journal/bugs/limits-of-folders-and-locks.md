@@ -1,14 +1,15 @@
 # What remains wrong with folders, locks and secrets
 
-These come from the project's own records. Each was reproduced. One is fixed, and the others are expected failures in `folders/known_limits.rs`.
+These come from the project's own records. Each was reproduced. Those that are not fixed are expected failures in `folders/known_limits.rs`.
 
 ## A launch in a copy of hard links stopped the original's hosts (fixed)
 
 `cp -al` links a live host's control socket too. A launch in the copy has another secret, so it told that host to make room.
 A socket that has a second name, in a host's folder that is a copy, is no longer called. The test is `a_launch_in_a_copy_of_hard_links_leaves_the_originals_hosts_alone`, and it costs one `lstat`.
 
-The copy also has the original's lock files, so it is refused as busy until the original ends. That loses nothing. Replacing a lock's file while it is held was not attempted:
-two hosts of the copy could each remove the other's new file, and both would then hold a lock.
+The copy also has the original's lock files, and was refused as busy. Now the bytes that a lock covers say which folder it is for, by that folder's inode (`store/src/lock/ranges.rs`). In a file that has several names,
+another folder's lock counts as a reader's, and is passed by. The copy replaces the file only while it holds its own lock exclusively, so two of its hosts can't remove each other's.
+Tests: `a_copy_of_hard_links_can_be_run_while_its_original_is` and `a_folder_that_is_linked_while_it_is_locked_has_a_lock_of_its_own`.
 
 ## A result without a table (no fix is possible with these files)
 
@@ -16,10 +17,15 @@ A table is removed after the run's last look, and the run is killed after it ren
 so some instant lies between the last look and the rename. The folder is then byte for byte what it would be had the table been removed an instant after the rename, which no program can prevent. `verify` reports it.
 The other case on record, of a folder that is replaced and claimed in that instant, was not tried again.
 
-## A second run where there are no locks (no fix keeps the other promises)
+## A second run where locks don't reach (fixed, if the machines can reach each other)
 
-From another machine or PID namespace, a run can see only the folder. A run that is paused and one that was killed leave the same files for any length of time. To refuse both would stop a killed run
-from resuming, so both are let in. A heartbeat would refuse a rival while the first run is awake. That narrows the case without closing it, and was not built.
+This entry used to say that a paused run and a killed one can't be told apart from another machine. That was wrong: their files are the same, but a paused process's kernel still accepts connections.
+Where a lock is refused, or the mount's kind or options make it local, its holder now listens on three ports and leaves their addresses beside the lock (`store/src/lock/beacon.rs`). A rival that can connect to all three is refused.
+With one port, any program that got it later would have kept the folder busy. A token in the answer would have let a rival in whenever the holder was paused, and so would a heartbeat.
+Test: `without_locks_a_run_on_another_machine_is_refused_until_the_first_is_killed`.
+
+It costs three ports and threads on such file systems, a read of the mount table for each lock, and once 2 s for each address of a machine that is down. It needs the folder to have one inode number on both machines.
+A holder that can't be reached is still taken for dead. It looks just like a machine that is lost, whose run must be allowed to resume.
 
 ## A guessable secret that looks random (no fix is possible)
 

@@ -19,5 +19,5 @@ Test: `no_second_run_gets_in_where_a_lock_that_is_in_the_way_gives_eacces`, in w
 so a second run is let in there.
 
 **Third fix.** On one machine something can tell: a live run has the file open. Its position in the file now says whether it holds it alone or shares it, and a rival looks for that in `/proc`
-(`store/src/open_files.rs`). A note with a process's number would outlast a crash, and a heartbeat would let a second run in whenever the first is paused, so neither was built. Runs on two machines still can't see each other there, which costs only time.
+(`store/src/open_files.rs`). A note with a process's number would outlast a crash, and a heartbeat would let a second run in whenever the first is paused, so neither was built. Runs on two machines [see each other by their ports](limits-of-folders-and-locks.md).
 Test: `a_second_run_is_refused_though_the_system_refuses_or_lacks_locks`.

@@ -69,5 +69,10 @@ fn file_of_this_code() -> Option<PathBuf> {
 /// The name under which this build saves a job's work in a run's folder, so that no other scenario or build finds it.
 pub fn saved_name(job: &Job) -> String {
     // A program that can't read itself claims no folder, and so saves nothing.
-    format!("{}-{}", job.fingerprint(), build_hash().unwrap_or("unknown"))
+    saved_name_by(build_hash().unwrap_or("unknown"), job)
+}
+
+/// The same for any build.
+pub fn saved_name_by(build: &str, job: &Job) -> String {
+    format!("{}-{build}", job.fingerprint())
 }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, PieceRange};
 use warpsim_engine::worker::{Checkpoint, Optimism};
@@ -23,7 +23,7 @@ use crate::Status;
 use crate::context::{Context, Event, offload};
 use crate::publishing::results;
 use crate::storage::rows::{self, Entry};
-use crate::storage::{hangs, replication, scrub};
+use crate::storage::{hangs, replication, scrub, spare_pieces};
 
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
@@ -267,8 +267,17 @@ impl Work {
             };
             let store_rows =
                 rows::write_log(&context, &plan, PieceRange::empty(plan.epoch, rank), entries, pass_on);
-            tokio::try_join!(store_rows, store_checkpoints(&context, &plan, owners, to_store), send_result)
-                .map(drop)
+            let (has_spares, spares) = oneshot::channel();
+            let renew_spares = async {
+                spare_pieces::renew(&context, &plan, rank as usize).await.map(|()| _ = has_spares.send(()))
+            };
+            let store = async {
+                repair_rows(&context, &plan).await?;
+                // Many rows must not keep a run from committing, so the rest are copied behind it.
+                _ = tokio::time::timeout(timeouts::SCRUB_HEAD_START, spares).await;
+                store_checkpoints(&context, &plan, owners, to_store).await
+            };
+            tokio::try_join!(store_rows, renew_spares, store, send_result).map(drop)
         });
         log
     }
@@ -345,6 +354,14 @@ async fn await_kept_checkpoints(context: &Context, plan: &Plan, last_cut: Time) 
     }
 }
 
+/// Every checkpoint of this epoch lists the origin's rows, so none is durable until those are.
+async fn repair_rows(context: &Context, plan: &Plan) -> Result<(), Failure> {
+    for rows in plan.inherited_rows().iter().filter(|rows| !rows.is_in_store) {
+        replication::repair(context, plan, rows.pieces.ids().map(FileId::Piece), &rows.holders).await?;
+    }
+    Ok(())
+}
+
 /// Stores each checkpoint in turn, behind the run. First it makes up for lost copies of the origin, unless a
 /// checkpoint is about to take its place.
 async fn store_checkpoints(
@@ -353,10 +370,6 @@ async fn store_checkpoints(
     owners: Owners,
     mut checkpoints: mpsc::UnboundedReceiver<(Checkpoint, Duration, PieceRange, Storing)>,
 ) -> Result<(), Failure> {
-    // Every checkpoint of this epoch lists the origin's rows, so none is durable until those are.
-    for rows in plan.inherited_rows().iter().filter(|rows| !rows.is_in_store) {
-        replication::repair(context, plan, rows.pieces.ids().map(FileId::Piece), &rows.holders).await?;
-    }
     copy_kept_checkpoints(context, plan).await;
     let mut next = tokio::time::timeout(timeouts::REPAIR, checkpoints.recv()).await.ok().flatten();
     for (id, holders) in plan.origin.iter().flat_map(|origin| &origin.files) {

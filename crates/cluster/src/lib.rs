@@ -23,7 +23,7 @@ mod trial;
 pub use authority::{
     LauncherId, LaunchersMemory, admit_start, last_recorded, may_lack_a_commit, note_first_launch,
 };
-pub use build::{build_hash, saved_name, set_source_hash};
+pub use build::{build_hash, saved_name, saved_name_by, set_source_hash};
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};
 pub use host::{Host, StopHandle};
 pub use net::joining::join;

@@ -86,16 +86,23 @@ impl Block {
         self.rows * self.first_row.len()
     }
 
-    /// Reads them into `cells`, row after row. It uses `varints` only for its room.
-    pub fn read(&self, file: &File, cells: &mut [Cell], varints: &mut Vec<u8>) -> io::Result<()> {
-        let (width, mut body) = (self.first_row.len(), vec![0; self.body_length]);
-        file.read_exact_at(&mut body, self.body_start)?;
-        let (body, sum) = body.split_last_chunk().ok_or_else(damaged)?;
+    /// Its compressed cells, if they match their checksum.
+    pub fn body(&self, file: &File) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.body_length];
+        file.read_exact_at(&mut bytes, self.body_start)?;
+        let (body, sum) = bytes.split_last_chunk().ok_or_else(damaged)?;
         if checksum(&[&header(self.rows, self.body_length, &self.first_row), body]) != *sum {
             return Err(damaged());
         }
+        bytes.truncate(body.len());
+        Ok(bytes)
+    }
+
+    /// Reads them into `cells`, row after row. It uses `varints` only for its room.
+    pub fn read(&self, file: &File, cells: &mut [Cell], varints: &mut Vec<u8>) -> io::Result<()> {
+        let (width, body) = (self.first_row.len(), self.body(file)?);
         varints.resize(longest_body(cells.len()), 0);
-        let length = lz4_flex::block::decompress_into(body, varints).map_err(|_| damaged())?;
+        let length = lz4_flex::block::decompress_into(&body, varints).map_err(|_| damaged())?;
         let (count, mut rest): (usize, _) =
             postcard::take_from_bytes(&varints[..length]).map_err(|_| damaged())?;
         if count != cells.len() {

@@ -9,6 +9,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use rayon::prelude::*;
 use warpsim_model::Cell;
@@ -44,6 +45,22 @@ impl Runs {
 
     pub fn add(&mut self, run: &[u8]) -> io::Result<()> {
         self.write_run(|runs| (&runs.file).write_all(run))
+    }
+
+    pub fn count(&self) -> usize {
+        self.runs.len()
+    }
+
+    /// A run as it was added. Those past the last are empty.
+    pub fn get(&self, index: usize) -> io::Result<Vec<u8>> {
+        let Range { start, end } = self.runs.get(index).cloned().unwrap_or_default();
+        let mut offset = start;
+        while offset < end {
+            let block = Block::at(&self.file, offset, self.width)?;
+            offset = block.body(&self.file).map(|_| block.end())?;
+        }
+        let mut run = vec![0; (end - start) as usize];
+        self.file.read_exact_at(&mut run, start).map(|()| run)
     }
 
     /// Passes on all the rows in order, in batches. Each batch but the last is a multiple of `unit` rows.

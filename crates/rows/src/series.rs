@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 
 use warpsim_model::kernel::{DeferredRows, first_start};
-use warpsim_model::{Cell, Time};
+use warpsim_model::{Cell, SharedBytes, Time};
 
 use crate::block::{Checksum, checksum, damaged};
 
@@ -43,6 +43,17 @@ impl Chunks {
         Ok(())
     }
 
+    fn get(&self, place: &Place) -> io::Result<SharedBytes> {
+        let mut chunk = vec![0; place.length];
+        self.file.read_exact_at(&mut chunk, place.offset)?;
+        if checksum(&[&chunk]) == place.checksum { Ok(chunk.into()) } else { Err(damaged()) }
+    }
+
+    /// Each chunk as it was added, with its table.
+    pub fn all(&self) -> impl Iterator<Item = io::Result<(usize, SharedBytes)>> {
+        self.places.iter().map(|place| Ok((place.table, self.get(place)?)))
+    }
+
     /// Passes on the rows of a series, `unit` at a time, and returns how many there were.
     pub fn read(
         &self,
@@ -57,11 +68,7 @@ impl Chunks {
             return Err(io::Error::other(why));
         }
         places.sort_by_key(|place| place.first_start);
-        let mut chunks = places.into_iter().map(|place| {
-            let mut chunk = vec![0; place.length];
-            self.file.read_exact_at(&mut chunk, place.offset)?;
-            if checksum(&[&chunk]) == place.checksum { Ok(chunk.into()) } else { Err(damaged()) }
-        });
+        let mut chunks = places.into_iter().map(|place| self.get(place));
         let mut emit_all = |cells: &[Cell]| emit(&Vec::from_iter(cells.chunks_exact(width)));
         let (mut batch, mut count) = (Vec::new(), 0);
         series.write(&mut chunks, &mut |row| {

@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use serde_bytes::Bytes;
+use serde_bytes::{ByteBuf, Bytes};
 use warpsim_model::kernel::{DeferredRows, Rows};
 use warpsim_model::{Cell, Table};
 
@@ -62,6 +62,25 @@ impl Sorter {
         self.packed_bytes += piece.len() as u64;
         chunks.iter().try_for_each(|(table, chunk)| self.chunks.add(*table, chunk))?;
         self.runs.iter_mut().zip(parts).try_for_each(|(runs, run)| runs.add(run))
+    }
+
+    /// Passes on all the rows so far as pieces, and keeps them too.
+    pub fn copy_pieces(&mut self, mut emit: impl FnMut(Vec<u8>) -> io::Result<()>) -> io::Result<()> {
+        self.flush()?;
+        let (mut chunks, mut index) = (self.chunks.all().peekable(), 0);
+        while chunks.peek().is_some() || self.runs.iter().any(|runs| index < runs.count()) {
+            let runs = self.runs.iter().map(|runs| runs.get(index).map(ByteBuf::from));
+            let (mut piece, mut bytes): (Piece<_>, _) = ((runs.collect::<io::Result<_>>()?, Vec::new()), 0);
+            while bytes < CELLS_IN_A_PIECE * size_of::<Cell>()
+                && let Some((table, chunk)) = chunks.next().transpose()?
+            {
+                bytes += chunk.len();
+                piece.1.push((table, chunk));
+            }
+            emit(postcard::to_stdvec(&piece).expect("bytes can be serialised"))?;
+            index += 1;
+        }
+        Ok(())
     }
 
     /// The size of the pieces that have been added.

@@ -5,6 +5,8 @@
 //! rows/<epoch>-<rank>-<index>                               a piece: rows of tables, which checkpoints list
 //! commits/<time>-<epoch>                                    the record that a checkpoint was stored whole
 //! kept/<epoch>                                              says that this epoch's checkpoints are never pruned
+//! kept/<time>-<epoch>                                       which files of such a checkpoint were here, for `verify`
+//! interrupted/<time>-<epoch>                                says that a sequential run has stopped at this checkpoint, at a signal
 //! epochs/<epoch>                                            says that this epoch is of the run that has this disk
 //! announced/<time>-<author>                                 in a shared store, says that a line of this time may be printed
 //! holdings                                                  which files of its last commit this disk was given, for `verify`
@@ -17,6 +19,7 @@
 #[cfg(feature = "s3")]
 mod bucket;
 mod checksum;
+mod device;
 mod error;
 mod file;
 mod folder;
@@ -24,13 +27,13 @@ pub mod held;
 mod lock;
 mod multipart;
 mod name;
-mod open_files;
 pub mod own;
 mod reread;
 mod shared;
 mod store;
 
 pub use checksum::Damaged;
+pub use device::disks_under;
 pub use error::Error;
 pub use file::{DataFile, Entry, FileId};
 pub use folder::{close, entries_of, is_absent, make_folder, sync_and_close, unless_absent};

@@ -15,6 +15,7 @@ pub const ANNOUNCED: &str = "announced";
 /// The folders of a store.
 pub const FOLDERS: [&str; 5] = [KEPT, EPOCHS, CHECKPOINTS, ROWS, COMMITS];
 pub const RUN_IDS: &str = "run-ids";
+pub const INTERRUPTED: &str = "interrupted";
 pub const HOLDINGS: &str = "holdings";
 pub const JOINED: &str = "joined";
 
@@ -24,6 +25,14 @@ fn stem(CheckpointId { time, epoch }: CheckpointId) -> String {
 
 pub fn of_commit(checkpoint: CheckpointId) -> Path {
     Path::from_iter([COMMITS, &stem(checkpoint)])
+}
+
+pub fn of_kept(checkpoint: CheckpointId) -> Path {
+    Path::from_iter([KEPT, &stem(checkpoint)])
+}
+
+pub fn of_interruption(checkpoint: CheckpointId) -> Path {
+    Path::from_iter([INTERRUPTED, &stem(checkpoint)])
 }
 
 fn of_checkpoint_file(CheckpointFileId { checkpoint, rank, of, first_lp, end_lp }: CheckpointFileId) -> Path {

@@ -91,11 +91,15 @@ impl Run {
         self.sequential || self.check_handlers
     }
 
+    pub fn expects_shared_commits(&self) -> bool {
+        !self.common.etcd.is_empty() || self.common.store.is_some()
+    }
+
     /// A sequential run keeps its commits in DIR alone, so it must announce none where more is expected of them.
     pub fn refuse_unshared_commits(&self) -> Result<(), Failure> {
-        let CommonFlags { until, keep_checkpoints, store, etcd, .. } = &self.common;
-        let expects_sharing = !etcd.is_empty() || store.is_some();
-        match self.is_sequential() && expects_sharing && (until.is_some() || *keep_checkpoints) {
+        let CommonFlags { until, keep_checkpoints, .. } = &self.common;
+        match self.is_sequential() && self.expects_shared_commits() && (until.is_some() || *keep_checkpoints)
+        {
             true => Err(Failure::BadInput(miette::miette!(
                 help = "leave --store and --etcd out, or run it in parallel",
                 "a sequential run keeps its commits only in --out, and not in --store or --etcd"

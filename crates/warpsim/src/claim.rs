@@ -336,6 +336,12 @@ pub(crate) fn another_run_in(out: &Path, job: &Job) -> Result<Option<String>, Fa
     Ok(found.map(|found| found.job.fingerprint() + &found.build))
 }
 
+/// What the folder's `job.json` names, if it can be read and has both.
+pub(crate) fn job_and_build_in(out: &Path) -> Option<(Job, String)> {
+    let JobFile { job, build, .. } = read_json(&out.join(JOB)).ok()?;
+    (!build.is_empty()).then_some((job, build))
+}
+
 /// Writes the text of `job.json` a piece at a time, since it may hold a trace of many megabytes.
 fn print_job(job: &Job, to: impl Write) -> io::Result<()> {
     JobFile::of(build_hash()?, job).print(to)

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::{fs, io};
 
 use miette::miette;
@@ -277,7 +278,21 @@ pub(crate) fn publish_after(
 /// Says that a file is being waited for, unless the guard is dropped within seconds. A process that works alone can't go
 /// on without it.
 pub(crate) fn warn_if_file_is_slow(file: String) -> impl Sized {
-    warpsim_cluster::say_if_slow(file, |text| _ = writeln!(io::stderr(), "{}", held::named(&text)))
+    let wait = Arc::new(());
+    let named = Arc::downgrade(&wait);
+    let say = move |text: String| {
+        *NAMED_WAIT.lock().unwrap_or_else(PoisonError::into_inner) = named;
+        _ = writeln!(io::stderr(), "{}", held::named(&text));
+    };
+    (wait, warpsim_cluster::say_if_slow(file, say))
+}
+
+/// The last wait that has been told of, for as long as it lasts.
+static NAMED_WAIT: Mutex<Weak<()>> = Mutex::new(Weak::new());
+
+/// Whether this process has said so, and still waits.
+pub(crate) fn is_waiting_for_a_file() -> bool {
+    NAMED_WAIT.lock().unwrap_or_else(PoisonError::into_inner).strong_count() > 0
 }
 
 /// A temporary folder that no other user can look into.

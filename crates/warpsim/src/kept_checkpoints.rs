@@ -64,8 +64,17 @@ impl CheckpointWriter {
 
     /// Takes a piece of the checkpoint that the run starts from.
     pub fn inherit(&mut self, piece: &DataFile, origin: &Commit) -> Result<(), Error> {
-        self.inherited.clone_from(&origin.rows);
+        self.follow(origin);
         self.stores.put(piece)
+    }
+
+    /// Goes on from a checkpoint whose pieces are here already.
+    pub fn follow(&mut self, origin: &Commit) {
+        self.inherited.clone_from(&origin.rows);
+    }
+
+    pub fn add_piece(&mut self, piece: Vec<u8>) -> Result<(), Error> {
+        self.stores.put(&DataFile::of_rows(self.own.next(), piece)).map(|()| self.own.end += 1)
     }
 
     pub fn add_rows(&mut self, rows: &Rows) -> Result<(), Error> {
@@ -80,18 +89,17 @@ impl CheckpointWriter {
         let shards = Vec::from_iter(shards.into_iter().map(|shard| (shard.lps.clone(), shard)));
         self.stores.put(&DataFile::of_shards(id, &Owners::new(1, [(self.lps, 0)]), &shards))?;
         let rows = self.inherited.iter().copied().chain([self.own]).filter(|rows| !rows.is_empty());
-        if self.keeps {
-            self.stores.keep(checkpoint.epoch)?;
-        }
-        self.stores.record(&Commit { checkpoint, totals, rows: rows.collect() })
+        let commit = Commit { checkpoint, totals, rows: rows.collect() };
+        if self.keeps { self.stores.record_as_kept(&commit) } else { self.stores.record(&commit) }
+    }
+
+    /// Notes that a signal has stopped the run at its checkpoint of this time.
+    pub fn note_interruption(&self, time: Time) -> Result<(), Error> {
+        self.stores.note_interruption(CheckpointId { time, epoch: self.own.epoch })
     }
 
     fn store_rows(&mut self) -> Result<(), Error> {
         let rows = std::mem::take(&mut self.unstored);
-        if rows.cell_count() > 0 {
-            self.stores.put(&DataFile::of_rows(self.own.next(), warpsim_rows::pack(&self.tables, &rows)))?;
-            self.own.end += 1;
-        }
-        Ok(())
+        if rows.cell_count() > 0 { self.add_piece(warpsim_rows::pack(&self.tables, &rows)) } else { Ok(()) }
     }
 }

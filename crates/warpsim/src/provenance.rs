@@ -10,8 +10,8 @@ use warpsim_cluster::{FINAL_FILES, PARTIAL, Publication, has_receipts, require_o
 use warpsim_store::own;
 
 use crate::directory::{self, EXPLANATIONS, JOB, SWEEP, TABLES};
-use crate::display;
 use crate::failure::{Failure, While};
+use crate::{display, run_names};
 
 /// The runs that a command reads. It holds no lock, so `run --overwrite` may replace them meanwhile.
 pub(crate) struct Subjects(Vec<(File, PathBuf)>);
@@ -49,7 +49,8 @@ impl Subjects {
 /// lacks its receipts can't show whose its verdict is, and only gets a warning.
 fn require_own_figures(folder: &Path) -> Result<(), Failure> {
     let manifest: Value = directory::read_json(&folder.join(SWEEP)).unwrap_or_default();
-    let mut runs = directory::listed_runs(folder, &manifest["runs"]).chain([Ok(folder.to_owned())]);
+    let listed = directory::listed_runs(folder, &manifest["runs"]).map(|run| run.and_then(refuse_replaced));
+    let mut runs = listed.chain([Ok(folder.to_owned())]);
     match runs.try_fold(true, |are_proven, run| Ok(is_proven(&run?)? && are_proven)) {
         Ok(true) => {}
         Ok(false) => display::warn(&format!(
@@ -62,6 +63,14 @@ fn require_own_figures(folder: &Path) -> Result<(), Failure> {
         Err(error) => return Err(error).while_(format_args!("reading {}", folder.display())),
     }
     Ok(())
+}
+
+fn refuse_replaced(run: PathBuf) -> io::Result<PathBuf> {
+    if !run_names::holds_another_run(&run) {
+        return Ok(run);
+    }
+    let why = format!("this is not the run that its sweep made there: {}", run.display());
+    Err(io::Error::new(io::ErrorKind::AlreadyExists, why))
 }
 
 fn is_proven(run: &Path) -> io::Result<bool> {

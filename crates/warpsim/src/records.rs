@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceId, PieceRange};
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceId, PieceRange};
 use warpsim_cluster::{Folder, existing_store, saved_name};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
@@ -180,8 +180,50 @@ impl Stores {
         self.stores.iter().try_for_each(|store| self.wait(store, entry, || store.record(commit)))
     }
 
-    pub fn keep(&self, epoch: EpochId) -> Result<(), Error> {
-        self.stores.iter().try_for_each(|store| self.requests.make(store.is_shared(), || store.keep(epoch)))
+    pub fn record_as_kept(&self, commit: &Commit) -> Result<(), Error> {
+        let entry = Entry::Record(commit.checkpoint);
+        self.stores.iter().try_for_each(|store| self.wait(store, entry, || store.record_as_kept(commit)))
+    }
+
+    pub fn note_interruption(&self, checkpoint: CheckpointId) -> Result<(), Error> {
+        let entry = Entry::Record(checkpoint);
+        self.stores
+            .iter()
+            .try_for_each(|store| self.wait(store, entry, || store.note_interruption(checkpoint)))
+    }
+
+    /// The checkpoints at which a signal has stopped a sequential run.
+    pub fn interruptions(&self) -> Result<BTreeSet<CheckpointId>, Error> {
+        self.in_any(Store::interruptions)
+    }
+
+    /// The time of a kept checkpoint that has lost its record or a file, and what that was called. One that has been taken
+    /// again is not lost.
+    pub fn lost_kept_checkpoint(&self) -> Result<Option<(Time, String)>, Error> {
+        // A run that is going on writes each note last, so those are listed first.
+        let notes = self
+            .stores
+            .iter()
+            .map(|store| self.requests.make(store.is_shared(), || store.kept_checkpoints()));
+        let notes = Result::<Vec<_>, _>::from_iter(notes)?;
+        let (recorded, whole) = (self.in_any(Store::checkpoints)?, self.whole_checkpoints()?);
+        let mut files = BTreeSet::from_iter(self.listing()?.into_iter().map(FileId::Checkpoint));
+        files.extend(self.pieces()?.into_iter().map(FileId::Piece));
+        let has_rows = |commit: &&Commit| {
+            commit.rows.iter().flat_map(|rows| rows.ids()).all(|id| files.contains(&FileId::Piece(id)))
+        };
+        let sound =
+            BTreeSet::from_iter(whole.iter().map(|(commit, _)| commit).filter(has_rows).map(Commit::time));
+        for (store, kept) in self.stores.iter().zip(notes) {
+            for checkpoint in kept.into_iter().filter(|checkpoint| !sound.contains(&checkpoint.time)) {
+                let given = self.requests.make(store.is_shared(), || store.kept_holdings(checkpoint))?;
+                let record = Some(Entry::Record(checkpoint)).filter(|_| !recorded.contains(&checkpoint));
+                if let Some(lost) = record.or(given.difference(&files).next().map(|&id| id.into())) {
+                    return Ok(Some((checkpoint.time, store.name_of(lost))));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The checkpoints of which they have the record and list every file, the earliest first.

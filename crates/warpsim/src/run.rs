@@ -12,14 +12,14 @@ use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
 use crate::overwrite_order::Overwrite;
-use crate::preemption::{StopSignals, explain_interrupt};
+use crate::preemption::StopSignals;
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
 use crate::{directory, host, overwrite, records, sequential, tiny_run, upgrade};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
-    // A sequential run is not resumed, so it catches no signal.
+    // A sequential run catches them only once it has work to save.
     let signals = if arguments.is_sequential() { StopSignals::default() } else { StopSignals::catch()? };
     let outcome = run_in_folder(arguments, models, signals.clone());
     if let Err(Failure::Other(_)) = outcome {
@@ -131,7 +131,8 @@ fn run_in_folder(
     // A sequential run computes a whole result again, as a reference. It does not go back on one with a part.
     let is_over = Publication::look_in(&out).while_("looking for a result")?;
     if arguments.is_sequential() && !(is_over && common.until.is_some()) {
-        explain_interrupt("Stopped. A sequential run is not resumed, so it starts afresh next time.")?;
+        // A check must see every event, and a run that is over has nothing to save.
+        let signals = (!arguments.check_handlers && !is_over).then_some(&signals);
         return sequential::run(
             arguments,
             (&scenario, models),
@@ -139,6 +140,7 @@ fn run_in_folder(
             branch(parent, &display),
             &mut display,
             launch,
+            signals,
         );
     }
     if is_over {

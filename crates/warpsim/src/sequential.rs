@@ -1,6 +1,7 @@
 //! `warpsim run --sequential`.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,13 +13,15 @@ use warpsim_engine::{Diagnostic, check};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, HostId};
 use warpsim_rows::Sorter;
-use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage, WitnessProcess};
+use warpsim_runtime::{ProcessFailure, Progress, Replay, Simulation, Usage, WitnessProcess};
 
 use crate::claim::Claim;
 use crate::directory::{self, BY_PRODUCTS, VERDICT};
 use crate::display::{self, Display, Process};
-use crate::failure::{Failure, While};
+use crate::failure::{Failure, While, stopped_by_signal};
+use crate::interruption::{self, Interruption};
 use crate::kept_checkpoints::CheckpointWriter;
+use crate::preemption::{STOPPING, StopSignals, explain_interrupt};
 use crate::publish::{self, RunMetrics};
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind, Scenario};
@@ -29,9 +32,12 @@ use crate::{arguments, forecast, partial};
 pub(crate) const EVENTS_PER_UPDATE: u64 = 1 << 18;
 /// A checked event takes hundreds of times as long.
 const CHECKED_EVENTS_PER_UPDATE: u64 = 1 << 10;
+/// How many happen between two looks for a signal.
+const EVENTS_PER_LOOK: u64 = 1 << 10;
 
 const WITNESSING: &str = "repeating the model's calls in another process";
 
+/// With `signals` to note them in, it stops at a signal with a checkpoint, and resumes from such a one.
 pub(crate) fn run(
     arguments: &arguments::Run,
     (scenario, models): (&Scenario, &[ModelKind]),
@@ -39,7 +45,12 @@ pub(crate) fn run(
     branch: Option<Branch>,
     display: &mut Display,
     launch: Instant,
+    signals: Option<&StopSignals>,
 ) -> Result<(), Failure> {
+    match signals {
+        Some(signals) => interruption::catch(signals)?,
+        None => explain_interrupt("Stopped. This run is not resumed, so it starts afresh next time.")?,
+    }
     watch_handlers(scenario.simulation.clone(), arguments.common.handler_limit)?;
     let me = [Process { host: 0, pid: std::process::id() }];
     display.started(HostId(0), &me, &me);
@@ -47,7 +58,7 @@ pub(crate) fn run(
     let claim = &claim.with_folder_lock(FolderLock::of_sequential_run(out.clone()).into());
     // It publishes even where the run is over.
     directory::require_replaceable(&out, &[VERDICT, BY_PRODUCTS].concat())?;
-    // It starts afresh, but like any run it announces nothing below the folder's last commit.
+    // It may start afresh, but like any run it announces nothing below the folder's last commit.
     let last =
         Stores::of_run(&out, &scenario.job, None)?.last_commit().while_("looking for the last commit")?;
     let floor = last.map_or(Time::ZERO, |last| last.time);
@@ -62,23 +73,17 @@ pub(crate) fn run(
     }
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
     let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));
+    let interrupted = signals.map_or(Ok(None), |_| Interruption::find(&out, scenario))?;
     // A commit is announced only once it is saved.
-    let checkpoints =
-        (arguments.common.keep_checkpoints || !cuts.is_empty() || until < Time::MAX).then(|| {
-            CheckpointWriter::new(
-                &out,
-                &scenario.job,
-                &*scenario.simulation,
-                arguments.common.keep_checkpoints,
-            )
-        });
-    let mut checkpoints = checkpoints.transpose()?;
-    let has_lines = checkpoints.is_some() || branch.is_some();
-    let is_silent = has_lines
-        && may_lack_a_commit(
-            &claim.localise(arguments.common.settings(scenario, "")?),
-            &*scenario.simulation,
-        )?;
+    let keeps = arguments.common.keep_checkpoints;
+    let new_writer = || CheckpointWriter::new(&out, &scenario.job, &*scenario.simulation, keeps);
+    let saves = keeps || !cuts.is_empty() || until < Time::MAX || interrupted.is_some();
+    let mut checkpoints = saves.then(new_writer).transpose()?;
+    let must_be_silent = || -> Result<bool, Failure> {
+        let settings = claim.localise(arguments.common.settings(scenario, "")?);
+        Ok(may_lack_a_commit(&settings, &*scenario.simulation)?)
+    };
+    let is_silent = (saves || branch.is_some()) && must_be_silent()?;
     if is_silent {
         display.warn(
             "no commit is announced, because this run has had other machines, which may have a later one (--take-over gives that up)",
@@ -87,8 +92,13 @@ pub(crate) fn run(
     let twin = arguments.check_handlers.then(|| scenario::rebuild(&scenario.job, models)).transpose()?;
     let witness = || WitnessProcess::start(&scenario.job, arguments.common.handler_limit).while_(WITNESSING);
     let check = twin.as_deref().map(|twin| witness().map(|witness| (twin, witness))).transpose()?;
-    let (mut replay, start) = match branch {
-        Some(branch) => {
+    let (mut replay, start) = match (interrupted, branch) {
+        (Some(interrupted), _) => {
+            rows = interrupted.rows;
+            checkpoints.iter_mut().for_each(|checkpoints| checkpoints.follow(&interrupted.commit));
+            (interrupted.replay, Some(interrupted.commit.time()))
+        }
+        (None, Some(branch)) => {
             for piece in branch.pieces() {
                 let piece = piece?;
                 rows.add_piece(piece.rows().while_(&storing)?).while_(&storing)?;
@@ -97,22 +107,24 @@ pub(crate) fn run(
                     .try_for_each(|checkpoints| checkpoints.inherit(&piece, &branch.commit))
                     .while_(&storing)?;
             }
-            if branch.commit.time() >= floor && !is_silent {
-                display.show(Status::Announcement(Announcement::Resumed(branch.commit.time())));
-            }
             (
                 scenario.simulation.resume(&branch.checkpoint()?).while_("loading the checkpoint")?,
-                branch.commit.time(),
+                Some(branch.commit.time()),
             )
         }
-        None => (scenario.simulation.replay(check), Time::ZERO),
+        (None, None) => (scenario.simulation.replay(check), None),
     };
+    if let Some(start) = start.filter(|&start| start >= floor && !is_silent) {
+        display.show(Status::Announcement(Announcement::Resumed(start)));
+    }
     let inherited_events = replay.totals().events();
-    cuts.retain(|&cut| start < cut && cut < until);
+    cuts.retain(|&cut| start.unwrap_or_default() < cut && cut < until);
     let budget = if arguments.check_handlers { CHECKED_EVENTS_PER_UPDATE } else { EVENTS_PER_UPDATE };
+    let is_signalled = || signals.is_some_and(|signals| signals.strongest().is_some());
+    let mut is_stopping = false;
     loop {
         let stop = cuts.first().copied().unwrap_or(until);
-        let (pause, new_rows) = (replay.run(stop, budget), replay.take_rows());
+        let (pause, new_rows) = (advance(&mut *replay, (stop, budget), is_signalled), replay.take_rows());
         rows.add_rows(&new_rows).while_(&storing)?;
         if let Some(checkpoints) = &mut checkpoints {
             checkpoints.add_rows(&new_rows).while_(&storing)?;
@@ -127,6 +139,28 @@ pub(crate) fn run(
         let committed = replay.totals().events();
         let processed = committed - inherited_events;
         match pause {
+            Ok(Pause::BudgetSpent(time)) if is_signalled() && !is_stopping => {
+                is_stopping = true;
+                display.warn(STOPPING);
+                // Some events of this instant may have happened, so the rest must too.
+                cuts.extend(Some(time + Time(1)).filter(|&cut| cut < until));
+                if checkpoints.is_none() {
+                    let checkpoints = checkpoints.insert(new_writer()?);
+                    rows.copy_pieces(|piece| checkpoints.add_piece(piece).map_err(io::Error::other))
+                        .while_(&storing)?;
+                }
+            }
+            Ok(Pause::Reached) if is_stopping && stop < until => {
+                checkpoints
+                    .iter()
+                    .try_for_each(|it| it.note_interruption(stop))
+                    .while_("storing a checkpoint")?;
+                let saved = (stop >= floor && !arguments.expects_shared_commits() && !must_be_silent()?)
+                    .then_some(stop);
+                saved.inspect(|&time| display.commit(time, replay.totals()));
+                signals.inspect(|signals| signals.answer(display, saved));
+                return Err(stopped_by_signal(Some(stop)));
+            }
             Ok(Pause::BudgetSpent(time)) => {
                 display.progress(Progress { time, committed, processed, rolled_back: 0 })
             }
@@ -163,6 +197,21 @@ pub(crate) fn run(
             Err(check::Failure::Witness(error)) => return Err(error).while_(WITNESSING),
         }
     }
+}
+
+/// Spends the budget a little at a time, and no more of it once a signal has come.
+fn advance(
+    replay: &mut dyn Replay,
+    (stop, budget): (Time, u64),
+    is_signalled: impl Fn() -> bool,
+) -> Result<Pause, check::Failure> {
+    for _ in 1..budget / EVENTS_PER_LOOK {
+        match replay.run(stop, EVENTS_PER_LOOK)? {
+            Pause::BudgetSpent(_) if !is_signalled() => {}
+            pause => return Ok(pause),
+        }
+    }
+    replay.run(stop, EVENTS_PER_LOOK)
 }
 
 /// `--check-handlers --until` in a folder whose run is over. It saves and announces nothing.

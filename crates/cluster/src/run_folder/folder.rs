@@ -4,6 +4,7 @@
 //! machine          the name of the machine that last used it
 //! <job>-<build>/   checkpoints, under a name that keeps another scenario's or build's from being loaded
 //!   completion     how the run ended, if this host was not given its files
+//!   disk         its disk's serial number, by which a clone of that knows that it is one
 //! .lock            locked while a host uses the folder
 //! log              what the host has done, and why
 //! uses-store       there if checkpoints go to a shared store
@@ -24,7 +25,7 @@ use tracing_appender::non_blocking::NonBlockingBuilder;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
-use warpsim_store::{Lock, Store, entries_of, is_absent, own};
+use warpsim_store::{Lock, Store, disks_under, entries_of, is_absent, own};
 
 use crate::run_folder::log_file::{LOG, LogFile};
 use crate::run_folder::removal::{INODE, LOCK};
@@ -32,6 +33,7 @@ use crate::{Completion, Error, FolderLock, Place, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
+const DISK: &str = "disk";
 const PEERS: &str = "peers";
 const COMPLETION: &str = "completion";
 /// How far below a host's folder the folders of its checkpoints are.
@@ -287,7 +289,11 @@ impl Folder {
         }
         _ = write_atomically(&self.path, MACHINE, name_of(me).unwrap_or("").as_bytes());
         Store::remove_partial_files(&mine);
-        Store::folder(&mine).map_err(Error::other)
+        let store = Store::folder(&mine).map_err(Error::other)?;
+        if let Some(disks) = disks_under(&mine).filter(|_| self.path.join(USES_STORE).exists()) {
+            _ = write_atomically(&mine, DISK, disks.as_bytes());
+        }
+        Ok(store)
     }
 }
 
@@ -308,12 +314,17 @@ fn forget_claims_if_copied(
     job: &str,
     on_copy: impl Fn(&Path) -> io::Result<()>,
 ) -> io::Result<()> {
-    let inode = inode_of(folder)?;
+    let (inode, store) = (inode_of(folder)?, folder.join(job));
+    if own::read_to_string(&store.join(DISK))
+        .is_ok_and(|noted| disks_under(&store).is_some_and(|it| it != noted))
+    {
+        Store::forget_claims(&store)?;
+    }
     match own::read_to_string(&folder.join(INODE)) {
         Ok(noted) if noted == inode => return Ok(()),
         Ok(_) => {
             on_copy(folder)?;
-            Store::forget_claims(&folder.join(job))?
+            Store::forget_claims(&store)?
         }
         // It was made anew under its host, or is new.
         Err(_) => {}

@@ -140,11 +140,9 @@ async fn record(
     if let Some((store, plan)) = context.shared.as_ref().zip(plan.filter(|plan| plan.epoch == epoch)) {
         shared_store::confirm(context, store, plan, commit).await?;
     }
-    let write = async |store: &Store| {
-        if context.settings.keeps_checkpoints {
-            store.keep(epoch).await?;
-        }
-        store.record(commit).await
+    let write = async |store: &Store| match context.settings.keeps_checkpoints {
+        true => store.record_as_kept(commit).await,
+        false => store.record(commit).await,
     };
     if let Some(shared) = shared {
         context.check_write(persist(context, || write(shared)).await)?;

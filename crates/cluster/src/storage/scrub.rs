@@ -144,7 +144,7 @@ impl<'a> Scrubber<'a> {
         };
         match (entry, &error, copy) {
             _ if written => {
-                let whose = if self.is_of_disk() { "another host's" } else { "a host's" };
+                let whose = if context.shared.is_none() { "another host's" } else { "a sound" };
                 context.notice(format!("{error}; it has been replaced with {whose} copy"))
             }
             // It is removed, and the next checkpoint misses it if it is a piece.
@@ -164,9 +164,10 @@ impl<'a> Scrubber<'a> {
     /// Asks the other members for a sound copy. It fails if none has sent one, and some could not be asked, or had too little.
     async fn find_copy(&mut self, entry: Entry) -> Result<Option<SoundCopy>, Failure> {
         let (context, mut plans) = (self.context, self.context.scrub.plan.subscribe());
-        if !self.is_of_disk()
+        if let Some(other) = if self.is_of_disk() { context.shared.as_ref() } else { Some(&context.disk) }
             && let Ok(Some(copy)) =
-                hangs::limit(context, "read its own copy", 0, own_copy(&context.disk, entry)).await
+                hangs::limit(context, &format!("read {}", other.name_of(entry)), 0, copy_in(other, entry))
+                    .await
         {
             return Ok(Some(copy));
         }
@@ -205,10 +206,12 @@ impl<'a> Scrubber<'a> {
     }
 }
 
-async fn own_copy(disk: &Store, entry: Entry) -> Option<SoundCopy> {
+async fn copy_in(store: &Store, entry: Entry) -> Option<SoundCopy> {
     match entry {
-        Entry::File(id) => disk.get(id).await.ok().map(SoundCopy::File),
-        Entry::Record(id) => disk.commit(id).await.ok().filter(|it| !it.is_abridged()).map(SoundCopy::Record),
+        Entry::File(id) => store.get(id).await.ok().map(SoundCopy::File),
+        Entry::Record(id) => {
+            store.commit(id).await.ok().filter(|it| !it.is_abridged()).map(SoundCopy::Record)
+        }
     }
 }
 

@@ -1,33 +1,63 @@
-//! Which files of its last commit a disk was given. A host has only some, so nothing else tells that one is gone.
+//! Which files of its last commit, and of each kept checkpoint, a disk was given. A host has only some, so nothing else tells that one is gone.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceRange};
+use object_store::path::Path;
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceId, PieceRange};
 
 use super::{Store, lock};
 use crate::{Damaged, Error, FileId, checksum, name};
 
 type Holdings = (CheckpointId, Vec<CheckpointFileId>, Vec<PieceRange>);
 
+fn note_of(commit: &Commit, files: &BTreeSet<CheckpointFileId>, pieces: &BTreeSet<PieceId>) -> Bytes {
+    let files = files.iter().copied().filter(|file| file.checkpoint == commit.checkpoint).collect();
+    let listed = BTreeSet::from_iter(commit.rows.iter().flat_map(|range| range.ids()));
+    let holdings: Holdings = (commit.checkpoint, files, PieceRange::covering(&(&listed & pieces)));
+    checksum::wrap(&holdings)
+}
+
 impl Store {
     /// Notes which of a commit's files and pieces others count on this place to have.
     pub async fn note_holdings(&self, commit: &Commit) -> Result<(), Error> {
-        let mut files = Vec::from_iter(lock(&self.expected_files).iter().copied());
-        files.retain(|file| file.checkpoint == commit.checkpoint);
-        let listed = BTreeSet::from_iter(commit.rows.iter().flat_map(|range| range.ids()));
-        let pieces = &listed & &lock(&self.expected_pieces);
-        let holdings: Holdings = (commit.checkpoint, files, PieceRange::covering(&pieces));
-        self.write(&name::HOLDINGS.into(), checksum::wrap(&holdings)).await
+        let files = lock(&self.expected_files).clone();
+        let note = note_of(commit, &files, &lock(&self.expected_pieces));
+        self.write(&name::HOLDINGS.into(), note).await
     }
 
     /// What was noted of a checkpoint. That is nothing if the note is another's, or has been lost.
     pub async fn holdings(&self, checkpoint: CheckpointId) -> Result<BTreeSet<FileId>, Error> {
+        self.read_note(&name::HOLDINGS.into(), checkpoint).await
+    }
+
+    /// Records a commit whose checkpoint is never pruned, and then notes for good which of its files and pieces are here.
+    pub async fn record_as_kept(&self, commit: &Commit) -> Result<(), Error> {
+        self.keep(commit.checkpoint.epoch).await?;
+        self.record(commit).await?;
+        // Only `verify` reads it, so the commit does not depend on it.
+        if let (Ok(files), Ok(pieces)) = (self.checkpoint_files().await, self.pieces().await) {
+            _ = self.write(&name::of_kept(commit.checkpoint), note_of(commit, &files, &pieces)).await;
+        }
+        Ok(())
+    }
+
+    /// The checkpoints that have such a note.
+    pub async fn kept_checkpoints(&self) -> Result<BTreeSet<CheckpointId>, Error> {
+        self.list(name::KEPT, name::to_checkpoint).await
+    }
+
+    /// What it says of one of them.
+    pub async fn kept_holdings(&self, checkpoint: CheckpointId) -> Result<BTreeSet<FileId>, Error> {
+        self.read_note(&name::of_kept(checkpoint), checkpoint).await
+    }
+
+    async fn read_note(&self, path: &Path, checkpoint: CheckpointId) -> Result<BTreeSet<FileId>, Error> {
         let open = |file: Bytes| -> Result<Holdings, Damaged> {
             checksum::check(&file)?;
             checksum::read(&file).or(Err(Damaged))
         };
-        match self.read(&name::HOLDINGS.into(), open).await {
+        match self.read(path, open).await {
             Ok((noted, files, rows)) if noted == checkpoint => {
                 let pieces = rows.into_iter().flat_map(PieceRange::ids).map(FileId::Piece);
                 Ok(files.into_iter().map(FileId::Checkpoint).chain(pieces).collect())

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use warpsim_catalog::{EpochId, RunId};
+use warpsim_catalog::{CheckpointId, EpochId, RunId};
 use warpsim_model::Time;
 
 use super::{Store, lock};
@@ -54,6 +54,19 @@ impl Store {
             Err(Error::Missing(_)) => Ok(false),
             is_own => is_own,
         }
+    }
+
+    /// Notes that a signal has stopped a sequential run at this checkpoint, and prunes all such but the last two.
+    pub async fn note_interruption(&self, checkpoint: CheckpointId) -> Result<(), Error> {
+        self.mark(name::of_interruption(checkpoint)).await?;
+        let old = BTreeSet::from_iter(self.interruptions().await?.into_iter().rev().skip(2));
+        _ = self.prune_where(|checkpoint| old.contains(&checkpoint)).await;
+        Ok(())
+    }
+
+    /// The checkpoints that have been noted so.
+    pub async fn interruptions(&self) -> Result<BTreeSet<CheckpointId>, Error> {
+        self.list(name::INTERRUPTED, name::to_checkpoint).await
     }
 
     /// Notes that a leader is to print a line of this time, and once that is synced, lists all such notes. The earlier

@@ -14,12 +14,13 @@ use super::axis::{Axis, MOST_RUNS, combinations};
 use super::designs::{self, Designs};
 use super::flags::Flags;
 use super::inputs::Inputs;
-use super::point::{Point, RUNS, short_hash};
+use super::point::{Point, RUNS};
 use super::stored_sweep::{StoredSweep, stored_runs};
 use super::validation;
 use crate::claim::RELEASE;
 use crate::directory::{self, JOB, SWEEP, SWEEP_FOLDERS, SWEEP_TABLES};
 use crate::failure::{Failure, While};
+use crate::run_names::short_hash;
 use crate::scenario::stored::Values;
 use crate::scenario::{self, ModelKind, Source};
 

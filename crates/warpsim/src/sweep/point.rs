@@ -10,12 +10,11 @@ use warpsim_runtime::Job;
 use super::inputs::Inputs;
 use super::scheduler::useful_workers;
 use crate::failure::Failure;
+use crate::run_names::short_hash;
 use crate::scenario::{Finding, IgnoredKey, ModelKind, Scenario, Source};
 use crate::{claim, directory, display};
 
 pub(super) const RUNS: &str = "runs";
-/// How much of a hash of the job and the build ends its folder's name. They are compared in full too.
-const HASH_LENGTH: usize = 12;
 const LONGEST_NAME: usize = 80;
 
 /// One combination of values.
@@ -109,14 +108,4 @@ impl Point {
 
 fn label(keys: &[String], values: &[String]) -> String {
     Vec::from_iter(keys.iter().zip(values).map(|(key, value)| format!("{key}={value}"))).join(" ")
-}
-
-pub(super) fn short_hash(job: &Job) -> String {
-    blake3::hash(warpsim_cluster::saved_name(job).as_bytes()).to_hex()[..HASH_LENGTH].to_owned()
-}
-
-/// Whether a folder's name ends with a [`short_hash`].
-pub(super) fn is_name_of_a_run(name: &str) -> bool {
-    name.rsplit_once('-')
-        .is_some_and(|(_, hash)| hash.len() == HASH_LENGTH && u64::from_str_radix(hash, 16).is_ok())
 }

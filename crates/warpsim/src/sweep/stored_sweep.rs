@@ -12,6 +12,7 @@ use super::point::{Point, RUNS};
 use super::status::Status;
 use crate::claim::{RELEASE, finished_by_another_release};
 use crate::directory::{self, RESULT_TABLES, SWEEP};
+use crate::display;
 use crate::failure::{Failure, While};
 use crate::scenario::stored::{StoredFiles, Values};
 use crate::scenario::{ModelKind, Source};
@@ -76,13 +77,24 @@ impl StoredSweep {
 
     /// Refuses a plan that would drop a row with a verdict. For any other, it copies the tables to a folder of their own.
     pub fn make_way_for(&self, keys: &[String], points: &[Point]) -> Result<(), Failure> {
-        // A further key makes another scenario of every run, if that left it to its default.
+        // A further key makes another scenario of every run, if that left it to its default. Its other values must still be there.
         let varied: Vec<String> = serde_json::from_value(self.manifest["varied"].clone()).unwrap_or_default();
         let adds_a_key = keys.len() > varied.len() && varied.iter().all(|key| keys.contains(key));
-        let kept = HashSet::<&PathBuf>::from_iter(points.iter().map(|point| &point.folder));
+        let mut kept = HashSet::<&Path>::from_iter(points.iter().map(|point| &*point.folder));
+        if adds_a_key {
+            let places = Vec::from_iter(varied.iter().flat_map(|key| keys.iter().position(|it| it == key)));
+            let former_values =
+                |point: &Point| Vec::from_iter(places.iter().map(|&at| Value::from(&*point.values[at])));
+            let planned = HashSet::<_>::from_iter(points.iter().map(former_values));
+            let is_planned = |run: &&Value| {
+                planned.contains(&Vec::from_iter(varied.iter().map(|key| run["values"][key].clone())))
+            };
+            let runs = self.manifest["runs"].as_array().into_iter().flatten();
+            kept.extend(runs.filter(is_planned).filter_map(|run| run["folder"].as_str().map(Path::new)));
+        }
         let is_lost =
-            |row: &&Row| !["failed", "unfinished"].contains(&&*row.status) && !kept.contains(&row.folder);
-        if let Some(Row { folder, .. }) = self.rows.iter().find(is_lost).filter(|_| !adds_a_key) {
+            |row: &&Row| !["failed", "unfinished"].contains(&&*row.status) && !kept.contains(&*row.folder);
+        if let Some(Row { folder, .. }) = self.rows.iter().find(is_lost) {
             let what = format!(
                 "the tables of another release of warpsim, whose run {} is not among this command's",
                 folder.display()
@@ -101,6 +113,7 @@ impl StoredSweep {
                 directory::write_first(&copy, name, |file| file.write_all(&contents))?;
             }
         }
+        display::warn(&format!("The tables of another release of warpsim are kept in {}.", copy.display()));
         Ok(())
     }
 }

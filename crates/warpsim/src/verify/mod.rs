@@ -54,6 +54,9 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
         let (help, folder) = ("run it again to compute them afresh", out.display());
         return Err(Failure::Other(miette!(help = help, "{folder} lacks files of its last commit")));
     }
+    if let Some((time, file)) = stores.lost_kept_checkpoint().while_("checking the checkpoints")? {
+        return Err(Failure::Other(miette!("the kept checkpoint at {time} lacks files: {file} is missing")));
+    }
     if let Some(count) = arguments.windows {
         let jobs = arguments.jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
         let run = windows::Run { out, job: &job, simulation: &simulation, stores, has_result, partial };

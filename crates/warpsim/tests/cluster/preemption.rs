@@ -172,15 +172,3 @@ fn a_signal_brings_a_checkpoint_on_a_terminal_that_fills_up_in_the_middle_of_a_w
     assert_eq!(run.wait().unwrap().code(), Some(1));
     assert!(String::from_utf8_lossy(&said).contains("stopped by a signal, with a checkpoint at"));
 }
-
-/// Expected to fail: `--sequential` catches no signal.
-#[test]
-#[should_panic(expected = "it died at the signal")]
-fn a_sequential_run_commits_its_work_at_sigterm() {
-    let mut site = Site::new(Wiring::loopback(1));
-    site.is_paced = false;
-    site.run(&["--sequential", "--set", "traffic.0.messages=100000000"]);
-    site.await_line("started", |_| true);
-    signal(&site.pid(0), Signal::TERM);
-    assert_eq!(site.await_exit(0), Some(1), "it died at the signal");
-}

@@ -73,10 +73,10 @@ fn a_shared_folder_that_only_one_machine_still_sees_gives_all_its_hosts_files() 
     assert!(site.logged_start(0) >= committed);
 }
 
-/// Expected to fail: a clone of a whole disk keeps its inodes' numbers, so it is taken for the original.
+/// Expected to fail: a clone that has its original's serial number too, or none, is taken for the original.
 #[test]
 #[should_panic(expected = "its checkpoint was removed")]
-fn a_clone_of_a_disk_leaves_the_originals_last_checkpoint_in_the_store() {
+fn a_clone_that_nothing_tells_from_its_original_leaves_its_last_checkpoint_in_the_store() {
     let mut site = Site::new(Wiring::loopback(1));
     assert_eq!(run(&mut site, 0, "--until 10us"), Some(0));
     // The copy stands for the original, which is stopped.

@@ -79,13 +79,25 @@ fn run_alone(site: &mut Site, until: &str) {
     assert_eq!(site.await_exit(0), Some(0));
 }
 
-/// Expected to fail: only a piece's writer keeps a spare, so none is made again after its disk is lost.
 #[test]
-#[should_panic(expected = "a piece has no spare")]
 fn pieces_that_a_run_takes_over_from_its_store_get_spares() {
     let mut site = Site::new(Wiring::loopback(1));
     run_alone(&mut site, "10us");
     fs::remove_dir_all(site.disk(0)).unwrap();
     run_alone(&mut site, "20us");
     assert!(pieces_in(&site.disk(0)).len() == pieces_in(&site.path("store")).len(), "a piece has no spare");
+    pieces_in(&site.path("store")).iter().for_each(|piece| fs::remove_file(piece).unwrap());
+    run_alone(&mut site, "30us");
+    assert!(!site.has_recomputed());
+}
+
+#[test]
+fn a_damaged_spare_is_replaced_from_the_store() {
+    let mut site = Site::new(Wiring::loopback(1));
+    run_alone(&mut site, "10us");
+    let spare = pieces_in(&site.disk(0)).remove(0);
+    let sound = fs::read(&spare).ok();
+    flip_a_bit(&spare);
+    run_alone(&mut site, "20us");
+    assert!(fs::read(&spare).ok() == sound);
 }

@@ -140,7 +140,7 @@ impl Drop for Desk {
     }
 }
 
-fn lines_of(kind: &str, text: &str) -> Vec<Value> {
+pub fn lines_of(kind: &str, text: &str) -> Vec<Value> {
     let lines = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
     lines.filter(|line| line["type"] == kind).collect()
 }

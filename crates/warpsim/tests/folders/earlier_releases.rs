@@ -197,3 +197,17 @@ fn a_key_can_be_added_to_a_sweep_of_an_earlier_release() {
     desk.call(&format!("{SWEEP} --seeds 2 --vary routing.kind=minimal,spray")).ends_with(0, "");
     desk.shell("cmp before sweep/earlier-tables-*/results.csv");
 }
+
+#[test]
+fn a_sweep_of_an_earlier_release_loses_no_row_as_it_gains_a_key() {
+    for desk in ["0.1.0", "0.2.0"].map(desk_of) {
+        for fewer in ["traffic.0.load=0.2 --seeds 1", "traffic.0.load=0.3 --seeds 2"] {
+            look(
+                &desk,
+                &format!("sweep design.toml --vary routing.kind=minimal,spray --vary {fewer}"),
+                "sweep",
+            )
+            .ends_with(2, "another folder");
+        }
+    }
+}

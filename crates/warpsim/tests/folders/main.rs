@@ -3,6 +3,7 @@
 #[path = "../another_build/mod.rs"]
 mod another_build;
 mod bad_paths;
+mod cloned_disks;
 mod desk;
 mod earlier_releases;
 mod expectations;

@@ -230,3 +230,13 @@ fn a_launch_in_a_copy_of_hard_links_leaves_the_originals_hosts_alone() {
     let [_, original] = launch_in_a_linked_copy();
     original.ends_with(0, "");
 }
+
+#[test]
+fn a_copy_of_hard_links_can_be_run_while_its_original_is() {
+    let desk = Desk::new();
+    desk.write("pause_file", "10us");
+    let original = desk.start("run design.toml --json --workers 1 --out out --pause-file pause_file");
+    original.await_line("started");
+    desk.shell("mkdir copy; ln out/job.json out/.lock copy");
+    desk.run("--workers 1 --out copy");
+}

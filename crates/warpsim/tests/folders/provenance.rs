@@ -140,3 +140,12 @@ fn a_report_warns_of_another_runs_tables_or_summary() {
         desk.call(&format!("report with-{name}")).ends_with(0, "may be another run's");
     }
 }
+
+#[test]
+fn a_sweeps_report_draws_no_run_that_was_put_in_the_place_of_its_own() {
+    let desk = Desk::new();
+    desk.call("sweep design.toml --seeds 1 --workers 1 --out out").ends_with(0, "");
+    desk.run("--set seed=7 --sequential --out other");
+    desk.shell("set out/runs/*; rm -r $1; mv other $1");
+    desk.call("report out").ends_with(2, "is not the run that its sweep made");
+}

@@ -6,8 +6,9 @@ use std::process::Command;
 use rustix::fs::{FlockOperation, fcntl_lock};
 
 use crate::desk::{Desk, WARPSIM};
+use crate::other_users::has_root;
 
-pub const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders/refused_locks.c");
+const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders/refused_locks.c");
 
 #[test]
 fn a_run_that_may_lock_no_file_does_not_make_new_ones_for_ever() {
@@ -72,4 +73,28 @@ fn assert_readers_let_no_second_run_in(desk: Desk, warpsim: impl Fn() -> Command
     assert!(second.stderr.contains("another warpsim is running"), "{}", second.stderr);
     desk.shell("rm pause_file");
     first.finish().ends_with(0, "");
+}
+
+/// Neither run can see the other's processes, as on two machines.
+#[test]
+fn without_locks_a_run_on_another_machine_is_refused_until_the_first_is_killed() {
+    if !has_root() {
+        return;
+    }
+    let desk = Desk::new();
+    desk.shell(&format!("cc -shared -fPIC -DERROR=ENOLCK '{SOURCE}' -o refused-locks.so"));
+    let start = |flags: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["--pid", "--kill-child", "--mount-proc", WARPSIM]);
+        command.env("LD_PRELOAD", desk.path("refused-locks.so"));
+        desk.spawn(command, &format!("run design.toml --json {flags}"))
+    };
+    desk.write("pause_file", "10us");
+    let first = start("--workers 1 --out out --pause-file pause_file");
+    first.await_line("started");
+    start("--sequential --out out").finish().ends_with(2, "another warpsim is running");
+    desk.shell("mkdir copy; cp out/job.json out/.lock* copy");
+    start("--sequential --out copy").finish().ends_with(0, "");
+    drop(first);
+    start("--workers 1 --out out").finish().ends_with(0, "");
 }

@@ -1,6 +1,55 @@
 //! A sequential run's `commit` lines promise what any other's do.
 
-use crate::desk::Desk;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::desk::{Desk, Finished};
+
+/// Sends a signal to a sequential run that would take hours. Returns it and the time that it says it has saved.
+fn interrupt(desk: &Desk, signal: Signal) -> (Finished, u64) {
+    let run = desk.start(&format!("run design.toml --json {ENDLESS} --sequential --out out"));
+    run.await_line("started");
+    kill_process(Pid::from_child(&run.child), signal).unwrap();
+    let run = run.finish().ends_with(1, "with a checkpoint at");
+    let saved = picoseconds(&run, "preempted")[0];
+    assert_eq!(picoseconds(&run, "commit"), [saved]);
+    (run, saved)
+}
+
+const ENDLESS: &str = "--set traffic.0.messages=100000000 --set output.records=['events']";
+
+fn picoseconds(run: &Finished, kind: &str) -> Vec<u64> {
+    crate::desk::lines_of(kind, &run.stdout).iter().map(|line| line["time_ps"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn a_sequential_run_commits_its_work_at_a_signal_and_either_engine_resumes_from_there() {
+    let (desk, mut saved) = (Desk::new(), Vec::new());
+    for signal in [Signal::TERM, Signal::INT, Signal::USR1] {
+        let (run, time) = interrupt(&desk, signal);
+        assert_eq!(picoseconds(&run, "resumed").last(), saved.last());
+        saved.push(time);
+    }
+    desk.shell(
+        "cp -r out parallel; cp -r out damaged; set damaged/hosts/0/*/checkpoints/*; [ $# = 2 ]; echo >$2",
+    );
+    let flags = format!("{ENDLESS} --until {}ps", saved[2] + 5_000_000);
+    desk.run(&format!("{flags} --sequential --out right"));
+    for (engine, out) in [("--sequential", "out"), ("--workers 2", "parallel"), ("--sequential", "damaged")] {
+        assert_eq!(
+            picoseconds(&desk.run(&format!("{flags} {engine} --out {out}")), "resumed").first(),
+            (out != "damaged").then_some(&saved[2])
+        );
+        assert_eq!(desk.read(&format!("{out}/partial.json")), desk.read("right/partial.json"));
+        assert!(desk.files(&format!("{out}/tables")) == desk.files("right/tables"));
+    }
+}
+
+#[test]
+fn a_sequential_run_loads_no_checkpoint_of_the_parallel_engine() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --out out --until 10us");
+    assert!(desk.run("--sequential --out out").times("resumed").is_empty());
+}
 
 #[test]
 fn what_a_sequential_run_commits_is_saved() {

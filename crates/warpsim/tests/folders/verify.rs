@@ -144,3 +144,21 @@ fn a_sequential_runs_last_checkpoint_must_be_whole() {
     desk.shell("rm out/hosts/0/*/checkpoints/*30000000-*");
     desk.call("verify out").ends_with(1, "lacks files");
 }
+
+#[test]
+fn verify_misses_the_file_or_the_record_of_an_earlier_kept_checkpoint() {
+    for (run, store) in
+        [("--sequential", ""), ("--workers 2 --hosts 2", ""), ("--workers 1", "--store store")]
+    {
+        let desk = Desk::new();
+        desk.run(&format!("{run} {store} --keep-checkpoints --checkpoint-at 3us,6us --out out"));
+        for part in ["checkpoints", "commits"] {
+            desk.call(&format!("verify out --windows 99 {store}")).ends_with(0, "");
+            desk.shell(&format!("tar cf lost.tar --remove-files $(find . -path '*/{part}/*0003000000-*')"));
+            for flags in ["--windows 99"].into_iter().chain(store.is_empty().then_some("")) {
+                desk.call(&format!("verify out {store} {flags}")).ends_with(1, "the kept checkpoint at 3us");
+            }
+            desk.shell("tar xf lost.tar");
+        }
+    }
+}

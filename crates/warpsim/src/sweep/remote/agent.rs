@@ -21,8 +21,8 @@ use super::protocol::{BEAT, Ending, Files, Order, Report};
 use crate::directory::{self, PARTIAL};
 use crate::failure::{Failure, While};
 use crate::launch::{decode, encode};
+use crate::run_names::is_name_of_a_run;
 use crate::sweep::child::{ChildRun, Run};
-use crate::sweep::point::is_name_of_a_run;
 use crate::sweep::scheduler::{self, Resources};
 
 /// An agent that hears nothing for so many heartbeats has been cut off, and exits. Its runs die with it.

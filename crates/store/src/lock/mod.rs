@@ -1,8 +1,12 @@
 //! Locks that a user who can only read a folder can neither take nor block.
 //!
-//! Every lock is a write lock on a range of a file, which takes the right to write: all of it to be alone, and one byte to
+//! Every lock is a write lock on a [range](ranges) of a file, which takes the right to write: nearly all of it to be alone, and one byte to
 //! share. A reader's lock can still be in the way. Then the next file is used, `NAME.1` and so on, which is new and closed to
 //! others. So whoever gets a lock also looks for a writer in all the other files.
+
+mod beacon;
+mod open_files;
+mod ranges;
 
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
@@ -12,12 +16,10 @@ use std::path::{Path, PathBuf};
 
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
-use nix::libc::{self, c_short, flock, off_t};
 
-use crate::{open_files, own, unless_absent};
-
-/// A range's length, for all from its start on.
-const TO_THE_END: off_t = 0;
+use self::beacon::Beacon;
+use self::ranges::{Request, obstacle};
+use crate::{own, unless_absent};
 
 /// `EACCES` may mean that another process was in the way. If none is seen for more files than this, it is the system that
 /// refuses every lock, as AppArmor may.
@@ -28,19 +30,18 @@ const TRIES: u32 = 4;
 
 /// A lock, which lasts until it is dropped.
 pub struct Lock {
-    _file: File,
+    _beacon: Option<Beacon>,
+    file: File,
     /// Whether it holds against other machines. Not on a file system that has no locks, or can only be read.
     pub is_enforced: bool,
 }
 
-fn range(kind: libc::c_int, l_start: off_t, l_len: off_t) -> flock {
-    flock { l_type: kind as c_short, l_whence: libc::SEEK_SET as c_short, l_start, l_len, l_pid: 0 }
+fn random() -> u32 {
+    RandomState::new().hash_one(()) as u32
 }
 
-/// The kind of lock that is in the way of this one, or `F_UNLCK`.
-fn obstacle(file: &File, mut wanted: flock) -> io::Result<libc::c_int> {
-    fcntl(file, FcntlArg::F_OFD_GETLK(&mut wanted))?;
-    Ok(wanted.l_type.into())
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(".".as_ref())
 }
 
 fn numbered(path: &Path, number: u32) -> PathBuf {
@@ -54,8 +55,8 @@ fn numbered(path: &Path, number: u32) -> PathBuf {
 impl Lock {
     /// Takes the lock at this path, unless it is held. A shared one is held only against those who want it `exclusive`.
     ///
-    /// A copy of hard links has the very file, so its lock would be this one too. Whoever finds such a file idle puts a new
-    /// one in its place.
+    /// A copy of hard links has the very file, and would write in it. Whoever finds such a file idle, or held only for another
+    /// folder, puts a new one in its place.
     pub fn try_take(path: &Path, exclusive: bool) -> io::Result<Option<Self>> {
         if fs::symlink_metadata(path).is_ok_and(|found| found.nlink() > 1)
             && let Ok(Some(idle)) = Self::try_take_as_it_is(path, true, TRIES)
@@ -63,25 +64,28 @@ impl Lock {
         {
             _ = fs::remove_file(path);
         }
-        Self::try_take_as_it_is(path, exclusive, TRIES)
+        let Some(lock) = Self::try_take_as_it_is(path, exclusive, TRIES)? else { return Ok(None) };
+        if lock.is_enforced && !lock.file.metadata().is_ok_and(|file| beacon::locks_locally(file.dev())) {
+            return Ok(Some(lock));
+        }
+        let (folder, name) = (folder_of(path), path.file_name().unwrap_or_default().to_string_lossy());
+        // A process that may not listen, or only read the folder, is not kept out for that.
+        let Ok(beacon) = Beacon::new(folder, &name, exclusive) else { return Ok(Some(lock)) };
+        Ok((!beacon.has_rival(folder, exclusive)?).then_some(Self { _beacon: Some(beacon), ..lock }))
     }
 
     fn try_take_as_it_is(path: &Path, exclusive: bool, tries: u32) -> io::Result<Option<Self>> {
-        // Sharers keep off the first byte, so a lock on that is an exclusive one.
-        let own_byte = (RandomState::new().hash_one(()) >> 2) as off_t + 1;
-        let (wanted, rivals) = match exclusive {
-            true => (range(libc::F_WRLCK, 0, TO_THE_END), range(libc::F_RDLCK, 0, TO_THE_END)),
-            false => (range(libc::F_WRLCK, own_byte, 1), range(libc::F_RDLCK, 0, 1)),
-        };
+        let request = Request::new(fs::metadata(folder_of(path))?.ino(), exclusive);
+        let wanted = request.range;
         let (mut number, mut unexplained) = (0, 0);
         let file = loop {
             let file = own::lock_file(&numbered(path, number))?;
             match fcntl(&file, FcntlArg::F_OFD_SETLK(&wanted)) {
                 Ok(_) => break file,
-                Err(Errno::EAGAIN | Errno::EACCES) if obstacle(&file, rivals)? == libc::F_WRLCK => {
+                Err(Errno::EAGAIN | Errno::EACCES) if request.has_rival(&file)? => {
                     return Ok(None);
                 }
-                // It is a reader, or a writer that has only just let go.
+                // It is a reader, another folder's writer, or one that has only just let go.
                 Err(Errno::EAGAIN | Errno::EACCES)
                     if fcntl(&file, FcntlArg::F_OFD_SETLK(&wanted)).is_ok() =>
                 {
@@ -89,15 +93,15 @@ impl Lock {
                 }
                 // A reader may have gathered any number of files, and must not get a second run let in.
                 Err(Errno::EAGAIN) => number += 1,
-                Err(Errno::EACCES) if obstacle(&file, wanted)? != libc::F_UNLCK => number += 1,
+                Err(Errno::EACCES) if obstacle(&file, wanted)?.is_some() => number += 1,
                 Err(Errno::EACCES) if unexplained < MOST_UNEXPLAINED => {
                     (number, unexplained) = (number + 1, unexplained + 1)
                 }
                 // Whoever can only read the folder disturbs nobody.
-                Err(Errno::EBADF) => return Ok(Some(Self { _file: file, is_enforced: false })),
+                Err(Errno::EBADF) => return Ok(Some(Self { _beacon: None, file, is_enforced: false })),
                 Err(_) => {
                     let is_held = open_files::try_hold(&file, exclusive)?;
-                    return Ok(is_held.then_some(Self { _file: file, is_enforced: false }));
+                    return Ok(is_held.then_some(Self { _beacon: None, file, is_enforced: false }));
                 }
             }
         };
@@ -107,11 +111,11 @@ impl Lock {
         }
         for other in (0..).filter(|&other| other != number) {
             let Some(other) = unless_absent(own::open(&numbered(path, other)))? else { break };
-            if obstacle(&other, rivals)? == libc::F_WRLCK {
+            if request.has_rival(&other)? {
                 return Ok(None);
             }
         }
-        Ok(Some(Self { _file: file, is_enforced: true }))
+        Ok(Some(Self { _beacon: None, file, is_enforced: true }))
     }
 
     /// The name of the lock that a file of this name would be for.
@@ -124,7 +128,27 @@ impl Lock {
 
 #[cfg(test)]
 mod tests {
+    use nix::libc;
+
+    use super::ranges::{TO_THE_END, range};
     use super::*;
+
+    #[test]
+    fn a_folder_that_is_linked_while_it_is_locked_has_a_lock_of_its_own() {
+        for (first, second) in [(false, false), (false, true), (true, false), (true, true)] {
+            let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let [original, copy] = folders.each_ref().map(|folder| folder.path().join(".lock"));
+            let take = |path, exclusive| Lock::try_take(path, exclusive).unwrap();
+            let _original = take(&original, first).unwrap();
+            fs::hard_link(&original, &copy).unwrap();
+            assert!(take(&original, true).is_none());
+            let _copy = take(&copy, second).unwrap();
+            for (path, exclusive) in [(&original, first), (&copy, second)] {
+                assert!(take(path, true).is_none());
+                assert_eq!(take(path, false).is_none(), exclusive);
+            }
+        }
+    }
 
     #[test]
     fn a_copy_of_hard_links_has_a_lock_of_its_own_and_lets_no_rival_in() {

@@ -1,0 +1,94 @@
+//! A sequential run stops at a signal with a checkpoint, and the next goes on from there. It loads no other of its folder's, since a
+//! reference must owe nothing to the parallel engine.
+
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
+use signal_hook::iterator::Signals;
+use signal_hook::low_level::emulate_default_handler;
+use warpsim_catalog::{CheckpointId, Commit};
+use warpsim_cluster::{Folder, saved_name};
+use warpsim_recovery::HostId;
+use warpsim_rows::Sorter;
+use warpsim_runtime::Replay;
+
+use crate::failure::{Failure, While};
+use crate::preemption::{LAST_COMMIT_TIMEOUT, StopSignal, StopSignals};
+use crate::records::Stores;
+use crate::scenario::Scenario;
+use crate::{directory, display, what_if};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const LOADING: &str = "loading the checkpoint";
+
+/// From now on a signal is only noted. The run may never get to look, so it still ends the process: after a minute, at a second
+/// Ctrl-C, or if the run is waiting for a file.
+pub(crate) fn catch(noted: &StopSignals) -> Result<(), Failure> {
+    let (mut signals, noted) =
+        (Signals::new([SIGINT, SIGTERM, SIGUSR1]).while_("catching signals")?, noted.clone());
+    let listen = move || {
+        let Some(first) = signals.forever().next() else { return };
+        let (began, was_waiting, mut received) =
+            (Instant::now(), directory::is_waiting_for_a_file(), vec![first]);
+        while !was_waiting
+            && began.elapsed() < LAST_COMMIT_TIMEOUT
+            && received.iter().filter(|&&signal| signal == SIGINT).count() < 2
+        {
+            let is_warning = received.iter().all(|&signal| signal == SIGUSR1);
+            noted.record(if is_warning { StopSignal::Warning } else { StopSignal::Termination });
+            thread::sleep(POLL_INTERVAL);
+            received.extend(signals.pending());
+        }
+        _ = emulate_default_handler(first);
+    };
+    warpsim_runtime::start_thread(thread::Builder::new().stack_size(64 << 10), listen)
+        .while_("catching signals")
+}
+
+/// Where a signal stopped the last sequential run.
+pub(crate) struct Interruption<'a> {
+    pub commit: Commit,
+    pub replay: Box<dyn Replay + 'a>,
+    pub rows: Sorter,
+}
+
+impl<'a> Interruption<'a> {
+    /// The latest that can be loaded.
+    pub fn find(out: &Path, scenario: &'a Scenario) -> Result<Option<Self>, Failure> {
+        let folder = Folder::of(out, HostId(0)).join(saved_name(&scenario.job));
+        if Stores::of_run(out, &scenario.job, None)?.interruptions().while_(LOADING)?.is_empty() {
+            return Ok(None);
+        }
+        let stores = Stores::in_folder(&folder)?;
+        let noted = stores.interruptions().while_(LOADING)?;
+        let files = stores.listing().while_(LOADING)?.into_iter().rev();
+        Ok(files.filter(|file| noted.contains(&file.checkpoint)).find_map(|file| {
+            let warn = |failure: &Failure| {
+                display::warn(&format!(
+                    "The checkpoint at {} is passed over: {failure}",
+                    file.checkpoint.time
+                ))
+            };
+            Self::load(&stores, file.checkpoint, out, scenario).inspect_err(warn).ok()
+        }))
+    }
+
+    fn load(
+        stores: &Stores,
+        checkpoint: CheckpointId,
+        out: &Path,
+        scenario: &'a Scenario,
+    ) -> Result<Self, Failure> {
+        let commit = stores.commit(checkpoint).while_(LOADING)?;
+        let mut rows = Sorter::new(scenario.simulation.tables(), out).while_(LOADING)?;
+        for piece in what_if::pieces_of(&commit) {
+            rows.add_piece(stores.get(piece).while_(LOADING)?.rows().while_(LOADING)?).while_(LOADING)?;
+        }
+        let files: Vec<_> = stores.files_of(checkpoint).and_then(Iterator::collect).while_(LOADING)?;
+        let replay =
+            scenario.simulation.resume(&what_if::checkpoint_in(&files, checkpoint.time)?).while_(LOADING)?;
+        Ok(Self { commit, replay, rows })
+    }
+}

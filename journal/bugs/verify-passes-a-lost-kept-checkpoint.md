@@ -1,0 +1,11 @@
+# `verify` passed a run that had lost a kept checkpoint
+
+**How it showed.** A lead from an independent test of the operator's tools. With the file or the record of an earlier kept checkpoint removed, `verify` said that all matched, and `--windows` only made one window longer.
+
+**Cause.** It checked what it found, and what the last commit needed. A host has only some of a checkpoint's files, so a listing does not show that one is gone.
+
+**Fix.** After recording a kept checkpoint, a disk or a store notes which of its files it has. `verify` wants those and the record, unless that time has been taken again.
+
+**Test.** `verify_misses_the_file_or_the_record_of_an_earlier_kept_checkpoint`.
+
+**Cost.** Two listings and a sync for each kept checkpoint. Whoever removes one on purpose must remove its note in `kept/` too.
