@@ -9,3 +9,5 @@
 **Test.** `empty_variables_count_as_unset_and_a_wrong_password_ends_the_run` and `a_server_may_sign_its_own_certificate_and_a_user_may_have_one_of_version_1`, against a real etcd.
 
 **Cost.** A run with a wrong password used to finish without commits, and is now refused. A server's own certificate of version 1 is still not taken.
+
+A server's certificate of X.509 version 1 can't hold the server's names, so it stays refused. The advice was to check `ETCDCTL_CACERT`, and now names the cause: `a_server_whose_certificate_is_of_version_1_is_refused_for_that`.

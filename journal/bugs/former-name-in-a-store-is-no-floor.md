@@ -13,3 +13,8 @@
 **Still open.** A clone of a whole disk prunes the original's checkpoints, and a run that has lost its disk leaves some behind. Each is an expected failure in that file, and neither was attempted.
 
 **Checked independently.** A leader with an empty disk looked for no former ids, so commits waited for good. Every leader now looks: `a_run_under_a_new_name_commits_though_its_leader_has_an_empty_disk`.
+
+**Checked independently.** The search for the former name went by the leader's own disk. With a new machine listed first, 2 s of errors from S3 stopped commits for good, and `--checkpoint-at` sent the run back to zero.
+Now a leader that hears of another id from any host has the store searched again, with all such ids and the hosts' last commit. Test: `a_leader_with_an_empty_disk_waits_for_the_former_part_that_another_host_remembers`.
+
+A start lists every part of its scenario and build, since any may have the best checkpoint. It now lists sixteen at once, and reads no records in those that have nothing later than its own. That was not timed.

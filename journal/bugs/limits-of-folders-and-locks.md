@@ -14,7 +14,8 @@ Tests: `a_copy_of_hard_links_can_be_run_while_its_original_is` and `a_folder_tha
 ## A result without a table (no fix is possible with these files)
 
 A table is removed after the run's last look, and the run is killed after it renames `result.json` and before it puts the table back. No system call renames one file on condition that another exists,
-so some instant lies between the last look and the rename. The folder is then byte for byte what it would be had the table been removed an instant after the rename, which no program can prevent. `verify` reports it.
+so some instant lies between the last look and the rename. The folder is then byte for byte what it would be had the table been removed an instant after the rename, which no program can prevent. `verify` reports it, and `--sequential` makes the table again.
+Renaming a whole folder would be one step, but the tables could then be removed from that folder just before it. And whatever a run might check later, it is dead by then.
 The other case on record, of a folder that is replaced and claimed in that instant, was not tried again.
 
 ## A second run where locks don't reach (fixed, if the machines can reach each other)

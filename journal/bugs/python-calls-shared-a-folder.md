@@ -8,6 +8,6 @@
 
 **Fix.** It has them if checkpoints are kept, and `--check-handlers` too.
 
-**Test.** `test_calls_that_keep_other_checkpoints_get_other_folders`.
+**Test.** `test_calls_that_keep_other_checkpoints_get_other_folders`. It fails with the package and the program of 0.2.0.
 
 **Cost.** None.

@@ -9,3 +9,5 @@
 **Test.** `a_sweeps_report_draws_no_run_that_was_put_in_the_place_of_its_own` and `a_sweep_of_an_earlier_release_loses_no_row_as_it_gains_a_key`.
 
 **Cost.** `report` reads each `job.json` once more.
+
+**Checked independently.** When a stored sweep gained seeds, its rows of status `bug` got the new model's version. They now have their own job's: `a_stored_run_that_met_a_bug_keeps_its_models_version_when_seeds_are_added`.

@@ -43,3 +43,8 @@ The others published too, with host 3 in its place. The test allows for a reliev
 
 **A pause that came too late.** `the_others_keep_to_their_memory_while_one_worker_is_paused` once found its worker gone when it came to continue it. The run takes 0.4 s, so by all appearances it had ended as the signal came.
 It is now on a leash until the worker is paused. Its workload, its pause and its limits are the same.
+
+## Searches in the suite `folders`
+
+Four of them passed the deadline of 240 s beside other suites. Such a search is 23 runs, one after another, and 5 s of user time. With a compiler on the same four cores it took 20 to 30 s.
+The deadline is there to catch a hang, so it now holds for each load that a search prints, up to twenty of them. Other commands have it as before.

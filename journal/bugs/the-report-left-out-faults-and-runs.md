@@ -8,6 +8,6 @@
 
 **Fix.** The verdicts count every run, and name those that were not judged. The window is the result's unless the scenario gives its times. Names and numbers have one reader. `explain` reads `Network::outages`. The marks of faults still come from the scenario, which alone has their labels.
 
-**Test.** `folders/report_marks.rs`, and `test_a_run_that_met_a_bug_counts_in_a_sweeps_verdicts`.
+**Test.** `folders/report_marks.rs`, and `test_a_run_that_met_a_bug_counts_in_a_sweeps_verdicts`, which fails with the program of 0.2.0.
 
 **Cost.** None.

@@ -8,6 +8,8 @@
 
 **Test.** `a_lone_host_replaces_a_worker_that_a_debugger_has_stopped`, which needs root.
 
-**Cost.** To debug a worker, raise `--pause-limit`, or use `--sequential`. A worker that waits for a disk without end is still not named on a lone host.
+**Cost.** To debug a worker, raise `--pause-limit`, or use `--sequential`.
 
 **Likewise for etcd.** Found by an independent tester. A member that a debugger held could not be reaped, so its host never started another. It is now left to a thread of its own after 5 s. The test is `so_is_one_that_a_debugger_keeps_from_being_reaped`, which needs root.
+
+**A worker that waits for a disk** is named after 5 s. It can't be killed in that state, so the host waits. Test: `a_lone_host_names_a_worker_that_waits_for_a_disk`.

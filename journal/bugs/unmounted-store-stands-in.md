@@ -15,3 +15,6 @@ and the exception for a disk with no record let another tester take a commit bac
 **Cost.** A run's part of a store has a folder `hosts-files`. If a store is wiped and its hosts are not started again, the next hosts file waits for their machines, as with no store.
 
 **What is left.** A bucket is known by its name alone. One that has been emptied, and a store that is put back from a backup of the same hosts file, count as disks that have come back old.
+
+**A first start.** A lone host with an empty disk remembers no store, and took a bare mount point for an empty one. It now fails if the store would be made in an empty folder that `/etc/fstab` lists, and that has nothing mounted on it:
+`a_first_start_does_not_take_a_bare_mount_point_for_an_empty_store`. A folder that is mounted by hand, or by a unit of systemd, is not known to be a mount point.

@@ -9,3 +9,5 @@
 **Test.** `verify_misses_the_file_or_the_record_of_an_earlier_kept_checkpoint`.
 
 **Cost.** Two listings and a sync for each kept checkpoint. Whoever removes one on purpose must remove its note in `kept/` too.
+
+**The same elsewhere.** An independent test found that `verify` did not look at the checkpoint that a launcher had gathered. It now checks that too, and replays windows from it: `verify_checks_the_checkpoint_that_a_launcher_has_gathered`.

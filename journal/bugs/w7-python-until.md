@@ -12,3 +12,5 @@
 **Cost.** With no `out`, a later `until` starts from zero. With one `out` it goes on, as before.
 
 **Checked independently.** `until` as an argument and in both forms of `flags`, in falling order and after a whole run. Nothing broke.
+
+The two cases of `test_until_warns_if_its_folder_is_past_that_time` that have an exponent fail with the package and the program of 0.2.0.

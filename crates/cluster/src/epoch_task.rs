@@ -293,15 +293,21 @@ impl Work {
         let Self { context, plan, subtasks, workers: Some(workers), .. } = self else {
             unreachable!("they have started")
         };
-        let (mut diagnostic, mut paused) = (None, Duration::ZERO);
+        let (mut diagnostic, mut paused, mut stuck) = (None, Duration::ZERO, None);
         let mut watchdog = tokio::time::interval(WATCHDOG_INTERVAL);
         watchdog.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 () = checkpoint_wanted.notified() => workers.request_checkpoint(),
-                _ = watchdog.tick() => if let Some(failure) = workers.check_workers(context.settings.limits) {
-                    return Err(diagnose(context, plan, failure));
-                },
+                _ = watchdog.tick() => {
+                    if let Some(failure) = workers.check_workers(context.settings.limits) {
+                        return Err(diagnose(context, plan, failure));
+                    }
+                    let was_stuck = std::mem::replace(&mut stuck, workers.waiting_for_disk(timeouts::WAIT_NOTICE));
+                    if let (None, Some(pid)) = (was_stuck, stuck) {
+                        context.notice(format!("the worker of {} with pid {pid} is waiting for a disk", context.me));
+                    }
+                }
                 Some(ended) = subtasks.join_next() => ended.map_err(|panic| Failure::Crashed(panic.to_string()))??,
                 Some(item) = events.recv() => match item {
                     PoolEvent::Progress(_) if !*is_reported.borrow() => {}

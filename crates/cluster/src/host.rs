@@ -13,13 +13,13 @@ use warpsim_store::held;
 use warpsim_transport::Hosts;
 
 use crate::authority::{Etcd, MemoryFile, note_copied, refuse_latecomer};
-use crate::context::{ConfirmClaim, Context, Event, named};
+use crate::context::{ConfirmClaim, Context, Event, StoreHealth, named};
 use crate::epoch_task::EpochTask;
 use crate::net::peers::{Listener, Peers};
 use crate::publishing::distribution;
 use crate::publishing::results::Collector;
 use crate::roster::{lines_of, roster_of};
-use crate::storage::shared_store::open_store;
+use crate::storage::shared_store::{check_settings, open_store};
 use crate::storage::{disk_probe, disk_queue, scrub};
 use crate::{
     Completion, Edits, Error, Folder, Outcome, Place, Publisher, Settings, Source, Status, StatusEvent,
@@ -169,11 +169,16 @@ impl Host {
         let all_runs = settings.store.as_ref().map(|url| open_store(url, &settings.job)).transpose()?;
         let notify =
             |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)), None);
+        let shared = settings.own_store()?;
+        let mut store_health = StoreHealth::default();
+        if let Some(bucket) = shared.as_ref().filter(|store| store.is_bucket()) {
+            store_health.has_ever_worked =
+                tokio::runtime::Handle::current().block_on(check_settings(bucket, notify))?.into();
+        }
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
         let etcd = (!settings.etcd.is_empty()).then(|| Etcd::new(settings).map(Arc::new)).transpose()?;
         let mut config = settings.config(place, &**simulation);
         config.machine_id = listener.as_ref().and_then(|listener| listener.network.machine_id());
-        let shared = settings.own_store()?;
         let memory = MemoryFile::recall(&settings.out, &job, &mut config, notify)?;
         // A launcher that knows of a later commit has looked at its own folder.
         let until = config.until.filter(|&until| place.launch.is_none_or(|launch| launch.floor <= until));
@@ -193,7 +198,7 @@ impl Host {
             memory,
             shared,
             all_runs,
-            store_health: Default::default(),
+            store_health,
             hangs: Default::default(),
             scrub: Default::default(),
             network: listener.as_ref().map(|listener| listener.network.clone()),
@@ -357,7 +362,7 @@ impl Supervisor {
     fn perform(&mut self, action: Action, decided: Instant) -> Result<(), Error> {
         match action {
             Action::ListDisk(_)
-            | Action::ListStore(_)
+            | Action::ListStore(..)
             | Action::MarkStore(_)
             | Action::Record(_)
             | Action::Prune(_)

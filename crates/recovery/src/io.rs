@@ -1,6 +1,6 @@
 //! What a [`Node`](crate::Node) is told by its host, and what it asks of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -85,8 +85,9 @@ pub enum Action {
     Adopt(Arc<Roster>),
     /// List this host's disk.
     ListDisk(EpochId),
-    /// List the shared store, and draw an id for the run there if it has none.
-    ListStore(EpochId),
+    /// List the shared store, and draw an id for the run there if it has none. If the run has had other names, first
+    /// look for those again.
+    ListStore(EpochId, Option<FormerNames>),
     /// Sync this mark to the shared store, then list the marks there, and remove the earlier ones.
     MarkStore(Mark),
     /// Load the plan's origin, make up its lost copies, and start the workers, if this host has any.
@@ -114,4 +115,13 @@ pub enum Action {
     End(Ending),
     /// Nothing is left to do.
     Exit,
+}
+
+/// What disks remember of a run's past in a shared store.
+#[derive(Clone, Debug)]
+pub struct FormerNames {
+    /// The ids that it has had there.
+    pub ids: BTreeSet<RunId>,
+    /// The last commit that they know of.
+    pub floor: Time,
 }

@@ -25,6 +25,7 @@ mod file;
 mod folder;
 pub mod held;
 mod lock;
+mod mount_point;
 mod multipart;
 mod name;
 pub mod own;

@@ -15,6 +15,7 @@ use rustix::process::geteuid;
 
 use crate::error::explain;
 use crate::folder::{entries_of, make_folder_with};
+use crate::mount_point::require_mounted;
 use crate::{Error, Store, name, own};
 
 /// How many hexadecimal digits name a run's part.
@@ -30,6 +31,7 @@ impl SharedStore {
     /// It is in `s3://BUCKET/PATH`, `file:///PATH` or a plain path. S3 is set up by the usual `AWS_*` variables.
     pub fn open(url: &str, job: &str, build: &str) -> Result<Self, Error> {
         Self::open_with(url, job, build, geteuid().as_raw(), |folder| {
+            require_mounted(folder).map_err(|error| explain(folder.display().to_string(), error.into()))?;
             for level in folder.parent().into_iter().chain([folder]) {
                 own::make(level).map_err(|error| explain(level.display().to_string(), error.into()))?;
             }

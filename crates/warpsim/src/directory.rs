@@ -275,6 +275,11 @@ pub(crate) fn publish_after(
     )
 }
 
+/// Where a launcher keeps its copy of a checkpoint.
+pub(crate) fn gathered(out: &Path, job: &warpsim_runtime::Job) -> PathBuf {
+    of_launcher(out).join(warpsim_cluster::saved_name(job)).join("gathered")
+}
+
 /// Says that a file is being waited for, unless the guard is dropped within seconds. A process that works alone can't go
 /// on without it.
 pub(crate) fn warn_if_file_is_slow(file: String) -> impl Sized {

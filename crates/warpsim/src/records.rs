@@ -12,7 +12,7 @@ use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
-use warpsim_store::{DataFile, Entry, Error, FileId, Store};
+use warpsim_store::{DataFile, Entry, Error, FileId, Store, own};
 
 use crate::directory::{self, warn_if_file_is_slow};
 use crate::failure::{Failure, While};
@@ -40,19 +40,12 @@ pub(crate) fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failu
     if Folder::any_has_store(out, job, last.time) {
         return Ok(false);
     }
+    if Folder::has_all_hosts_of(out, job, last.time) {
+        return Ok(stores.lack_last_checkpoint().while_(OPENING)?
+            && stores.last_commit().while_(OPENING)? == Some(last));
+    }
     let given = stores.in_any(async |store| store.holdings(last).await).while_(OPENING)?;
-    let (files, pieces) = (stores.listing().while_(OPENING)?, stores.pieces().while_(OPENING)?);
-    let has_rows =
-        |commit: &Commit| commit.rows.iter().flat_map(|rows| rows.ids()).all(|id| pieces.contains(&id));
-    let is_whole = if Folder::has_all_hosts_of(out, job, last.time) {
-        let whole = stores.whole_checkpoints().while_(OPENING)?;
-        whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit))
-    } else {
-        given.iter().all(|id| match id {
-            FileId::Checkpoint(file) => files.contains(file),
-            FileId::Piece(piece) => pieces.contains(piece),
-        })
-    };
+    let is_whole = given.is_subset(&stores.all_files().while_(OPENING)?);
     // If it has, it may have pruned that one too.
     Ok(!is_whole && stores.last_commit().while_(OPENING)?.is_some_and(|now| now.time == last.time))
 }
@@ -131,6 +124,37 @@ impl Stores {
         Ok(self)
     }
 
+    /// The checkpoint that a launcher has gathered in the folder, if it has finished doing so.
+    pub fn gathered(out: &Path, job: &Job) -> Result<Option<Self>, Failure> {
+        let folder = own::inside(out, directory::gathered("".as_ref(), job));
+        let Some(folder) =
+            folder.ok().filter(|it| Store::last_recorded(it).is_ok_and(|time| time > Time::ZERO))
+        else {
+            return Ok(None);
+        };
+        let stores = vec![Store::existing(&folder).while_(OPENING)?];
+        Ok(Some(Self { stores, launcher: None, requests: Requests::new(runtime()?) }))
+    }
+
+    /// Reads from those too.
+    pub fn add(&mut self, others: Self) {
+        self.stores.extend(others.stores);
+    }
+
+    /// Whether they lack any file or piece of the last commit that they record.
+    pub fn lack_last_checkpoint(&self) -> Result<bool, Error> {
+        // A run that is going on may commit meanwhile, and prune that one.
+        let (last, sound) = (self.last_commit()?.map(|last| last.time), self.times_with_all_files()?);
+        Ok(sound.last().copied() < last && self.last_commit()?.map(|now| now.time) == last)
+    }
+
+    fn times_with_all_files(&self) -> Result<BTreeSet<Time>, Error> {
+        let (whole, pieces) = (self.whole_checkpoints()?, self.pieces()?);
+        let has_rows =
+            |commit: &&Commit| commit.rows.iter().flat_map(|rows| rows.ids()).all(|id| pieces.contains(&id));
+        Ok(whole.iter().map(|(commit, _)| commit).filter(has_rows).map(Commit::time).collect())
+    }
+
     /// Checks every record, checkpoint file and piece against its checksum.
     pub fn audit(&self) -> Result<Commits, Failure> {
         let mut commits = Commits::new();
@@ -206,14 +230,8 @@ impl Stores {
             .iter()
             .map(|store| self.requests.make(store.is_shared(), || store.kept_checkpoints()));
         let notes = Result::<Vec<_>, _>::from_iter(notes)?;
-        let (recorded, whole) = (self.in_any(Store::checkpoints)?, self.whole_checkpoints()?);
-        let mut files = BTreeSet::from_iter(self.listing()?.into_iter().map(FileId::Checkpoint));
-        files.extend(self.pieces()?.into_iter().map(FileId::Piece));
-        let has_rows = |commit: &&Commit| {
-            commit.rows.iter().flat_map(|rows| rows.ids()).all(|id| files.contains(&FileId::Piece(id)))
-        };
-        let sound =
-            BTreeSet::from_iter(whole.iter().map(|(commit, _)| commit).filter(has_rows).map(Commit::time));
+        let (recorded, files, sound) =
+            (self.in_any(Store::checkpoints)?, self.all_files()?, self.times_with_all_files()?);
         for (store, kept) in self.stores.iter().zip(notes) {
             for checkpoint in kept.into_iter().filter(|checkpoint| !sound.contains(&checkpoint.time)) {
                 let given = self.requests.make(store.is_shared(), || store.kept_holdings(checkpoint))?;
@@ -262,6 +280,11 @@ impl Stores {
     /// The pieces that they list.
     pub fn pieces(&self) -> Result<BTreeSet<PieceId>, Error> {
         self.in_any(Store::pieces)
+    }
+
+    fn all_files(&self) -> Result<BTreeSet<FileId>, Error> {
+        let files = self.listing()?.into_iter().map(FileId::Checkpoint);
+        Ok(files.chain(self.pieces()?.into_iter().map(FileId::Piece)).collect())
     }
 
     fn in_any<T: Ord>(

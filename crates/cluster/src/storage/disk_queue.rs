@@ -24,7 +24,7 @@ pub(crate) async fn serve(
     folder: PathBuf,
     mut actions: mpsc::UnboundedReceiver<(Action, bool)>,
 ) {
-    let (context, mut plan, mut all_runs) = (&context, None, context.all_runs.as_ref());
+    let (context, mut plan, mut has_looked) = (&context, None, false);
     let (mut is_complete, mut run, mut renamed) = (false, RunId::default(), BTreeMap::new());
     // A damaged file would be linked again and again, so idle folders are looked into only once.
     let mut may_salvage = context.shared.is_none();
@@ -53,11 +53,15 @@ pub(crate) async fn serve(
                 let listed = context.disk.inventory(notice).await;
                 listed.map_err(|error| context.fail(error)).ok().map(|disk| Input::DiskListed(epoch, disk))
             }
-            (Action::ListStore(epoch), Some(shared)) => {
-                // Other runs are looked at only once, since a recovery must be quick.
-                if let Some(all_runs) = all_runs.take() {
-                    renamed = other_names::ids(context, all_runs).await;
-                    other_names::adopt(context, all_runs, shared, &renamed).await.unwrap_or_else(notice);
+            (Action::ListStore(epoch, former), Some(shared)) => {
+                // Other runs are looked at again only if there is news of the run's past, since a recovery must be quick.
+                let is_first = !std::mem::replace(&mut has_looked, true);
+                let former = former.or_else(|| is_first.then(|| other_names::remembered(context)));
+                if let Some((all_runs, former)) = context.all_runs.as_ref().zip(former) {
+                    renamed.extend(other_names::ids(context, all_runs, &former).await);
+                    other_names::adopt(context, all_runs, shared, (&former, &renamed))
+                        .await
+                        .unwrap_or_else(notice);
                 }
                 let list = async {
                     let own = shared_store::own_ids(context, shared).await?;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, RunId};
 use warpsim_model::Time;
-use warpsim_recovery::AuthorityKind;
+use warpsim_recovery::{AuthorityKind, FormerNames};
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
 use crate::context::{Context, offload};
@@ -15,6 +15,20 @@ use crate::storage::shared_store::{persist, pieces_of};
 
 /// How many of another run's files are copied at once.
 const COPIES_AT_ONCE: usize = 8;
+/// How many parts are listed at once. A store may have thousands, and each listing waits for a round trip.
+const LISTINGS_AT_ONCE: usize = 16;
+
+/// What this host's own disk knows.
+pub(crate) fn remembered(Context { config, .. }: &Context) -> FormerNames {
+    FormerNames {
+        ids: config.memory.run_under(AuthorityKind::Store).into_iter().collect(),
+        floor: config.floor,
+    }
+}
+
+async fn side_by_side<F: Future>(requests: Vec<F>) -> Vec<F::Output> {
+    stream::iter(requests).buffered(LISTINGS_AT_ONCE).collect().await
+}
 
 /// [Repeats](persist) a request if this run `needs` what it had under a former name. Otherwise one try is enough.
 async fn ask_other_part<T, F>(context: &Context, needs: bool, request: impl Fn() -> F) -> Result<T, Error>
@@ -32,16 +46,18 @@ where
 
 /// The ids in all parts that can be read, each with its part's last commit. A run whose disks remember one of them has not lost
 /// its store, and announces nothing below that commit. But a `--run-name` of its own makes it another run from here on.
-pub(crate) async fn ids(context: &Context, all: &SharedStore) -> BTreeMap<RunId, Time> {
-    let (mut ids, mut failed, memory) = (BTreeMap::new(), Vec::new(), &context.config.memory);
-    for part in persist(context, || all.runs()).await.unwrap_or_default() {
-        match ids_in(context, &part).await {
+pub(crate) async fn ids(context: &Context, all: &SharedStore, former: &FormerNames) -> BTreeMap<RunId, Time> {
+    let (mut ids, mut failed) = (BTreeMap::new(), Vec::new());
+    let parts = persist(context, || all.runs()).await.unwrap_or_default();
+    let listings = side_by_side(parts.iter().map(|part| ids_in(context, part)).collect()).await;
+    for (part, listed) in parts.into_iter().zip(listings) {
+        match listed {
             Ok(found) => ids.extend(found),
             Err(_) => failed.push(part),
         }
     }
     for part in failed {
-        let needs = memory.run_under(AuthorityKind::Store).is_some_and(|id| !ids.contains_key(&id));
+        let needs = former.ids.iter().any(|id| !ids.contains_key(id));
         ids.extend(ask_other_part(context, needs, || ids_in(context, &part)).await.unwrap_or_default());
     }
     ids
@@ -58,27 +74,31 @@ pub(crate) async fn adopt(
     context: &Context,
     all: &SharedStore,
     own: &Store,
-    ids: &BTreeMap<RunId, Time>,
+    (names, ids): (&FormerNames, &BTreeMap<RunId, Time>),
 ) -> Result<(), Error> {
-    let former = context.config.memory.run_under(AuthorityKind::Store).and_then(|id| ids.get(&id).copied());
-    let floor = context.config.floor.max(former.unwrap_or_default());
+    let former = names.ids.iter().filter_map(|id| ids.get(id).copied()).max();
+    let floor = names.floor.max(former.unwrap_or_default());
     let recorded = persist(context, || own.checkpoints()).await?.last().map_or(Time::ZERO, |last| last.time);
     let (cuts, passed) = (&context.settings.options.cut_at, recorded.max(floor));
     let next_cut = cuts.iter().copied().filter(|&cut| cut > passed).min().unwrap_or(Time::MAX);
     let is_of_use = |commit: &Commit| {
         recorded < commit.time()
             && commit.time() < next_cut
-            && commit.time() <= context.config.until.unwrap_or(Time::MAX).max(context.config.floor)
+            && commit.time() <= context.config.until.unwrap_or(Time::MAX).max(names.floor)
     };
     let mut offers = Vec::new();
     let others = persist(context, || all.runs()).await?;
     // Another user could have forged theirs.
-    for other in offload(move || Vec::from_iter(others.into_iter().filter(Store::is_own))).await {
-        let needs =
-            offers.iter().map(|(_, commit, _): &(_, Commit, _)| commit.time()).fold(recorded, Time::max)
-                < floor
-                && former.is_some();
-        match ask_other_part(context, needs, || other.inventory(drop)).await {
+    let others = offload(move || Vec::from_iter(others.into_iter().filter(Store::is_own))).await;
+    let inventories =
+        side_by_side(others.iter().map(|other| inventory_past(other, recorded)).collect()).await;
+    for (other, mut inventory) in others.into_iter().zip(inventories) {
+        let best =
+            offers.iter().map(|(_, commit, _): &(_, Commit, _)| commit.time()).fold(recorded, Time::max);
+        if inventory.is_err() && best < floor && former.is_some() {
+            inventory = ask_other_part(context, true, || other.inventory(drop)).await;
+        }
+        match inventory {
             Ok(Inventory { files, commits, .. }) => {
                 for commit in commits.into_iter().filter(is_of_use) {
                     let its =
@@ -99,6 +119,12 @@ pub(crate) async fn adopt(
         }
     }
     Ok(())
+}
+
+/// It is empty, at the cost of one listing, if the part has no checkpoint later than this.
+async fn inventory_past(part: &Store, time: Time) -> Result<Inventory, Error> {
+    let has_later = part.checkpoint_files().await?.last().is_some_and(|file| file.checkpoint.time > time);
+    if has_later { part.inventory(drop).await } else { Ok(Inventory::default()) }
 }
 
 /// The record is written last, so a copy that is cut short counts for nothing.

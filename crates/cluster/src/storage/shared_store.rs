@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use warpsim_catalog::{Commit, PieceId, PieceRange, RunId};
 use warpsim_recovery::{Failure, Input, Mark, Marks, Plan, timeouts};
 use warpsim_runtime::Job;
@@ -42,6 +42,23 @@ impl Settings {
     }
 }
 
+fn blame_setting(error: &Error) -> Option<crate::Error> {
+    error.wrong_setting().map(|setting| crate::Error::BadInput(format!("check {setting}: {error}")))
+}
+
+/// Fails if a bucket refuses this host's settings. It asks before it joins the others, since each exit from their epoch costs a
+/// recovery, and a launcher starts it again and again. Returns whether the bucket has answered, so that later refusals are waited out.
+pub(crate) async fn check_settings(store: &Store, notify: impl Fn(String)) -> Result<bool, crate::Error> {
+    let is_set = |variable| std::env::var_os(variable).is_some_and(|value| !value.is_empty());
+    if is_set("AWS_PROFILE") && !is_set("AWS_ACCESS_KEY_ID") {
+        notify("AWS_PROFILE is not read: to use its keys, run `eval $(aws configure export-credentials --format env)`".into());
+    }
+    match timeout(timeouts::WAIT_NOTICE, store.run_ids()).await {
+        Ok(Err(error)) => blame_setting(&error).map_or(Ok(false), Err),
+        answer => Ok(answer.is_ok()),
+    }
+}
+
 /// Repeats a request to the store until it is answered, or its outage has lasted too long.
 pub(crate) async fn persist<T, F>(context: &Context, request: impl Fn() -> F) -> Result<T, Error>
 where
@@ -54,9 +71,8 @@ where
         // A store that has never worked is more likely to be wrongly named.
         let has_worked = health.has_ever_worked.fetch_or(answer.is_ok(), Relaxed);
         let limit = if has_worked { timeouts::STORE_OUTAGE } else { timeouts::GIVE_UP };
-        let wrong_setting = answer.as_ref().err().and_then(Error::wrong_setting).filter(|_| !has_worked);
-        if let (Err(error), Some(setting)) = (&answer, wrong_setting) {
-            context.raise(Event::Fatal(crate::Error::BadInput(format!("check {setting}: {error}"))));
+        if let Some(refusal) = answer.as_ref().err().and_then(blame_setting).filter(|_| !has_worked) {
+            context.raise(Event::Fatal(refusal));
             return answer;
         }
         match answer {

@@ -4,7 +4,7 @@
 //! time in the store, and sees that no later one is marked. The answer is a lease. A leader that finds an earlier mark of another
 //! prints no commit until that one's lease is over. A run that has an etcd as well does the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use warpsim_catalog::{CommitDelta, EpochId, RunId};
@@ -13,7 +13,8 @@ use warpsim_model::Time;
 use super::{Authority, AuthorityKind, Heard, Holdup, Latest, Mark, Marks};
 use crate::context::Context;
 use crate::leader::epoch::Epoch;
-use crate::{Action, timeouts};
+use crate::leader::followers::Followers;
+use crate::{Action, FormerNames, timeouts};
 
 /// A leader's dealings with the store.
 pub(crate) struct Store {
@@ -22,6 +23,8 @@ pub(crate) struct Store {
     pub found: BTreeMap<RunId, Time>,
     /// The last commit under any name that the disks remember the run to have had.
     pub under_former_names: Time,
+    /// The former ids that it has had its host look for.
+    sought: BTreeSet<RunId>,
     /// This leader's name.
     name: u64,
     /// The request that is under way, with the real clock and the running time as it was sent.
@@ -56,6 +59,7 @@ impl Store {
             run,
             found,
             under_former_names: Time::ZERO,
+            sought: BTreeSet::new(),
             name,
             asking,
             answered,
@@ -64,6 +68,16 @@ impl Store {
             others_end,
             next_mark,
         }
+    }
+
+    /// The other ids that hosts remember the run to have had, if any is news. The leader's own disk may know of none.
+    pub fn names_to_seek(&mut self, followers: &Followers) -> Option<FormerNames> {
+        let (statuses, known) = (followers.values().map(|follower| &follower.status), self.sought.len());
+        let ids =
+            statuses.clone().filter_map(|status| status.knowledge.memory.run_under(AuthorityKind::Store));
+        self.sought.extend(ids.filter(|&id| id != self.run));
+        let floor = || statuses.map(|status| status.floor).max().unwrap_or_default();
+        (self.sought.len() > known).then(|| FormerNames { ids: self.sought.clone(), floor: floor() })
     }
 
     /// The latest time that the store has told of. It may have no record of that commit.

@@ -34,7 +34,7 @@ use crate::sickness::failure_policy::FailurePolicy;
 use crate::sickness::lapses::Lapses;
 use crate::sickness::reach::Answers;
 use crate::sickness::suspects::Suspects;
-use crate::{Config, Ending, HostId, Input, Plan, timeouts};
+use crate::{Action, Config, Ending, HostId, Input, Plan, timeouts};
 
 pub(crate) struct Leader {
     pub followers: Followers,
@@ -197,6 +197,13 @@ impl Leader {
         }
         self.see_hosts_off(is_review, cx);
         let Phase::ViewChange(view) = &mut self.phase else { return self.supervise(is_review, cx) };
+        if cx.config.shared_store
+            && view.store.is_some()
+            && let Some(former) = self.authority.store.names_to_seek(&self.followers)
+        {
+            view.store = None;
+            cx.out.act(Action::ListStore(view.epoch, Some(former)));
+        }
         if !self.evictions.contains(cx.config.me)
             && let Some(plan) =
                 view.advance(&self.followers, &self.evictions, &self.authority, cx).map_err(Ending::Failed)?

@@ -45,7 +45,7 @@ impl ViewChange {
     pub fn new(is_move: bool, Context { now, config, out, .. }: &mut Context) -> Self {
         let epoch = EpochId(out.unique());
         if config.shared_store {
-            out.act(Action::ListStore(epoch));
+            out.act(Action::ListStore(epoch, None));
         }
         let store = (!config.shared_store).then(Inventory::default);
         Self {

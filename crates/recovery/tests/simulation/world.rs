@@ -532,7 +532,7 @@ impl World {
                 self.queue(host, DiskTask::List(epoch, false));
             }
             Action::Adopt(_) => {}
-            Action::ListStore(epoch) => self.queue(host, DiskTask::List(epoch, true)),
+            Action::ListStore(epoch, _) => self.queue(host, DiskTask::List(epoch, true)),
             Action::MarkStore(mark) => self.queue(host, DiskTask::Mark(mark)),
             Action::Start(plan, patience) => self.start_workers(host, plan, patience),
             Action::Stop => self.process(host).unwrap().epoch = None,

@@ -32,6 +32,7 @@ pub struct Watchdog {
     /// When it was first seen stopped, and for how long it had run by then.
     stop: Option<(Instant, Option<Duration>)>,
     sleep: Option<Sleep>,
+    disk_wait: Option<Sleep>,
 }
 
 /// A stretch of time in which a process's main thread has been asleep, and has not run at all.
@@ -49,6 +50,7 @@ struct Sleep {
 struct Sample {
     is_stopped: bool,
     is_asleep: bool,
+    waits_for_disk: bool,
     /// Not wall time, so that a handler is not blamed for a busy or paused machine.
     cpu: Duration,
     resident: u64,
@@ -70,7 +72,8 @@ impl Watchdog {
         if self.stop.is_some_and(|(since, _)| since.elapsed() >= limits.pause) {
             return Some(ProcessFailure::Interfered(format!("its worker with pid {pid} is stopped")));
         }
-        self.note_sleep(pid, now);
+        self.sleep = now.is_asleep.then(|| Sleep::extend(self.sleep, pid, now)).flatten();
+        self.disk_wait = now.waits_for_disk.then(|| Sleep::extend(self.disk_wait, pid, now)).flatten();
         self.call = call.map(|call| self.call.filter(|(last, _)| *last == call).unwrap_or((call, now)));
         let (call, first) = self.call?;
         if now.cpu.saturating_sub(first.cpu) >= limits.handler {
@@ -83,15 +86,9 @@ impl Watchdog {
             .then_some(ProcessFailure::Growing(call))
     }
 
-    fn note_sleep(&mut self, pid: u32, now: Sample) {
-        let times = now.is_asleep.then(|| ran_and_waited(&[pid])).flatten();
-        self.sleep = times.map(|(ran, _)| {
-            let (length, began) = match self.sleep.filter(|sleep| sleep.ran == ran) {
-                Some(sleep) => (sleep.length + sleep.last_seen.elapsed().min(LONGEST_GAP), sleep.cpu[0]),
-                None => (Duration::ZERO, now.cpu),
-            };
-            Sleep { length, last_seen: Instant::now(), ran, cpu: [began, now.cpu] }
-        });
+    /// For how long the process has been waiting for a disk, without running at all.
+    pub(crate) fn disk_wait(&self) -> Duration {
+        self.disk_wait.map_or(Duration::ZERO, |wait| wait.length)
     }
 
     /// Whether the main thread has been asleep for this long, while no other thread was at work for it.
@@ -102,14 +99,25 @@ impl Watchdog {
     }
 }
 
+impl Sleep {
+    fn extend(earlier: Option<Self>, pid: u32, now: Sample) -> Option<Self> {
+        let (ran, _) = ran_and_waited(&[pid])?;
+        let (length, began) = match earlier.filter(|sleep| sleep.ran == ran) {
+            Some(sleep) => (sleep.length + sleep.last_seen.elapsed().min(LONGEST_GAP), sleep.cpu[0]),
+            None => (Duration::ZERO, now.cpu),
+        };
+        Some(Self { length, last_seen: Instant::now(), ran, cpu: [began, now.cpu] })
+    }
+}
+
 impl Sample {
     fn of(pid: u32) -> Option<Self> {
         let stat = procfs::stat(pid)?;
         Some(Self {
             // By a signal, or by a debugger.
             is_stopped: matches!(stat.state, 'T' | 't'),
-            // A wait for a disk has another state.
             is_asleep: stat.state == 'S',
+            waits_for_disk: stat.state == 'D',
             cpu: procfs::from_ticks(stat.utime + stat.stime),
             resident: procfs::resident_bytes(&stat),
         })

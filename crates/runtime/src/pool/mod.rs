@@ -249,6 +249,12 @@ impl WorkerPool {
         })
     }
 
+    /// The pid of a worker that those checks have seen waiting for a disk for this long.
+    pub fn waiting_for_disk(&self, length: Duration) -> Option<u32> {
+        let worker = self.watchdogs.iter().position(|watchdog| watchdog.disk_wait() >= length)?;
+        Some(self.workers[worker].id())
+    }
+
     /// Why the worker that [`PoolEvent::Failed`] named died.
     pub fn cause_of_death(&mut self, worker: usize) -> ProcessFailure {
         // Its socket may close a moment before it exits, and a kill would hide its own reason.

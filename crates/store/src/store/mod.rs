@@ -147,6 +147,11 @@ impl Store {
         !self.trailer.is_empty()
     }
 
+    /// Whether it is in S3.
+    pub fn is_bucket(&self) -> bool {
+        self.folder.is_none()
+    }
+
     /// Whether this user made it. Who may write in a bucket is for its owner to say.
     pub fn is_own(&self) -> bool {
         self.folder.as_deref().is_none_or(|folder| crate::own::open_folder(folder).is_ok())

@@ -85,11 +85,14 @@ fn row(plan: &Plan, point: &Point, status: &Status, metrics: Value) -> Row {
     row.extend(["wall_s", "cpu_s", "workers"].map(|key| (key.into(), metrics[key].clone())));
     let published =
         if let Status::Published(result, assessment) = status { Some((result, assessment)) } else { None };
-    let stored_version = || json!(published.map(|(result, _)| &result[MODEL_VERSION]));
-    let version = if point.is_of_another_release && published.is_some() {
-        stored_version()
-    } else {
-        json!(point.job.version)
+    let version = match status {
+        Status::Published(result, _) if point.is_of_another_release => result[MODEL_VERSION].clone(),
+        Status::Bug(_) if point.is_of_another_release => {
+            // The results of 0.1.0 name no version, and its runs are all of one model.
+            let job: Value = directory::read_json(&plan.path(point).join(directory::JOB)).unwrap_or_default();
+            json!(job.get("release").and(job.get("version")))
+        }
+        _ => json!(point.job.version),
     };
     row.insert(MODEL_VERSION.into(), version);
     let warnings = |part: fn(&Warning) -> &str| Vec::from_iter(status.warnings().iter().map(part));

@@ -38,7 +38,16 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     let job = claim::require_job(out)?;
     claim::require_this_build(out)?;
     let simulation = scenario::rebuild(&job, models)?;
-    let stores = records::Stores::for_reading(out, &job, arguments.store.as_deref())?;
+    let mut stores = records::Stores::for_reading(out, &job, arguments.store.as_deref())?;
+    if let Some(gathered) = records::Stores::gathered(out, &job)? {
+        if gathered.lack_last_checkpoint().while_("checking the checkpoints")? {
+            return Err(Failure::Other(miette!(
+                "the launcher's copy of the checkpoint in {} lacks files",
+                out.display()
+            )));
+        }
+        stores.add(gathered);
+    }
     let mut commits = stores.audit()?;
     let has_result = Publication::look_in(out).while_("looking for a result")?;
     let partial = PartialResult::read(out)?;

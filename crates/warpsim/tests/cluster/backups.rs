@@ -42,3 +42,30 @@ fn no_run_changes_a_folder_of_hard_links_to_its_files() {
         backups.push((backup.clone(), state_of(&backup)));
     }
 }
+
+#[test]
+fn verify_checks_the_checkpoint_that_a_launcher_has_gathered() {
+    if !crate::site::has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(2));
+    site.flags = "--until 10us".into();
+    crate::launcher::launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(0));
+    let verify = |flags: &[&str]| {
+        std::process::Command::new(crate::site::WARPSIM)
+            .arg("verify")
+            .arg(site.disk(0))
+            .args(flags)
+            .output()
+            .unwrap()
+            .status
+            .code()
+    };
+    let file = crate::files::checkpoint_files_in(&site.disk(0).join("launcher")).remove(0);
+    assert_eq!([verify(&[]), verify(&["--windows=1"])], [Some(0); 2]);
+    crate::files::flip_a_bit(&file);
+    assert_eq!(verify(&[]), Some(1));
+    std::fs::remove_file(file).unwrap();
+    assert_eq!(verify(&[]), Some(1));
+}

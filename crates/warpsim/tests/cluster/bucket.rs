@@ -36,10 +36,12 @@ impl Bucket {
         bucket
     }
 
-    /// Gives a command the variables that the AWS CLI would need, and no others.
+    /// Gives a command the variables that the AWS CLI would need.
     pub fn name_to(&self, command: &mut Command) {
         command.env_clear().env("AWS_ENDPOINT_URL", &self.url).env("AWS_REGION", "us-east-1");
         command.env("AWS_ACCESS_KEY_ID", "test").env("AWS_SECRET_ACCESS_KEY", "test");
+        // Whatever a test does to the keys, the machine's own metadata service is not asked for any.
+        command.env("AWS_METADATA_ENDPOINT", &self.url);
     }
 
     pub fn fail(&self, fault: impl FnMut(&str) -> Option<(u16, &'static str)> + Send + 'static) {

@@ -247,3 +247,21 @@ fn a_host_whose_disk_hangs_as_it_reads_the_scenario_says_so() {
     start(&mut site, &[0], "read", "scenario.toml");
     site.wait_until("it says so", |site| site.stderr().contains("to be read").then_some(()));
 }
+
+#[test]
+fn a_lone_host_names_a_worker_that_waits_for_a_disk() {
+    let (mut site, mut command) = (Site::new(Wiring::loopback(1)), Command::new(WARPSIM));
+    let (source, [library, wait]) = (
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/disk_wait.c"),
+        ["wait.so", "wait"].map(|name| site.path(name)),
+    );
+    crate::wiring::shell(&format!("cc -shared -fPIC {source:?} -o {library:?}; touch {wait:?}"));
+    command.args(["run", SCENARIO, "--workers", "1"]).env("LD_PRELOAD", library).env("DISK_WAIT", &wait);
+    site.spawn(command, site.disk(0));
+    site.await_commit();
+    site.await_notice("is waiting for a disk", |site| {
+        crate::site::signal(&site.roster()["workers"][0]["pid"], Signal::USR2)
+    });
+    fs::remove_file(wait).unwrap();
+    site.finish();
+}

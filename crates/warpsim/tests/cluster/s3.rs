@@ -17,6 +17,15 @@ fn start(site: &mut Site, bucket: &Bucket, machine: usize, flags: &str) {
     site.spawn(command, site.disk(machine));
 }
 
+/// Starts a host for each of these buckets.
+fn start_hosts(site: &mut Site, buckets: &[&Bucket]) {
+    for (host, bucket) in buckets.iter().enumerate() {
+        let mut command = site.host_command(host);
+        bucket.name_to(&mut command);
+        site.spawn(command, site.disk(host));
+    }
+}
+
 #[test]
 fn an_http_endpoint_is_used_and_keys_begin_with_the_path_as_it_was_given() {
     let (mut site, bucket) = site_and_bucket();
@@ -94,4 +103,56 @@ fn a_what_if_waits_for_the_store_that_has_its_parents_checkpoint() {
     start(&mut site, &bucket, 1, &flags);
     assert_eq!(site.await_exit(1), Some(0));
     assert!(site.lines_by(1).iter().any(|line| line["type"] == "branched" && line["time_ps"] == 5_000_000));
+}
+
+#[test]
+fn a_leader_with_an_empty_disk_waits_for_the_former_part_that_another_host_remembers() {
+    let (mut site, bucket) = (Site::new(Wiring::loopback(2)), Bucket::start());
+    let flags = "s3://bucket/runs --keep-checkpoints --checkpoint-at 2us";
+    start(&mut site, &bucket, 1, &format!("{flags} --until 20us"));
+    assert_eq!(site.await_exit(1), Some(0));
+    let (former, mut failures) =
+        (bucket.keys_with("/run-ids/")[0].rsplit_once('/').unwrap().0.to_owned(), 0..4);
+    bucket.fail(move |request| {
+        (request.contains(&former) && failures.next().is_some()).then_some((400, "RequestTimeout"))
+    });
+    site.flags = format!("--store {flags}");
+    start_hosts(&mut site, &[&bucket; 2]);
+    site.wait_until("it commits", |site| {
+        assert!(!site.stderr().contains("is found again") && !site.has_recomputed());
+        (site.committed() > 20_000_000).then_some(())
+    });
+}
+
+#[test]
+fn a_host_with_a_wrong_key_exits_before_it_meets_the_others() {
+    let (mut site, bucket) = (Site::new(Wiring::loopback(4)), Bucket::start());
+    let refusing = Bucket::start();
+    refusing.fail(|_| Some((403, "InvalidAccessKeyId")));
+    site.flags = "--store s3://bucket/runs".into();
+    start_hosts(&mut site, &[&bucket, &bucket, &bucket, &refusing]);
+    assert_eq!(site.await_exit(3), Some(2));
+    assert!(!fs::read_to_string(site.disk(3).join("hosts/3/log")).unwrap().contains("starting an epoch"));
+}
+
+#[test]
+fn a_run_says_that_it_reads_no_profile() {
+    let ((mut site, bucket), mut command) = (site_and_bucket(), Command::new(WARPSIM));
+    bucket.name_to(command.args(["run", SCENARIO, "--workers=1", "--store=s3://bucket/runs", "--until=1us"]));
+    command.env_remove("AWS_ACCESS_KEY_ID").env_remove("AWS_SECRET_ACCESS_KEY");
+    command.env("AWS_SKIP_SIGNATURE", "true").env("AWS_PROFILE", "work");
+    site.spawn(command, site.disk(0));
+    assert_eq!(site.await_exit(0), Some(0));
+    assert!(site.stderr().contains("AWS_PROFILE is not read"));
+}
+
+#[test]
+fn a_host_that_has_stored_nothing_yet_waits_out_a_refusal_of_the_key_that_it_started_with() {
+    let (mut site, [leaders, followers]) =
+        (Site::new(Wiring::loopback(2)), [(); 2].map(|()| Bucket::start()));
+    followers.fail(|request| request.starts_with("PUT").then_some((403, "InvalidAccessKeyId")));
+    site.flags = "--store s3://bucket/runs".into();
+    start_hosts(&mut site, &[&leaders, &followers]);
+    site.wait_until("it is refused", |site| site.stderr().contains("InvalidAccessKeyId").then_some(()));
+    assert!(site.stderr().contains("waiting for the shared store"));
 }

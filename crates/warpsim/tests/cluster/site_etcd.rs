@@ -335,3 +335,20 @@ fn an_etcd_that_has_never_answered_is_not_waited_for_by_hosts_or_by_a_launcher()
         });
     }
 }
+
+#[test]
+fn a_server_whose_certificate_is_of_version_1_is_refused_for_that() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let new = "openssl req -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes";
+    // Since 3.2, OpenSSL makes such a certificate only if it is asked to.
+    shell(&format!(
+        "cd {:?}; {new} -x509 -keyout ca.key -out ca.pem -subj /CN=ca
+         {new} -x509v1 -config /dev/null -keyout server.key -subj /CN=etcd -CA ca.pem -CAkey ca.key -out server.pem ||
+           {new} -keyout server.key -subj /CN=etcd | openssl x509 -req -CA ca.pem -CAkey ca.key -CAcreateserial -out server.pem",
+        site.path("")
+    ));
+    let etcd = Etcd::start(&mut site, "https", "--cert-file server.pem --key-file server.key");
+    let status = status_with(&mut site, &[("ETCDCTL_CACERT", "ca.pem")]);
+    etcd.stop();
+    assert!(status == Some(2) && site.stderr().contains("X.509"), "{}", site.stderr());
+}

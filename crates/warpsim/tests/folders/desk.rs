@@ -15,6 +15,8 @@ use tempfile::TempDir;
 pub const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
 /// Only a hang takes this long.
 const DEADLINE: Duration = Duration::from_secs(240);
+/// A search has tried more loads than this only if it will never end.
+const MOST_LOADS: usize = 20;
 /// Its traffic lasts for about 50 µs.
 const DESIGN: &str = r#"
 topology = { kind = "hyperx", dimensions = [2, 2], endpoints_per_router = 2 }
@@ -32,6 +34,7 @@ pub struct Running {
     pub child: Child,
     stdout: PathBuf,
     stderr: PathBuf,
+    is_search: bool,
 }
 
 pub struct Finished {
@@ -114,7 +117,12 @@ impl Desk {
             .stdin(Stdio::null())
             .stdout(File::create(&stdout).unwrap())
             .stderr(File::create(&stderr).unwrap());
-        Running { child: program.spawn().unwrap(), stdout, stderr }
+        Running {
+            child: program.spawn().unwrap(),
+            stdout,
+            stderr,
+            is_search: arguments.starts_with("saturate"),
+        }
     }
 
     pub fn start(&self, arguments: &str) -> Running {
@@ -151,6 +159,14 @@ impl Running {
     }
 
     pub fn finish(mut self) -> Finished {
+        // A search is dozens of runs, which a busy machine slows one after another. So each load that it prints has a deadline.
+        for lines in (0..MOST_LOADS).filter(|_| self.is_search) {
+            wait_until("the search gets further", || {
+                let has_next =
+                    fs::read_to_string(&self.stdout).is_ok_and(|text| text.lines().count() > lines);
+                (has_next || self.child.try_wait().unwrap().is_some()).then_some(())
+            });
+        }
         let status = wait_until("the command exits", || self.child.try_wait().unwrap()).code();
         let [stdout, stderr] = [&self.stdout, &self.stderr].map(|file| fs::read_to_string(file).unwrap());
         let words = stderr.split_whitespace().filter(|word| !["│", "|"].contains(word));

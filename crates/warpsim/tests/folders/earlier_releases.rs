@@ -211,3 +211,13 @@ fn a_sweep_of_an_earlier_release_loses_no_row_as_it_gains_a_key() {
         }
     }
 }
+
+#[test]
+fn a_stored_run_that_met_a_bug_keeps_its_models_version_when_seeds_are_added() {
+    let desk = desk_of("0.2.0");
+    desk.call("sweep bug.toml --seeds 2 --workers 1 --out bug-sweep");
+    let versions = Vec::from_iter(
+        rows(&desk, "bug-sweep/results.csv").into_iter().map(|row| row["model_version"].clone()),
+    );
+    assert!(versions[0] == "29" && versions[1] != "29", "{versions:?}");
+}

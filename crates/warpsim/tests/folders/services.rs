@@ -50,3 +50,27 @@ fn slurms_topology_is_waited_for_while_its_controller_is_away() {
     let ended = desk.spawn(command, "run design.toml --out out").finish();
     ended.ends_with(1, "waiting for Slurm's controller").ends_with(1, "while reading Slurm's topology");
 }
+
+#[test]
+fn a_first_start_does_not_take_a_bare_mount_point_for_an_empty_store() {
+    if !crate::other_users::has_root() || !std::path::Path::new("/etc/fstab").exists() {
+        return;
+    }
+    let desk = Desk::new();
+    desk.shell("mkdir disk shared; echo $PWD/disk $PWD/shared none bind >fstab");
+    let run_after = |step: &str| {
+        let mut command = Command::new("unshare");
+        command.args([
+            "--mount",
+            "sh",
+            "-ec",
+            &format!("mount --bind fstab /etc/fstab; {step}; exec \"$@\""),
+            "-",
+            WARPSIM,
+        ]);
+        desk.spawn(command, "run design.toml --workers 1 --until 5us --store shared/runs --out out").finish()
+    };
+    run_after("true").ends_with(1, "is not mounted");
+    run_after("mount --bind disk shared").ends_with(0, "");
+    assert!(!desk.path("shared/runs").exists() && desk.path("disk/runs").exists());
+}

@@ -17,10 +17,11 @@ use warpsim_recovery::{Proposal, RunState, timeouts};
 use crate::{Error, Settings, build_hash};
 
 /// What etcd and TLS say of credentials that they won't take, and what is then to be checked.
-const REFUSALS: [(&str, &str); 7] = [
+const REFUSALS: [(&str, &str); 8] = [
     ("invalid user ID or password", "ETCDCTL_USER and ETCDCTL_PASSWORD"),
     ("user name is empty", "ETCDCTL_USER"),
     ("etcdserver: permission denied", "that its user may read and write under /warpsim/"),
+    ("UnsupportedCertVersion", "its certificate, which is of X.509 version 1, and so can't name a server"),
     ("invalid peer certificate", "ETCDCTL_CACERT and the names in --etcd"),
     ("alert: BadCertificate", "ETCDCTL_CERT and ETCDCTL_KEY"),
     ("alert: CertificateRequired", "ETCDCTL_CERT and ETCDCTL_KEY"),
