@@ -197,3 +197,27 @@ fn a_key_can_be_added_to_a_sweep_of_an_earlier_release() {
     desk.call(&format!("{SWEEP} --seeds 2 --vary routing.kind=minimal,spray")).ends_with(0, "");
     desk.shell("cmp before sweep/earlier-tables-*/results.csv");
 }
+
+#[test]
+fn a_sweep_of_an_earlier_release_loses_no_row_as_it_gains_a_key() {
+    for desk in ["0.1.0", "0.2.0"].map(desk_of) {
+        for fewer in ["traffic.0.load=0.2 --seeds 1", "traffic.0.load=0.3 --seeds 2"] {
+            look(
+                &desk,
+                &format!("sweep design.toml --vary routing.kind=minimal,spray --vary {fewer}"),
+                "sweep",
+            )
+            .ends_with(2, "another folder");
+        }
+    }
+}
+
+#[test]
+fn a_stored_run_that_met_a_bug_keeps_its_models_version_when_seeds_are_added() {
+    let desk = desk_of("0.2.0");
+    desk.call("sweep bug.toml --seeds 2 --workers 1 --out bug-sweep");
+    let versions = Vec::from_iter(
+        rows(&desk, "bug-sweep/results.csv").into_iter().map(|row| row["model_version"].clone()),
+    );
+    assert!(versions[0] == "29" && versions[1] != "29", "{versions:?}");
+}
