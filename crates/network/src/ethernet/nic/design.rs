@@ -75,8 +75,9 @@ pub struct NicDesign {
 
 /// What a connection takes from its path.
 pub struct Terms {
-    pub round_trip: Time,
-    /// How much of that goes on transmitting.
+    /// That of its longest way, which its timeout allows for.
+    pub slowest_round_trip: Time,
+    /// How much of a round trip goes on transmitting.
     pub on_wires: Time,
     pub timeout: Time,
     pub profile: ProfileId,
@@ -137,7 +138,7 @@ impl NicDesign {
             .window
             .map(|window| KEYS.within("window", window, Bytes(1)..=LARGEST_WINDOW))
             .transpose()?;
-        let blueprint = |link: Bandwidth, round_trip: Time, queue_delay: Time| {
+        let blueprint = |link: Bandwidth, round_trip: Time, queue_delay: Time, buffer: Option<Bytes>| {
             let held = bytes_in(round_trip, link * links_of_flow).min(LARGEST_WINDOW.0);
             let window = (held * 3 / 2).max(held + SPARE_PACKETS * u64::from(packet));
             congestion::Blueprint {
@@ -145,6 +146,7 @@ impl NicDesign {
                 bandwidth: link * links_of_flow,
                 base_round_trip: round_trip,
                 queue_delay: queue_delay.max(round_trip),
+                buffer_time: buffer.map(|bytes| link.time_for(bytes)),
                 trims,
                 window: given_window.unwrap_or(Bytes(window).min(LARGEST_WINDOW)).max(Bytes(packet.into())),
                 packet,
@@ -156,7 +158,8 @@ impl NicDesign {
         let (mut sorts, mut sort_of) = (Vec::new(), vec![0; parts.links.kinds().len()]);
         for link in parts.links.numbers().filter(|&link| parts.links[link].tier == Tier::Endpoint) {
             let standard = time_of(step_of(paths.standard_round_trip(link, parts)));
-            let sort = (parts.links.full_rate(link), given.base_rtt.unwrap_or(standard));
+            let buffer = has_credits.then(|| Bytes(parts.links[link].most_held.into()));
+            let sort = (parts.links.full_rate(link), given.base_rtt.unwrap_or(standard), buffer);
             let known = sorts.iter().position(|&other| other == sort);
             sort_of[link.index()] = known.unwrap_or(sorts.len()) as u32;
             sorts.extend(known.is_none().then_some(sort));
@@ -164,8 +167,8 @@ impl NicDesign {
         let (steps @ [least, most], mut profiles) = (paths.round_trips(parts).map(step_of), Vec::new());
         for step in least..=most {
             let common = paths.common_round_trip().filter(|&time| step_of(time) == step);
-            for &(rate, queue_delay) in &sorts {
-                let blueprint = blueprint(rate, common.unwrap_or(time_of(step)), queue_delay);
+            for &(rate, queue_delay, buffer) in &sorts {
+                let blueprint = blueprint(rate, common.unwrap_or(time_of(step)), queue_delay, buffer);
                 let (control, ack_delay) = ((kind.build)(&keys, &blueprint)?, blueprint.queue_delay * 2);
                 let span =
                     if keeps_within_window { blueprint.window } else { LARGEST_WINDOW }.0 as u32 / packet;
@@ -173,8 +176,8 @@ impl NicDesign {
             }
         }
         let longest = paths.longest;
-        let fastest = sorts.iter().max().map_or(Bandwidth(1), |&(rate, _)| rate);
-        let (fastest, needs) = (blueprint(fastest, longest, longest), profiles[0].control.needs());
+        let fastest = sorts.iter().max().map_or(Bandwidth(1), |&(rate, ..)| rate);
+        let (fastest, needs) = (blueprint(fastest, longest, longest, None), profiles[0].control.needs());
         if needs.grants.is_some() {
             fastest.require(Protocol::Uet, kind.name)?;
         }
@@ -235,15 +238,25 @@ impl NicDesign {
         (self.is_lossless, self.queue_times) = (is_lossless, expects_losses.then(|| queue_times.collect()));
     }
 
-    /// For a connection between these `ends`, with the profile that it has `at` one of them. Outages count if `now` is given.
-    pub fn terms(&self, ends: [EndpointId; 2], at: EndpointId, now: Option<Time>, parts: Parts) -> Terms {
+    /// For a connection between these `ends`, with the profile that it has `at` one of them. Outages count if `now` is given,
+    /// and waypoints if it `has_met_waypoints`.
+    pub fn terms(
+        &self,
+        ends: [EndpointId; 2],
+        at: EndpointId,
+        now: Option<Time>,
+        has_met_waypoints: bool,
+        parts: Parts,
+    ) -> Terms {
         let queue_time =
             |link: LinkKind| self.queue_times.as_ref().map_or(Time::ZERO, |all| all[link.index()]);
-        let Path { round_trip, on_wires, queues } = self.paths.between(ends, now, queue_time, parts);
+        let Path { round_trip, by_waypoint, on_wires, queues } =
+            self.paths.between(ends, now, queue_time, parts);
         let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
-        let usual = least.max(round_trip * 2).saturating_add(queues);
+        let usual = least.max(by_waypoint * 2).saturating_add(queues);
+        let round_trip = if has_met_waypoints { by_waypoint } else { round_trip };
         Terms {
-            round_trip,
+            slowest_round_trip: by_waypoint,
             on_wires,
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
             profile: self.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
@@ -252,7 +265,7 @@ impl NicDesign {
 
     /// The timeout on the longest path.
     pub fn longest_timeout(&self, parts: Parts) -> Time {
-        self.terms(self.paths.furthest, self.paths.furthest[0], Some(Time::ZERO), parts).timeout
+        self.terms(self.paths.furthest, self.paths.furthest[0], Some(Time::ZERO), true, parts).timeout
     }
 
     /// What `warpsim check` says of it, with the defaults that follow from the topology.
