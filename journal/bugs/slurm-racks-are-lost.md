@@ -9,3 +9,5 @@
 **Test.** `nodes_with_underscores_or_padded_numbers_have_their_racks`, and `slurms_topology_is_waited_for_while_its_controller_is_away` in the folders suite.
 
 **Cost.** None. One dependency has gone.
+
+**It caused a bug.** With `SLURM_TOPO_LEN` set, `scontrol` cuts its lines, and the job failed, as an independent test found. That variable is now kept from it, which the second test checks.

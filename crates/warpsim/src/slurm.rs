@@ -205,7 +205,9 @@ fn ask_controller(arguments: &[&str], consequence: &str) -> Result<String, Strin
 }
 
 fn scontrol(arguments: &[&str]) -> Result<String, String> {
-    let output = Command::new("scontrol").args(arguments).stdin(Stdio::null()).output();
+    // That variable would cut the lines of the topology short.
+    let output =
+        Command::new("scontrol").args(arguments).env_remove("SLURM_TOPO_LEN").stdin(Stdio::null()).output();
     let output = output.map_err(|error| format!("can't run scontrol: {error}"))?;
     match output.status.success() {
         true => Ok(String::from_utf8_lossy(&output.stdout).into()),
