@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use warpsim_recovery::timeouts::LISTENING;
 use warpsim_recovery::{HostId, RunState};
 
 use crate::machine::{Disk, Machine, Sickness};
@@ -126,11 +127,16 @@ impl Site {
         listed.into_iter().filter(|machine| !behind.contains(machine)).collect()
     }
 
-    /// Starts all but the `late` machines.
+    /// Starts all but the `late` machines, and gives them time to commit. Within the listening, no other rule would be tried.
     pub fn boot_without(&self, world: &mut World, late: &[usize]) {
+        self.boot_ahead_of(world, late, LISTENING + 13 * SECOND);
+    }
+
+    /// Likewise, with this much time.
+    pub fn boot_ahead_of(&self, world: &mut World, late: &[usize], lead: std::time::Duration) {
         let late = self.hosts_on(late);
         world.hosts().filter(|host| !late.contains(host)).for_each(|host| world.boot(host));
-        world.commits_within(13 * SECOND);
+        world.commits_within(lead);
     }
 }
 
@@ -367,7 +373,7 @@ fn a_new_run_listens_for_and_takes_up_the_record_of_a_machine_that_comes_late() 
         site.give_etcd(&mut world, site_etcd);
         world.setup.starter = starter;
         let former = world.promises.begin_another_run();
-        site.boot_without(&mut world, &[5]);
+        site.boot_ahead_of(&mut world, &[5], 13 * SECOND);
         assert_eq!(world.promises.announced, warpsim_model::Time::ZERO);
         commit_with_every_host(&mut world);
         assert!(world.promises.announced > former);
@@ -473,6 +479,15 @@ fn a_commit_outlives_the_launchers_record_and_three_disks_if_a_fourth_is_only_sl
 }
 
 #[test]
+fn a_launcher_that_has_lost_its_record_does_not_stand_in_for_machines_that_it_drops() {
+    let (mut world, mut site) = (under_way(Setup::of(7)), Site::of(7));
+    let witnesses = site.leave_some_behind(&mut world);
+    site.list(&mut world, (0..7).filter(|machine| !witnesses.contains(machine)).collect());
+    world.boot_all();
+    assert!(!world.commits_within(60 * SECOND) && world.has_said(LACKS_LAUNCHER));
+}
+
+#[test]
 fn two_groups_that_share_no_machine_cannot_take_a_run_over_in_turn() {
     for (all, split) in [(6, 3), (2, 1), (3, 2)] {
         let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(all) });
@@ -507,7 +522,7 @@ fn lose_the_launchers_record_and_three_disks() -> World {
     world.cut_power();
     world.run_for(STEP * 2);
     witnesses[..3].iter().for_each(|&machine| world.machines[machine].disk = old_disks[machine].clone());
-    site.boot_without(&mut world, &witnesses[3..]);
+    site.boot_ahead_of(&mut world, &witnesses[3..], 13 * SECOND);
     world
 }
 

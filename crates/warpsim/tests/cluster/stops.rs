@@ -290,15 +290,16 @@ fn a_launcher_gets_the_partial_result_from_hosts_that_have_sent_it_to_a_paused_o
     site.await_commit();
     signal(&site.pid(0), Signal::STOP);
     site.remove_pause_file();
-    site.wait_until("the workers have ended", |site| {
-        let has_reached = files_in(&site.path(""))
-            .iter()
-            .any(|it| it.to_string_lossy().contains("commits/00000000000400000000"));
-        let is_worker =
-            |pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("\0worker"));
-        (has_reached && !site.alive().into_iter().any(|(pid, _)| is_worker(pid))).then_some(())
-    });
+    for host in 0..3 {
+        let log = site.path(&format!("disk-of-{}/hosts/{host}/log", site.wiring.address(host)));
+        let is_last_commit = |line: &str| line.contains("Commit(") && line.contains("time: 400us");
+        site.wait_until("it has stopped", |_| {
+            fs::read_to_string(&log).ok()?.lines().any(is_last_commit).then_some(())
+        });
+    }
+    site.skip_lines();
     launch_on_own_disks(&mut site);
+    site.await_epoch(3, |_| true);
     assert_eq!(site.await_exit(0), Some(0));
     assert!(site.disk(0).join("partial.json").exists());
 }
