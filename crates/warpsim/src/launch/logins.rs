@@ -8,8 +8,9 @@ use serde::de::DeserializeOwned;
 use warpsim_cluster::build_hash;
 use warpsim_recovery::HostId;
 
-use super::protocol::Query;
-use super::{Fleet, POLL_INTERVAL, Process, decode, encode};
+use super::fleet::Fleet;
+use super::process::{POLL_INTERVAL, Process};
+use super::protocol::{Query, decode, encode};
 
 pub(crate) const BUILD_COMMAND: &str = "name-build";
 const TO_DIE: Duration = Duration::from_secs(2);

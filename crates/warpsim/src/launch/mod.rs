@@ -62,7 +62,7 @@ use hosts_file::HostsFile;
 pub(crate) use logins::BUILD_COMMAND;
 use outage::OutageTimer;
 pub(crate) use process::Process;
-use process::ProcessEvent;
+use process::{POLL_INTERVAL, ProcessEvent};
 use protocol::{HostConfig, HostMessage};
 pub(crate) use protocol::{MARK, decode, encode};
 pub(crate) use query_side::answer_query;
@@ -86,7 +86,6 @@ use crate::launched_hosts::LaunchedHosts;
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, StopSignals};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How often hosts are started again for parts of a partial result that have not come.
 const PARTIAL_RETRIES: u32 = 2;
 

@@ -13,6 +13,9 @@ use super::download::Download;
 use super::protocol::{HEARTBEAT_INTERVAL, HostMessage, WAIT_REQUEST};
 use crate::claim::Claim;
 
+/// How long a launcher waits for its processes' output, before it sees to other things.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 /// What comes of a process's output.
 pub(super) enum ProcessEvent {
     Message(HostMessage),
