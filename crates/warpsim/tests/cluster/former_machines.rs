@@ -82,3 +82,19 @@ fn a_run_that_was_stopped_on_one_machine_resumes_on_others() {
     assert!(!site.has_recomputed());
     site.finish();
 }
+
+/// Expected to fail: without `--hosts` there is no command by which to ask the former machines.
+#[test]
+#[should_panic(expected = "it computes again")]
+fn a_run_whose_launcher_was_killed_resumes_on_that_machine_alone() {
+    assert!(has_root(), "without root, take it that it computes again");
+    let mut site = launched_on_four_of_seven();
+    site.kill(0);
+    site.skip_lines();
+    let earlier = site.lines().len();
+    site.run(&["--workers", "2"]);
+    site.wait_until("it resumes", |site| {
+        assert!(!site.has_recomputed(), "it computes again");
+        site.lines()[earlier..].iter().any(|(_, line)| line["type"] == "resumed").then_some(())
+    });
+}
