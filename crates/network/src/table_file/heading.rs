@@ -41,7 +41,7 @@ impl Column {
         }
     }
 
-    pub(super) fn is_among_the_words_of(&self, text: &str) -> bool {
+    pub fn is_among_the_words_of(&self, text: &str) -> bool {
         words(text).iter().any(|word| self.names.iter().any(|name| name.eq_ignore_ascii_case(word)))
     }
 

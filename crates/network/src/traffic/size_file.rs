@@ -132,14 +132,19 @@ fn check_lines_above(text: &str, table: &Table<2>) -> Result<(), Flaw> {
     let (mut multiple, mut counted, mut says_bytes) = (None, None, false);
     for (line, text) in lines.take_while(|&(line, text)| text.starts_with('#') || Some(line) <= last) {
         let words = [vec![""], words(text), vec![""]].concat();
-        // One that follows a number is that number's, as in `mean 3 kB`.
-        for &[_, word, next] in words.array_windows::<3>().filter(|[before, ..]| !cell::is_numeric(before)) {
+        let says = |part| text.to_lowercase().contains(part);
+        let (converts, names_a_unit) = (says("multipl"), says("unit"));
+        // One that follows a number is that number's, as in `mean 3 kB`, and unlike `in units of 1 kB`.
+        for &[_, word, next] in words
+            .array_windows::<3>()
+            .filter(|[before, ..]| converts || names_a_unit || !cell::is_numeric(before))
+        {
             let lower = word.to_lowercase();
             let singular = lower.strip_suffix('s');
             let thing = singular.or(next.eq_ignore_ascii_case("count").then_some(&lower));
             if singular.unwrap_or(&lower) == "byte" {
-                says_bytes = true;
-            } else if lower.contains("byte") || !cell::is_numeric(word) && cell::size_unit(word) > Some(1) {
+                says_bytes |= !converts;
+            } else if lower.contains("byte") || !cell::is_numeric(word) && is_multiple(word) {
                 multiple.get_or_insert((line, word));
             } else if thing.is_some_and(|thing| COUNTED.contains(&thing)) {
                 counted.get_or_insert((line, word));
@@ -150,6 +155,12 @@ fn check_lines_above(text: &str, table: &Table<2>) -> Result<(), Flaw> {
     hint.map_or(Ok(()), |(line, word)| {
         Err(at(line, UNIT)(format!("`{word:.40}` may be the unit of the sizes")))
     })
+}
+
+/// Whether it is a unit of several bytes or bits.
+fn is_multiple(word: &str) -> bool {
+    let prefix = ["bits", "bit", "b"].iter().find_map(|bits| word.strip_suffix(bits));
+    cell::size_unit(word).or_else(|| cell::size_unit(&format!("{}B", prefix?))) > Some(1)
 }
 
 fn number(word: &str, doubts_points: bool) -> Result<f64, String> {

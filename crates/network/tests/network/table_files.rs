@@ -328,7 +328,16 @@ fn a_title_changes_no_size_and_a_hint_at_a_unit_counts_in_any_line_above_the_row
     for title in ["Flows under 10 KB, web search", "packet size,F", "# in bytes\n# from captured packets"] {
         assert_eq!(messages(&under(title)), messages(&under("")), "{title}");
     }
-    let hints =
-        ["MB cluster, trace", "# in KB\n# from a paper", "In KB\nsize,cdf", "Kbyte,cdf", "packet count,cdf"];
+    let hints = [
+        "MB cluster, trace",
+        "# in KB\n# from a paper",
+        "In KB\nsize,cdf",
+        "Kbyte,cdf",
+        "packet count,cdf",
+        "# in units of 1 KB",
+        "kbits,cdf",
+        "Length (Kb),F(x)",
+        "# packets; multiply by 1460 for bytes",
+    ];
     assert_refused(under, &hints.map(|above| (above, 1, "may be the unit of the sizes")));
 }

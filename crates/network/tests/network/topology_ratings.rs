@@ -120,3 +120,17 @@ fn a_gpus_port_has_the_sum_of_nvlinks_that_differ() {
     assert_eq!(behaviour(&graph(&server([1000, 600, 1000, 600]))), behaviour(&graph(&server([800; 4]))));
     assert_refused(&server([800, 800, 800, 600]), "GPU 1 has NVLinks of 1.4Tbps");
 }
+
+#[test]
+fn a_column_that_has_a_speed_or_a_latency_for_one_link_must_have_one_for_all() {
+    for (name, sound, odd) in [("Port Speed", "10G", "#REF!"), ("lat", "5us", "5 usec"), ("cap", "10G", "10")]
+    {
+        for [first, second] in [[sound, odd], [odd, sound]] {
+            assert_refused(
+                &format!("from,to,{name}\n0,1,{first}\n1,2,{second}"),
+                &format!("but `{odd}` in line"),
+            );
+        }
+    }
+    assert_refused("from,to,Data Rate (Gbit)\n0,1,10", "may be the link's bandwidth");
+}

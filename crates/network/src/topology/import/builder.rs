@@ -76,6 +76,8 @@ type Ends = [(Kind, u32); 2];
 #[derive(Default)]
 pub struct Builder {
     pub wiring: Wiring,
+    /// For each field whose name leaves a doubt: whether any of its values is a latency or a bandwidth, and the first that is not.
+    pub doubts: HashMap<String, (bool, Option<String>)>,
     routers: HashSet<u32>,
     /// For each kind of node, the keys of its names.
     names: [HashMap<String, u32>; 2],

@@ -91,7 +91,13 @@ impl<'a> Fields<'a> {
                 }
             }
             let doubtful = (0..names.len()).take_while(|_| !source.is_certain);
-            source.suggested = doubtful.filter(|&place| columns[0].is_suggested_by(names[place])).collect();
+            let has_odd_unit = |name| {
+                columns[1].naming(name) == Some(Naming::InUnknownUnit)
+                    && columns[0].is_among_the_words_of(name)
+            };
+            let is_close =
+                |&place: &usize| columns[0].is_suggested_by(names[place]) || has_odd_unit(names[place]);
+            source.suggested = doubtful.filter(is_close).collect();
             Ok::<_, String>(source)
         };
         Ok(Self { names, sources: [source(&QUANTITIES[0])?, source(&QUANTITIES[1])?] })
@@ -108,6 +114,10 @@ impl<'a> Fields<'a> {
         let mut rating = Rating::default();
         for (Quantity { columns, example, fits, read }, source) in QUANTITIES.iter().zip(&self.sources) {
             let fits = |value: &str| fits(&value.replace(',', "."));
+            if let Some((place, _)) = source.named.filter(|it| !source.is_certain && !values[it.0].is_empty())
+            {
+                note_doubtful(self.names[place], (values[place], fits(values[place])), line, builder)?;
+            }
             if let Some((place, unit)) = source.named.filter(|it| source.is_certain || fits(values[it.0])) {
                 if !values[place].is_empty() {
                     read(&mut rating, &with_point(values[place])?, unit)
@@ -135,4 +145,21 @@ impl<'a> Fields<'a> {
         }
         Ok(rating)
     }
+}
+
+/// A field that has a latency or a bandwidth for one link means that for all.
+fn note_doubtful(
+    name: &str,
+    (value, fits): (&str, bool),
+    line: u32,
+    builder: &mut Builder,
+) -> Result<(), String> {
+    let (has_fitted, misfit) = builder.doubts.entry(name.to_owned()).or_default();
+    *has_fitted |= fits;
+    if !fits && misfit.is_none() {
+        *misfit = Some(format!(
+            "`{name:.40}` has a number with a unit for some links, but `{value:.40}` in line {line}"
+        ));
+    }
+    misfit.clone().filter(|_| *has_fitted).map_or(Ok(()), Err)
 }
