@@ -20,3 +20,7 @@ by their places. They are now numbered by id, and only matched between ranks by 
 **Cost.** Such a trace takes twice as long to compile. A trace without metadata on a part of a network needs `endpoints = { count = N }`.
 
 **Checked independently.** Chaining a stream by id only moved the false cycle, to a kernel that depends on a higher id. Streams now follow the dependencies first: `a_stream_keeps_to_its_kernels_dependencies_whatever_their_ids`.
+
+**The refusal went too far.** It also stopped a trace of one file that only computes, which has no peers that could be missing. That runs again, and `a_what_if_notices_that_files_of_a_trace_have_come_or_gone` uses it to compare results once more, and not only refusals.
+Four files of allreduces on eight endpoints, with no metadata, stay refused. One earlier test wants them to run, as a job of four. A later one wants them refused, as a job of eight that has lost four.
+The files are of the same kind in both, so no program can satisfy the two. The refusal is kept, since the other choice gives a wrong answer, and it names the key that settles the doubt.

@@ -274,6 +274,29 @@ fn workers_find_a_chakra_trace_that_has_no_dependencies_or_no_nodes() {
 #[test]
 fn a_what_if_notices_that_files_of_a_trace_have_come_or_gone() {
     let (program, folder) = workload(1);
+    let flags = "--set traffic=[{kind='trace',file='job.0.et'}] --workers 2";
+    let set_ranks = |ranks| {
+        for rank in 0..24 {
+            let path = folder.path().join(format!("job.{rank}.et"));
+            _ = fs::remove_file(&path);
+            if rank < ranks {
+                fs::write(path, chakra_writer::file(&[chakra_writer::Node::compute(10 + rank, 0)])).unwrap();
+            }
+        }
+    };
+    for (before, after) in [(1, 24), (24, 1)] {
+        set_ranks(before);
+        let parent = program.run(&format!("{flags} --checkpoint-at 5us"));
+        set_ranks(after);
+        let what_if = program.run(&format!("{flags} --from {}", parent.folder().display()));
+        assert_eq!(what_if.result(), program.run(flags).result());
+        assert_ne!(what_if.result(), parent.result());
+    }
+}
+
+#[test]
+fn a_what_if_is_refused_if_the_files_of_a_trace_no_longer_fit_its_endpoints() {
+    let (program, folder) = workload(1);
     let allreduce = || chakra_writer::Node::collective(0, 64 << 10, "");
     let nodes = Vec::from_iter([allreduce()].into_iter().chain((0..9).map(|last| allreduce().after(last))));
     let set_ranks = |ranks| {

@@ -86,7 +86,9 @@ pub fn link(files: &Files, given: &ChakraKeys, entry: &mut Blueprint) -> Result<
         false => linker.check_cycles(),
     });
     checked.map_err(|problem| Flaw::from(problem).refusal(keys))?;
-    files.check_count(linker.groups.tell_the_count(), entry)?;
+    // A first rank that never communicates has no peers that could be missing.
+    let is_alone = files.ranks == 1 && linker.meetings.is_empty();
+    files.check_count(is_alone || linker.groups.tell_the_count(), entry)?;
     linker.work.check_rates(entry)?;
     linker.graph.outline.members = linker.groups.members;
     Ok(linker.graph)
