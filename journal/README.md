@@ -422,13 +422,16 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Collectives were several times slower than their links](bugs/collectives-far-from-the-wire.md)
 - [Credentials that `etcdctl` takes did not work](bugs/credentials-of-etcd.md)
 - [A damaged piece in a store sent the run back to zero](bugs/damage-in-a-store.md)
+- [The documents contradicted each other](bugs/documents-contradict-each-other.md)
 - [Commits were announced with too few copies, racks or votes](bugs/epoch-keeps-its-copies.md)
 - [Errors of S3 were sorted wrongly](bugs/errors-of-s3.md)
 - [`explain` overflowed on long runs](bugs/explain-overflowed-on-long-runs.md)
 - [Figures were cut to fit, in silence](bugs/figures-cut-to-fit.md)
 - [Files that real tools write were refused](bugs/files-of-real-tools-refused.md)
 - [A Chakra trace before a very large one was no part of its job](bugs/first-chakra-trace-has-no-hash.md)
+- [A launch on other machines did not ask the former ones](bugs/former-machines-are-not-asked.md)
 - [A run whose name in its store changed took commits back](bugs/former-name-in-a-store-is-no-floor.md)
+- [A stopped run still computed from zero on other machines](bugs/gathered-checkpoint-is-missed.md)
 - [A guest joined another run than the one that it named](bugs/guest-joins-another-run.md)
 - [Guests and departing hosts stopped a healthy run](bugs/guests-and-leavers-stop-a-run.md)
 - [Speculation took far more than `--memory` allows](bugs/h3-speculation-passed-its-memory-limit.md)
@@ -437,12 +440,14 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Reductions in the network were 4 to 50 times too slow, or gave up](bugs/in-network-reduction-too-slow.md)
 - [Jobs were not those that were asked for](bugs/jobs-not-as-asked.md)
 - [Kept checkpoints left with the hosts that had them](bugs/kept-checkpoints-leave-with-a-host.md)
+- [A launcher attached to hosts that had reached `--until`, and failed](bugs/launcher-attaches-to-hosts-that-have-stopped.md)
 - [A launcher's folder forgot its store, and could be restored only once](bugs/launchers-folder-forgets.md)
 - [A leader that its launcher could not hear went on leading](bugs/leader-without-a-login.md)
 - [What remains wrong with folders, locks and secrets](bugs/limits-of-folders-and-locks.md)
 - [A `commit` line grew old while it waited for room](bugs/line-grows-old-in-a-full-pipe.md)
 - [A link's speed or latency was dropped, or taken from the wrong place](bugs/link-ratings-by-looks.md)
 - [A link that stalled before its first line brought old commits](bugs/link-stalls-before-its-first-line.md)
+- [A result that took long to compute was taken for a hung file](bugs/long-result-taken-for-a-hang.md)
 - [Flows waited while their whole path was idle](bugs/m1-stalls.md)
 - [Classes lost their priority, and links that no packet took changed results](bugs/m5-m7-classes-and-unused-links.md)
 - [A host with no run name printed below a later start](bugs/nameless-hosts-print-late.md)
@@ -456,6 +461,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [`--overwrite` removed a launched run whose hosts were at work](bugs/overwrite-removes-a-run-that-goes-on.md)
 - [A partial result had the tables of another time, or replaced a later one](bugs/partial-results-and-their-tables.md)
 - [Partial tables counted bytes that were only booked](bugs/partial-tables-counted-booked-bytes.md)
+- [A passing refusal of etcd ended all followers](bugs/passing-refusal-of-etcd-ends-followers.md)
 - [A password in a URL reached messages and logs](bugs/passwords-in-urls.md)
 - [Python calls that keep other checkpoints shared a folder](bugs/python-calls-shared-a-folder.md)
 - [Readers took another run's figures for a folder's own](bugs/readers-believe-another-runs-figures.md)
@@ -467,12 +473,14 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Many outages or ignored keys took quadratic time to read](bugs/scenarios-took-quadratic-time-to-read.md)
 - [Hosts could not be launched from a file system without hard links](bugs/secret-needs-hard-links.md)
 - [A sequential run's checkpoint was found only by host 0](bugs/sequential-checkpoint-not-found.md)
+- [A sequential run saved nothing at a signal](bugs/sequential-run-saves-nothing-at-a-signal.md)
 - [Sizes were read a thousand times too small](bugs/sizes-a-thousand-times-too-small.md)
 - [An etcd that was slow for all stopped every commit](bugs/slow-etcd-stops-commits.md)
 - [A Slurm job with `--gpus` started no host](bugs/slurm-job-with-gpus.md)
 - [Slurm nodes with some names had no rack](bugs/slurm-racks-are-lost.md)
 - [Small topology files took exponential or quadratic time](bugs/small-topology-files-cost-too-much.md)
 - [Stored results did not open, and a sweep wrote over its stored tables](bugs/stored-results-do-not-open.md)
+- [A sweep's report drew another run, and a stored sweep lost rows](bugs/sweep-takes-other-runs-for-its-own.md)
 - [Sweeps failed sound runs, or said the wrong thing of them](bugs/sweeps-failed-sound-runs.md)
 - [The sequential reference shared a fast path with what it checks](bugs/t3-the-reference-took-hops.md)
 - [Differential tests passed after a crash, and one failed a sound run](bugs/tests-that-hid-crashes.md)
@@ -483,5 +491,6 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Of two columns for one thing, one was dropped in silence](bugs/two-columns-for-one-thing.md)
 - [Edited reports and users' folders were removed by their names](bugs/users-files-are-removed-by-their-names.md)
 - [`verify` passed wrong partial results, wrong tables and lost files](bugs/verify-passed-wrong-partial-files.md)
+- [`verify` passed a run that had lost a kept checkpoint](bugs/verify-passes-a-lost-kept-checkpoint.md)
 - [`verify --windows` failed a sound what-if](bugs/verify-windows-failed-a-sound-what-if.md)
 - [What was true of one start was believed after it](bugs/word-outlives-its-start.md)

@@ -205,7 +205,7 @@ impl FromScenario for Network {
             network.booking_horizon =
                 network.forest.begins(|entry| network.traffic_scopes[entry.index()].start);
         }
-        network.recording.fit_to(&network.traffic, &network.traffic_names);
+        network.recording.fit_to(&network.traffic, &network.traffic_scopes, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
         network.traffic_often_reacts = often_reacts(&network.traffic);
         if network.transport.reliable && !inputs.was_validated() {

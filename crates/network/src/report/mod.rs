@@ -40,7 +40,7 @@ use crate::packet::Leg;
 use crate::probe::readings::Sample;
 use crate::scenario::keys::Keys;
 use crate::scenario::{self, Measure, NamedWindow, Record};
-use crate::traffic::{Activity, AnyPattern};
+use crate::traffic::{Activity, AnyPattern, Scope};
 
 const DEFAULT_SAMPLE: Time = Time::from_ns(10_000);
 
@@ -53,6 +53,8 @@ pub struct Recording {
     is_given: bool,
     /// For each traffic entry.
     quarters: Vec<Quarters>,
+    /// When each first does anything, unless it follows another.
+    beginnings: Vec<Option<Time>>,
     /// The words of the tables' `name` column, if any entry has a name.
     names: Option<&'static [&'static str]>,
     pub sample_every: Time,
@@ -86,6 +88,7 @@ impl Recording {
             seeks_steady_state,
             is_given: given.measure.is_some(),
             quarters: Vec::new(),
+            beginnings: Vec::new(),
             names: None,
             sample_every,
             messages,
@@ -102,8 +105,12 @@ impl Recording {
         edges.filter(|&time| own.containing(time) != other.containing(time)).min().unwrap_or(Time::MAX)
     }
 
+    fn since_beginning(&self, entry: EntryId, time: Time) -> Time {
+        time.saturating_sub(self.beginnings[entry.index()].unwrap_or_default())
+    }
+
     /// Works out what depends on the traffic, once that is built.
-    pub fn fit_to(&mut self, traffic: &[Box<dyn AnyPattern>], names: &[Option<String>]) {
+    pub fn fit_to(&mut self, traffic: &[Box<dyn AnyPattern>], scopes: &[Scope], names: &[Option<String>]) {
         // A column's words must last as long as the program, which builds few models.
         let word = |name: &Option<String>| &*name.clone().unwrap_or_default().leak();
         self.names =
@@ -111,6 +118,13 @@ impl Recording {
         self.seeks_steady_state |= !self.is_given && Window::has_only_steady_streams(traffic);
         if self.seeks_steady_state {
             self.window = Window::steady(traffic);
+        }
+        let beginnings = traffic.iter().zip(scopes).map(|(pattern, scope)| {
+            scope.after.is_none().then(|| scope.start.saturating_add(pattern.lead_time()))
+        });
+        self.beginnings = beginnings.collect();
+        if (!self.is_given || self.seeks_steady_state) && self.window.to().is_none() {
+            self.window = Window::open(self.beginnings.iter().flatten().copied().min().unwrap_or_default());
         }
         self.quarters =
             traffic.iter().map(|pattern| Quarters::new(pattern.offered_load(), self.window)).collect();

@@ -34,7 +34,7 @@ pub fn warning(totals: &Totals, network: &Network) -> Option<Warning> {
         }
         _ => misplaced_window(messages, totals.last_delivery, network),
     };
-    let others = [slower_beside_a_job, slower_in_a_server, growing_waits, idle_beginning];
+    let others = [slower_beside_a_job, slower_in_a_server, growing_waits];
     Some(Warning {
         code: "not_steady",
         text: text.or_else(|| others.iter().find_map(|find| find(totals, network)))?,
@@ -52,31 +52,15 @@ fn slower_in_a_server(totals: &Totals, network: &Network) -> Option<String> {
 }
 
 fn growing_waits(totals: &Totals, network: &Network) -> Option<String> {
+    // Twice its time, since headers and hosts add to that.
+    let slowest = 2.0 * 8e9 / network.slowest_port().0 as f64;
     totals.trends.iter().find_map(|(&(entry, kind), trend)| {
         let what = if kind.is_some() { network.traffic[entry.index()].requests().and(Some("requests"))? } else { "messages" };
         Some(format!(
             "The {what} of {entry:?} came faster than they were served: the last waited about {} longer than the first. \
              Its latencies therefore depend on how many there are.",
-            roughly(trend.rise()?)
+            roughly(trend.rise(slowest)?)
         ))
-    })
-}
-
-/// A window that the scenario has not chosen, and most of which has passed before the first message.
-fn idle_beginning(totals: &Totals, network: &Network) -> Option<String> {
-    let first_of = |&entry: &EntryId| {
-        totals
-            .trends
-            .get(&(entry, None))
-            .map_or(network.traffic_scopes[entry.index()].start, |trend| trend.first())
-    };
-    let (first, recording) = (totals.entries.keys().map(first_of).min()?, &network.recording);
-    let is_idle = first < totals.last_delivery && first > totals.last_delivery - first;
-    (is_idle && !recording.is_given && !recording.seeks_steady_state).then(|| {
-        format!(
-            "The measuring window begins long before the traffic, so rates and utilisations are too low. \
-             Set `output.measure = {{ from = \"{first}\" }}`."
-        )
     })
 }
 

@@ -252,17 +252,14 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             {
                 let headers = network.transport.packets(message.size) * u64::from(network.transport.header);
                 messages.bytes_under_way += message.size.0 + headers;
-                if recording.window.contains(message.created)
-                    && network.traffic[message.entry.index()].is_timed()
-                {
-                    // Twice, since headers and hosts add to it.
-                    let own = Time((message.size.0 as f64 * 8e12 / network.slowest_port().0 as f64) as u64);
-                    totals.trends.at((message.entry, None)).add(
-                        message.created,
-                        message.delivered,
-                        own.saturating_add(own),
-                    );
-                }
+            }
+            // An overload's queues grow from the traffic's beginning, wherever the window does begin.
+            if quarters.period().is_empty()
+                && message.created < recording.window.end()
+                && network.traffic[message.entry.index()].is_timed()
+            {
+                let time = recording.since_beginning(message.entry, message.created);
+                totals.trends.at((message.entry, None)).add(time, message.size.0, latency);
             }
             if recording.messages && network.nic.is_none() {
                 records::record_message(&message, Time::MAX, network, output);
@@ -282,7 +279,10 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Waited { entry, distribution, since, until } => {
             if recording.window.contains(since) {
                 totals.patterns.at(entry).distributions.at(distribution).record((until - since).0);
-                totals.trends.at((entry, Some(distribution))).add(since, until, Time::ZERO);
+            }
+            if since < recording.window.end() {
+                let time = recording.since_beginning(entry, since);
+                totals.trends.at((entry, Some(distribution))).add(time, 1, until - since);
             }
         }
         Observation::ReductionLoss { is_final } => totals.reduction_losses[usize::from(is_final)] += 1,

@@ -20,7 +20,12 @@ pub struct Window {
 }
 
 impl Window {
-    pub const WHOLE_RUN: Self = Self::between(Time::ZERO, Time::MAX);
+    pub const WHOLE_RUN: Self = Self::open(Time::ZERO);
+
+    /// One that lasts to the last delivery.
+    pub const fn open(from: Time) -> Self {
+        Self::between(from, Time::MAX)
+    }
 
     const fn between(from: Time, end: Time) -> Self {
         Self { edges: [from, end, Time::MAX, Time::MAX] }

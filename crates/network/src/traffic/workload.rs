@@ -37,6 +37,11 @@ pub trait Workload: Send + Sync {
         None
     }
 
+    /// For how long after its `start` it does nothing.
+    fn lead_time(&self) -> Time {
+        Time::ZERO
+    }
+
     /// Whether it is a list of messages that each have their time, whatever becomes of the others.
     fn is_timed(&self) -> bool {
         false

@@ -42,9 +42,13 @@ fn a_timed_list_that_overloads_a_link_is_not_steady() {
 }
 
 #[test]
-fn a_list_that_begins_late_is_told_where_to_measure_from() {
-    let warnings = timed_incast(2_000_000, 800).json["warnings"].take();
-    assert!(warnings[0]["text"].as_str().is_some_and(|text| text.contains("from = \"2ms\"")), "{warnings}");
+fn traffic_that_begins_late_is_measured_from_then() {
+    let stream = |start| switch(2).flow(0, 1, &format!("size = '1MiB', start = '{start}', {AT_ONCE}")).run();
+    for [early, late] in [[timed_incast(0, 800), timed_incast(2_000_000, 800)], ["0ms", "2ms"].map(stream)] {
+        assert_eq!(late.count("measuring_window_ps/from"), 2_000_000_000);
+        assert_eq!(late.real("accepted_load"), early.real("accepted_load"));
+        assert_eq!(late.json["warnings"], early.json["warnings"]);
+    }
 }
 
 /// The most popular endpoint gets 3.6% of the messages, which fills its port at a load of 0.4.
@@ -112,10 +116,14 @@ fn a_queue_of_over_four_gibibytes_has_its_true_peak() {
 
 /// Each row has its nanosecond, its source, its destination and its bytes.
 fn is_list_unsteady(rows: impl Iterator<Item = [u64; 4]>) -> bool {
+    is_list_unsteady_with("", rows)
+}
+
+fn is_list_unsteady_with(keys: &str, rows: impl Iterator<Item = [u64; 4]>) -> bool {
     let text = String::from_iter(
         rows.map(|[time, from, to, bytes]| format!("{},{from},{to},{bytes}\n", time * 1000)),
     );
-    switch(33).traffic("kind = 'trace', file = 't.csv'").file(&text).run().warns_of("not_steady")
+    switch(33).with(keys).traffic("kind = 'trace', file = 't.csv'").file(&text).run().warns_of("not_steady")
 }
 
 #[test]
@@ -133,9 +141,7 @@ fn a_lasting_incast_is_no_burst_however_many_send() {
     assert!(is_list_unsteady((0..32 * 500).map(|nth| [nth / 32 * 100, 1 + nth % 32, 0, 1200])));
 }
 
-// Expected to fail: one far point flattens the line that is fitted through the waits.
 #[test]
-#[should_panic(expected = "the overload has no warning")]
 fn one_late_message_does_not_hide_a_lists_overload() {
     let rows = (0..2000).map(|nth| [nth / 4 * 200, 1 + nth % 4, 0, 1200]);
     assert!(is_list_unsteady(rows.chain([[1_000_000_000, 1, 2, 64]])), "the overload has no warning");
@@ -145,4 +151,20 @@ fn one_late_message_does_not_hide_a_lists_overload() {
 fn one_busy_period_at_the_end_of_a_short_list_is_no_overload() {
     // The link is half idle, until the last 30 of 100 messages come at twice its rate.
     assert!(!is_list_unsteady((0..100).map(|nth: u64| [nth * 50 + nth.min(70) * 150, 1 + nth % 4, 0, 1200])));
+}
+
+#[test]
+fn neither_a_warm_up_nor_an_unused_slow_link_hides_a_lists_overload() {
+    for keys in ["output.measure.from = '40us'", "links.slow = [{ endpoint = 7, factor = 0.001 }]"] {
+        assert!(
+            is_list_unsteady_with(keys, (0..2000).map(|nth| [nth / 4 * 200, 1 + nth % 4, 0, 1200])),
+            "{keys}"
+        );
+    }
+}
+
+#[test]
+fn the_queue_behind_one_late_large_message_is_no_overload() {
+    let size = |nth| if nth == 220 { 1_200_000 } else { 1200 };
+    assert!(!is_list_unsteady((0..300).map(|nth| [nth * 1000, 1, 0, size(nth)])));
 }

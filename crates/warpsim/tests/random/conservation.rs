@@ -210,7 +210,11 @@ fn accepted_load(scenario: &Scenario, run: &Run, network: &Value) {
         sum * every as f64 / (to - from) as f64
     };
     let measure = &scenario.keys["output"]["measure"];
-    let has_no_end = if measure == "steady" { from == 0 } else { measure["to"].is_null() };
+    let has_no_end = if measure == "steady" {
+        from == 0 || network["completion_time_ps"] == to
+    } else {
+        measure["to"].is_null()
+    };
     let of_whole_intervals = load_of(&|start| from <= start && (has_no_end || start + every <= to));
     let of_touched_intervals = load_of(&|start| from < start + every && start <= to);
     let accepted = network["accepted_load"].as_f64().unwrap();

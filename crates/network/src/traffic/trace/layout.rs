@@ -35,6 +35,8 @@ pub struct Header {
 pub struct Contents {
     /// Without triggers, which are only a means.
     pub operations: u64,
+    /// Of the operations that wait for no other.
+    pub first_start: Option<Time>,
     pub has_wildcards: bool,
     /// Whether anything waits for a flow to finish, and for a message to arrive.
     pub awaits_flows: bool,

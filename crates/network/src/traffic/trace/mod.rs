@@ -28,7 +28,7 @@ mod schedule;
 mod starts;
 
 use serde_json::json;
-use warpsim_model::{Bytes, Impossible, Invalid, Random, Summary};
+use warpsim_model::{Bytes, Impossible, Invalid, Random, Summary, Time};
 
 use self::account::Account;
 pub use self::format::Format;
@@ -179,6 +179,10 @@ impl Workload for Trace {
 
     fn awaits_acknowledgements(&self) -> bool {
         self.schedule().header().contents.awaits_flows
+    }
+
+    fn lead_time(&self) -> Time {
+        self.schedule().header().contents.first_start.unwrap_or_default()
     }
 
     fn is_timed(&self) -> bool {

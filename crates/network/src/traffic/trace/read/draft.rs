@@ -50,6 +50,7 @@ impl Draft {
         }
         self.work.push(work);
         self.contents.operations += contents.operations;
+        self.contents.first_start = self.contents.first_start.into_iter().chain(contents.first_start).min();
         self.contents.has_wildcards |= contents.has_wildcards;
         self.contents.awaits_flows |= contents.awaits_flows;
         self.contents.awaits_arrivals |= contents.awaits_arrivals;

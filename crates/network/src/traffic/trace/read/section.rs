@@ -89,7 +89,9 @@ impl Compiler {
         }
         if !action.is_trigger() {
             contents.operations += 1;
-            self.roots.extend((inputs == 0).then_some((action.not_before(), *operations as u32)));
+            let start = (inputs == 0).then_some(action.not_before());
+            contents.first_start = contents.first_start.into_iter().chain(start).min();
+            self.roots.extend(start.map(|start| (start, *operations as u32)));
         }
         (*operations, self.section.line) = (*operations + 1, line);
         let (envelope, [amount, start, peer, cpu, nic]) = layout::encode(action);
