@@ -66,7 +66,7 @@ In its rings `step-256` now runs windows of 75.2 µs, which take as long as a le
 ## Planted bugs
 
 Each seed of the engine's simulation runs a second time, with windows wherever they can open. It catches the nine bugs that `scripts/weakened-rules long windows` plants, within 5,000 seeds.
-It misses a tenth in 30,000: a host that runs on after its report. That needs a host that has stopped at a maintenance event, and hears of a later real one only after it has reported.
+It misses a tenth in 30,000: a host that runs on after its report. That needs a host that has stopped at a maintenance event, and hears of a later real one only after it has reported. `simulation/after_report.rs` builds that case.
 
 **Speculation in a replay.** The report of an undone window could open the window of Time Warp. A block then guessed wrong, and sent another host an event below the proven horizon, which failed the epoch.
 Hosts now do not speculate until GVT has reached that horizon. Seed 549755815605 found it.

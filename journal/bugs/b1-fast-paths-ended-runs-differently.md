@@ -18,7 +18,6 @@
 
 **Cost.** A design bug that a fast path meets costs one recovery. The check runs the model twice more. `finish` is now subject to `--handler-limit`.
 
-**Also found,** by a later test of the kernel: a parallel run with `--until` calls `finish` on threads of the host's own process. Those had 2 MiB of stack, and now have a worker's 8, unless address space is limited.
-They still have no order and no watchdog, so a `finish` that loops there hangs the run, and one that aborts kills it. A test of that is expected to fail.
+**Seen to fail.** With a fast path's failure taken for the handler's, and with fast paths left on in a cautious epoch, all three tests of `fast_paths.rs` failed: with another diagnostic, with a false design bug, and by recovering without end.
 
-**Not done.** Two leads were not followed: a speculative event that breaks `Layers`, and a panic in `pack` on a wrong guess.
+**Also found.** [A partial result's `finish` was unguarded](finish-of-a-partial-result-was-unguarded.md), [the check took two failures for agreement](the-check-took-two-failures-for-agreement.md), and [a wrong guess could break the layers or the packing](a-wrong-guess-could-break-layers-or-packing.md).

@@ -17,4 +17,6 @@ Two more ideas saved under 4 MiB each on top of those, and were left out: giving
 
 **Tests.** `few_intervals_stay_open_in_a_series_that_merges_one_long_stretch_after_another` in `crates/model`, and the last three in `crates/warpsim/tests/kernel/storms.rs`.
 
+**Seen to fail.** With the fixes undone in one build, those three failed: 115 MiB against 3 with no optimism, 177 MiB against 115, and 5.7 million events against 0.7.
+
 **Cost.** The small allocations of histories are now in the zones. No release build was timed.
