@@ -15,3 +15,6 @@ Now a host lists its part of the bucket once before it joins the others, and tha
 Tests: `a_host_with_a_wrong_key_exits_before_it_meets_the_others` and `a_host_that_has_stored_nothing_yet_waits_out_a_refusal_of_the_key_that_it_started_with`.
 
 The client reads no profiles, and the documents promise only variables. A run that has `AWS_PROFILE` and no key now says so: `a_run_says_that_it_reads_no_profile`.
+
+**Checked independently.** A file that was refused twice within milliseconds counted as archived, so a second of scattered 403s cost a checkpoint. It is now tried six times in 2.6 s, and only if no listing between them is refused:
+`a_checkpoint_is_not_given_up_because_a_few_reads_of_it_are_refused`.

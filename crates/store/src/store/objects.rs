@@ -75,7 +75,16 @@ impl Store {
             && (self.folder.is_some() || is_refusal(cause))
         {
             self.paths_in(part.as_ref()).await?;
-            file = read().await.map_err(|error| match error {
+            file = read().await;
+            // S3's client repeats no request that is refused, though a new key reaches its servers one by one.
+            for pause in PAUSES.into_iter().filter(|_| self.is_bucket()) {
+                if matches!(&file, Err(Error::Other(..))) {
+                    tokio::time::sleep(pause).await;
+                    file = read().await;
+                    self.paths_in(part.as_ref()).await?;
+                }
+            }
+            file = file.map_err(|error| match error {
                 Error::Other(file, cause) => Error::Unreadable(file, cause),
                 error => error,
             });

@@ -156,3 +156,17 @@ fn a_host_that_has_stored_nothing_yet_waits_out_a_refusal_of_the_key_that_it_sta
     site.wait_until("it is refused", |site| site.stderr().contains("InvalidAccessKeyId").then_some(()));
     assert!(site.stderr().contains("waiting for the shared store"));
 }
+
+#[test]
+fn a_checkpoint_is_not_given_up_because_a_few_reads_of_it_are_refused() {
+    let (mut site, bucket) = site_and_bucket();
+    for until in [5, 10] {
+        start(&mut site, &bucket, 0, &format!("s3://bucket/runs --until {until}us"));
+        assert_eq!(site.await_exit(0), Some(0));
+        let (file, mut failures) = (bucket.keys_with("/checkpoints/").remove(0), 0..4);
+        bucket.fail(move |request| {
+            (request.contains(&file) && failures.next().is_some()).then_some((403, "AccessDenied"))
+        });
+    }
+    assert!(!site.has_recomputed());
+}

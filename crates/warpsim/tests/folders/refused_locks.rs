@@ -78,21 +78,34 @@ fn assert_readers_let_no_second_run_in(desk: Desk, warpsim: impl Fn() -> Command
 /// Neither run can see the other's processes, as on two machines.
 #[test]
 fn without_locks_a_run_on_another_machine_is_refused_until_the_first_is_killed() {
-    if !has_root() {
-        return;
+    if has_root() {
+        assert_refused_from_another_machine(&["--pid"]);
     }
+}
+
+/// Expected to fail: a run that can't be reached looks like one whose machine is lost.
+#[test]
+#[should_panic(expected = "a second run has got in")]
+fn without_locks_a_run_is_refused_though_it_cannot_reach_the_first() {
+    assert!(has_root(), "without root it is assumed that a second run has got in");
+    assert_refused_from_another_machine(&["--pid", "--net"]);
+}
+
+fn assert_refused_from_another_machine(namespaces: &[&str]) {
     let desk = Desk::new();
     desk.shell(&format!("cc -shared -fPIC -DERROR=ENOLCK '{SOURCE}' -o refused-locks.so"));
     let start = |flags: &str| {
         let mut command = Command::new("unshare");
-        command.args(["--pid", "--kill-child", "--mount-proc", WARPSIM]);
+        command.args(namespaces).args(["--kill-child", "--mount-proc", WARPSIM]);
         command.env("LD_PRELOAD", desk.path("refused-locks.so"));
         desk.spawn(command, &format!("run design.toml --json {flags}"))
     };
     desk.write("pause_file", "10us");
     let first = start("--workers 1 --out out --pause-file pause_file");
     first.await_line("started");
-    start("--sequential --out out").finish().ends_with(2, "another warpsim is running");
+    let second = start("--sequential --out out").finish();
+    assert_ne!(second.status, Some(0), "a second run has got in");
+    second.ends_with(2, "another warpsim is running");
     desk.shell("mkdir copy; cp out/job.json out/.lock* copy");
     start("--sequential --out copy").finish().ends_with(0, "");
     drop(first);

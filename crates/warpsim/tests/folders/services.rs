@@ -74,3 +74,14 @@ fn a_first_start_does_not_take_a_bare_mount_point_for_an_empty_store() {
     run_after("mount --bind disk shared").ends_with(0, "");
     assert!(!desk.path("shared/runs").exists() && desk.path("disk/runs").exists());
 }
+
+/// Expected to fail: to a host with an empty disk, it is an empty store.
+#[test]
+#[should_panic(expected = "it has gone back")]
+fn a_first_start_knows_a_bare_mount_point_that_nothing_lists() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --until 10us --store shared --out out");
+    desk.shell("rm -r out; mv shared unmounted; mkdir shared");
+    let again = desk.call("run design.toml --json --workers 1 --until 5us --store shared --out out");
+    assert!(!again.times("commit").contains(&5), "it has gone back");
+}
