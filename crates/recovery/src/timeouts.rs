@@ -39,6 +39,8 @@ pub(crate) const ANSWER: Duration = millis(500);
 pub(crate) const RELAY: Duration = millis(1_000);
 /// How many times its usual length a wait may stretch to.
 pub(crate) const MOST_STRETCH: u32 = 12;
+/// A host keeps being paused if that has happened twice within this time.
+pub(crate) const PAUSES: Duration = millis(20_000);
 /// A link that is silent for this many times the [`suspicion`] timeout is broken.
 pub const LINK_FACTOR: u32 = 4;
 /// When the leader is lost, each host waits this long for each one before it, and then leads.
@@ -130,6 +132,8 @@ pub const ETCD_RETRY: Duration = millis(40);
 pub const ETCD_PROBE: Duration = millis(3_000);
 /// For this long after it was asked, the site's etcd's answer lets an epoch print lines.
 pub const ETCD_LEASE: Duration = millis(1_000);
+/// If it is slow to answer, the lease may be this much longer at most.
+pub const ETCD_ALLOWANCE: Duration = millis(30_000);
 /// How long a host that is to leave tries to hand over.
 pub const HAND_OVER: Duration = millis(60_000);
 /// How long a host that is done stays up for another that has yet to hear of it, or to fetch the files.

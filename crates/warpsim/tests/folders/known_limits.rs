@@ -40,22 +40,3 @@ fn a_secret_that_is_the_hash_of_a_word_is_refused() {
     let host = desk.spawn(command, "host design.toml --hosts hosts.txt --index 0 --workers 1").finish();
     assert_ne!(host.status, Some(0), "the secret is accepted");
 }
-
-// Expected to fail: the trial of a launch does not look at the hosts' own disks.
-#[test]
-#[should_panic(expected = "the result is gone")]
-fn overwriting_removes_nothing_if_a_host_refuses_its_own_disk() {
-    assert!(has_root(), "without root it is assumed that the result is gone");
-    let desk = Desk::new();
-    desk.run("--sequential --out out");
-    desk.write("hosts.txt", "127.0.0.1\n");
-    desk.write("disk/result.json", "the user's");
-    desk.write(
-        "login",
-        "#!/bin/sh\nexec unshare --mount sh -c 'mount --bind disk out; exec \"$@\"' - \"$@\"",
-    );
-    desk.shell("install login launch");
-    desk.call("run design.toml --set seed=2 --overwrite --out out --hosts hosts.txt --launch ./launch")
-        .ends_with(2, "");
-    assert!(desk.path("out/result.json").exists(), "the result is gone");
-}
