@@ -16,3 +16,5 @@ together 40 to 65 ms for each host in short runs. So are the workers that are lo
 
 **Checked independently.** Nothing counted twice with killed or paused leaders, killed hosts and workers, a resumed run or a sweep. But `cpu_s` had the children of a program that had become warpsim by `exec`, as
 `cargo run` does after compiling, and this fix had brought that to `--sequential` too. They are now left out. Test: `processor_time::cpu_s_leaves_out_the_children_of_a_program_that_has_become_warpsim`.
+
+**A leader that is killed** had told nobody what it had used. Its heartbeats now carry that: `a_new_leader_counts_the_processor_time_of_the_one_that_was_killed`. It is still lost if no other host outlives it.

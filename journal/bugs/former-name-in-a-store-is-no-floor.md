@@ -18,3 +18,6 @@
 Now a leader that hears of another id from any host has the store searched again, with all such ids and the hosts' last commit. Test: `a_leader_with_an_empty_disk_waits_for_the_former_part_that_another_host_remembers`.
 
 A start lists every part of its scenario and build, since any may have the best checkpoint. It now lists sixteen at once, and reads no records in those that have nothing later than its own. That was not timed.
+
+Two seconds of 403 did the same, since a part that is refused was taken for another user's at once. While the former part is missing, a bucket's refusals are now waited out for 30 s.
+Test: `a_run_that_has_been_moved_waits_until_its_former_part_of_the_store_answers`. After a longer spell that spares the rest of the bucket, the run says what it waits for, and must be started again.

@@ -25,7 +25,7 @@ Where a lock is refused, or the mount's kind or options make it local, its holde
 With one port, any program that got it later would have kept the folder busy. A token in the answer would have let a rival in whenever the holder was paused, and so would a heartbeat.
 Test: `without_locks_a_run_on_another_machine_is_refused_until_the_first_is_killed`.
 
-It costs three ports and threads on such file systems, a read of the mount table for each lock, and once 2 s for each address of a machine that is down. It needs the folder to have one inode number on both machines.
+It makes an exception to the promise that a run on one machine listens only on loopback: on such file systems it has three open ports, which read nothing. It also costs three threads there, a read of the mount table for each lock, and once 2 s for each address of a machine that is down. It needs the folder to have one inode number on both machines.
 A holder that can't be reached is still taken for dead. It looks just like a machine that is lost, whose run must be allowed to resume.
 
 ## A guessable secret that looks random (no fix is possible)

@@ -71,6 +71,8 @@ pub(crate) enum Signal {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
+    /// The leader's [`Status::used`], for whoever succeeds it.
+    pub used: Duration,
     pub orders: Orders,
     /// The leader's [`Config::size`](crate::Config::size).
     pub size: usize,

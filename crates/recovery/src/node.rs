@@ -365,7 +365,10 @@ impl Node {
                     self.finish(ending);
                 }
             }
-            (Body::Heartbeat(heartbeat), _) => self.receive_heartbeat(from, &heartbeat),
+            (Body::Heartbeat(heartbeat), _) => {
+                self.used.insert((from, incarnation), heartbeat.used);
+                self.receive_heartbeat(from, &heartbeat)
+            }
             (Body::Status(status), Role::Leading(leading)) => {
                 let (leader, orders) = &mut **leading;
                 self.used.insert((from, incarnation), status.used);

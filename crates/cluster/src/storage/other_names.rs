@@ -2,6 +2,7 @@
 //! moved or gained a launcher.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, RunId};
@@ -17,6 +18,8 @@ use crate::storage::shared_store::{persist, pieces_of};
 const COPIES_AT_ONCE: usize = 8;
 /// How many parts are listed at once. A store may have thousands, and each listing waits for a round trip.
 const LISTINGS_AT_ONCE: usize = 16;
+/// For how long in all a search waits for parts that are refused.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What this host's own disk knows.
 pub(crate) fn remembered(Context { config, .. }: &Context) -> FormerNames {
@@ -31,13 +34,20 @@ async fn side_by_side<F: Future>(requests: Vec<F>) -> Vec<F::Output> {
 }
 
 /// [Repeats](persist) a request if this run `needs` what it had under a former name. Otherwise one try is enough.
-async fn ask_other_part<T, F>(context: &Context, needs: bool, request: impl Fn() -> F) -> Result<T, Error>
+/// A part of a bucket that is refused may well be another user's, so that is waited out only until the `deadline`.
+async fn ask_other_part<T, F>(
+    context: &Context,
+    needs: bool,
+    deadline: Instant,
+    request: impl Fn() -> F,
+) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>>,
 {
+    let may_be_let_in = || context.shared.as_ref().is_some_and(Store::is_bucket) && Instant::now() < deadline;
     let ask = || async {
         match request().await {
-            Err(error) if needs && error.may_pass() => Err(error),
+            Err(error) if needs && (error.may_pass() || may_be_let_in()) => Err(error),
             answer => Ok(answer),
         }
     };
@@ -56,9 +66,12 @@ pub(crate) async fn ids(context: &Context, all: &SharedStore, former: &FormerNam
             Err(_) => failed.push(part),
         }
     }
+    let deadline = Instant::now() + REFUSAL_TIMEOUT;
     for part in failed {
         let needs = former.ids.iter().any(|id| !ids.contains_key(id));
-        ids.extend(ask_other_part(context, needs, || ids_in(context, &part)).await.unwrap_or_default());
+        ids.extend(
+            ask_other_part(context, needs, deadline, || ids_in(context, &part)).await.unwrap_or_default(),
+        );
     }
     ids
 }
@@ -92,11 +105,12 @@ pub(crate) async fn adopt(
     let others = offload(move || Vec::from_iter(others.into_iter().filter(Store::is_own))).await;
     let inventories =
         side_by_side(others.iter().map(|other| inventory_past(other, recorded)).collect()).await;
+    let deadline = Instant::now() + REFUSAL_TIMEOUT;
     for (other, mut inventory) in others.into_iter().zip(inventories) {
         let best =
             offers.iter().map(|(_, commit, _): &(_, Commit, _)| commit.time()).fold(recorded, Time::max);
         if inventory.is_err() && best < floor && former.is_some() {
-            inventory = ask_other_part(context, true, || other.inventory(drop)).await;
+            inventory = ask_other_part(context, true, deadline, || other.inventory(drop)).await;
         }
         match inventory {
             Ok(Inventory { files, commits, .. }) => {

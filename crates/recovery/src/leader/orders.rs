@@ -60,6 +60,7 @@ impl Leader {
             self.followers.get(&to).is_some_and(|it| it.status.evictions != orders.evictions);
         let evictions = (lacks_evictions || self.evictions.are_few()).then(|| self.evictions.clone());
         let mut heartbeat = Heartbeat {
+            used: self.followers.get(&config.me).map_or(Duration::ZERO, |me| me.status.used),
             orders,
             evictions,
             to_record: None,

@@ -64,6 +64,18 @@ fn the_leader_counts_the_processor_time_of_spares_and_of_lost_hosts_once() {
     assert_eq!(world.process(plan.leader).unwrap().node.used_without_work(&plan), expected);
 }
 
+#[test]
+fn a_new_leader_counts_the_processor_time_of_the_one_that_was_killed() {
+    let mut world = under_way(Setup::of(5));
+    let killed = world.last_plan().leader;
+    world.tell(killed, warpsim_recovery::Input::Used(SECOND));
+    world.run_for(SECOND);
+    world.crash(killed);
+    world.run_for(10 * SECOND);
+    let plan = world.last_plan();
+    assert_eq!(world.process(plan.leader).unwrap().node.used_without_work(&plan), SECOND);
+}
+
 /// A run that stops at `--until` writes `run.json` when its leader has finished already.
 #[test]
 fn processor_time_is_counted_once_when_the_run_stops_at_until() {

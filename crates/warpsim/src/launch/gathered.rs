@@ -30,7 +30,7 @@ impl Gathered {
         Self {
             out: out.into(),
             job: job.clone(),
-            folder: folder_in(out, job),
+            folder: directory::gathered(out, job),
             place: None,
             is_removed: false,
         }
@@ -109,13 +109,9 @@ impl Intake {
     }
 }
 
-fn folder_in(out: &Path, job: &Job) -> PathBuf {
-    directory::of_launcher(out).join(saved_name(job)).join("gathered")
-}
-
 /// Gives a run on this machine alone what a launcher has gathered here. If that fails, it is only computed again.
 pub(crate) fn link_gathered_checkpoint(out: &Path, job: &Job) {
-    let folder = folder_in(out, job);
+    let folder = directory::gathered(out, job);
     if Store::last_recorded(&folder).is_ok_and(|time| time > Time::ZERO)
         && own::require(&folder, 1).is_ok()
         && let Ok(host) = Folder::make(out, HostId(0))

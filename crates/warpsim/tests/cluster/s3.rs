@@ -73,7 +73,10 @@ fn a_wrong_bucket_or_key_is_refused_by_name() {
 
 #[test]
 fn a_run_that_has_been_moved_waits_until_its_former_part_of_the_store_answers() {
-    for part in ["/run-ids/", "/checkpoints/"] {
+    let errors = [(400, "RequestTimeout"), (403, "AccessDenied")];
+    for (part, error) in
+        ["/run-ids/", "/checkpoints/"].into_iter().flat_map(|part| errors.map(|it| (part, it)))
+    {
         let (mut site, bucket) = site_and_bucket();
         start(&mut site, &bucket, 0, "s3://bucket/runs --until 5us");
         assert_eq!(site.await_exit(0), Some(0));
@@ -81,9 +84,7 @@ fn a_run_that_has_been_moved_waits_until_its_former_part_of_the_store_answers() 
         let former = bucket.keys_with(part)[0].rsplit_once('/').unwrap().0.to_owned();
         // The client would repeat a 503 by itself for some seconds.
         let mut failures = 0..3;
-        bucket.fail(move |request| {
-            (request.contains(&former) && failures.next().is_some()).then_some((400, "RequestTimeout"))
-        });
+        bucket.fail(move |request| (request.contains(&former) && failures.next().is_some()).then_some(error));
         start(&mut site, &bucket, 1, "s3://bucket/runs --until 10us");
         assert_eq!(site.await_exit(1), Some(0));
         assert!(!site.has_recomputed());

@@ -4,14 +4,27 @@ use std::fs::File;
 use std::process::Command;
 
 use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::desk::{Desk, WARPSIM};
 use crate::other_users::has_root;
 
 const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders/refused_locks.c");
 
+/// A run calls a dead rival at all of its machine's addresses, so this thread and its children get a network that has only loopback.
+fn keep_to_loopback() {
+    #[allow(unsafe_code)]
+    // SAFETY: only the table of open files is unsafe to unshare.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.unwrap();
+    assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
+}
+
 #[test]
 fn a_run_that_may_lock_no_file_does_not_make_new_ones_for_ever() {
+    if !has_root() {
+        return;
+    }
+    keep_to_loopback();
     let (desk, mut command) = (Desk::new(), Command::new(WARPSIM));
     desk.shell(&format!("cc -shared -fPIC '{SOURCE}' -o refused-locks.so"));
     command.env("LD_PRELOAD", desk.path("refused-locks.so"));
@@ -21,6 +34,10 @@ fn a_run_that_may_lock_no_file_does_not_make_new_ones_for_ever() {
 
 #[test]
 fn a_second_run_is_refused_though_the_system_refuses_or_lacks_locks() {
+    if !has_root() {
+        return;
+    }
+    keep_to_loopback();
     for error in ["EACCES", "ENOLCK"] {
         let desk = Desk::new();
         desk.shell(&format!("cc -shared -fPIC -DERROR={error} '{SOURCE}' -o refused-locks.so"));
@@ -92,6 +109,7 @@ fn without_locks_a_run_is_refused_though_it_cannot_reach_the_first() {
 }
 
 fn assert_refused_from_another_machine(namespaces: &[&str]) {
+    keep_to_loopback();
     let desk = Desk::new();
     desk.shell(&format!("cc -shared -fPIC -DERROR=ENOLCK '{SOURCE}' -o refused-locks.so"));
     let start = |flags: &str| {
