@@ -46,7 +46,9 @@ pub fn last_packet(size: Bytes, entry: EntryId, network: &Network) -> (u64, Byte
     let parts =
         if is_sprayed { packets } else { packets.min(connections.filter(|_| !has_one).unwrap_or(1).into()) };
     let planes = parts.min(network.placement.planes.into());
-    let in_first = packets.div_ceil(planes).max(packets / parts * parts.div_ceil(planes));
+    let in_first = packets
+        .div_ceil(planes)
+        .max((u128::from(packets) * u128::from(parts.div_ceil(planes)) / u128::from(parts)) as u64);
     let short_by = if (packets - 1) % planes == 0 { packets * u64::from(transport.mtu) - size.0 } else { 0 };
     (in_first - 1, Bytes(u64::from(transport.largest_packet()) - short_by))
 }

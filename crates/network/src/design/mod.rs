@@ -22,6 +22,7 @@ use crate::design::inventory::{Inventory, describe_cost};
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::nic::design::NicDesign;
+use crate::ethernet::path::Way;
 use crate::ethernet::slices;
 use crate::ethernet::transit::Transits;
 use crate::ids::EntryId;
@@ -196,8 +197,9 @@ impl FromScenario for Network {
         }
         let (parts, nic) = (network.parts(), network.nic.as_ref());
         let max_retries = nic.map_or(parts.transport.max_retries, |nic| nic.max_retries.into());
-        let timeout =
-            |ends @ [first, _]: [_; 2]| Some(nic?.terms(ends, first, Some(Time::ZERO), false, parts).timeout);
+        let timeout = |ends @ [first, _]: [_; 2]| {
+            Some(nic?.terms(ends, first, Some(Time::ZERO), Way::default(), parts).timeout)
+        };
         network.forest = Forest::new(reducing, &given, parts, max_retries, timeout, inputs)?;
         if network.priorities.are_several() {
             network.booking_horizon = Time::ZERO;

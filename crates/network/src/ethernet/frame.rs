@@ -86,6 +86,8 @@ pub enum Flag {
     Watched = 32,
     /// Only in an answer: its packet came by way of a waypoint.
     ByWaypoint = 64,
+    /// The same for a detour.
+    ByDetour = 128,
 }
 
 impl Frame {

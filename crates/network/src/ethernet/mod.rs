@@ -9,7 +9,7 @@ pub mod frame;
 mod longest_path;
 pub mod nic;
 pub mod parts;
-mod path;
+pub mod path;
 mod path_cost;
 pub mod port;
 mod routes;

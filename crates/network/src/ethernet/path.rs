@@ -3,7 +3,8 @@
 //! A connection goes by its own path, and a port by its own link, so that a link which no packet takes changes nothing.
 //! Links that `links.slow` names count at their full rate, since NICs do not know that they are slow.
 
-use warpsim_model::{Bandwidth, Invalid, Time, mix};
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Bandwidth, Invalid, Portable, Time, mix};
 
 use super::longest_path;
 use super::parts::Parts;
@@ -19,11 +20,22 @@ const STANDARD_LINKS: u64 = 6;
 const STANDARD_LATENCIES: [Time; 2] = [Time::from_ns(250), Time::from_ns(1000)];
 /// In a graph the shortest paths may have different links, so the slowest of so many is taken.
 const SAMPLES: u64 = 4;
+/// So many paths are tried for one that ends at a dead link. The rarer those are, the fewer connections look for one.
+const SEARCHED_FOR_DETOURS: u64 = 4096;
 
 /// What a `link` carries in a `time`.
 pub fn bytes_in(time: Time, link: Bandwidth) -> u64 {
     let bytes = u128::from(time.0) * u128::from(link.0) / u128::from(BIT_PICOSECONDS_PER_BYTE);
     bytes.try_into().unwrap_or(u64::MAX)
+}
+
+/// Where a connection's packets have been seen to go.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, Portable)]
+pub struct Way {
+    /// Its own, or if it sprays, the first in which it met a detour.
+    pub plane: u8,
+    pub has_waypoints: bool,
+    pub has_detours: bool,
 }
 
 /// What a connection knows of its path.
@@ -35,6 +47,8 @@ pub struct Path {
     pub on_wires: Time,
     /// The sum of its links' queue times.
     pub queues: Time,
+    /// Whether a detour that its way has met is still there.
+    pub has_detours: bool,
 }
 
 pub struct Paths {
@@ -93,17 +107,17 @@ impl Paths {
         self.given.unwrap_or(self.costs.round_trip(path.max(own)).min(LONGEST_DELAY))
     }
 
-    /// A shortest path; or a detour, if routers `now` hold all of those to be dead.
+    /// A shortest path; or a detour, if routers `now` hold all of those to be dead, or one that the `way` has met.
     pub fn between(
         &self,
-        [from, to]: [EndpointId; 2],
+        ends: [EndpointId; 2],
         now: Option<Time>,
+        way: Way,
         queue_time: impl Fn(LinkKind) -> Time,
         parts @ Parts { topology, placement, routing, .. }: Parts,
     ) -> Path {
-        let [(start, _, first), (goal, _, last)] =
-            [from, to].map(|end| placement.attachment(end, 0, topology));
-        let follow = |sample: u64, outages_at: Option<Time>| {
+        let ends @ [from, to] = ends.map(|end| placement.attachment(end, way.plane, topology));
+        let follow = |[(start, _, first), (goal, _, last)]: [_; 2], sample: u64, outages_at: Option<Time>| {
             let (mut trip, mut origin) = (Trip { at: start, to: goal, salt: mix(sample) }, None);
             let between_routers = std::iter::from_fn(|| {
                 let port = (trip.at != goal).then(|| next_hop(trip, &mut origin, outages_at, parts))??;
@@ -111,23 +125,28 @@ impl Paths {
                 trip.at = wire.router;
                 Some(wire.link)
             });
-            between_routers.chain([last]).fold(
+            let sums = between_routers.chain([last]).fold(
                 (self.costs.of(first), queue_time(first)),
                 |(cost, queues), link| {
                     (self.costs.join(cost, self.costs.of(link)), queues.saturating_add(queue_time(link)))
                 },
-            )
+            );
+            (sums, origin.is_some())
         };
         let samples = if topology.table_bytes() > 0 { SAMPLES } else { 1 };
-        let shortest = (0..samples).map(|sample| follow(sample, None)).max();
+        let shortest = (0..samples).map(|sample| follow(ends, sample, None)).max();
         let samples = if now.is_none() || routing.detours.are_none() { 0 } else { SAMPLES };
-        let live = (0..samples).map(|sample| follow(sample, now)).min();
-        let (cost, queues) = shortest.max(live).unwrap_or_default();
+        let live = (0..samples).map(|sample| follow(ends, sample, now)).min();
+        let samples = if way.has_detours { SEARCHED_FOR_DETOURS } else { 0 };
+        let mut both_ways =
+            (0..samples).flat_map(|sample| [ends, [to, from]].map(|it| follow(it, sample, now)));
+        let met = both_ways.find(|&(_, is_detour)| is_detour);
+        let ((cost, queues), _) = shortest.max(live).max(met).unwrap_or_default();
         let own = self.costs.round_trip(cost).min(LONGEST_DELAY);
-        let may_go_anywhere = self.has_waypoints && (start != goal || self.leaves_own_router);
+        let may_go_anywhere = self.has_waypoints && (from.0 != to.0 || self.leaves_own_router);
         let by_waypoint = self.given.unwrap_or(if may_go_anywhere { own.max(self.longest) } else { own });
         let round_trip = if self.always_has_waypoints { by_waypoint } else { self.given.unwrap_or(own) };
-        Path { round_trip, by_waypoint, on_wires: cost.on_wires, queues }
+        Path { round_trip, by_waypoint, on_wires: cost.on_wires, queues, has_detours: met.is_some() }
     }
 }
 

@@ -12,7 +12,7 @@ use warpsim_model::{Portable, Time};
 use crate::Network;
 use crate::containers::capacity::ReleaseSpare;
 use crate::ids::PortId;
-use crate::link_layer::port::Buffered;
+use crate::link_layer::port::{Buffered, Hop};
 
 /// The packets that have their credit, and wait only for their links.
 #[derive(Serialize, Deserialize, Portable)]
@@ -21,6 +21,8 @@ pub struct EgressQueues {
     queues: Vec<VecDeque<Buffered>>,
     /// By output: how long its link will take to send all that waits for it.
     backlogs: Vec<Time>,
+    /// Where routers mark, by output and then by priority: the bytes that are not booked yet, here or before.
+    unbooked: Vec<u64>,
 }
 
 impl EgressQueues {
@@ -28,7 +30,11 @@ impl EgressQueues {
     pub fn if_needed(ports: usize, network: &Network) -> Option<Box<Self>> {
         (network.booking_horizon < Time::MAX && !network.router.is_wormhole).then(|| {
             let queues = vec![VecDeque::new(); ports * network.priorities.count()];
-            Box::new(Self { queues, backlogs: vec![Time::ZERO; ports] })
+            Box::new(Self {
+                unbooked: vec![0; if network.marking.is_some() { queues.len() } else { 0 }],
+                queues,
+                backlogs: vec![Time::ZERO; ports],
+            })
         })
     }
 
@@ -40,6 +46,7 @@ impl EgressQueues {
     pub fn push(&mut self, waiting: Buffered, time_on_wire: Time, network: &Network) {
         let (output, priority) = (waiting.hop.output, network.priorities.of_channel(waiting.hop.channel));
         self.backlogs[output.index()] += time_on_wire;
+        self.count_unbooked(waiting.hop, 1, network);
         self.of(output, network)[priority.index()].push_back(waiting);
     }
 
@@ -54,7 +61,23 @@ impl EgressQueues {
         let next = queue.pop_front()?;
         queue.release_spare();
         self.backlogs[output.index()] = self.backlog(output) - time_on_wire(next.hop.bytes);
+        self.count_unbooked(next.hop, -1, network);
         Some(next)
+    }
+
+    /// Counts so many more `packets` that wait to make this `hop`.
+    pub fn count_unbooked(&mut self, hop: Hop, packets: i64, network: &Network) {
+        let priorities = &network.priorities;
+        let place = hop.output.index() * priorities.count() + priorities.of_channel(hop.channel).index();
+        if let Some(bytes) = self.unbooked.get_mut(place) {
+            *bytes = bytes.wrapping_add_signed(packets * i64::from(hop.bytes));
+        }
+    }
+
+    /// The bytes that a packet will overtake on this `hop`.
+    pub fn of_lower_classes(&self, hop: Hop, network: &Network) -> u64 {
+        let of_output = &self.unbooked[hop.output.index() * network.priorities.count()..];
+        of_output[..network.priorities.of_channel(hop.channel).index()].iter().sum()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Buffered> {

@@ -3,12 +3,12 @@
 //! Only the root of a congestion tree marks: an output whose link is busy. One that merely lacks credit is a victim of
 //! congestion further on, and so are many of the packets that wait for it.
 
-use warpsim_model::{Invalid, Random, Time};
+use warpsim_model::{Invalid, Random};
 
 use crate::ethernet::parts::Parts;
 use crate::ethernet::switch::design::Marking;
 use crate::ethernet::switch::features::Features;
-use crate::link_layer::link::{LinkKind, Links, Tier};
+use crate::link_layer::link::{LinkKind, Tier};
 
 /// By kind of link.
 pub struct RouterMarking(Vec<Marking>);
@@ -31,19 +31,9 @@ impl RouterMarking {
         Ok(by_variant.iter().any(Option::is_some).then_some(Self(by_link)))
     }
 
-    /// Whether to mark a packet that has just got its credit. Its `link` is booked so far `ahead`, unless it is idle, and so
-    /// many more `bytes` want it.
-    pub fn marks(
-        &self,
-        link: LinkKind,
-        ahead: Option<Time>,
-        bytes: u32,
-        links: &Links,
-        random: impl FnOnce() -> Random,
-    ) -> bool {
-        ahead.is_some_and(|ahead| {
-            let queue = links[link].bytes_in(ahead) + u64::from(bytes);
-            self.0[link.index()].marks(queue.try_into().unwrap_or(u32::MAX), random)
-        })
+    /// Whether to mark a packet that has just got its credit for a busy `link`. The `queue` has all the bytes that want that,
+    /// but for those of lower classes.
+    pub fn marks(&self, link: LinkKind, queue: u64, random: impl FnOnce() -> Random) -> bool {
+        self.0[link.index()].marks(queue.try_into().unwrap_or(u32::MAX), random)
     }
 }

@@ -189,10 +189,22 @@ impl Ports {
     fn marks(&self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) -> bool {
         let Some(marking) = network.marking.as_ref().filter(|_| !packet.is_ack()) else { return false };
         let port = &self[hop.output];
-        let backlog = self.egress.as_ref().map_or(Time::ZERO, |egress| egress.backlog(hop.output));
-        let ahead = (port.free_at >= cx.now()).then(|| port.free_at - cx.now() + backlog);
-        let random = || Random::new(cx.random().bits(), 0);
-        marking.marks(port.link, ahead, port.waiting.saturating_add(hop.bytes), &network.links, random)
+        let in_egress = |it: &EgressQueues| (it.backlog(hop.output), it.of_lower_classes(hop, network));
+        let (backlog, overtaken) = self.egress.as_deref().map(in_egress).unwrap_or_default();
+        let ahead = network.links[port.link].bytes_in(port.free_at.saturating_sub(cx.now()) + backlog);
+        let queue = (ahead + u64::from(port.waiting) + u64::from(hop.bytes)).saturating_sub(overtaken);
+        port.free_at >= cx.now() && marking.marks(port.link, queue, || Random::new(cx.random().bits(), 0))
+    }
+
+    /// See [`EgressQueues::count_unbooked`].
+    #[inline(always)]
+    fn count_unbooked(&mut self, hop: Hop, packets: i64, network: &Network) {
+        if network.marking.is_some()
+            && let Some(egress) = &mut self.egress
+        {
+            std::hint::cold_path();
+            egress.count_unbooked(hop, packets, network);
+        }
     }
 
     #[inline(always)]
@@ -304,7 +316,7 @@ impl Ports {
     pub fn hold(
         &mut self,
         (input, input_channel): (PortId, Channel),
-        Hop { bytes, output, .. }: Hop,
+        hop @ Hop { bytes, output, .. }: Hop,
         is_stalled: bool,
         network: &Network,
         wires: &mut Wires,
@@ -316,6 +328,7 @@ impl Ports {
             "a packet came for a full buffer: {input_channel:?} of {input:?} already holds {held}B of {buffer}B"
         );
         *held += bytes;
+        self.count_unbooked(hop, 1, network);
         let (port, counters) = self.add_waiting(output, bytes.into());
         counters.stalls = counters.stalls.saturating_add(is_stalled.into());
         port.credits.await_credit_at(wires);
@@ -327,6 +340,7 @@ impl Ports {
     #[inline(always)]
     pub fn release(&mut self, Buffered { packet, hop }: &Buffered, network: &Network, cx: &mut Context) {
         self.stop_holding(packet, *hop);
+        self.count_unbooked(*hop, -1, network);
         self.forward(packet, *hop, network, cx);
     }
 

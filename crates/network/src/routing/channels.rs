@@ -12,7 +12,7 @@ use crate::scenario::keys::Keys;
 
 /// The channels that are set aside for detours when a scenario with `[hello]` or circuits says how many there
 /// are. That is enough for any detour of five links, and for most longer ones.
-const FOR_DETOURS: u8 = 3;
+pub(super) const FOR_DETOURS: u8 = 3;
 
 pub struct Channels {
     /// How many classes the routing needs while no link is dead. Detours take those above.

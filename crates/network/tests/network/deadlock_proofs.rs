@@ -224,3 +224,15 @@ fn a_waypoint_doubles_the_channels_of_a_tree_a_torus_and_a_graph() {
         assert_eq!(is_free(&study.with("routing.kind = 'ugal'").with(PFC)), false);
     }
 }
+
+#[test]
+fn a_run_has_the_verdict_of_check_however_often_circuits_change() {
+    let rings = ["[[0, 1], [1, 2], [2, 3], [3, 4], [4, 0]]", "[[0, 2], [2, 4], [4, 1], [1, 3], [3, 0]]"];
+    for (changes, expected) in [(20, true), (80, true), (1000, false)] {
+        let circuits = (0..changes).map(|nth| format!("{{ at = '{nth}ms', connect = {} }},", rings[nth % 2]));
+        let study = mesh("[5]")
+            .with(&format!("topology.kind = 'hyperx'\ncircuits = [{}]", String::from_iter(circuits)));
+        assert_eq!(is_free(&study), expected);
+        assert_eq!(study.uniform(1, 0.1).run().json["deadlock_free"], expected);
+    }
+}

@@ -8,6 +8,7 @@ mod chakra;
 mod chakra_from_pytorch;
 mod chakra_resources;
 mod chakra_writer;
+mod changing_paths;
 mod circuits;
 mod collectives;
 mod collectives_near_the_wire;

@@ -102,6 +102,13 @@ fn a_lone_message_whose_connections_take_several_planes_has_no_slowdown() {
 }
 
 #[test]
+fn a_lone_message_whose_parts_differ_in_length_has_no_slowdown() {
+    let keys = "topology.planes = 3\ntransport = { kind = 'roce', connections = 4 }";
+    let [latency, idle] = lone_latencies(&ethernet(&mesh("[2]")).with(keys), "12kB");
+    assert_near(latency as f64 / idle as f64, 1.0, 0.01);
+}
+
+#[test]
 fn a_queue_of_over_four_gibibytes_has_its_true_peak() {
     let deep = switch(8).with(UNRELIABLE).with("router.buffer = '1GiB'\ntransport.mtu = '1MiB'");
     // Seven links bring a gibibyte each while one takes a gibibyte away.

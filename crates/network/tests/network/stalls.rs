@@ -72,6 +72,14 @@ fn a_connection_that_loses_its_first_credit_before_its_turn_asks_for_a_grant() {
 }
 
 #[test]
+fn a_request_for_grants_is_answered_though_the_message_before_has_closed() {
+    let stream = under(&leaves_and_spines(4, "100Gbps"), "uet", "rccc")
+        .with("links.latency = { endpoint = '50ns', global = '300ns' }\ntransport.retransmit_after = '1ms'")
+        .traffic("kind = 'uniform', size = '1kB', load = 0.3, messages = 200");
+    assert_within(stream.run().real("message_latency_ps/max") / 1e6, 100.0);
+}
+
+#[test]
 fn swift_cuts_only_once_for_each_round_trip_that_it_measures() {
     let flood = under(&leaves_and_spines(8, "400Gbps"), "uet", "swift")
         .with("links.latency.global = '1us'")

@@ -77,3 +77,13 @@ fn connections_over_credits_make_up_for_lossy_links_in_every_plane() {
         assert_eq!(outcome.count("credits_owed_bytes"), 0);
     }
 }
+
+#[test]
+fn a_higher_class_is_not_marked_for_the_queue_of_a_lower_one() {
+    let (high, low) = (senders([1, 1], 0, "size = '600kB', class = 1"), senders([2, 2], 0, "size = '600kB'"));
+    for router in ["", "router.queueing = 'fifo'"] {
+        let study = switch(4).with(router).with(&transport("roce", "dctcp"));
+        let run = study.with(&format!("traffic = [{high}, {low}]")).run();
+        assert_near(run.real("traffic/0/completion_time_ps"), 500.0 * PACKET_PS as f64, 0.02);
+    }
+}

@@ -111,3 +111,13 @@ fn packets_that_are_lost_or_have_no_path_give_back_their_channels_and_credits() 
     let outcome = study.with("transport.retransmit_after = '20us'").uniform(40, 0.2).run();
     assert!(outcome.delivered_everything() && outcome.count("packets/detoured") > 0);
 }
+
+/// In time that grew with the square of their number, it would pass for a hang.
+#[test]
+fn tens_of_thousands_of_heads_take_one_output_with_no_gap() {
+    let flood = "kind = 'incast', to = [0], messages = 1, size = '32B', arrivals = 'together'";
+    assert_eq!(
+        switch(50_001).with(CHIP).traffic(flood).run().count("completion_time_ps"),
+        4000 + 50_000 * 2000
+    );
+}

@@ -8,7 +8,7 @@ use crate::congestion::{self, AnyControl, Grants, Needs, Protocol};
 use crate::endpoint::transport::{DEFAULT_RETRIES, LOSSLESS_TIMEOUT};
 use crate::ethernet::frame::Frame;
 use crate::ethernet::parts::Parts;
-use crate::ethernet::path::{Path, Paths, bytes_in};
+use crate::ethernet::path::{Path, Paths, Way, bytes_in};
 use crate::ethernet::switch::features::Features;
 use crate::ids::EndpointId;
 use crate::link_layer::link::{LinkKind, Tier};
@@ -81,6 +81,8 @@ pub struct Terms {
     pub on_wires: Time,
     pub timeout: Time,
     pub profile: ProfileId,
+    /// Without the detours that have ended.
+    pub way: Way,
 }
 
 /// What depends on a NIC's own links and on a connection's round trip.
@@ -238,25 +240,25 @@ impl NicDesign {
         (self.is_lossless, self.queue_times) = (is_lossless, expects_losses.then(|| queue_times.collect()));
     }
 
-    /// For a connection between these `ends`, with the profile that it has `at` one of them. Outages count if `now` is given,
-    /// and waypoints if it `has_met_waypoints`.
+    /// For a connection between these `ends`, with the profile that it has `at` one of them. Outages count if `now` is given.
     pub fn terms(
         &self,
         ends: [EndpointId; 2],
         at: EndpointId,
         now: Option<Time>,
-        has_met_waypoints: bool,
+        way: Way,
         parts: Parts,
     ) -> Terms {
         let queue_time =
             |link: LinkKind| self.queue_times.as_ref().map_or(Time::ZERO, |all| all[link.index()]);
-        let Path { round_trip, by_waypoint, on_wires, queues } =
-            self.paths.between(ends, now, queue_time, parts);
+        let Path { round_trip, by_waypoint, on_wires, queues, has_detours } =
+            self.paths.between(ends, now, way, queue_time, parts);
         let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
         let usual = least.max(by_waypoint * 2).saturating_add(queues);
-        let round_trip = if has_met_waypoints { by_waypoint } else { round_trip };
+        let round_trip = if way.has_waypoints { by_waypoint } else { round_trip };
         Terms {
             slowest_round_trip: by_waypoint,
+            way: Way { has_detours, ..way },
             on_wires,
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
             profile: self.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
@@ -265,7 +267,8 @@ impl NicDesign {
 
     /// The timeout on the longest path.
     pub fn longest_timeout(&self, parts: Parts) -> Time {
-        self.terms(self.paths.furthest, self.paths.furthest[0], Some(Time::ZERO), true, parts).timeout
+        self.terms(self.paths.furthest, self.paths.furthest[0], Some(Time::ZERO), Way::default(), parts)
+            .timeout
     }
 
     /// What `warpsim check` says of it, with the defaults that follow from the topology.

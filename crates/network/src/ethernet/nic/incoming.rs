@@ -10,6 +10,7 @@ use super::part::{Lane, Part};
 use crate::Network;
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind};
+use crate::ethernet::path::Way;
 use crate::ids::{EndpointId, PortId};
 use crate::packet::Leg;
 
@@ -68,7 +69,7 @@ impl Incoming {
     #[inline]
     pub fn new(ends @ [source, me]: [EndpointId; 2], part: Part, network: &Network) -> Self {
         // It must not hold an acknowledgement past its sender's timeout, which is shortest without detours.
-        let terms = network.nic().terms(ends, me, None, false, network.parts());
+        let terms = network.nic().terms(ends, me, None, Way::default(), network.parts());
         Self {
             id: (source, part.first),
             lane: part.lane,
@@ -147,6 +148,7 @@ impl Incoming {
         let mut answer = frame.answer(kind);
         answer.set_acknowledged(packet, self.received.cumulative, self.bytes);
         answer.set(Flag::ByWaypoint, matches!(frame.leg(), Leg::Outbound | Leg::Inbound));
+        answer.set(Flag::ByDetour, frame.leg() == Leg::Detour);
         if kind == Kind::Ack {
             self.unacknowledged = 0;
             if design.is_selective {

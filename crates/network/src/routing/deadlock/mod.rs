@@ -22,6 +22,7 @@ use self::ports::Ports;
 use self::search::{Finding, MOST_STEPS, Search};
 pub use self::verdict::Deadlock;
 use self::verdict::Verdict;
+use super::channels::FOR_DETOURS;
 use crate::Network;
 use crate::credits::priority::Priority;
 use crate::ids::Channel;
@@ -37,6 +38,8 @@ const OWN_RULE: &str =
     "the paths that its rule may choose among have a cycle, and only the rule knows which it takes";
 const DETOURS_UNDER_PFC: &str = "detours share each link's one buffer, and can close a cycle if several links are down, or if one \
     comes back and packets turn round: try one failure without `repair_at`, switches without PFC, or credit routers";
+const MANY_CHANGES: &str = "that takes a packet which so many changes turn round that it runs out of channels, and a run \
+    warns of `too_few_channels` if any does";
 
 impl Network {
     /// Warns of a design that is not known to be free of deadlock. The search may take seconds, so a copy of a design that was
@@ -86,9 +89,13 @@ impl Network {
     }
 
     /// Whether a run needs no search. By default its detours get as many channels as they take, and it warns if they run out.
+    /// But each change of the links can begin a new detour, so very many could use up all that a router can have.
     fn is_plainly_free(&self) -> bool {
-        let has_room =
-            self.routing.detours.are_none() || self.ethernet.is_none() && !self.routing.channels.is_given;
+        let wanted = self.routing.detours.periods() * usize::from(FOR_DETOURS);
+        let has_room = self.routing.detours.are_none()
+            || self.ethernet.is_none()
+                && !self.routing.channels.is_given
+                && self.spare_channels() >= Some(wanted);
         self.drops_packets()
             || self.deadlock.is_topology_built_in && self.spare_channels().is_some() && has_room
     }
@@ -166,6 +173,11 @@ impl Network {
                 "router.virtual_channels",
                 format!("with {}", channels.count),
                 "use more, or leave the key out".into(),
+            ),
+            Some(_) if self.deadlock.is_topology_built_in && !self.routing.detours.are_none() => (
+                if self.circuits.are_none() { "faults" } else { "circuits" },
+                format!("with {} changes of the live links", self.routing.detours.periods()),
+                MANY_CHANGES.into(),
             ),
             _ => (
                 "topology.kind",

@@ -7,8 +7,9 @@ mod timeouts;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Random, Time, mix, prefetch};
 
+use self::planes::plane_of;
 pub use self::timeouts::{Expiry, Insistence};
-use super::design::{NicDesign, ProfileId};
+use super::design::{NicDesign, ProfileId, Terms};
 use super::entropy::Entropies;
 use super::feedback::{Feedback, Progress};
 use super::go_back_n::GoBackN;
@@ -20,6 +21,7 @@ use super::send_queue::SendQueue;
 use crate::Network;
 use crate::congestion::{self, Ack, AnyControl, ControlState, Window};
 use crate::ethernet::frame::{Flag, Frame, Kind, serial_difference};
+use crate::ethernet::path::Way;
 use crate::ethernet::telemetry::held::HeldTelemetry;
 use crate::ids::EndpointId;
 use crate::probe::readings::ConnectionReading;
@@ -61,10 +63,11 @@ pub struct Connection {
     round_trip: Time,
     pub telemetry: Option<Box<HeldTelemetry>>,
     pub timeout: Time,
-    profile: ProfileId,
     /// From its [terms](super::design::Terms), and when it took those. It knows nothing of outages to come, which a what-if may change.
     on_wires: Time,
     terms_taken: Time,
+    /// When they last changed its profile.
+    profile_taken: Time,
     /// The total of its receiver's grants, as far as it has heard.
     granted: u32,
     /// The sequence number of the packet with which it got busy. Grants name it by that.
@@ -83,23 +86,25 @@ pub struct Congestion {
     control: ControlState,
     /// If it sprays over several planes.
     watch: Option<Box<PlaneWatch>>,
-    /// Whether the routing has sent any of its packets by way of a waypoint. It is forgotten with the rest.
-    has_met_waypoints: bool,
+    /// That of its control.
+    profile: ProfileId,
+    way: Way,
 }
 
 impl Congestion {
-    fn new(control: &dyn AnyControl, nic: NicContext, planes: usize) -> Self {
+    fn new(&Terms { profile, way, .. }: &Terms, nic: NicContext, planes: usize) -> Self {
         let entropies = Entropies::new(nic.design.load_balancing);
         let others = if nic.design.is_sprayed() { planes - 1 } else { 0 };
         let other_planes = vec![entropies; others].into();
         let watch = (others > 0).then(|| Box::new(PlaneWatch::new(planes)));
         Self {
-            control: control.start(nic.now),
+            control: nic.design.profile(profile).control.start(nic.now),
             entropies,
             other_planes,
             frozen_until: Time::ZERO,
             watch,
-            has_met_waypoints: false,
+            profile,
+            way,
         }
     }
 
@@ -147,17 +152,20 @@ impl Connection {
     ) -> Self {
         let design = nic.design;
         let kept = part.lane.and_then(|lane| idle.take((destination, lane), nic.now));
-        let has_met_waypoints = kept.as_ref().is_some_and(|kept| kept.has_met_waypoints);
-        let terms =
-            design.terms([nic.me, destination], nic.me, Some(nic.now), has_met_waypoints, network.parts());
         // A pair's connections are evenly spaced, and so take the planes in turn. As in a switch's hash, the class plays no part.
         let entropy_of = |Lane { number, .. }| {
             let pair = u64::from(nic.me.0) << 32 | u64::from(destination.0) << 8;
             let offset = (u32::from(number) << u16::BITS) / u32::from(design.connections.unwrap_or(1));
             (mix(!mix(network.seed) ^ pair) as u16).wrapping_add(offset as u16)
         };
+        let first_entropy = part.lane.map_or_else(|| random.bits() as u16, entropy_of);
+        let planes = usize::from(network.planes());
+        let plane = if design.is_sprayed() { 0 } else { plane_of(first_entropy, planes) as u8 };
+        let way = kept.as_ref().map_or(Way { plane, ..Way::default() }, |kept| kept.way);
+        let terms = design.terms([nic.me, destination], nic.me, Some(nic.now), way, network.parts());
         let control = &*design.profile(terms.profile).control;
-        let congestion = kept.unwrap_or_else(|| Congestion::new(control, nic, network.planes().into()));
+        let mut congestion = kept.unwrap_or_else(|| Congestion::new(&terms, nic, planes));
+        congestion.adopt(&terms, nic);
         Self {
             destination,
             first: part.first,
@@ -167,7 +175,7 @@ impl Connection {
             has_news: false,
             has_timer: false,
             has_yet_to_ask: false,
-            first_entropy: part.lane.map_or_else(|| random.bits() as u16, entropy_of),
+            first_entropy,
             probes: 0,
             last_active: nic.now,
             requests: 0,
@@ -175,10 +183,10 @@ impl Connection {
             round_trip: Time::ZERO,
             telemetry: None,
             granted: 0,
-            profile: terms.profile,
             timeout: terms.timeout,
             on_wires: terms.on_wires,
             terms_taken: nic.now,
+            profile_taken: nic.now,
             queue: SendQueue::default(),
             progress: Progress::default(),
             routine_until: 0,
@@ -211,7 +219,7 @@ impl Connection {
 
     #[inline(always)]
     fn control<'a>(&self, nic: NicContext<'a>) -> &'a dyn AnyControl {
-        &*nic.design.profile(self.profile).control
+        &*nic.design.profile(self.congestion.profile).control
     }
 
     /// Whether its first part is acknowledged.
@@ -260,7 +268,7 @@ impl Connection {
 
     /// For a probe.
     pub fn read(&self, nic: NicContext) -> ConnectionReading {
-        let (control, state) = (&nic.design.profile(self.profile).control, &self.congestion.control);
+        let (control, state) = (self.control(nic), &self.congestion.control);
         let (window, rate) = (self.window.and_then(Window::limit), control.rate(state).map(|rate| rate.0));
         let round_trip = Some(self.round_trip).filter(|&time| time > Time::ZERO);
         ConnectionReading { class: self.class, in_flight: self.view(nic).in_flight, window, rate, round_trip }
@@ -400,7 +408,8 @@ impl Connection {
             self.on_gap(packet, nic);
         }
         let (is_marked, view) = (ack.has(Flag::Marked), self.view(nic));
-        let round_trip = feedback.round_trip.map(|time| time + self.head_start_of(packet, nic));
+        let round_trip =
+            self.on_present_path(feedback, now).map(|time| time + self.head_start_of(packet, nic));
         let news = Ack { bytes: feedback.bytes, is_marked, round_trip };
         let window = self.control(nic).on_ack(&mut self.congestion.control, news, &view);
         if window != self.window {
@@ -451,7 +460,7 @@ impl Connection {
             Recovery::GoBackN(_) => GoBackN::on_nack(nack.cumulative(packet), progress, queue),
         };
         let Some(mut feedback) = feedback else { return };
-        feedback.round_trip = feedback.round_trip.map(|time| time + self.head_start(0, nic));
+        feedback.round_trip = self.on_present_path(feedback, now).map(|time| time + self.head_start(0, nic));
         self.tell_control_of_loss(feedback, nic);
         // A trim at the last hop would have happened on any path.
         if nack.has(Flag::TrimmedAtLastHop) {

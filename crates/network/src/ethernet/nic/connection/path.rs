@@ -2,9 +2,25 @@
 
 use warpsim_model::Time;
 
-use super::{Connection, NicContext};
+use super::{Congestion, Connection, NicContext};
 use crate::Network;
 use crate::ethernet::frame::{Flag, Frame};
+use crate::ethernet::nic::design::Terms;
+use crate::ethernet::nic::feedback::Feedback;
+use crate::packet::Leg;
+
+impl Congestion {
+    /// Takes new `terms`, and says whether they have another profile. A window, and the round trips behind it, then say nothing.
+    #[inline]
+    pub(super) fn adopt(&mut self, terms: &Terms, NicContext { design, now, .. }: NicContext) -> bool {
+        let is_other = terms.profile != self.profile;
+        if is_other && design.needs.grants.is_none() {
+            self.control = design.profile(terms.profile).control.start(now);
+        }
+        (self.profile, self.way) = (terms.profile, terms.way);
+        is_other
+    }
+}
 
 impl Connection {
     /// Takes its terms anew if a link has died or come back.
@@ -15,32 +31,41 @@ impl Connection {
         }
     }
 
-    /// Takes its terms anew at the first `answer` to a packet that went by a waypoint.
+    /// Takes its terms anew at the first `answer` that tells of a waypoint, and at the first that tells of a detour.
     #[inline(always)]
-    pub fn follow_waypoints(&mut self, answer: &Frame, nic: NicContext, network: &Network) {
-        if answer.has(Flag::ByWaypoint) && !std::mem::replace(&mut self.congestion.has_met_waypoints, true) {
+    pub fn follow_answer(&mut self, answer: &Frame, nic: NicContext, network: &Network) {
+        let [by_waypoint, by_detour] = [Flag::ByWaypoint, Flag::ByDetour].map(|flag| answer.has(flag));
+        if !(by_waypoint | by_detour) && answer.leg() == Leg::Direct {
+            return;
+        }
+        std::hint::cold_path();
+        let mut way = self.congestion.way;
+        way.has_waypoints |= by_waypoint || matches!(answer.leg(), Leg::Outbound | Leg::Inbound);
+        if !way.has_detours && (by_detour || answer.leg() == Leg::Detour) {
+            (way.has_detours, way.plane) = (true, answer.input.0 as u8);
+        }
+        if way != std::mem::replace(&mut self.congestion.way, way) {
             self.renew_terms(nic, network);
+            // If the detour has just ended, the other answers that took it need not look for it again.
+            self.congestion.way = way;
         }
     }
 
     #[cold]
-    fn renew_terms(&mut self, NicContext { design, me, now, .. }: NicContext, network: &Network) {
-        let terms = design.terms(
-            [me, self.destination],
-            me,
-            Some(now),
-            self.congestion.has_met_waypoints,
-            network.parts(),
-        );
-        // A window, and the round trips behind it, say nothing of a path of another length.
-        let control = &design.profile(terms.profile).control;
-        let fresh = control.start(now);
-        if let window @ Some(_) = control.window(&fresh).filter(|_| terms.profile != self.profile) {
-            (self.congestion.control, self.window, self.has_news) = (fresh, window, true);
+    fn renew_terms(&mut self, nic @ NicContext { design, me, now, .. }: NicContext, network: &Network) {
+        let terms = design.terms([me, self.destination], me, Some(now), self.congestion.way, network.parts());
+        if self.congestion.adopt(&terms, nic) {
+            self.window = self.control(nic).window(&self.congestion.control);
+            (self.profile_taken, self.has_news) = (now, true);
         }
-        (self.profile, self.on_wires, self.terms_taken) = (terms.profile, terms.on_wires, now);
+        (self.on_wires, self.terms_taken, self.timeout) = (terms.on_wires, now, terms.timeout);
         (self.span, self.routine_until) = (design.profile(terms.profile).span, 0);
-        self.timeout = terms.timeout;
+    }
+
+    /// The round trip that has just ended, unless it began on a path of another length.
+    #[inline(always)]
+    pub(super) fn on_present_path(&self, feedback: Feedback, now: Time) -> Option<Time> {
+        feedback.round_trip.filter(|&time| time <= now - self.profile_taken)
     }
 
     /// The [head start](Self::head_start) of one of its packets.

@@ -6,11 +6,16 @@ use super::{Connection, NicContext};
 use crate::ethernet::frame::{Flag, Frame};
 use crate::ids::PortId;
 
+#[inline]
+pub fn plane_of(entropy: u16, planes: usize) -> usize {
+    (usize::from(entropy) * planes) >> u16::BITS
+}
+
 impl Connection {
     /// The plane that it keeps to if it does not spray.
     #[inline]
     pub fn pinned_plane(&self, planes: usize) -> usize {
-        (usize::from(self.first_entropy) * planes) >> u16::BITS
+        plane_of(self.first_entropy, planes)
     }
 
     pub fn plane_of_request(&self, planes: usize, random: &mut Random, nic: NicContext) -> usize {

@@ -149,6 +149,10 @@ impl Connection {
         request.set(Flag::AsksForAck, is_overdue);
         if request.asks_only_for_grants() {
             request.set_sent(nic.now);
+            // An earlier message may be closed before this gets there, and nobody would then answer.
+            if self.progress.unsent < self.queue.packets {
+                request.sequence = self.queue.packet(self.progress.unsent).sequence;
+            }
         }
         request.set_running_total(if is_modest { self.granted } else { self.target(&self.view(nic), nic) });
         request

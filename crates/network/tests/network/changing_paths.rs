@@ -1,0 +1,71 @@
+//! A lone flow fills its idle path, whenever and wherever that became a detour.
+
+use crate::study::Study;
+
+fn ring() -> Study {
+    fabric("kind = 'torus', dimensions = [8], endpoints_per_router = 4")
+}
+
+fn fabric(topology: &str) -> Study {
+    Study::whole(&format!("topology = {{ {topology} }}")).with(
+        "links = { bandwidth = '400Gbps', latency = { endpoint = '50ns', local = '500ns', global = '1us' } }
+         router = { kind = 'ethernet', delay = '300ns', trimming = true }
+         transport.kind = 'uet'
+         hello = { every = '50us', dead_after = 1 }
+         output.sample_every = '10ms'",
+    )
+}
+
+fn transfers(senders: u32, to: u32, size: &str, start: &str) -> String {
+    format!(
+        "{{ kind = 'incast', endpoints.count = {senders}, to = [{to}], arrivals = 'together', messages = 1, \
+         size = '{size}', start = '{start}' }}"
+    )
+}
+
+/// From 1 ms on, the first endpoint sends 32 MiB, which take 682 us on the wire.
+#[track_caller]
+fn assert_fills_its_path(study: &Study, to: u32, earlier: &str) {
+    let run = study.with(&format!("traffic = [{}, {earlier}]", transfers(1, to, "32MiB", "1ms"))).run();
+    let time = run.real("traffic/0/completion_time_ps") / 1e6 - 1000.0;
+    assert!(run.delivered_everything() && time < 1.3 * 682.0, "it takes {time} us in\n{study}");
+}
+
+#[test]
+fn round_trips_of_the_old_path_do_not_shrink_the_window_of_the_new_one() {
+    let circuits = "circuits = [{ connect = [[0, 7], [3, 4]] }, { at = '1050us', connect = [[3, 4]] }]";
+    assert_fills_its_path(&ring().with(circuits), 28, "");
+}
+
+#[test]
+fn a_connection_that_is_idle_while_its_link_dies_starts_afresh() {
+    let broken = ring().fault("kind = 'link-down', routers = [0, 7], at = '700us'");
+    assert_fills_its_path(&broken, 28, &transfers(4, 28, "1MiB", "0us"));
+}
+
+#[test]
+fn swift_goes_by_a_detour_that_only_some_paths_have() {
+    let tree = fabric("kind = 'clos', children = [4, 4], parents = [1, 2]");
+    for transport in ["kind = 'roce'", "kind = 'uet', load_balancing = 'oblivious'"] {
+        let swift = tree.with(&format!("transport = {{ congestion_control = 'swift', {transport} }}"));
+        for link in [[1, 4], [1, 5], [0, 4], [0, 5]] {
+            assert_fills_its_path(
+                &swift.fault(&format!("kind = 'link-down', routers = {link:?}, at = '0us'")),
+                4,
+                "",
+            );
+        }
+    }
+}
+
+#[test]
+fn a_connection_goes_by_the_detour_of_its_own_plane() {
+    let planes = ring().with("topology.planes = 2\ntransport.load_balancing = 'ecmp'");
+    for link in [[0, 7], [8, 15]] {
+        assert_fills_its_path(
+            &planes.fault(&format!("kind = 'link-down', routers = {link:?}, at = '0us'")),
+            28,
+            "",
+        );
+    }
+}
