@@ -12,14 +12,14 @@ use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
 use crate::overwrite_order::Overwrite;
-use crate::preemption::{StopSignals, explain_interrupt};
+use crate::preemption::StopSignals;
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
 use crate::{directory, host, overwrite, records, sequential, tiny_run, upgrade};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
-    // A sequential run is not resumed, so it catches no signal.
+    // A sequential run catches them only once it has work to save.
     let signals = if arguments.is_sequential() { StopSignals::default() } else { StopSignals::catch()? };
     let outcome = run_in_folder(arguments, models, signals.clone());
     if let Err(Failure::Other(_)) = outcome {
@@ -62,11 +62,14 @@ fn try_out(arguments: &arguments::Run, scenario: &Scenario, fleet: Option<&Fleet
     if arguments.from.iter().flat_map(|from| from.canonicalize()).any(|from| from == full_path) {
         return Err(directory::occupied(&out, "the run that --from starts from"));
     }
-    if !arguments.is_sequential() {
-        let settings = arguments.common.settings(scenario, &full_path.to_string_lossy())?;
-        records::runtime()?.block_on(settings.try_services())?;
+    if arguments.is_sequential() {
+        return Ok(());
     }
-    fleet.map_or(Ok(()), Fleet::try_logins)
+    let settings = arguments.common.settings(scenario, &full_path.to_string_lossy())?;
+    match fleet.filter(|fleet| !fleet.is_local()) {
+        Some(fleet) => fleet.try_logins(settings),
+        None => Ok(records::runtime()?.block_on(settings.try_services())?),
+    }
 }
 
 fn run_in_folder(
@@ -108,7 +111,12 @@ fn run_in_folder(
     drop(starting);
     let overwrite = arguments.overwrite.then(|| {
         let trial = || try_out(arguments, &scenario, fleet.as_ref());
-        overwrite::remove_other_run(&out, &scenario.job, trial).map(Overwrite::new)
+        let replaced = overwrite::remove_other_run(&out, &scenario.job, trial)?;
+        // The hosts may have a run to remove, though this folder has none.
+        if replaced.is_none() && !exclusive && !claim::has_job(&out, &scenario.job) {
+            overwrite::try_disk(&out, &scenario.job).and_then(|()| trial())?;
+        }
+        Ok::<_, Failure>(Overwrite::new(replaced))
     });
     let overwrite = overwrite.transpose()?.unwrap_or_default();
     let starting = warn_if_disk_is_slow(&out);
@@ -131,7 +139,8 @@ fn run_in_folder(
     // A sequential run computes a whole result again, as a reference. It does not go back on one with a part.
     let is_over = Publication::look_in(&out).while_("looking for a result")?;
     if arguments.is_sequential() && !(is_over && common.until.is_some()) {
-        explain_interrupt("Stopped. A sequential run is not resumed, so it starts afresh next time.")?;
+        // A check must see every event, and a run that is over has nothing to save.
+        let signals = (!arguments.check_handlers && !is_over).then_some(&signals);
         return sequential::run(
             arguments,
             (&scenario, models),
@@ -139,6 +148,7 @@ fn run_in_folder(
             branch(parent, &display),
             &mut display,
             launch,
+            signals,
         );
     }
     if is_over {

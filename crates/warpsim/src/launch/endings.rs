@@ -29,7 +29,7 @@ impl Launcher<'_> {
             say_if_slow("the hosts' parts of the partial result".into(), |text| display::warn(&text));
         // Local hosts' pieces are read from their folders.
         let needs_pieces = !self.fleet.is_local();
-        while (parts.ledgers(checkpoint).is_none() || needs_pieces && parts.pieces(checkpoint).is_none())
+        while (!parts.has_all(checkpoint) || needs_pieces && parts.pieces(checkpoint).is_none())
             && self.supervisors.iter().any(Supervisor::is_up)
             && self.preemption.signals.strongest().is_none()
             && Instant::now() < deadline
@@ -68,7 +68,10 @@ impl Launcher<'_> {
             self.refuse_another_run(commit.time())?;
         }
         // Another start may have passed that commit since. The hosts are started again, and find out.
-        if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit)) && self.may_be_old(host) {
+        if matches!(&outcome, Ok(Ending::Reached(commit)) if self.is_news(commit))
+            && self.can_be_overtaken
+            && self.supervisors[host.index()].is_ending_old()
+        {
             return Ok(None);
         }
         let has_never_committed = self.floor() == Time::ZERO;

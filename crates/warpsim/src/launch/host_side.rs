@@ -2,6 +2,7 @@
 //! standard input. If the host is running already, this process only attaches to it.
 
 use std::io::{self, BufRead, Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread;
 use std::time::Instant;
@@ -11,10 +12,11 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{
     Error, Folder, FolderLock, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash,
-    say_if_slow,
+    saved_name, say_if_slow,
 };
+use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
-use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, Simulation, note_launched, on_out_of_memory};
+use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, note_launched, on_out_of_memory};
 use warpsim_store::{FileId, is_absent};
 use warpsim_transport::Secret;
 
@@ -146,10 +148,16 @@ fn serve(
     // the run must compute them again.
     let host_count = hosts.0.len() as u32;
     let disk = || Stores::of_host(&folder, &settings.job);
-    let fetch =
-        |gathered| Some(checkpoint_transfer::fetch(gathered, (me, hosts.0.len()), &disk().ok()?, launchers));
-    let unread = io::Cursor::new(config.gathered.as_ref().and_then(fetch).unwrap_or_default());
-    let (stopped_at, (wants, wanted)) = (Arc::<OnceLock<CheckpointId>>::default(), mpsc::channel());
+    let mut unread = io::Cursor::default();
+    if let Some((gathered, disk)) = config.gathered.as_ref().and_then(|it| Some((it, disk().ok()?))) {
+        let place = folder.path().join(saved_name(&settings.job));
+        let given = checkpoint_transfer::given_files(&place, gathered.0.commit.checkpoint);
+        // Were it to go on, it would compute from zero, and the next launcher would only attach to it.
+        let lines = checkpoint_transfer::fetch(gathered, (me, hosts.0.len()), (&disk, given), launchers);
+        unread = io::Cursor::new(lines.ok_or("the login has ended").while_("fetching the checkpoint")?);
+    }
+    let (stopped_at, (wants, wanted)) = (Arc::<OnceLock<Time>>::default(), mpsc::channel());
+    let only_sends_files = Arc::<AtomicBool>::default();
     let place = Place {
         me,
         cluster: Some((hosts, run_secret)),
@@ -164,6 +172,7 @@ fn serve(
         let (grace_period, launchers) = (grace_period.clone(), launchers.clone());
         let handler = RequestHandler {
             starts: Arc::default(),
+            only_sends_files: only_sends_files.clone(),
             first_start: login.start,
             stopped_at: stopped_at.clone(),
             wants,
@@ -204,10 +213,10 @@ fn serve(
         on_start,
         on_status,
     );
-    let offer =
-        |checkpoint| disk().map(|disk| checkpoint_transfer::offer(checkpoint, &disk, launchers, &wanted));
-    if let Some(&checkpoint) = stopped_at.get() {
-        _ = offer(checkpoint);
+    only_sends_files.store(stopped_at.get().is_some() || matches!(ending, Ok(Ending::Reached(_))), Relaxed);
+    let offer = |time| disk().map(|disk| checkpoint_transfer::offer(time, &disk, launchers, &wanted));
+    if let Some(&time) = stopped_at.get() {
+        _ = offer(time);
         return ending;
     }
     let ending = ending?;
@@ -218,11 +227,11 @@ fn serve(
         };
         let place = place_in_epoch.unwrap_or((me.0, host_count));
         // Other hosts have copies of what can't be read here, and the launcher says so if none sends them.
-        _ = send_partial_result(commit.checkpoint, (place, is_local), &folder, &settings, &*simulation, send);
+        _ = send_partial_result(commit.checkpoint, (place, is_local), &folder, &settings, send);
         if !is_local && settings.store.is_none() {
             // The launcher publishes before it asks for any file.
             launchers.broadcast(&HostMessage::Finished(Ok(ending.clone())));
-            _ = offer(commit.checkpoint);
+            _ = offer(commit.time());
         }
     }
     Ok(ending)
@@ -236,7 +245,6 @@ fn send_partial_result(
     ((place, hosts), is_local): ((u32, u32), bool),
     folder: &Folder,
     settings: &Settings,
-    simulation: &dyn Simulation,
     send: impl Fn(Contribution) -> bool,
 ) -> Result<(), Failure> {
     let stores = match settings.own_store()? {
@@ -247,7 +255,7 @@ fn send_partial_result(
     let is_mine = |rank| {
         settings.store.is_none() || (0..SENDERS).any(|turn| (rank + turn * hosts / SENDERS) % hosts == place)
     };
-    for part in Part::all_in(&stores, checkpoint, is_mine, simulation)?.into_iter().flatten() {
+    for part in Part::all_in(&stores, checkpoint, is_mine, settings)?.into_iter().flatten() {
         send(Contribution::Part(part));
     }
     if !is_local && let Ok(commit) = stores.commit(checkpoint) {
@@ -289,10 +297,12 @@ fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
 #[derive(Clone)]
 struct RequestHandler {
     starts: Arc<Mutex<Starts>>,
+    /// Whether the host has stopped, and is sending its last files.
+    only_sends_files: Arc<AtomicBool>,
     /// The one that has started this host.
     first_start: u64,
     /// The checkpoint that the host has been told to stop at, and the files of it that the launcher wants. None means no more.
-    stopped_at: Arc<OnceLock<CheckpointId>>,
+    stopped_at: Arc<OnceLock<Time>>,
     wants: mpsc::Sender<Vec<FileId>>,
     stop_handle: StopHandle,
     grace_period: Arc<GracePeriod>,
@@ -352,6 +362,11 @@ impl RequestHandler {
 
     /// Serves a new launcher with the same flags. For one with others, this host stops to make room.
     fn attach(&self, mut caller: Caller, secret: &Secret) {
+        // A new login has missed what was sent so far, and the old one may never read the rest. All of it is on the disk, for the
+        // host that the new one starts.
+        if self.only_sends_files.load(Relaxed) && (caller.login.is_some() || caller.secret != *secret) {
+            std::process::exit(0);
+        }
         let mut starts = self.starts();
         if caller.secret != *secret {
             _ = self.wants.send(Vec::new());

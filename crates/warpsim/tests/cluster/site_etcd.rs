@@ -132,6 +132,28 @@ fn a_user_logs_in_by_password_and_is_told_if_it_is_wrong() {
 }
 
 #[test]
+fn followers_wait_out_a_refusal_that_comes_after_the_first_commit() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let etcd = Etcd::start(&mut site, "http", "");
+    etcd.enable_authentication(&mut site, &[]);
+    start_three_hosts(&mut site, &[("ETCDCTL_USER", "alice:secret".into())]);
+    site.await_commit();
+    let change_role =
+        |how| shell(&format!("etcdctl --endpoints {} --user root:secret user {how}-role alice runs", etcd.1));
+    let follower = (site.leader() + 1) % 3;
+    change_role("revoke");
+    site.wait_until("a follower has been refused three times", |site| {
+        assert!(!site.stderr().contains("can't use --etcd"), "a host has given up");
+        let log = fs::read_to_string(site.disk(follower).join(format!("hosts/{follower}/log"))).ok()?;
+        (log.matches("permission denied").count() >= 3).then_some(())
+    });
+    change_role("grant");
+    site.await_commit();
+    etcd.stop();
+    site.finish();
+}
+
+#[test]
 fn a_user_logs_in_by_certificate() {
     let mut site = Site::new(Wiring::loopback(3));
     let (folder, address) = (site.path(""), site.wiring.address(0));
@@ -334,4 +356,21 @@ fn an_etcd_that_has_never_answered_is_not_waited_for_by_hosts_or_by_a_launcher()
             false => (0..4).for_each(|host| site.start(host)),
         });
     }
+}
+
+#[test]
+fn a_server_whose_certificate_is_of_version_1_is_refused_for_that() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let new = "openssl req -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes";
+    // Since 3.2, OpenSSL makes such a certificate only if it is asked to.
+    shell(&format!(
+        "cd {:?}; {new} -x509 -keyout ca.key -out ca.pem -subj /CN=ca
+         {new} -x509v1 -config /dev/null -keyout server.key -subj /CN=etcd -CA ca.pem -CAkey ca.key -out server.pem ||
+           {new} -keyout server.key -subj /CN=etcd | openssl x509 -req -CA ca.pem -CAkey ca.key -CAcreateserial -out server.pem",
+        site.path("")
+    ));
+    let etcd = Etcd::start(&mut site, "https", "--cert-file server.pem --key-file server.key");
+    let status = status_with(&mut site, &[("ETCDCTL_CACERT", "ca.pem")]);
+    etcd.stop();
+    assert!(status == Some(2) && site.stderr().contains("X.509"), "{}", site.stderr());
 }
