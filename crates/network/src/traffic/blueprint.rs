@@ -49,6 +49,8 @@ pub(super) struct Distance {
     pub latency: f64,
     /// How many times as long a message takes on the wire, if every endpoint sends as far.
     pub crowding: f64,
+    /// How many times as long it takes on its sender's links as on the fastest endpoint's.
+    pub slowness: f64,
 }
 
 /// When a traffic entry begins, and where it runs.
@@ -292,7 +294,8 @@ impl<'a> Blueprint<'a> {
         let slowness = (self.given_bandwidth().0 as f64 / own.0 as f64).max(1.0);
         Distance {
             latency: forwarding.0 as f64 + in_links + in_routers,
-            crowding: crowding.max(1.0) * slowness,
+            crowding: crowding.max(1.0),
+            slowness,
         }
     }
 

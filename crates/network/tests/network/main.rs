@@ -35,6 +35,7 @@ mod in_network_beside_others;
 mod inference;
 mod instants;
 mod jobs_as_asked;
+mod laws;
 mod link_errors;
 mod long_delays;
 mod measuring;

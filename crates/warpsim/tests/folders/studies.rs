@@ -69,7 +69,7 @@ fn a_what_if_adds_the_first_reduction_among_credit_routers_or_removes_it() {
         )
     };
     for algorithm in ["ring", "in-network"] {
-        desk.run(&format!("{} --out {algorithm} --checkpoint-at 30us", flags(algorithm)));
+        desk.run(&format!("{} --out {algorithm} --keep-checkpoints --checkpoint-at 30us", flags(algorithm)));
     }
     for [old, new] in [["ring", "in-network"], ["in-network", "ring"]] {
         assert_eq!(desk.run(&format!("{} --out to-{new} --from {old}", flags(new))).times("branched"), [30]);

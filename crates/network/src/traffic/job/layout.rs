@@ -80,7 +80,7 @@ impl Circle {
         let [middle, last] = [count / 2, count - 1].map(|place| entry.distance(ranks[0], ranks[place]));
         Self {
             local_share: 1.0 - latencies.len() as f64 / sampled as f64,
-            next: Distance { latency, crowding: 1.0 },
+            next: Distance { latency, crowding: 1.0, ..last },
             furthest: if middle.latency > last.latency { middle } else { last },
         }
     }

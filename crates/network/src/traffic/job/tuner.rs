@@ -136,7 +136,7 @@ impl Tuner<'_, '_> {
     fn transfer(&self, phase: &Phase, step: u32, distance: Option<Distance>) -> Transfer {
         let (size, costs) = (phase.size(step), self.entry.host_costs());
         let (latency, wire) = match (distance, self.entry.servers().scale_up) {
-            (Some(it), _) => (it.latency, it.crowding * self.entry.cost(size).wire_time),
+            (Some(it), _) => (it.latency, it.crowding * it.slowness * self.entry.cost(size).wire_time),
             (None, Some(switch)) => (switch.latency.0 as f64, switch.bandwidth.time_for(size).0 as f64),
             (None, None) => (0.0, 0.0),
         };
