@@ -12,4 +12,4 @@
 **A later test of the models** found two faults in the first fixes. Under `rccc`, a higher class that was held up elsewhere took all of a receiver's grants, so a flow now loses its precedence once it is trimmed before the last hop.
 And hashing classes from the lowest in use, which made one class for all the same as none, let one late message redraw all paths. That was taken back.
 
-**Still open,** each with a test that is expected to fail: one class for all traffic draws other paths than none; under cut-through, an unused fast link delays every packet; and under a routing with waypoints, a connection between two switches goes by the longest path.
+**Left open then,** and since fixed ([classes](classes-changed-what-they-should-not.md), [cut-through](unused-fast-links.md), [waypoints](windows-missed-detours.md)): one class for all traffic draws other paths than none; under cut-through, an unused fast link delays every packet; and under a routing with waypoints, a connection between two switches goes by the longest path.

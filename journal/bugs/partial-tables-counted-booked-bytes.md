@@ -8,6 +8,6 @@
 
 **Fix.** `wire_bytes` leaves out what is booked past the stop, as `utilisation` did. The drops are still counted early: a port keeps no record of them, and an event for each would change the digests of runs that lose packets.
 
-**Test.** `no_link_has_carried_more_than_it_can_by_then`. `no_packet_is_dropped_before_its_link_fails` is expected to fail.
+**Test.** `no_link_has_carried_more_than_it_can_by_then`. The drops [have since been mended](figures-and-verdicts-of-links.md).
 
 **Cost.** None.

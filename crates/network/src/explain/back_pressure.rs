@@ -205,6 +205,8 @@ impl Links {
             false => ready,
         };
         let (at_head, left) = (at_head.clamp(ready, crossing.start), crossing.start);
+        // If those ahead have kept its own output full all the while, it has waited for that.
+        let at_head = if at_head == left && crossing.full_since <= ready { ready } else { at_head };
         let (root, wait) = (self.root_at_output(crossing, at_head, network), left - at_head);
         if root.is_none() && at_head == ready {
             return (None, None);

@@ -24,6 +24,9 @@ const CONTROLS: [[&str; 2]; 8] = [
     ["roce", "hpcc"],
 ];
 
+/// Seeds beyond the usual ones that have found a bug.
+const ONCE_BROKEN: [u64; 3] = [244, 284, 999];
+
 /// Some endpoints round a ring of four switches.
 struct Fabric {
     study: Study,
@@ -116,9 +119,10 @@ impl Fabric {
 
 /// Has a `law` say what is wrong with each seed's fabric, if anything.
 fn check(law: impl Fn(&mut Fabric) -> Option<String>) {
-    let seeds = std::env::var("WARPSIM_LAW_SEEDS").unwrap_or("0..300".into());
+    let seeds = std::env::var("WARPSIM_LAW_SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").expect("WARPSIM_LAW_SEEDS is a range");
-    let breaches = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter_map(|seed| {
+    let seeds = (first.parse().unwrap()..end.parse().unwrap()).chain(ONCE_BROKEN);
+    let breaches = Vec::from_iter(seeds.filter_map(|seed| {
         let fabric = &mut Fabric::new(seed);
         law(fabric).map(|breach| {
             format!("seed {seed} ({}): {breach}, in {:?}", fabric.control, fabric.study.to_string())

@@ -289,3 +289,32 @@ fn each_outage_of_a_flapping_link_is_listed() {
     let text = String::from_utf8_lossy(&text);
     assert!(text.contains("from 50us to 70us, from 100us to 120us, from 150us to 170us\n"), "{text}");
 }
+
+/// The first cause, where a transfer to an endpoint with a slow link holds up a stream that shares its way along a line.
+fn first_cause_before_a_slow_endpoint(router: &str) -> Value {
+    let run = run(&format!(
+        "topology = {{ kind = 'mesh', dimensions = [4], endpoints_per_router = 2 }}
+        links.bandwidth = '100Gbps'
+        links.latency = {{ endpoint = '1ns', local = '1ns' }}
+        links.slow = [{{ endpoint = 7, factor = 0.25 }}]
+        router = {{ delay = '1ns', {router} }}
+        traffic = [
+            {{ kind = 'incast', endpoints.list = [0], to = [7], arrivals = 'together', messages = 1, size = '256KiB' }},
+            {{ kind = 'incast', endpoints.list = [1], to = [4], load = 0.3, messages = 60, size = '4KiB' }},
+        ]"
+    ));
+    explain(&run, "")["causes"][0]["reason"].clone()
+}
+
+#[test]
+fn a_slow_link_is_blamed_though_its_packets_wait_only_behind_each_other_in_a_fifo() {
+    assert_eq!(first_cause_before_a_slow_endpoint("buffer = '16KiB', queueing = 'fifo'"), "slow");
+}
+
+// Expected to fail: `explain` sees only a packet's head, and takes its flits to follow with no gap.
+#[test]
+#[should_panic(expected = "another link is blamed")]
+fn a_slow_link_is_blamed_for_the_flits_that_it_holds_up() {
+    let cause = first_cause_before_a_slow_endpoint("buffer = '1KiB', flit = '32B', virtual_channels = 2");
+    assert_eq!(cause, "slow", "another link is blamed");
+}

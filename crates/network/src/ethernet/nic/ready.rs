@@ -60,6 +60,13 @@ impl Ready {
         self.first.front.filter(|_| self.others.is_empty())
     }
 
+    /// How many of its flows are of this `class` or a higher one.
+    pub fn flows_from(&self, class: u8, shape: Shape) -> u32 {
+        let queues = std::iter::once(&self.first).chain(&self.others).zip((0..shape.classes).cycle());
+        let length = |queue: &RoundRobin| u32::from(queue.front.is_some()) + queue.rest.len() as u32;
+        queues.filter(|&(_, other)| other >= class).map(|(queue, _)| length(queue)).sum()
+    }
+
     #[inline(always)]
     pub fn push(&mut self, queue: usize, handle: Handle) {
         self.flows += 1;

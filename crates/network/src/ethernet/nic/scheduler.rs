@@ -209,6 +209,12 @@ impl<L: LinkLayer> Sender<L> {
                 && (!connection.has_news || connection.may_send(nic).is_some_and(|time| time <= start))
             {
                 set_timer::<L>(handle, connection, cx);
+                // It shares its link with no lower class.
+                let waiting_flows = match connection.class {
+                    0 => self.ready.flows,
+                    class => self.ready.flows_from(class, shape),
+                };
+                let nic = NicContext { waiting_flows, ..nic };
                 let (retry, header) = (connection.is_retransmitting(), network.transport.header);
                 self.link.send_data(
                     (plane, port),
