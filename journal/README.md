@@ -83,6 +83,7 @@ Some things that the entries take for granted:
 
 - [One roster](roster.md): hosts pass the list of hosts on to each other.
 - [etcd as the one authority](one-authority.md): anyone may compute, and only etcd decides what is announced.
+- [What no recovery can mend](limits-of-recovery.md)
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
 - [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper loads, and why frames are not kept.
