@@ -415,20 +415,27 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A colleague's folder led its reader to files outside it](bugs/a-folder-leads-its-reader-elsewhere.md)
 - [A late in-network job changed earlier rows of `messages`](bugs/a-late-reduction-changed-earlier-rows.md)
 - [A start committed before it had heard a listed machine that knew better](bugs/a-start-does-not-listen.md)
+- [An event that broke the layers, or could not be packed, failed a run](bugs/a-wrong-guess-could-break-layers-or-packing.md)
+- [A panic of the engine's passed for another's fault](bugs/an-engine-panic-passed-for-a-design-bug.md)
 - [A packet that was sent on a wrong guess got no anti-message](bugs/b0-a-guessed-packet-was-not-cancelled.md)
 - [A failure in a hop, a visit or a batch ended a run in another way than the handler's](bugs/b1-fast-paths-ended-runs-differently.md)
 - [`buffer_limited` was wrong both ways](bugs/buffer-limited-was-wrong-both-ways.md)
 - [A Chakra trace hung, or ran as another job](bugs/chakra-ranks-disagree.md)
 - [A checkpoint in another host's folder on the same disk was passed over](bugs/checkpoint-in-an-idle-folder.md)
+- [A class redrew paths, and a higher one could be slower](bugs/classes-changed-what-they-should-not.md)
 - [Collectives were several times slower than their links](bugs/collectives-far-from-the-wire.md)
+- [Among credit routers, `nscc` and `rccc` did not spare a flood's victim](bugs/controls-overfilled-credit-buffers.md)
 - [Credentials that `etcdctl` takes did not work](bugs/credentials-of-etcd.md)
 - [A damaged piece in a store sent the run back to zero](bugs/damage-in-a-store.md)
 - [The documents contradicted each other](bugs/documents-contradict-each-other.md)
 - [Commits were announced with too few copies, racks or votes](bugs/epoch-keeps-its-copies.md)
 - [Errors of S3 were sorted wrongly](bugs/errors-of-s3.md)
 - [`explain` overflowed on long runs](bugs/explain-overflowed-on-long-runs.md)
+- [Some features never met in the random scenarios](bugs/features-never-met-in-random-scenarios.md)
+- [Figures and verdicts about links were wrong at their edges](bugs/figures-and-verdicts-of-links.md)
 - [Figures were cut to fit, in silence](bugs/figures-cut-to-fit.md)
 - [Files that real tools write were refused](bugs/files-of-real-tools-refused.md)
+- [A `finish` that looped or aborted hung or killed a run with `--until`](bugs/finish-of-a-partial-result-was-unguarded.md)
 - [A Chakra trace before a very large one was no part of its job](bugs/first-chakra-trace-has-no-hash.md)
 - [A launch on other machines did not ask the former ones](bugs/former-machines-are-not-asked.md)
 - [A run whose name in its store changed took commits back](bugs/former-name-in-a-store-is-no-floor.md)
@@ -441,6 +448,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Reductions in the network were 4 to 50 times too slow, or gave up](bugs/in-network-reduction-too-slow.md)
 - [Jobs were not those that were asked for](bugs/jobs-not-as-asked.md)
 - [Kept checkpoints left with the hosts that had them](bugs/kept-checkpoints-leave-with-a-host.md)
+- [Traffic that began late was measured from time zero](bugs/late-traffic-is-measured-from-zero.md)
 - [A launcher attached to hosts that had reached `--until`, and failed](bugs/launcher-attaches-to-hosts-that-have-stopped.md)
 - [A launcher's folder forgot its store, and could be restored only once](bugs/launchers-folder-forgets.md)
 - [A leader that its launcher could not hear went on leading](bugs/leader-without-a-login.md)
@@ -448,15 +456,18 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A `commit` line grew old while it waited for room](bugs/line-grows-old-in-a-full-pipe.md)
 - [A link's speed or latency was dropped, or taken from the wrong place](bugs/link-ratings-by-looks.md)
 - [A link that stalled before its first line brought old commits](bugs/link-stalls-before-its-first-line.md)
+- [The listening hid other rules from the simulation](bugs/listening-hid-the-rules-of-quorum.md)
 - [A result that took long to compute was taken for a hung file](bugs/long-result-taken-for-a-hang.md)
 - [Flows waited while their whole path was idle](bugs/m1-stalls.md)
 - [Classes lost their priority, and links that no packet took changed results](bugs/m5-m7-classes-and-unused-links.md)
 - [A host with no run name printed below a later start](bugs/nameless-hosts-print-late.md)
 - [Nodes and cables of a topology file were merged, doubled or dropped](bugs/nodes-merged-or-dropped.md)
 - [A file's own numbers were taken for positions](bugs/numbers-taken-for-positions.md)
+- [Odd cells and hints at a unit were passed over in silence](bugs/odd-cells-under-second-names.md)
 - [An earlier run's folder took a run past `--until`](bugs/old-folder-takes-a-run-past-until.md)
 - [A host of 0.1.0 was said to have another secret](bugs/old-release-is-said-to-have-another-secret.md)
 - [Overloads by lists, services and scale-up traffic had no warning](bugs/overloads-had-no-warning.md)
+- [The overload of a timed list was missed, or falsely reported](bugs/overloads-of-lists-were-misjudged.md)
 - [`--overwrite` left a run whose files were dated in the future](bugs/overwrite-goes-by-a-files-date.md)
 - [A removal that failed left a folder that `--overwrite` refused for good](bugs/overwrite-ignores-a-failed-removal.md)
 - [`--overwrite` removed a launched run whose hosts were at work](bugs/overwrite-removes-a-run-that-goes-on.md)
@@ -465,7 +476,9 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A passing refusal of etcd ended all followers](bugs/passing-refusal-of-etcd-ends-followers.md)
 - [A password in a URL reached messages and logs](bugs/passwords-in-urls.md)
 - [Python calls that keep other checkpoints shared a folder](bugs/python-calls-shared-a-folder.md)
+- [Under `rccc`, a small message waited a timeout in an idle network](bugs/rccc-request-names-a-closed-message.md)
 - [Readers took another run's figures for a folder's own](bugs/readers-believe-another-runs-figures.md)
+- [A reduction starved small messages, and changed a run before it began](bugs/reductions-disturbed-other-traffic.md)
 - [A refused `--overwrite` had already removed the old result](bugs/refused-overwrite-removes-the-result.md)
 - [A refused search had removed the earlier answer](bugs/refused-search-removes-the-answer.md)
 - [A run that was stopped, and launched on fewer machines, computed from zero](bugs/relaunch-on-other-machines.md)
@@ -480,18 +493,25 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A Slurm job with `--gpus` started no host](bugs/slurm-job-with-gpus.md)
 - [Slurm nodes with some names had no rack](bugs/slurm-racks-are-lost.md)
 - [Small topology files took exponential or quadratic time](bugs/small-topology-files-cost-too-much.md)
+- [A connection that sprays kept sending into a dead plane](bugs/spraying-into-a-dead-plane.md)
 - [Stored results did not open, and a sweep wrote over its stored tables](bugs/stored-results-do-not-open.md)
 - [A sweep's report drew another run, and a stored sweep lost rows](bugs/sweep-takes-other-runs-for-its-own.md)
 - [Sweeps failed sound runs, or said the wrong thing of them](bugs/sweeps-failed-sound-runs.md)
 - [The sequential reference shared a fast path with what it checks](bugs/t3-the-reference-took-hops.md)
 - [Differential tests passed after a crash, and one failed a sound run](bugs/tests-that-hid-crashes.md)
 - [The bisection counted dark and slow links at their full rate](bugs/the-bisection-counted-dark-and-slow-links.md)
+- [`--check-handlers` passed a handler that reads the environment](bugs/the-check-passed-what-reads-the-environment.md)
+- [`--check-handlers` passed a wrong visit if `finish` panicked](bugs/the-check-took-two-failures-for-agreement.md)
+- [The engine's tests had grown slow, and two had been loosened](bugs/the-engines-tests-were-slow-or-lenient.md)
 - [`--help` left out exit status 4](bugs/the-help-left-out-status-4.md)
 - [The report held every sample in memory](bugs/the-report-held-every-sample.md)
 - [The report and `explain` left out faults, windows and runs](bugs/the-report-left-out-faults-and-runs.md)
 - [Of two columns for one thing, one was dropped in silence](bugs/two-columns-for-one-thing.md)
+- [A fast link that no packet took changed results](bugs/unused-fast-links.md)
 - [Edited reports and users' folders were removed by their names](bugs/users-files-are-removed-by-their-names.md)
 - [`verify` passed wrong partial results, wrong tables and lost files](bugs/verify-passed-wrong-partial-files.md)
 - [`verify` passed a run that had lost a kept checkpoint](bugs/verify-passes-a-lost-kept-checkpoint.md)
 - [`verify --windows` failed a sound what-if](bugs/verify-windows-failed-a-sound-what-if.md)
+- [Windows and targets went by another path than the packets took](bugs/windows-missed-detours.md)
 - [What was true of one start was believed after it](bugs/word-outlives-its-start.md)
+- [A wormhole router's event took time in proportion to the heads that waited](bugs/wormhole-events-grew-with-senders.md)
