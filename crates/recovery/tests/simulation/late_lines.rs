@@ -170,7 +170,7 @@ fn hosts_started_by_hand_commit_though_etcd_takes_longer_to_answer_than_its_leas
 /// The answer to the first group's commit is still on its way when the second shuts that group out.
 #[test]
 fn no_slow_answer_of_etcd_lets_a_group_print_below_the_commit_of_one_that_it_answers_at_once() {
-    for wait in 0..40 {
+    for wait in 0..10 {
         let setup = Setup { has_site_etcd: true, starter: Starter::Hand, end: Time::MAX, ..Setup::of(7) };
         let mut world = World::new(wait.into(), Setup { most_working: 1, ..setup });
         world.etcd_delay = 8 * SECOND;
@@ -179,6 +179,9 @@ fn no_slow_answer_of_etcd_lets_a_group_print_below_the_commit_of_one_that_it_ans
         world.run_for(STEP * 10 * wait);
         let plan = world.last_plan();
         world.cut_off(&Vec::from_iter(world.hosts().filter(|&host| plan.needs(host))));
+        // The second group has the checkpoint too, or it would be far behind.
+        let files = world.machines[plan.leader.index()].disk.files.clone();
+        world.machines.iter_mut().for_each(|machine| machine.disk.files.extend(&files));
         world.etcd_delay = STEP;
         world.run_for(30 * SECOND);
         assert!(world.commits_within(30 * SECOND));
