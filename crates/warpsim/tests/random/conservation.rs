@@ -1,9 +1,9 @@
 //! What must hold of any run, whatever the scenario: nothing is lost or made up, and the files agree with each other.
 
 use serde_json::Value;
-use warpsim_model::Time;
+use warpsim_model::{Bytes, Time};
 
-use crate::generator::{Scenario, has_connections};
+use crate::generator::{OPEN_SEEDS, Scenario, has_connections};
 use crate::trial::{Run, Trial};
 
 /// Asserts a comparison, and shows its text and both sides if it fails.
@@ -95,9 +95,11 @@ fn packets(scenario: &Scenario, network: &Value) {
     }
 }
 
-/// The traffic entries whose collectives the switches carry out.
+/// The traffic entries whose collectives the switches carry out. Only the open seeds need any allowance for those.
 fn in_network(scenario: &Scenario) -> impl Iterator<Item = &Value> {
-    scenario.keys["traffic"].as_array().unwrap().iter().filter(|entry| entry["algorithm"] == "in-network")
+    let is_open = scenario.keys["seed"].as_u64() >= Some(OPEN_SEEDS.start);
+    let entries = scenario.keys["traffic"].as_array().unwrap().iter();
+    entries.filter(move |entry| is_open && entry["algorithm"] == "in-network")
 }
 
 fn messages(scenario: &Scenario, network: &Value) {
@@ -180,10 +182,18 @@ fn totals_of_tables(scenario: &Scenario, run: &Run, network: &Value) {
     let through_fabric =
         count(network, "bytes_delivered") - network["scale_up"]["bytes"].as_u64().unwrap_or(0);
     law!(series.sum("bytes_delivered"), ==, through_fabric);
-    let switches_copy = in_network(scenario)
-        .any(|entry| entry["operation"] == "broadcast" || entry["operation"] == "allgather");
-    let most_copies = if switches_copy { scenario.endpoints - 1 } else { 1 };
-    law!(endpoints.sum("wire_bytes") * most_copies, >=, through_fabric);
+    let copied: u64 = in_network(scenario).map(|entry| most_copied(scenario, entry)).sum();
+    law!(endpoints.sum("wire_bytes") + copied, >=, through_fabric);
+}
+
+/// The most bytes that switches add by copying those of such an entry.
+fn most_copied(scenario: &Scenario, entry: &Value) -> u64 {
+    if entry["operation"] != "broadcast" && entry["operation"] != "allgather" {
+        return 0;
+    }
+    let Bytes(size) = entry["size"].as_str().unwrap().parse().unwrap();
+    let endpoints = entry["endpoints"]["count"].as_u64().unwrap_or(scenario.endpoints);
+    size * entry["iterations"].as_u64().unwrap_or(1) * (endpoints - 1)
 }
 
 fn utilisations(run: &Run, network: &Value) {

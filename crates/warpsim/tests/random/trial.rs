@@ -18,6 +18,8 @@ use crate::table::Table;
 const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
 /// A run hangs if it gets no further for this long. One with no lookahead between its hosts may take much longer in all.
 const STALL_TIMEOUT: Duration = Duration::from_secs(150);
+/// However busy the machine, no command but a run takes longer.
+const LONGEST_COMMAND: Duration = Duration::from_secs(450);
 /// The budget of a run that has no reference. The longest of the default seeds takes a third of it.
 const MOST_EVENTS: u64 = 1 << 25;
 /// The folder of the sequential run of the seed's own scenario.
@@ -118,7 +120,7 @@ impl Trial {
 
     fn finish(&self, mut child: Child, out: &str, reference: &str, should_kill: impl Fn() -> bool) -> Run {
         let is_a_run = self.read("commands").lines().last().is_some_and(|line| line.contains(" run "));
-        let (mut last_look, mut earlier) = (Instant::now(), None);
+        let (began, mut last_look, mut earlier) = (Instant::now(), Instant::now(), None);
         while child.try_wait().unwrap().is_none() && !should_kill() {
             sleep(Duration::from_millis(2));
             if last_look.elapsed() > STALL_TIMEOUT {
@@ -129,7 +131,7 @@ impl Trial {
                     // Other commands tell of no events.
                     false => (processor_nanoseconds(&child), Some(STALL_TIMEOUT.as_nanos() as u64)),
                 };
-                if !gets_on([earlier, latest], budget) {
+                if !gets_on([earlier, latest], budget) || !is_a_run && began.elapsed() > LONGEST_COMMAND {
                     _ = child.kill().and(child.wait());
                     panic!("the last command hangs");
                 }
