@@ -11,7 +11,7 @@
 **Cost.** A listing for each file that is missing, and a request for each that is removed, twenty at a time. A what-if that waits for its store answers no signal meanwhile, for two minutes at most.
 
 **Checked independently.** Ending at a wrong key broke two things. A launched host with a stale key joined an epoch, exited, and was started again: 9 epochs in 45 s, where 0.2.0 had 2. And a spare, which had made no request yet, took a passing refusal for a wrong key.
-Now a host lists its part of the bucket once before it joins the others, and that answer counts as the store having worked. It costs one request at the start, and 5 s at most.
+Now a host lists its part of the bucket once before it joins the others, and that answer counts as the store having worked. It costs one request at the start, and 5 s at most. The others then wait 40 s before their first commit, as for any host that is down.
 Tests: `a_host_with_a_wrong_key_exits_before_it_meets_the_others` and `a_host_that_has_stored_nothing_yet_waits_out_a_refusal_of_the_key_that_it_started_with`.
 
 The client reads no profiles, and the documents promise only variables. A run that has `AWS_PROFILE` and no key now says so: `a_run_says_that_it_reads_no_profile`.

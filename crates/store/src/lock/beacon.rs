@@ -16,7 +16,7 @@ use std::time::Duration;
 use rustix::fs::{AtFlags, major, minor, unlinkat};
 use serde::{Deserialize, Serialize};
 
-use super::{Lock, numbered, random};
+use super::names::{lock_of, numbered, random};
 use crate::{entries_of, own, sync_and_close};
 
 /// Another program may get one port of a holder that has died, but hardly all of them.
@@ -73,9 +73,7 @@ impl Beacon {
     pub fn has_rival(&self, folder: &Path, exclusive: bool) -> io::Result<bool> {
         let inode = self.folder.metadata()?.ino();
         let names = entries_of(folder)?.into_iter().flat_map(|entry| entry.file_name().into_string());
-        for name in
-            names.filter(|name| *name != self.name && Lock::name_of(name) == Lock::name_of(&self.name))
-        {
+        for name in names.filter(|name| *name != self.name && lock_of(name) == lock_of(&self.name)) {
             let path = folder.join(name);
             // Whoever is still writing one will see this one.
             let Ok(note) = postcard::from_bytes::<Note>(&own::read(&path).unwrap_or_default()) else {

@@ -5,19 +5,20 @@
 //! others. So whoever gets a lock also looks for a writer in all the other files.
 
 mod beacon;
+mod names;
 mod open_files;
 mod ranges;
 
 use std::fs::{self, File};
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 
 use self::beacon::Beacon;
+use self::names::numbered;
 use self::ranges::{Request, obstacle};
 use crate::{own, unless_absent};
 
@@ -36,20 +37,8 @@ pub struct Lock {
     pub is_enforced: bool,
 }
 
-fn random() -> u32 {
-    RandomState::new().hash_one(()) as u32
-}
-
 fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(".".as_ref())
-}
-
-fn numbered(path: &Path, number: u32) -> PathBuf {
-    let mut name = path.as_os_str().to_owned();
-    if number > 0 {
-        name.push(format!(".{number}"));
-    }
-    name.into()
 }
 
 impl Lock {
@@ -120,9 +109,7 @@ impl Lock {
 
     /// The name of the lock that a file of this name would be for.
     pub fn name_of(file: &str) -> &str {
-        file.rsplit_once('.')
-            .filter(|(_, number)| number.parse::<u32>().is_ok())
-            .map_or(file, |(name, _)| name)
+        names::lock_of(file)
     }
 }
 

@@ -42,7 +42,9 @@ impl Request {
             off_t::from(u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer"))) % REGIONS;
         let range = match exclusive {
             true => range(libc::F_WRLCK, 0, END_OF_REGIONS + folder),
-            false => range(libc::F_WRLCK, FIRST_REGION + folder * REGION + off_t::from(super::random()), 1),
+            false => {
+                range(libc::F_WRLCK, FIRST_REGION + folder * REGION + off_t::from(super::names::random()), 1)
+            }
         };
         Self { folder, exclusive, range }
     }
