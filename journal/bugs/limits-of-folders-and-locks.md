@@ -18,15 +18,16 @@ so some instant lies between the last look and the rename. The folder is then by
 Renaming a whole folder would be one step, but the tables could then be removed from that folder just before it. And whatever a run might check later, it is dead by then.
 The other case on record, of a folder that is replaced and claimed in that instant, was not tried again.
 
-## A second run where locks don't reach (fixed, if the machines can reach each other)
+## A second run where locks don't reach (fixed on one machine)
 
-This entry used to say that a paused run and a killed one can't be told apart from another machine. That was wrong: their files are the same, but a paused process's kernel still accepts connections.
-Where a lock is refused, or the mount's kind or options make it local, its holder now listens on three ports and leaves their addresses beside the lock (`store/src/lock/beacon.rs`). A rival that can connect to all three is refused.
+This entry used to say that a paused run and a killed one can't be told apart without `/proc`. That was wrong: their files are the same, but a paused process's kernel still accepts connections.
+Where a lock is refused, or the mount's kind or options make it local, its holder now listens on three ports of loopback, and notes them beside the lock (`store/src/lock/beacon.rs`). A rival that can connect to all three is refused.
 With one port, any program that got it later would have kept the folder busy. A token in the answer would have let a rival in whenever the holder was paused, and so would a heartbeat.
-Test: `without_locks_a_run_on_another_machine_is_refused_until_the_first_is_killed`.
+Test: `without_locks_a_run_in_another_container_is_refused_until_the_first_is_killed`. It costs three ports and threads on such file systems, and a read of the mount table for each lock.
 
-It makes an exception to the promise that a run on one machine listens only on loopback: on such file systems it has three open ports, which read nothing. It also costs three threads there, a read of the mount table for each lock, and once 2 s for each address of a machine that is down. It needs the folder to have one inode number on both machines.
-A holder that can't be reached is still taken for dead. It looks just like a machine that is lost, whose run must be allowed to resume.
+The first version listened on every address, for rivals on other machines. An independent test showed that this broke two promises: a run on one machine listens only on loopback, and a host only on its own address.
+It was taken back. So between machines the bug is open, though not beyond mending: `without_locks_a_run_is_refused_though_it_cannot_reach_the_first`. A host of several could offer its own address, which was not built.
+A note counts only in the folder whose inode it names, so that a copy is not busy. Two mounts of sshfs number their inodes separately, so there a rival takes the folder for a copy, and gets in.
 
 ## A guessable secret that looks random (no fix is possible)
 

@@ -10,3 +10,7 @@ Rows are copied out of the sorter's scratch files at the signal. To store them a
 **Test.** `a_sequential_run_commits_its_work_at_a_signal_and_either_engine_resumes_from_there`.
 
 **Cost.** A resumed reference has been through the model's serialisation once. `verify` has not. `--check-handlers` still catches no signal, since a check must see every event, and a sequential run takes no periodic checkpoints.
+
+**Checked independently.** Marks of later checkpoints that had been lost made a run prune the one that it had just taken. A plain run resumed from a what-if's, which may hold the parallel engine's work.
+Tests: `a_sequential_run_keeps_its_checkpoint_though_later_ones_were_lost` and `a_sequential_run_loads_no_checkpoint_of_the_parallel_engine`.
+With `--store`, a checkpoint that it could not announce raised the folder's last commit. With that flag or `--etcd` it catches no signal, as before.

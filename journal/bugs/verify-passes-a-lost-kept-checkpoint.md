@@ -11,3 +11,6 @@
 **Cost.** Two listings and a sync for each kept checkpoint. Whoever removes one on purpose must remove its note in `kept/` too.
 
 **The same elsewhere.** An independent test found that `verify` did not look at the checkpoint that a launcher had gathered. It now checks that too, and replays windows from it: `verify_checks_the_checkpoint_that_a_launcher_has_gathered`.
+
+**Checked independently.** A disk noted its spares too, so `verify` failed a run whose store had everything: `verify_does_not_miss_the_spares_of_rows_that_a_store_has`. And a new host wrote its notes before the files were handed over to it.
+It now renews them once those have come, and when it has removed a damaged file, which it reports itself: `the_note_of_a_kept_checkpoint_gains_files_that_come_later`.

@@ -15,7 +15,6 @@ pub const ANNOUNCED: &str = "announced";
 /// The folders of a store.
 pub const FOLDERS: [&str; 5] = [KEPT, EPOCHS, CHECKPOINTS, ROWS, COMMITS];
 pub const RUN_IDS: &str = "run-ids";
-pub const INTERRUPTED: &str = "interrupted";
 pub const HOLDINGS: &str = "holdings";
 pub const JOINED: &str = "joined";
 
@@ -31,8 +30,12 @@ pub fn of_kept(checkpoint: CheckpointId) -> Path {
     Path::from_iter([KEPT, &stem(checkpoint)])
 }
 
-pub fn of_interruption(checkpoint: CheckpointId) -> Path {
-    Path::from_iter([INTERRUPTED, &stem(checkpoint)])
+pub fn interruptions(is_what_if: bool) -> &'static str {
+    if is_what_if { "interrupted-what-if" } else { "interrupted" }
+}
+
+pub fn of_interruption(checkpoint: CheckpointId, is_what_if: bool) -> Path {
+    Path::from_iter([interruptions(is_what_if), &stem(checkpoint)])
 }
 
 fn of_checkpoint_file(CheckpointFileId { checkpoint, rank, of, first_lp, end_lp }: CheckpointFileId) -> Path {

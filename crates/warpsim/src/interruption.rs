@@ -56,13 +56,13 @@ pub(crate) struct Interruption<'a> {
 
 impl<'a> Interruption<'a> {
     /// The latest that can be loaded.
-    pub fn find(out: &Path, scenario: &'a Scenario) -> Result<Option<Self>, Failure> {
+    pub fn find(out: &Path, scenario: &'a Scenario, is_what_if: bool) -> Result<Option<Self>, Failure> {
         let folder = Folder::of(out, HostId(0)).join(saved_name(&scenario.job));
-        if Stores::of_run(out, &scenario.job, None)?.interruptions().while_(LOADING)?.is_empty() {
+        if Stores::of_run(out, &scenario.job, None)?.interruptions(is_what_if).while_(LOADING)?.is_empty() {
             return Ok(None);
         }
         let stores = Stores::in_folder(&folder)?;
-        let noted = stores.interruptions().while_(LOADING)?;
+        let noted = stores.interruptions(is_what_if).while_(LOADING)?;
         let files = stores.listing().while_(LOADING)?.into_iter().rev();
         Ok(files.filter(|file| noted.contains(&file.checkpoint)).find_map(|file| {
             let warn = |failure: &Failure| {

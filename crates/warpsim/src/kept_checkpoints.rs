@@ -94,8 +94,8 @@ impl CheckpointWriter {
     }
 
     /// Notes that a signal has stopped the run at its checkpoint of this time.
-    pub fn note_interruption(&self, time: Time) -> Result<(), Error> {
-        self.stores.note_interruption(CheckpointId { time, epoch: self.own.epoch })
+    pub fn note_interruption(&self, time: Time, is_what_if: bool) -> Result<(), Error> {
+        self.stores.note_interruption(CheckpointId { time, epoch: self.own.epoch }, is_what_if)
     }
 
     fn store_rows(&mut self) -> Result<(), Error> {

@@ -209,16 +209,16 @@ impl Stores {
         self.stores.iter().try_for_each(|store| self.wait(store, entry, || store.record_as_kept(commit)))
     }
 
-    pub fn note_interruption(&self, checkpoint: CheckpointId) -> Result<(), Error> {
+    pub fn note_interruption(&self, checkpoint: CheckpointId, is_what_if: bool) -> Result<(), Error> {
         let entry = Entry::Record(checkpoint);
         self.stores
             .iter()
-            .try_for_each(|store| self.wait(store, entry, || store.note_interruption(checkpoint)))
+            .try_for_each(|store| self.wait(store, entry, || store.note_interruption(checkpoint, is_what_if)))
     }
 
     /// The checkpoints at which a signal has stopped a sequential run.
-    pub fn interruptions(&self) -> Result<BTreeSet<CheckpointId>, Error> {
-        self.in_any(Store::interruptions)
+    pub fn interruptions(&self, is_what_if: bool) -> Result<BTreeSet<CheckpointId>, Error> {
+        self.in_any(async |store| store.interruptions(is_what_if).await)
     }
 
     /// The time of a kept checkpoint that has lost its record or a file, and what that was called. One that has been taken

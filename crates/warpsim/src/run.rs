@@ -139,8 +139,9 @@ fn run_in_folder(
     // A sequential run computes a whole result again, as a reference. It does not go back on one with a part.
     let is_over = Publication::look_in(&out).while_("looking for a result")?;
     if arguments.is_sequential() && !(is_over && common.until.is_some()) {
-        // A check must see every event, and a run that is over has nothing to save.
-        let signals = (!arguments.check_handlers && !is_over).then_some(&signals);
+        // A check must see every event, a run that is over has nothing to save, and no commit would reach a store or an etcd.
+        let signals = (!arguments.check_handlers && !is_over && !arguments.expects_shared_commits())
+            .then_some(&signals);
         return sequential::run(
             arguments,
             (&scenario, models),

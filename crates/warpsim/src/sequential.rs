@@ -73,7 +73,8 @@ pub(crate) fn run(
     }
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
     let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));
-    let interrupted = signals.map_or(Ok(None), |_| Interruption::find(&out, scenario))?;
+    let interrupted =
+        signals.map_or(Ok(None), |_| Interruption::find(&out, scenario, arguments.from.is_some()))?;
     // A commit is announced only once it is saved.
     let keeps = arguments.common.keep_checkpoints;
     let new_writer = || CheckpointWriter::new(&out, &scenario.job, &*scenario.simulation, keeps);
@@ -153,10 +154,9 @@ pub(crate) fn run(
             Ok(Pause::Reached) if is_stopping && stop < until => {
                 checkpoints
                     .iter()
-                    .try_for_each(|it| it.note_interruption(stop))
+                    .try_for_each(|it| it.note_interruption(stop, arguments.from.is_some()))
                     .while_("storing a checkpoint")?;
-                let saved = (stop >= floor && !arguments.expects_shared_commits() && !must_be_silent()?)
-                    .then_some(stop);
+                let saved = (stop >= floor && !must_be_silent()?).then_some(stop);
                 saved.inspect(|&time| display.commit(time, replay.totals()));
                 signals.inspect(|signals| signals.answer(display, saved));
                 return Err(stopped_by_signal(Some(stop)));

@@ -28,6 +28,7 @@ pub(crate) async fn serve(
     let (mut is_complete, mut run, mut renamed) = (false, RunId::default(), BTreeMap::new());
     // A damaged file would be linked again and again, so idle folders are looked into only once.
     let mut may_salvage = context.shared.is_none();
+    let mut handing_over = None;
     let notice = |error: Error| context.notice(error);
     let (mut again, mut tries, mut could_prune) = (None, 0, true);
     while let Some((action, is_shared)) = if again.is_some() { again.take() } else { actions.recv().await } {
@@ -90,6 +91,8 @@ pub(crate) async fn serve(
                     context.disk.keep(kept.commit.checkpoint.epoch).await.unwrap_or_else(notice);
                 }
                 let started = plan.insert(started);
+                handing_over =
+                    (handing_over.is_some() || !started.handed_over.is_empty()).then_some(started.epoch);
                 let has_more = started.lost().is_some()
                     && std::mem::take(&mut may_salvage)
                     && idle_folders::salvage(context, started).await;
@@ -97,6 +100,10 @@ pub(crate) async fn serve(
                 has_more.then(|| Input::Failed(started.epoch, Failure::Transient(why.into())))
             }
             (Action::Record(commit), _) => {
+                // What leaving hosts hand over has come by an epoch's first checkpoint.
+                if handing_over.take_if(|epoch| *epoch == commit.checkpoint.epoch).is_some() {
+                    _ = context.disk.renew_kept_holdings().await;
+                }
                 let (written, id) =
                     (record(context, store, plan.as_deref(), &commit).await, commit.checkpoint);
                 Some(
@@ -148,6 +155,11 @@ async fn record(
         shared_store::confirm(context, store, plan, commit).await?;
     }
     let write = async |store: &Store| match context.settings.keeps_checkpoints {
+        // The disk then has only spares, which may go.
+        true if context.shared.is_some() && !store.is_shared() => {
+            store.keep(epoch).await?;
+            store.record(commit).await
+        }
         true => store.record_as_kept(commit).await,
         false => store.record(commit).await,
     };

@@ -115,6 +115,9 @@ pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<
     }
     if let Error::Damaged(_) = error {
         _ = hangs::limit(context, &format!("remove {}", store.name_of(id)), 0, store.remove([id])).await;
+        if is_own_disk {
+            _ = hangs::limit(context, "note which files it has", 0, store.renew_kept_holdings()).await;
+        }
     }
     Err(Failure::Transient(error.to_string()))
 }

@@ -1,12 +1,12 @@
-//! What shows other machines that a lock is held, where the file system does not.
+//! What shows that a lock is held where neither the file system nor `/proc` does, as between two containers or two mounts of FUSE.
 //!
-//! The holder listens on TCP ports, and leaves their addresses in a note beside the lock. A rival connects to them. It is the kernel
+//! The holder listens on loopback, and leaves its ports in a note beside the lock. A rival connects to them. It is the kernel
 //! that answers, so it does while the holder is paused, and no longer once that has died. Nothing is ever sent or read.
-//! A holder that can't be reached counts as dead, or no run could be resumed after its machine was lost.
+//! Other machines can't hear it, since a run promises to open no such port to them.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::OnceLock;
@@ -21,7 +21,6 @@ use crate::{entries_of, own, sync_and_close};
 
 /// Another program may get one port of a holder that has died, but hardly all of them.
 const PORTS: usize = 3;
-/// It lets a packet that is lost be sent again.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A note is named like a further file of its lock, with a random number from this one on.
 const FIRST_NOTE: u32 = 1 << 31;
@@ -43,7 +42,6 @@ struct Note {
     /// The inode of the folder that it was left in. It means nothing in a copy.
     folder: u64,
     exclusive: bool,
-    addresses: Vec<IpAddr>,
     ports: [u16; PORTS],
 }
 
@@ -62,8 +60,7 @@ impl Beacon {
         let ports = ports.ok_or(io::ErrorKind::AddrNotAvailable)?;
         let name = numbered(name.as_ref(), FIRST_NOTE | random()).display().to_string();
         let beacon = Self { folder: own::open_folder(folder)?, name };
-        let note =
-            Note { folder: beacon.folder.metadata()?.ino(), exclusive, addresses: own_addresses()?, ports };
+        let note = Note { folder: beacon.folder.metadata()?.ino(), exclusive, ports };
         let mut file = own::lock_file(&folder.join(&beacon.name))?;
         file.write_all(&postcard::to_stdvec(&note).map_err(io::Error::other)?)?;
         sync_and_close(file).map(|()| beacon)
@@ -80,10 +77,11 @@ impl Beacon {
                 continue;
             };
             if exclusive || note.exclusive {
-                if note.folder == inode && note.is_answered() {
+                if !note.is_answered() {
+                    _ = fs::remove_file(path);
+                } else if note.folder == inode {
                     return Ok(true);
                 }
-                _ = fs::remove_file(path);
             }
         }
         Ok(false)
@@ -98,19 +96,14 @@ impl Drop for Beacon {
 
 impl Note {
     fn is_answered(&self) -> bool {
-        let answers_at = |address: IpAddr| {
-            let connects =
-                |&port| TcpStream::connect_timeout(&SocketAddr::new(address, port), CONNECT_TIMEOUT).is_ok();
-            self.ports.iter().all(connects)
-        };
-        self.addresses.iter().copied().any(answers_at)
+        let connect = |port| TcpStream::connect_timeout(&(Ipv4Addr::LOCALHOST, port).into(), CONNECT_TIMEOUT);
+        self.ports.iter().all(|&port| connect(port).is_ok())
     }
 }
 
 /// Opens a port for as long as this process lives.
 fn listen() -> io::Result<u16> {
-    let listener = TcpListener::bind((Ipv6Addr::UNSPECIFIED, 0))
-        .or_else(|_| TcpListener::bind((Ipv4Addr::UNSPECIFIED, 0)))?;
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     // The longest backlog that is allowed, since a holder that is paused accepts nothing.
     rustix::net::listen(&listener, i32::MAX)?;
     let port = listener.local_addr()?.port();
@@ -119,16 +112,7 @@ fn listen() -> io::Result<u16> {
     thread::Builder::new().stack_size(64 << 10).spawn(hang_up).map(|_| port)
 }
 
-fn own_addresses() -> io::Result<Vec<IpAddr>> {
-    let addresses = nix::ifaddrs::getifaddrs()?.filter_map(|interface| {
-        let address = interface.address?;
-        let v6 = address.as_sockaddr_in6().map(|it| it.ip()).filter(|it| !it.is_unicast_link_local());
-        v6.map(IpAddr::from).or(address.as_sockaddr_in().map(|it| it.ip().into()))
-    });
-    Ok(addresses.collect())
-}
-
-/// Whether a lock that has been granted on this device may be unknown to other machines.
+/// Whether a lock that has been granted on this device may be unknown to its other mounts.
 pub(super) fn locks_locally(device: u64) -> bool {
     let mounts = fs::read("/proc/self/mountinfo").unwrap_or_default();
     is_mounted_with_local_locks(

@@ -42,6 +42,29 @@ impl Store {
         Ok(())
     }
 
+    /// Adds to those notes what has come since. What this process has found damaged, and reported, is taken out.
+    pub async fn renew_kept_holdings(&self) -> Result<(), Error> {
+        let (files, pieces) = (self.checkpoint_files().await?, self.pieces().await?);
+        for checkpoint in self.kept_checkpoints().await? {
+            let Ok(commit) = self.commit(checkpoint).await else { continue };
+            let (mut its_files, mut its_pieces) = (BTreeSet::new(), BTreeSet::new());
+            for id in self.kept_holdings(checkpoint).await? {
+                match id {
+                    FileId::Checkpoint(file) => its_files.insert(file),
+                    FileId::Piece(piece) => its_pieces.insert(piece),
+                };
+            }
+            let old = note_of(&commit, &its_files, &its_pieces);
+            let (its_files, its_pieces) =
+                (self.usable(its_files, FileId::Checkpoint), self.usable(its_pieces, FileId::Piece));
+            let new = note_of(&commit, &(&its_files | &files), &(&its_pieces | &pieces));
+            if new != old {
+                self.write(&name::of_kept(checkpoint), new).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// The checkpoints that have such a note.
     pub async fn kept_checkpoints(&self) -> Result<BTreeSet<CheckpointId>, Error> {
         self.list(name::KEPT, name::to_checkpoint).await
@@ -65,5 +88,34 @@ impl Store {
             Ok(_) | Err(Error::Missing(_) | Error::Damaged(_)) => Ok(BTreeSet::new()),
             Err(error) => Err(error),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use warpsim_catalog::EpochId;
+    use warpsim_model::Time;
+
+    use super::*;
+    use crate::DataFile;
+
+    #[tokio::test]
+    async fn the_note_of_a_kept_checkpoint_gains_files_that_come_later() {
+        let (folder, rows) = (tempfile::tempdir().unwrap(), PieceRange::empty(EpochId(1), 0));
+        let (store, piece) = (Store::folder(folder.path()).unwrap(), DataFile::of_rows(rows.next(), vec![0]));
+        let checkpoint = CheckpointId { time: Time(1), epoch: rows.epoch };
+        let commit =
+            Commit { checkpoint, totals: Default::default(), rows: vec![PieceRange { end: 1, ..rows }] };
+        store.record_as_kept(&commit).await.unwrap();
+        let is_noted = async || {
+            store.renew_kept_holdings().await.unwrap();
+            store.kept_holdings(checkpoint).await.unwrap().contains(&piece.id())
+        };
+        store.put(&piece).await.unwrap();
+        assert!(is_noted().await);
+        store.remove([piece.id()]).await.unwrap();
+        assert!(is_noted().await);
+        store.pass_over(piece.id());
+        assert!(!is_noted().await);
     }
 }

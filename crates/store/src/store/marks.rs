@@ -56,17 +56,20 @@ impl Store {
         }
     }
 
-    /// Notes that a signal has stopped a sequential run at this checkpoint, and prunes all such but the last two.
-    pub async fn note_interruption(&self, checkpoint: CheckpointId) -> Result<(), Error> {
-        self.mark(name::of_interruption(checkpoint)).await?;
-        let old = BTreeSet::from_iter(self.interruptions().await?.into_iter().rev().skip(2));
+    /// Notes that a signal has stopped a sequential run at this checkpoint, and prunes all earlier such but one.
+    /// A what-if's are kept apart, since it may have begun with the parallel engine's work.
+    pub async fn note_interruption(&self, checkpoint: CheckpointId, is_what_if: bool) -> Result<(), Error> {
+        self.mark(name::of_interruption(checkpoint, is_what_if)).await?;
+        let mut old = self.interruptions(is_what_if).await?;
+        old.retain(|&other| other < checkpoint);
+        old.pop_last();
         _ = self.prune_where(|checkpoint| old.contains(&checkpoint)).await;
         Ok(())
     }
 
     /// The checkpoints that have been noted so.
-    pub async fn interruptions(&self) -> Result<BTreeSet<CheckpointId>, Error> {
-        self.list(name::INTERRUPTED, name::to_checkpoint).await
+    pub async fn interruptions(&self, is_what_if: bool) -> Result<BTreeSet<CheckpointId>, Error> {
+        self.list(name::interruptions(is_what_if), name::to_checkpoint).await
     }
 
     /// Notes that a leader is to print a line of this time, and once that is synced, lists all such notes. The earlier

@@ -4,27 +4,14 @@ use std::fs::File;
 use std::process::Command;
 
 use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::desk::{Desk, WARPSIM};
 use crate::other_users::has_root;
 
 const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders/refused_locks.c");
 
-/// A run calls a dead rival at all of its machine's addresses, so this thread and its children get a network that has only loopback.
-fn keep_to_loopback() {
-    #[allow(unsafe_code)]
-    // SAFETY: only the table of open files is unsafe to unshare.
-    unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.unwrap();
-    assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
-}
-
 #[test]
 fn a_run_that_may_lock_no_file_does_not_make_new_ones_for_ever() {
-    if !has_root() {
-        return;
-    }
-    keep_to_loopback();
     let (desk, mut command) = (Desk::new(), Command::new(WARPSIM));
     desk.shell(&format!("cc -shared -fPIC '{SOURCE}' -o refused-locks.so"));
     command.env("LD_PRELOAD", desk.path("refused-locks.so"));
@@ -34,10 +21,6 @@ fn a_run_that_may_lock_no_file_does_not_make_new_ones_for_ever() {
 
 #[test]
 fn a_second_run_is_refused_though_the_system_refuses_or_lacks_locks() {
-    if !has_root() {
-        return;
-    }
-    keep_to_loopback();
     for error in ["EACCES", "ENOLCK"] {
         let desk = Desk::new();
         desk.shell(&format!("cc -shared -fPIC -DERROR={error} '{SOURCE}' -o refused-locks.so"));
@@ -92,24 +75,23 @@ fn assert_readers_let_no_second_run_in(desk: Desk, warpsim: impl Fn() -> Command
     first.finish().ends_with(0, "");
 }
 
-/// Neither run can see the other's processes, as on two machines.
+/// Neither run can see the other's processes.
 #[test]
-fn without_locks_a_run_on_another_machine_is_refused_until_the_first_is_killed() {
+fn without_locks_a_run_in_another_container_is_refused_until_the_first_is_killed() {
     if has_root() {
-        assert_refused_from_another_machine(&["--pid"]);
+        assert_refused_from_another_container(&["--pid"]);
     }
 }
 
-/// Expected to fail: a run that can't be reached looks like one whose machine is lost.
+/// Expected to fail: a run listens only on loopback, which another machine can't reach.
 #[test]
 #[should_panic(expected = "a second run has got in")]
 fn without_locks_a_run_is_refused_though_it_cannot_reach_the_first() {
     assert!(has_root(), "without root it is assumed that a second run has got in");
-    assert_refused_from_another_machine(&["--pid", "--net"]);
+    assert_refused_from_another_container(&["--pid", "--net"]);
 }
 
-fn assert_refused_from_another_machine(namespaces: &[&str]) {
-    keep_to_loopback();
+fn assert_refused_from_another_container(namespaces: &[&str]) {
     let desk = Desk::new();
     desk.shell(&format!("cc -shared -fPIC -DERROR=ENOLCK '{SOURCE}' -o refused-locks.so"));
     let start = |flags: &str| {

@@ -5,8 +5,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::desk::{Desk, Finished};
 
 /// Sends a signal to a sequential run that would take hours. Returns it and the time that it says it has saved.
-fn interrupt(desk: &Desk, signal: Signal) -> (Finished, u64) {
-    let run = desk.start(&format!("run design.toml --json {ENDLESS} --sequential --out out"));
+fn interrupt(desk: &Desk, signal: Signal, flags: &str) -> (Finished, u64) {
+    let run = desk.start(&format!("run design.toml --json {ENDLESS} --sequential --out out {flags}"));
     run.await_line("started");
     kill_process(Pid::from_child(&run.child), signal).unwrap();
     let run = run.finish().ends_with(1, "with a checkpoint at");
@@ -25,7 +25,7 @@ fn picoseconds(run: &Finished, kind: &str) -> Vec<u64> {
 fn a_sequential_run_commits_its_work_at_a_signal_and_either_engine_resumes_from_there() {
     let (desk, mut saved) = (Desk::new(), Vec::new());
     for signal in [Signal::TERM, Signal::INT, Signal::USR1] {
-        let (run, time) = interrupt(&desk, signal);
+        let (run, time) = interrupt(&desk, signal, "");
         assert_eq!(picoseconds(&run, "resumed").last(), saved.last());
         saved.push(time);
     }
@@ -49,6 +49,20 @@ fn a_sequential_run_loads_no_checkpoint_of_the_parallel_engine() {
     let desk = Desk::new();
     desk.run("--workers 1 --out out --until 10us");
     assert!(desk.run("--sequential --out out").times("resumed").is_empty());
+
+    let desk = Desk::new();
+    desk.run(&format!("{ENDLESS} --workers 1 --out parent --until 10us"));
+    interrupt(&desk, Signal::TERM, "--from parent");
+    assert!(interrupt(&desk, Signal::TERM, "").0.times("resumed").is_empty());
+}
+
+#[test]
+fn a_sequential_run_keeps_its_checkpoint_though_later_ones_were_lost() {
+    let desk = Desk::new();
+    interrupt(&desk, Signal::TERM, "");
+    desk.shell("cd out/hosts/0/*/interrupted; touch 9000000000000-1 9000000000000-2");
+    let (_, saved) = interrupt(&desk, Signal::TERM, "");
+    assert_eq!(picoseconds(&interrupt(&desk, Signal::TERM, "").0, "resumed"), [saved]);
 }
 
 #[test]

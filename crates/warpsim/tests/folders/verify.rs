@@ -162,3 +162,11 @@ fn verify_misses_the_file_or_the_record_of_an_earlier_kept_checkpoint() {
         }
     }
 }
+
+#[test]
+fn verify_does_not_miss_the_spares_of_rows_that_a_store_has() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --store store --keep-checkpoints --checkpoint-at 6us --set output.records=['events'] --out out");
+    desk.shell("rm out/hosts/0/*/rows/*");
+    desk.call("verify out").ends_with(0, "");
+}
