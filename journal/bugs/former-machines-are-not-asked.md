@@ -12,3 +12,5 @@ The launcher gathers the latest whole checkpoint, and takes the latest record as
 **Cost.** Such a launch logs in to machines that are no longer listed, and waits up to 40 s for those that hang, before any work. It sends them a path and two ids. One more file is synced at a launch's first commit.
 
 **Not mended.** Slurm gives a job no way to nodes outside it, and a run with no `--hosts` has no `--launch` command. After a killed launcher those compute again, up to the launcher's record.
+
+**The first fix fell short.** It asked nobody if the new launch had a store, though that may be new and empty, as an independent test found. It now goes by the last commit's.

@@ -30,6 +30,8 @@ pub(super) const FILE: &str = "machines.json";
 pub(super) struct FormerMachines {
     /// That launcher's id. A copy of its folder has another, and must leave the original's hosts alone.
     launcher: Option<RunId>,
+    /// Whether that commit went to a store, so that they have none of its files.
+    had_store: bool,
     /// Each with the number of one of its hosts.
     machines: BTreeMap<String, HostId>,
 }
@@ -76,7 +78,12 @@ impl FormerMachines {
     pub fn describe(config: &HostConfig) -> Vec<u8> {
         let hosts = config.hosts.0.iter().map(|host| host.name.as_str().to_owned()).zip((0..).map(HostId));
         let machines = hosts.filter(|(_, host)| !config.edits.removed.contains(host)).collect();
-        serde_json::to_vec(&Self { launcher: config.launch.run, machines }).expect("it is plain data")
+        serde_json::to_vec(&Self {
+            launcher: config.launch.run,
+            had_store: config.settings.store.is_some(),
+            machines,
+        })
+        .expect("it is plain data")
     }
 
     fn read(out: &Path, config: &HostConfig) -> Option<Self> {
@@ -95,7 +102,7 @@ impl FormerMachines {
         let folders = Folder::all(out).into_iter().flatten().filter(|_| has_last_checkpoint);
         let here = BTreeSet::from_iter(folders.filter_map(|(_, folder)| Folder::last_machine(&folder)));
         self.could_commit(self.unlisted(config).filter(|&machine| !here.contains(machine)).count())
-            && config.settings.store.is_none()
+            && !self.had_store
             && self.launcher == config.launch.run
     }
 

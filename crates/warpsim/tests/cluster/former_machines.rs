@@ -49,6 +49,20 @@ fn a_run_whose_launcher_was_killed_resumes_on_other_machines_from_the_former_one
 }
 
 #[test]
+fn a_run_whose_launcher_was_killed_resumes_on_other_machines_though_it_gains_a_store() {
+    if !has_root() {
+        return;
+    }
+    let mut site = launched_on_four_of_seven();
+    site.kill(0);
+    list(&site, 4..7);
+    site.flags = format!("--store {}", site.path("store").display());
+    site.survive(3, launch_on_own_disks);
+    assert!(!site.has_recomputed());
+    site.finish();
+}
+
+#[test]
 fn a_run_whose_former_machines_have_lost_their_files_computes_its_last_commit_again() {
     if !has_root() {
         return;
