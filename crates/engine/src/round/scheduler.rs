@@ -582,7 +582,7 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "it takes too long for every change, so run it before a release"]
+    #[ignore = "it takes half an hour, so run it before a release"]
     fn no_access_races_around_a_shared_solo_round_with_three_preemptions() {
         check_every_interleaving(FIVE_ROUNDS, true, 3);
     }
