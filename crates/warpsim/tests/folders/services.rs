@@ -40,13 +40,16 @@ fn slurms_topology_is_waited_for_while_its_controller_is_away() {
     let scontrol = r#"#!/bin/sh
         case "$*" in
             *hostnames*) echo 127.0.0.2 ;;
-            *topology*) [ -e asked ] && exec echo 'SwitchName=s Level=0 Nodes=n[1-'
+            *topology*) [ -n "$SLURM_TOPO_LEN" ] && exit
+                [ -e asked ] && exec echo 'SwitchName=s Level=0 Nodes=n[1-'
                 touch asked; echo 'Unable to contact slurm controller' >&2; exit 1 ;;
         esac"#;
     desk.write("script", scontrol);
     desk.shell("install -D script bin/scontrol; ln -s /bin/false bin/srun");
     command.env("PATH", format!("{}:/usr/bin:/bin", desk.path("bin").display()));
     command.envs(["SLURM_JOB_ID", "SLURM_JOB_NODELIST", "SLURM_JOB_CPUS_PER_NODE"].map(|name| (name, "1")));
+    // `scontrol` must not see this, or it would cut the topology short.
+    command.env("SLURM_TOPO_LEN", "0");
     let ended = desk.spawn(command, "run design.toml --out out").finish();
     ended.ends_with(1, "waiting for Slurm's controller").ends_with(1, "while reading Slurm's topology");
 }
@@ -73,4 +76,15 @@ fn a_first_start_does_not_take_a_bare_mount_point_for_an_empty_store() {
     run_after("true").ends_with(1, "is not mounted");
     run_after("mount --bind disk shared").ends_with(0, "");
     assert!(!desk.path("shared/runs").exists() && desk.path("disk/runs").exists());
+}
+
+/// Expected to fail: to a host with an empty disk, it is an empty store.
+#[test]
+#[should_panic(expected = "it has gone back")]
+fn a_first_start_knows_a_bare_mount_point_that_nothing_lists() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --until 10us --store shared --out out");
+    desk.shell("rm -r out; mv shared unmounted; mkdir shared");
+    let again = desk.call("run design.toml --json --workers 1 --until 5us --store shared --out out");
+    assert!(!again.times("commit").contains(&5), "it has gone back");
 }
