@@ -11,3 +11,9 @@
 
 The scheduler's two long checks took 290 and 510 s side by side, each on one core. Of that, 44% went to the kernel, since `loom` maps new stacks for each interleaving.
 To split a search was not tried: one part finds the interleavings that another must try.
+
+**Also checked.**
+
+- The simulation catches all 20 bugs that `scripts/weakened-rules` plants in the engine.
+- `the_others_keep_to_their_memory_while_one_worker_is_paused` passed 90 times, 25 at once on five cores. Why its worker was [once gone](../version-29.md) is still not known.
+- Runs that crawl under `--optimism none` do end, with the sequential result. Seed 2692 on four hosts has 3 events in a round, and took 16 s against 0.9 with the default. A generated network on two has 10, and took 99 s.
