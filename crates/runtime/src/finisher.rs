@@ -11,11 +11,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_engine::worker::Shard;
-use warpsim_model::{LpId, Time};
+use warpsim_model::Time;
 
 use crate::helper::{Config, Helper};
 use crate::pool::control;
-use crate::{Job, ProcessFailure, Simulation, watch_this_thread};
+use crate::{FailedFinish, Job, ProcessFailure, Simulation, watch_this_thread};
 
 /// The argument with which the program is started as a finisher. It should then call [`Finisher::receive`], build the
 /// job's model, and call [`Finisher::serve`].
@@ -31,17 +31,6 @@ pub struct Finished {
     pub ledger: ByteBuf,
     /// The rows that those LPs add to the tables, [packed](warpsim_rows::pack).
     pub rows: ByteBuf,
-}
-
-/// A call of `finish` that has failed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FailedFinish {
-    /// Whose it was.
-    pub lp: LpId,
-    /// Whether it panicked. Otherwise it did not return.
-    pub is_panic: bool,
-    /// What to tell the user.
-    pub why: String,
 }
 
 type Answer = Result<Result<Finished, FailedFinish>, String>;

@@ -28,7 +28,7 @@ pub use failures::process_limit::{
 };
 pub use failures::sequential_watchdog::{stop_watching, watch_this_thread};
 pub use failures::watchdog::{Watchdog, WatchdogLimits};
-pub use finisher::{FINISHER_COMMAND, FailedFinish, Finished, Finisher, FinisherProcess};
+pub use finisher::{FINISHER_COMMAND, Finished, Finisher, FinisherProcess};
 pub use job::Job;
 pub use metrics::procfs::stolen_percent;
 pub use metrics::starvation::Starvation;
@@ -39,7 +39,7 @@ pub use pool::control::WORKER_COMMAND;
 pub use pool::fork::keep_ended_children;
 pub use pool::pool_event::{PoolEvent, Progress, RowBatch, WorkerResult};
 pub use pool::{FrameInbox, PoolConfig, Storing, WorkerPool};
-pub use simulation::{Conclusion, Replay, Simulation, Verdict};
+pub use simulation::{Conclusion, FailedFinish, Replay, Simulation, Verdict};
 pub use witness::{WITNESS_COMMAND, Witness, WitnessProcess};
 pub use worker::Template;
 pub use worker::pause_point::PausePoint;

@@ -4,6 +4,7 @@ use std::any::Any;
 use std::io;
 
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use warpsim_engine::check::{Checker, Failure};
 use warpsim_engine::current_event::Call;
 use warpsim_engine::partition::Outlook;
@@ -13,10 +14,10 @@ use warpsim_engine::what_if::{self, Converter};
 use warpsim_engine::worker::{Checkpoint, Damaged, Shard};
 use warpsim_engine::{Diagnostic, Ledger, Scaling, Totals, catch_hook_panics, count_lps};
 use warpsim_model::kernel::{DeferredRows, Rows, Shares, TableSize};
-use warpsim_model::{Divergence, Model, Segment, Statistics, Summary, Table, TableId, Time};
+use warpsim_model::{Divergence, LpId, Model, Segment, Statistics, Summary, Table, TableId, Time};
 
 use crate::shared::{AddressSpace, SharedHeap};
-use crate::{FailedFinish, Template, Witness, WitnessProcess};
+use crate::{Template, Witness, WitnessProcess};
 
 /// What the runtime and the program need of a model.
 pub trait Simulation: Any + Send + Sync {
@@ -115,6 +116,17 @@ pub trait Replay {
 
     /// Draws them from one that has reached `until`.
     fn conclude_partial(self: Box<Self>, until: Time) -> Verdict;
+}
+
+/// A call of `finish` that has failed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FailedFinish {
+    /// Whose it was.
+    pub lp: LpId,
+    /// Whether it panicked. Otherwise it did not return.
+    pub is_panic: bool,
+    /// What to tell the user.
+    pub why: String,
 }
 
 /// What a run that has ended comes to. There is a diagnostic if the model panics in finishing it.
