@@ -8,3 +8,5 @@
 | A what-if that added the first reduction started from zero, and a late one changed earlier losses. | Routers kept egress queues from time zero. | They book ahead as usual, up to the first reduction's start. | `a_late_reduction_changes_no_earlier_message_on_lossy_links`, `a_what_if_adds_the_first_reduction_among_credit_routers_or_removes_it` |
 
 **Cost.** A reduction beside small packets is slower, by what they now get.
+
+**Still open.** Across several wormhole routers small messages take 34 µs, where whole packets take 1.8. They took 127. See `small_messages_in_flits_get_their_share_of_several_links_beside_a_reduction`.

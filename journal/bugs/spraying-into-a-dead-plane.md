@@ -11,3 +11,5 @@
 **Tests.** In `stalls.rs`: `a_connection_that_sprays_leaves_a_dead_plane` and `short_messages_keep_out_of_a_plane_for_as_long_as_it_is_dead`. `a_connection_goes_back_to_a_plane_that_is_repaired` guards the fix, and passed before it.
 
 **Cost.** A connection over several planes has one more allocation, which was not timed. A random loss can take a plane out of use for a round trip. Each connection pays its own first timeout.
+
+**Checked independently.** Under go-back-N no timeout need come, so going back now counts too: `go_back_n_leaves_a_dead_plane_though_it_has_no_timeout`.

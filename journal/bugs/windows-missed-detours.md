@@ -13,3 +13,6 @@
 The detour that is found is one of the pair's, and may not be the one that the packet took.
 
 **Cost.** The first detour or waypoint starts a window afresh, so figures move for `uet` and `roce` with dead links, and under `ugal` and `progressive`. All 134 figures of `scripts/compare-ethernet` are within tolerance.
+
+**Checked independently.** The first fix made jobs that do take waypoints 30% slower: an idle connection forgot them, and a receiver's grants never followed them. Both now do.
+See `a_job_whose_packets_take_waypoints_gets_the_windows_of_that_way`. A connection's first window is still that of its own path.

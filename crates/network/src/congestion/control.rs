@@ -153,9 +153,6 @@ pub struct Grants {
     /// Whether an unfinished flow has just one entry in the queue for grants that nobody has asked for. Otherwise it gets
     /// another each time that its demand is met, and keeps them when it ends.
     pub is_fair: bool,
-    /// Whether a marked packet puts off the next grant by half its own time. Where nothing is trimmed, only that drains the
-    /// queue which flows build with their first credit.
-    pub yields_to_marks: bool,
 }
 
 /// A flow as its transport sees it.

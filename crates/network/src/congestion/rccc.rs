@@ -68,7 +68,6 @@ impl Rccc {
                 least: size("empty_grant", given.empty_grant, 1024)?,
                 ahead: blueprint.window.0 as u32,
                 is_fair: given.fair_idle_line.unwrap_or(true),
-                yields_to_marks: blueprint.buffer_time.is_some(),
             },
             packet: blueprint.packet.into(),
             window: blueprint.window.0 as i64,

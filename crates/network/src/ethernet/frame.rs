@@ -217,6 +217,12 @@ impl Frame {
         self.kind() == Kind::Request && !self.has(Flag::AsksForAck)
     }
 
+    /// Whether the routing has sent it by way of one.
+    #[inline]
+    pub fn has_waypoint(&self) -> bool {
+        matches!(self.leg(), Leg::Outbound | Leg::Inbound)
+    }
+
     /// Whether it began as a data packet, and so counts in the results.
     #[inline]
     pub fn is_counted(&self) -> bool {

@@ -300,7 +300,7 @@ pub struct Ecn {
     pub max: Option<Bytes>,
     /// In between, the chance of a mark rises linearly to this. Default: 1, or 0.2 under `roce` in a shared buffer.
     pub probability: Option<f64>,
-    /// Whether the ports that lead to endpoints mark too. Default: they do, unless receivers give grants.
+    /// Whether the ports that lead to endpoints mark too. Default: they do, unless receivers give grants on Ethernet.
     pub last_hop: Option<bool>,
     /// Whether an Ethernet switch marks a packet as it joins its queue, and not as it leaves. Default: only under `dctcp`.
     pub on_arrival: Option<bool>,

@@ -69,3 +69,17 @@ fn a_connection_goes_by_the_detour_of_its_own_plane() {
         );
     }
 }
+
+#[test]
+fn a_job_whose_packets_take_waypoints_gets_the_windows_of_that_way() {
+    let job = fabric("kind = 'dragonfly', groups = 5, routers_per_group = 2, endpoints_per_router = 4")
+        .with("topology.global_links_per_router = 4\nrouting.kind = 'ugal'\ntransport.congestion_control = 'rccc'")
+        .with("links = { bandwidth = '100Gbps', latency = { local = '50ns', global = '5us' } }")
+        .traffic("kind = 'allreduce', algorithm = 'recursive-doubling', size = '2MiB', iterations = 5, endpoints.count = 8");
+    let [usual, wide] = ["", "transport.window = '256KiB'"].map(|keys| {
+        (1..=4)
+            .map(|seed| job.with(keys).with(&format!("seed = {seed}")).run().real("completion_time_ps"))
+            .sum::<f64>()
+    });
+    assert!(usual < 1.15 * wide, "{usual} ps, and {wide} with a wide window");
+}

@@ -102,3 +102,16 @@ fn a_late_reduction_changes_no_earlier_message_on_lossy_links() {
         });
     assert!(with.starts_with(&without));
 }
+
+/// Expected to fail: the others' turn ends when the link idles, as it does whenever the head of a FIFO wants another output.
+#[test]
+#[should_panic(expected = "flits are starved")]
+fn small_messages_in_flits_get_their_share_of_several_links_beside_a_reduction() {
+    let small = "{ kind = 'shift', by = 2, size = '14B', duration = '100us', load = 0.3 }";
+    let tree = Study::new("topology = { kind = 'clos', children = [2, 2], parents = [1, 2] }")
+        .with(WHOLE_RUN)
+        .with(&format!("router.reduction = true\ntraffic = [{small}, {{ {SUM} }}]"));
+    let [whole, flits] = ["", "router.flit = '64B'"]
+        .map(|keys| tree.with(keys).run().real("traffic/0/message_latency_ps/mean"));
+    assert!(flits < 3.0 * whole, "flits are starved: {flits} ps, and else {whole}");
+}

@@ -198,6 +198,19 @@ fn a_connection_that_sprays_leaves_a_dead_plane() {
 }
 
 #[test]
+fn go_back_n_leaves_a_dead_plane_though_it_has_no_timeout() {
+    let switch = study(RING)
+        .with("topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 2, planes = 2 }")
+        .with("links = { bandwidth = '100Gbps', latency.endpoint = '100ns' }")
+        .with("transport = { kind = 'roce', load_balancing = 'oblivious', retransmit_after = '50us' }");
+    for plane in 0..2 {
+        let broken = switch.fault(&format!("kind = 'link-down', endpoint = 0, plane = {plane}, at = '0us'"));
+        let run = broken.flow(1, 0, &at_once(1, "8MiB")).run();
+        assert_within(microseconds(&run, 0), 200.0 + on_the_wire(8.0, 100.0));
+    }
+}
+
+#[test]
 fn a_connection_goes_back_to_a_plane_that_is_repaired() {
     for transport in SPRAYING {
         let flow =

@@ -43,3 +43,19 @@ fn drops_by_interval(desk: &Desk) -> Vec<[f64; 2]> {
     let series = Table::open(&desk.path("out/tables"), "time_series").unwrap();
     series.numbers(["time_ps", "packets_dropped"]).unwrap()
 }
+
+// Expected to fail: a rank counts its next packet of a reduction as sent while that waits for its turn.
+#[test]
+#[should_panic(expected = "only the first packets have left")]
+fn a_reductions_packet_is_not_sent_before_its_turn() {
+    let desk = Desk::new();
+    desk.run(
+        "--sequential --out out --until 1ns --set router.reduction=true \
+         --set traffic=[{kind='allreduce',algorithm='in-network',size='1MiB',endpoints.count=4}]",
+    );
+    assert_eq!(
+        desk.json("out/partial.json")["network"]["packets"]["sent"],
+        4,
+        "only the first packets have left"
+    );
+}

@@ -252,6 +252,7 @@ impl<L: LinkLayer> Endpoint<L> {
         let design = network.nic();
         let message = completes_part.then(|| self.receiver.complete(frame, cx.now())).flatten();
         let connection = self.receiver.connections.get(handle).expect("it has just taken a packet");
+        connection.follow_waypoints(frame, network);
         let mut answer = answer.map(|kind| connection.answer(frame, packet, kind, design));
         let (place, pacers) =
             if design.is_sprayed() { (0, 1) } else { (frame.input.0, self.sender.ports.len()) };
@@ -260,7 +261,10 @@ impl<L: LinkLayer> Endpoint<L> {
         {
             self.pacers.resize_with(pacers, Pacer::default);
             let pacer = &mut self.pacers[usize::from(place)];
-            pacer.on_packet(connection.id, frame, cx.now(), grants);
+            pacer.on_packet(connection.id, frame, grants);
+            if network.marking.is_some() && frame.kind() == Kind::Data && frame.has(Flag::Marked) {
+                pacer.on_mark(frame, cx.now(), grants);
+            }
             if frame.asks_only_for_grants() {
                 answer = pacer.repeat_grants(connection.id, frame);
             }

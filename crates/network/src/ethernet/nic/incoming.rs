@@ -27,6 +27,7 @@ pub struct Incoming {
     /// Whether a timer is set for that.
     pub has_timer: bool,
     has_begun: bool,
+    has_waypoints: bool,
     /// Under selective acknowledgement: whether a packet has asked for one since there was last no gap. Under
     /// go-back-N: whether the sender has been told of the gap.
     has_noted_gap: bool,
@@ -80,11 +81,21 @@ impl Incoming {
             bytes: 0,
             unacknowledged: 0,
             has_begun: false,
+            has_waypoints: false,
             held: HeldAck::default(),
             // The other half of what the timeout leaves is for queues.
             longest_hold: Time(terms.timeout.saturating_sub(terms.slowest_round_trip).0 / 2),
             has_timer: false,
             has_noted_gap: false,
+        }
+    }
+
+    /// Takes the profile that its sender will, at the first `frame` that has come by way of a waypoint.
+    #[inline]
+    pub fn follow_waypoints(&mut self, frame: &Frame, network: &Network) {
+        if frame.has_waypoint() && !std::mem::replace(&mut self.has_waypoints, true) {
+            let (me, way) = (frame.destination(), Way { has_waypoints: true, ..Way::default() });
+            self.profile = network.nic().terms([frame.source(), me], me, None, way, network.parts()).profile;
         }
     }
 
@@ -147,7 +158,7 @@ impl Incoming {
     pub fn answer(&mut self, frame: &Frame, packet: u32, kind: Kind, design: &NicDesign) -> Frame {
         let mut answer = frame.answer(kind);
         answer.set_acknowledged(packet, self.received.cumulative, self.bytes);
-        answer.set(Flag::ByWaypoint, matches!(frame.leg(), Leg::Outbound | Leg::Inbound));
+        answer.set(Flag::ByWaypoint, frame.has_waypoint());
         answer.set(Flag::ByDetour, frame.leg() == Leg::Detour);
         if kind == Kind::Ack {
             self.unacknowledged = 0;

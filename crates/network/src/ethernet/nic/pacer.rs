@@ -64,22 +64,14 @@ pub struct Pacer {
 impl Pacer {
     /// Takes note of what a flow's packet asks for.
     #[inline]
-    pub fn on_packet(&mut self, key: ConnectionId, frame: &Frame, now: Time, grants: &Grants) {
+    pub fn on_packet(&mut self, key: ConnectionId, frame: &Frame, grants: &Grants) {
         self.unused_since = None;
-        if grants.yields_to_marks && frame.kind() == Kind::Data && frame.has(Flag::Marked) {
-            self.free_at =
-                self.free_at.max(now) + grants.rate.time_for(Bytes(u64::from(frame.payload()) / 2));
-        }
-        let demand = self.demands.entry(key, || Demand {
-            ahead: grants.ahead,
-            first_entropy: frame.entropy,
-            ..Demand::default()
-        });
+        let demand = self.demands.entry(key, || Demand { first_entropy: frame.entropy, ..Demand::default() });
         let asks_more = serial_difference(frame.running_total(), demand.target) > 0;
         if asks_more {
             demand.target = frame.running_total();
         }
-        demand.plane = frame.input;
+        (demand.plane, demand.ahead) = (frame.input, grants.ahead);
         if frame.kind() != Kind::Request {
             demand.class = frame.class();
             self.lowest_class = Some(demand.class.min(self.lowest_class.unwrap_or(u8::MAX)));
@@ -94,6 +86,12 @@ impl Pacer {
         if (asks_more || frame.kind() != Kind::Data) && !std::mem::replace(&mut demand.is_active, true) {
             self.activate(key);
         }
+    }
+
+    /// Among routers with credits, a `marked` packet puts off the next grant by half its own time. Nothing is trimmed there, so
+    /// only that drains the queue which flows build with their first credit.
+    pub fn on_mark(&mut self, marked: &Frame, now: Time, grants: &Grants) {
+        self.free_at = self.free_at.max(now) + grants.rate.time_for(Bytes(u64::from(marked.payload()) / 2));
     }
 
     /// Puts a flow in line behind all the active ones but those of lower classes.

@@ -1,6 +1,6 @@
 //! How a connection that sprays finds out that a plane is dead, and that it is back.
 //!
-//! When a packet times out, the planes in which no answer has lately come count as *silent*. They get no data, but a
+//! When a packet is lost, the planes in which no answer has lately come count as *silent*. They get no data, but a
 //! request in every timeout, until an answer comes in them. So a wrong guess costs a round trip.
 
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,7 @@ impl PlaneWatch {
     }
 
     /// A full window of lost packets silences the live planes too, so the one that was heard last is still trusted.
-    pub fn on_timeout(&mut self, now: Time, timeout: Time) {
+    pub fn on_loss(&mut self, now: Time, timeout: Time) {
         let last = self.planes.iter().map(|plane| plane.heard_at).fold(Time(1), Time::max);
         let lately = now.saturating_sub(Time(timeout.0 / 2)).min(last);
         for plane in self.planes.iter_mut().filter(|it| it.heard_at < lately && it.next_request.is_none()) {

@@ -204,11 +204,12 @@ impl Connection {
     /// its grants by then, so credit is not kept.
     #[inline]
     pub fn rest(mut self, idle: &mut IdleConnections<Congestion>, nic: NicContext) {
-        let Congestion { control: state, frozen_until, .. } = &self.congestion;
+        let Congestion { control: state, frozen_until, way, .. } = &self.congestion;
         let is_frozen = nic.now < *frozen_until && nic.design.is_sprayed();
         let has_grants = nic.design.needs.grants.is_some();
+        let knows_of_paths = way.has_waypoints || way.has_detours || self.has_silent_planes();
         if let Some(lane) = self.lane
-            && (self.has_silent_planes() || !has_grants && (is_frozen || !self.control(nic).is_as_new(state)))
+            && (knows_of_paths || !has_grants && (is_frozen || !self.control(nic).is_as_new(state)))
         {
             if has_grants {
                 self.congestion.control = self.control(nic).start(nic.now);
@@ -460,6 +461,13 @@ impl Connection {
             Recovery::GoBackN(_) => GoBackN::on_nack(nack.cumulative(packet), progress, queue),
         };
         let Some(mut feedback) = feedback else { return };
+        // Going back can make up for all that a dead plane loses, and then no timeout comes.
+        if !nic.design.is_selective
+            && (now - self.profile_taken).0 > self.timeout.0 / 2
+            && let Some(watch) = &mut self.congestion.watch
+        {
+            watch.on_loss(now, self.timeout);
+        }
         feedback.round_trip = self.on_present_path(feedback, now).map(|time| time + self.head_start(0, nic));
         self.tell_control_of_loss(feedback, nic);
         // A trim at the last hop would have happened on any path.

@@ -40,7 +40,7 @@ impl Connection {
         }
         std::hint::cold_path();
         let mut way = self.congestion.way;
-        way.has_waypoints |= by_waypoint || matches!(answer.leg(), Leg::Outbound | Leg::Inbound);
+        way.has_waypoints |= by_waypoint || answer.has_waypoint();
         if !way.has_detours && (by_detour || answer.leg() == Leg::Detour) {
             (way.has_detours, way.plane) = (true, answer.input.0 as u8);
         }

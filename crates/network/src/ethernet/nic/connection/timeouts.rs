@@ -109,7 +109,7 @@ impl Connection {
             self.window = self.control(nic).on_timeout(&mut self.congestion.control, overdue.bytes, &view);
             self.congestion.frozen_until = now + design.freeze;
             if let Some(watch) = &mut self.congestion.watch {
-                watch.on_timeout(now, self.timeout);
+                watch.on_loss(now, self.timeout);
             }
         } else {
             ensure!(
