@@ -206,12 +206,13 @@ impl Connection {
     pub fn rest(mut self, idle: &mut IdleConnections<Congestion>, nic: NicContext) {
         let Congestion { control: state, frozen_until, way, .. } = &self.congestion;
         let is_frozen = nic.now < *frozen_until && nic.design.is_sprayed();
-        let has_grants = nic.design.needs.grants.is_some();
+        let knows_of_load =
+            nic.design.needs.grants.is_none() && (is_frozen || !self.control(nic).is_as_new(state));
         let knows_of_paths = way.has_waypoints || way.has_detours || self.has_silent_planes();
         if let Some(lane) = self.lane
-            && (knows_of_paths || !has_grants && (is_frozen || !self.control(nic).is_as_new(state)))
+            && (knows_of_load || knows_of_paths)
         {
-            if has_grants {
+            if !knows_of_load {
                 self.congestion.control = self.control(nic).start(nic.now);
             }
             idle.keep((self.destination, lane), self.congestion, nic.now);
