@@ -133,15 +133,25 @@ fn a_shift_that_leads_back_to_the_sender_is_refused() {
 fn the_events_that_the_progress_bar_expects_are_nearly_right_even_past_saturation() {
     let incast = "kind = 'incast', to = [0], messages = 50, size = '4KiB', load = 1.0";
     let dragonfly = Study::new(DRAGONFLY).with("transport.retransmit_after = '1s'");
-    for mut study in [dragonfly.traffic(incast), dragonfly.with("routing.kind = 'valiant'").uniform(200, 1.0)]
-    {
-        let network = study.build().unwrap();
-        let expected =
-            warpsim_network::with_model!(network, |model| warpsim_model::Model::expected_events(model))
-                .unwrap();
-        let share = expected as f64 / study.run().totals.real as f64;
+    for study in [dragonfly.traffic(incast), dragonfly.with("routing.kind = 'valiant'").uniform(200, 1.0)] {
+        let share = share_of_events_expected(&study);
         assert!((0.7..1.1).contains(&share), "{share} of the events of\n{study}");
     }
+}
+
+fn share_of_events_expected(study: &Study) -> f64 {
+    let network = study.clone().build().unwrap();
+    let expected =
+        warpsim_network::with_model!(network, |model| warpsim_model::Model::expected_events(model));
+    expected.unwrap() as f64 / study.run().totals.real as f64
+}
+
+/// Expected to fail: the run has about two and a half times the events from which `check` forecasts its time.
+#[test]
+#[should_panic(expected = "of its events are forecast")]
+fn the_events_of_an_inference_job_are_forecast_to_within_a_half() {
+    let share = share_of_events_expected(&Study::whole(include_str!("../../../../examples/inference.toml")));
+    assert!((0.5..1.5).contains(&share), "{share} of its events are forecast");
 }
 
 #[test]

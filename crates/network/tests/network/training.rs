@@ -272,3 +272,25 @@ fn llama_3_loses_as_much_by_halving_its_replicas_batches_as_its_report_says() {
     });
     assert_near(small / large, 400.0 / 430.0, 0.03);
 }
+
+/// Expected to fail: long sequences come out faster than short ones, perhaps since attention computes at the rate of all else.
+#[test]
+#[should_panic(expected = "long sequences are too fast")]
+fn long_sequences_get_fewer_operations_a_second_than_short_ones_as_in_llama_3s_report() {
+    // Two layers of its 405B model, with as many micro-batches as on 16,384 GPUs. There it reports 400 and 380 TFLOP/s.
+    let study = Study::whole(include_str!("../../../../examples/llama3.toml")).with(
+        "topology = { children = [8, 16], parents = [1, 8] }
+         router.buffer = '64MiB'
+         transport.mtu = '8MiB'
+         host.flops = 6e14",
+    );
+    let [short, long] = [(8192, 1), (131_072, 16)].map(|(sequence, context)| {
+        let entry = format!(
+            "kind = 'training', preset = 'llama3-405b', layers = 2, interleave = 1, sequence = {sequence}, batch = {}, \
+             parallel = {{ pipeline = 1, context = {context} }}",
+            256 / context
+        );
+        study.traffic(&entry).run().real("traffic/0/flops_per_rank")
+    });
+    assert!(long < short, "long sequences are too fast: {long} against {short}");
+}
