@@ -5,7 +5,7 @@ use crate::study::*;
 const ALGORITHMS: &str = "ring multi-ring recursive-doubling recursive-halving halving-doubling rabenseifner bruck \
                           pairwise direct binomial tree double-tree hierarchical";
 
-fn tree(leaves: u32, uplinks: u32) -> Study {
+pub fn tree(leaves: u32, uplinks: u32) -> Study {
     Study::whole(&format!(
         "topology = {{ kind = 'clos', children = [8, {leaves}], parents = [1, {uplinks}] }}
          links = {{ bandwidth = '400Gbps', latency = {{ endpoint = '50ns', global = '250ns' }} }}
@@ -14,8 +14,19 @@ fn tree(leaves: u32, uplinks: u32) -> Study {
     ))
 }
 
-const SERVERS: &str =
+pub const SERVERS: &str =
     "servers = { endpoints = 4, rails = true, scale_up = { bandwidth = '3600Gbps', latency = '500ns' } }";
+
+/// A collective's time by default, and the time and name of its quickest algorithm.
+pub fn default_and_best(study: &Study, entry: &str) -> (f64, f64, &'static str) {
+    let time = |more: &str| {
+        let mut study = study.traffic(&format!("{entry}{more}"));
+        study.build().is_ok().then(|| study.run().count("traffic/0/iteration_time_ps"))
+    };
+    let named = |name| Some((time(&format!(", algorithm = '{name}'"))?, name));
+    let (best, name) = ALGORITHMS.split(' ').filter_map(named).min().unwrap();
+    (time("").unwrap() as f64, best as f64, name)
+}
 
 /// Doubles the vector from 256 B to 8 MiB.
 fn check(study: &Study) {
@@ -23,17 +34,9 @@ fn check(study: &Study) {
     for operation in ["allreduce", "allgather", "reduce-scatter", "alltoall", "broadcast", "reduce"] {
         let mut before = None;
         for size in (8..=23).map(|power| 1 << power) {
-            let time = |more: &str| {
-                let entry =
-                    format!("kind = 'collective', operation = '{operation}', size = '{size}B' {more}");
-                let mut study = study.traffic(&entry);
-                study.build().is_ok().then(|| study.run().count("traffic/0/iteration_time_ps"))
-            };
-            let named = |name| Some((time(&format!(", algorithm = '{name}'"))?, name));
-            let (best, name) = ALGORITHMS.split(' ').filter_map(named).min().unwrap();
-            let default = time("").unwrap() as f64;
-            let (excess, growth) =
-                (default / best as f64, default / before.replace(default).unwrap_or(default));
+            let entry = format!("kind = 'collective', operation = '{operation}', size = '{size}B'");
+            let (default, best, name) = default_and_best(study, &entry);
+            let (excess, growth) = (default / best, default / before.replace(default).unwrap_or(default));
             if excess > 1.5 || !(0.9..2.4).contains(&growth) {
                 faults.push(format!(
                     "{operation} of {size} B: {excess:.2} times {name}, {growth:.2} times half as much"

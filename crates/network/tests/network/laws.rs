@@ -28,10 +28,10 @@ const CONTROLS: [[&str; 2]; 8] = [
 const ONCE_BROKEN: [u64; 3] = [244, 284, 999];
 
 /// Some endpoints round a ring of four switches.
-struct Fabric {
-    study: Study,
-    wiring: String,
-    endpoints: u64,
+pub struct Fabric {
+    pub study: Study,
+    pub wiring: String,
+    pub endpoints: u64,
     gbps: u64,
     control: &'static str,
     random: Random,
@@ -60,7 +60,7 @@ impl Fabric {
         fabric
     }
 
-    fn draw_devices(&mut self) {
+    pub fn draw_devices(&mut self) {
         let (router, [kind, control]) = match self.number(0..=4) {
             0 => (self.pick(&CREDIT_ROUTERS).into(), ["reliable", ""]),
             1 => (self.pick(&CREDIT_ROUTERS[..3]).into(), self.pick(&CONTROLS[..7])),
@@ -74,15 +74,15 @@ impl Fabric {
         (self.study, self.control) = (self.study.with(&keys), control);
     }
 
-    fn number(&mut self, range: RangeInclusive<u64>) -> u64 {
+    pub fn number(&mut self, range: RangeInclusive<u64>) -> u64 {
         range.start() + self.random.below(range.end() - range.start() + 1)
     }
 
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.random.below(choices.len() as u64) as usize]
     }
 
-    fn size(&mut self) -> String {
+    pub fn size(&mut self) -> String {
         let most = self.pick(&[5000, 100_000, 1_000_000]);
         format!("size = '{}B'", self.number(100..=most))
     }
@@ -97,7 +97,7 @@ impl Fabric {
     }
 
     /// A flood, a stream or a job among all its endpoints.
-    fn any_entry(&mut self) -> String {
+    pub fn any_entry(&mut self) -> String {
         let kind = self.pick(&[
             "",
             "kind = 'uniform', load = 0.5, messages = 3",
@@ -111,14 +111,14 @@ impl Fabric {
         }
     }
 
-    fn run(&self, more_wiring: &str, entries: &[String]) -> Outcome {
+    pub fn run(&self, more_wiring: &str, entries: &[String]) -> Outcome {
         let study = self.study.with(&format!("traffic = [{{ {} }}]", entries.join(" }, { ")));
         study.file(&format!("{}{more_wiring}", self.wiring)).run()
     }
 }
 
 /// Has a `law` say what is wrong with each seed's fabric, if anything.
-fn check(law: impl Fn(&mut Fabric) -> Option<String>) {
+pub fn check(law: impl Fn(&mut Fabric) -> Option<String>) {
     let seeds = std::env::var("WARPSIM_LAW_SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").expect("WARPSIM_LAW_SEEDS is a range");
     let seeds = (first.parse().unwrap()..end.parse().unwrap()).chain(ONCE_BROKEN);
@@ -131,7 +131,7 @@ fn check(law: impl Fn(&mut Fabric) -> Option<String>) {
     assert!(breaches.is_empty(), "{}", breaches.join("\n"));
 }
 
-fn deliveries(run: &Outcome) -> Vec<[u64; 3]> {
+pub fn deliveries(run: &Outcome) -> Vec<[u64; 3]> {
     run.rows("messages", ["delivered_ps", "source", "destination"])
 }
 

@@ -83,17 +83,25 @@ impl Tuner<'_, '_> {
             () if is_one_ring || among == Among::Leaders => f64::from(sharing / per_endpoint),
             () => f64::from(*sharing),
         };
-        let over = |distance: Distance, step| {
-            let distance = Distance { crowding: senders * distance.crowding, ..distance };
-            self.transfer(phase, step, (run < phase.ranks).then_some(distance))
+        // No link is shared by more ranks than are sending.
+        let over_among = |sending: u32, distance: Distance, step| {
+            let crowding = (senders * distance.crowding).min(sending.into());
+            self.transfer(phase, step, (run < phase.ranks).then_some(Distance { crowding, ..distance }))
         };
+        let over = |distance, step| over_among(u32::MAX, distance, step);
         let (local, far) = (self.transfer(phase, 0, None), over(furthest, 0));
-        let doubling = |step| match phase.power(step) {
-            _ if on_rail => over(furthest, step),
-            power => match doublings[power.ilog2() as usize].filter(|_| !run.is_multiple_of(2 * power)) {
-                Some(distance) => over(distance, step),
-                None => self.transfer(phase, step, None),
-            },
+        let doubling = |step| {
+            let power = phase.power(step);
+            let distance = match power * spread.per_server {
+                apart if on_rail && apart.is_power_of_two() => doublings[apart.ilog2() as usize],
+                _ if on_rail => Some(furthest),
+                _ => doublings[power.ilog2() as usize].filter(|_| !run.is_multiple_of(2 * power)),
+            };
+            match (distance, phase.exchange) {
+                (Some(distance), Exchange::Butterfly(..)) => over(distance, step),
+                (Some(distance), _) => over_among(power.min(phase.ranks - power), distance, step),
+                (None, _) => self.transfer(phase, step, None),
+            }
         };
         let sum = |each: &dyn Fn(u32) -> f64| (0..phase.steps()).map(each).sum::<f64>();
         let [local_peers, far_peers] = [run - 1, phase.ranks - run].map(f64::from);
@@ -119,7 +127,9 @@ impl Tuner<'_, '_> {
             }
             // In every step some rank's peer is far, and the others soon wait for it.
             Exchange::Pairwise => steps * far.alone,
-            Exchange::Direct | Exchange::Star(_) => local.burst(local_peers).max(far.burst(far_peers)),
+            Exchange::Direct => local.burst(local_peers).max(far.burst(far_peers)),
+            // All blocks cross the root's link, one after another, so they crowd no other.
+            Exchange::Star(_) => local.burst(local_peers).max(over_among(1, furthest, 0).burst(far_peers)),
             Exchange::Binomial(_) | Exchange::Subtrees(_) | Exchange::Butterfly(..) => {
                 sum(&|step| doubling(step).alone)
             }
