@@ -4,7 +4,7 @@ use std::process::{Command, Output};
 
 use serde_json::Value;
 
-use crate::session::{WARPSIM, Workdir};
+use crate::session::{Session, WARPSIM, Workdir, eventually};
 
 fn saturate(workdir: &Workdir, example: &str, flags: &str) -> Output {
     let mut command = Command::new(WARPSIM);
@@ -158,4 +158,24 @@ fn a_services_limit_is_that_after_a_late_fault() {
         output = 2";
     let notes = assert_serves_like_a_long_run(scenario, 4000);
     assert!(notes.contains("until 100ms") && notes.contains("never repaired"), "{notes}");
+}
+
+/// Expected to fail: the slowest message gets slower with the run's length, though the mean does not, and that counts as an overload.
+#[test]
+#[should_panic(expected = "is called saturated")]
+fn a_load_that_leaves_many_slow_ports_some_room_is_carried() {
+    // The ports fill at a load of 0.135, since they carry no headers.
+    let scenario = "topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 128 }
+        links = { bandwidth = '100Gbps', latency = { endpoint = '50ns' } }
+        router = { delay = '100ns', buffer = '64KiB' }
+        servers = { endpoints = 128, scale_up = { bandwidth = '13.3Gbps', latency = '100ns' } }
+        traffic = [{ kind = 'uniform', messages = 500, size = '4KiB', load = 0.36 }]";
+    let workdir = Workdir::new();
+    std::fs::write(workdir.path("s.toml"), scenario).unwrap();
+    let mut command = Command::new(WARPSIM);
+    command.args(["saturate", "s.toml", "--out=out", "--workers=1", "--json"]).current_dir(workdir.path(""));
+    // This is the third load that it tries. The rest of the search would take a minute.
+    let line = Session::start(command).wait_for(|line| line["probe"]["load"] == 0.125);
+    eventually(|| workdir.processes().is_empty());
+    assert_eq!(line["probe"]["saturated"], false, "{line} is called saturated");
 }
