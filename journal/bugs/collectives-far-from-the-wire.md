@@ -27,7 +27,18 @@ A large `double-tree` takes 1.44 times its formula. One fix was tried: a chunk i
 | 1 | 1.26 | 0.99 | 1.21 | 1.55 |
 | 2 | 1.22 | 1.01 | 1.27 | 1.61 |
 
-It misses the bound of 1.2, and makes middling vectors far worse under RoCE, so it was taken out. An order of sends in which no two chunks meet at a rank is untried.
+It misses the bound of 1.2, and makes middling vectors far worse under RoCE, so it was taken out.
+
+A second try ordered each step's four sends so that no two ranks would have the same receiver at once. Sends upwards went first. A link's turn was the parity of the ones in its child's rank, and the opposite in the second tree.
+These are for 30 ranks at 100 Gb/s, with the default packets:
+
+| order of sends | 15 MB, credits of 32 KiB | credits of 4 MiB | RoCE | 1.2 MB, RoCE |
+| --- | --- | --- | --- | --- |
+| as now | 1.49 | 1.14 | 1.42 | 0.94 |
+| by turns | 1.36 | 1.10 | 1.41 | 0.91 |
+
+None of twelve cases got worse, but it misses the bound too, so it was taken out. The likely reason is that a NIC interleaves a step's messages.
+Making each turn a step of its own is untried: it would cost four latencies where there is now one.
 The expected failure is `a_large_double_tree_takes_the_time_of_its_formula`.
 
 ## Not fixed: `direct` above 128 ranks
