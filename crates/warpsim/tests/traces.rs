@@ -286,7 +286,7 @@ fn a_what_if_notices_that_files_of_a_trace_have_come_or_gone() {
     };
     for (before, after) in [(1, 24), (24, 1)] {
         set_ranks(before);
-        let parent = program.run(&format!("{flags} --checkpoint-at 5us"));
+        let parent = program.run(&format!("{flags} --keep-checkpoints --checkpoint-at 5us"));
         set_ranks(after);
         let what_if = program.run(&format!("{flags} --from {}", parent.folder().display()));
         assert_eq!(what_if.result(), program.run(flags).result());

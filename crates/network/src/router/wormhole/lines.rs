@@ -1,10 +1,9 @@
 //! The order of the queues' turns. Heads that want the same channels form a *line*, and in a crowded router only the oldest
 //! of each line are offered turns. So an event costs no more if thousands wait behind those.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use super::{FlitQueue, FlitQueues};
-use crate::ids::PortId;
+use super::{FlitQueue, FlitQueues, Line};
 use crate::probe::occupancy::Lane;
 use crate::{Context, Network};
 
@@ -12,12 +11,6 @@ use crate::{Context, Network};
 const CROWD: usize = 64;
 /// A head that has so many ahead of it in its line could go only if the inputs of all those were busy.
 const ON_OFFER: usize = 16;
-
-/// An output, a priority and a class of routing.
-pub type Line = (PortId, u8, u8);
-
-/// The queues of each line that have no turns yet, the oldest first.
-pub type Lines = BTreeMap<Line, VecDeque<Lane>>;
 
 impl FlitQueues {
     /// Puts a queue behind the others of its class, if it has a packet.

@@ -7,18 +7,24 @@ mod allocation;
 mod lines;
 pub mod worm;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, impossible};
 
-use self::lines::Lines;
 use self::worm::Worm;
 use super::per_channel::PerChannel;
 use super::ports::Ports;
+use crate::ids::PortId;
 use crate::link_layer::port::{Buffered, Hop};
 use crate::probe::occupancy::Lane;
 use crate::{Context, Network};
+
+/// An output, a priority and a class of routing.
+type Line = (PortId, u8, u8);
+
+/// The queues of each line that have no turns yet, the oldest first.
+type Lines = BTreeMap<Line, VecDeque<Lane>>;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct FlitQueues {
