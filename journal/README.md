@@ -414,6 +414,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A design that deadlocked, and a run that stopped early, met their expectations](bugs/a-deadlock-met-its-expectations.md)
 - [A colleague's folder led its reader to files outside it](bugs/a-folder-leads-its-reader-elsewhere.md)
 - [A late in-network job changed earlier rows of `messages`](bugs/a-late-reduction-changed-earlier-rows.md)
+- [A very small model's memory grew in steps of 2 MiB](bugs/a-small-arena-grew-in-huge-pages.md)
 - [A start committed before it had heard a listed machine that knew better](bugs/a-start-does-not-listen.md)
 - [An event that broke the layers, or could not be packed, failed a run](bugs/a-wrong-guess-could-break-layers-or-packing.md)
 - [A panic of the engine's passed for another's fault](bugs/an-engine-panic-passed-for-a-design-bug.md)
@@ -427,6 +428,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Among credit routers, `nscc` and `rccc` did not spare a flood's victim](bugs/controls-overfilled-credit-buffers.md)
 - [Credentials that `etcdctl` takes did not work](bugs/credentials-of-etcd.md)
 - [A damaged piece in a store sent the run back to zero](bugs/damage-in-a-store.md)
+- [The default gather, scatter, broadcast or reduce was up to 2.6 times slower than a named one](bugs/defaults-of-rooted-collectives-were-slow.md)
 - [The documents contradicted each other](bugs/documents-contradict-each-other.md)
 - [Commits were announced with too few copies, racks or votes](bugs/epoch-keeps-its-copies.md)
 - [Errors of S3 were sorted wrongly](bugs/errors-of-s3.md)
@@ -466,6 +468,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Odd cells and hints at a unit were passed over in silence](bugs/odd-cells-under-second-names.md)
 - [An earlier run's folder took a run past `--until`](bugs/old-folder-takes-a-run-past-until.md)
 - [A host of 0.1.0 was said to have another secret](bugs/old-release-is-said-to-have-another-secret.md)
+- [What the laws of inputs and of warnings found, and is still open](bugs/open-finds-of-the-laws-of-inputs-and-warnings.md)
 - [Overloads by lists, services and scale-up traffic had no warning](bugs/overloads-had-no-warning.md)
 - [The overload of a timed list was missed, or falsely reported](bugs/overloads-of-lists-were-misjudged.md)
 - [`--overwrite` left a run whose files were dated in the future](bugs/overwrite-goes-by-a-files-date.md)
