@@ -10,7 +10,7 @@ A program can then keep one promise or the other, and not both.
 | A store or an etcd is restored | Hosts A miss the commits that B make. The authority goes back to when A left. A start, and B stay away | All lost power when A left, and B are dead | `starts::a_restored_store_takes_no_commit_back_though_…` |
 | The launcher's disk and three more are rolled back | They go back to one moment, and the other machines that knew better stay away | All lost power at that moment, and those few are dead | `floors::a_commit_outlives_the_launchers_record_and_three_disks` |
 | The launcher's disk is rolled back, and machines are dropped | A miss B's commits. The disk goes back to when A left. Only A are listed, and B don't answer | All lost power when A left. B are dead, and their lines are removed, as the guide says | `floors::a_commit_outlives_an_old_record_…` |
-| Hosts started by hand have an old disk, and machines are dropped | Of five, 0 and 1 miss the commits of the rest. The disk of 2 goes back. Only 0 to 2 are listed | All lost power at that moment. 3 and 4 are dead, and their lines are removed | `floors::a_commit_of_hosts_started_by_hand_outlives_…` |
+| Hosts started by hand have an old disk, and machines are dropped | Of five, 0 and 1 miss the commits of the rest. The disk of 2 goes back. Only 0 to 2 are listed, and 3 and 4 are down | All lost power at that moment. 3 and 4 are dead, and their lines are removed | `floors::a_commit_of_hosts_started_by_hand_outlives_…` |
 
 Clocks don't tell them apart, since S may have been without power for any time. Waiting does not either: B may stay away for longer than any limit. `--take-over` is the user's word that the history is S.
 
@@ -22,6 +22,7 @@ Dropped machines that the launcher's record names and that answer [are asked](bu
 - In the last three rows another rule could survive one more lost disk, by waiting for one more machine. No rule that goes on without a dead machine survives them all, since that machine may hold the only record left.
   Hosts started by hand allow for no old disk once the file drops machines: the removed line is taken as the user's word, and they have no login by which to ask a machine on which nothing runs.
 - If the last commit went to a store, the launcher does not ask dropped machines. They would matter only if the store had been rolled back too.
+- Nor does it ask them in Slurm, from a copy of its folder, or while another launcher lives in that folder.
 - A machine that was first listed after the launcher's disk was saved is in no record. One that the record names could tell of it, and does not.
 
 ## Late lines
@@ -34,5 +35,5 @@ A store that is always slow, or a launcher that is, could be refused its lines, 
 
 ## A host that first starts after the end
 
-Its disk is empty, and no peer runs. That is also what a host sees which starts before the others, or behind a firewall. It can't learn of a result that no process is left to tell of.
+This holds only for a run with no store, etcd or shared folder, any of which could tell of the end. The host's disk is empty, and no peer runs. That is also what a host sees which starts before the others, or behind a firewall. It can't learn of a result that no process is left to tell of.
 It could compute the whole run alone, but so would every host whose ports are closed. So it exits after 120 s, and names both causes.

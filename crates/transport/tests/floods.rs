@@ -16,11 +16,11 @@ const DEADLINE: Duration = Duration::from_secs(120);
 /// TCP does not knock twice in this time.
 const UNDER_A_SECOND: Duration = Duration::from_millis(900);
 
-/// How often this thread has been given a processor. One that sleeps gets none, however busy the machine is.
-fn turns() -> u64 {
-    let status = fs::read_to_string("/proc/thread-self/status").unwrap();
-    let switches = status.lines().filter_map(|line| line.split_once("ctxt_switches:"));
-    switches.map(|(_, count)| count.trim().parse::<u64>().unwrap()).sum()
+/// This thread's processor time, in hundredths of a second.
+fn ticks() -> u64 {
+    let status = fs::read_to_string("/proc/thread-self/stat").unwrap();
+    let fields = status.rsplit_once(')').unwrap().1.split_whitespace();
+    fields.skip(11).take(2).map(|field| field.parse::<u64>().unwrap()).sum()
 }
 
 /// Two hosts, on an address that no other test has. The second listens at the one that is returned.
@@ -36,7 +36,7 @@ fn pair() -> ([Arc<Network>; 2], SocketAddr) {
 async fn connections_that_are_turned_away_take_no_time_from_a_hosts_own_threads() {
     let ([_, host], address) = pair();
     tokio::spawn(host.clone().serve(host.bind().await.unwrap(), |_, _, _| {}));
-    let before = turns();
+    let before = ticks();
     let flood = move || {
         for _ in 0..10_000 {
             let mut stream = TcpStream::connect(address).unwrap();
@@ -44,8 +44,8 @@ async fn connections_that_are_turned_away_take_no_time_from_a_hosts_own_threads(
         }
     };
     tokio::task::spawn_blocking(flood).await.unwrap();
-    let woken = turns() - before;
-    assert!((1..100).contains(&woken), "the flood woke it {woken} times");
+    let took = ticks() - before;
+    assert!(took <= 1, "the flood took {took} hundredths of a second");
 }
 
 /// The gate is closed here, as it is when a host leaves a spare port.

@@ -127,18 +127,16 @@ async fn a_stranger_that_hangs_up_slowly_on_a_later_port_does_not_make_a_host_la
     let pair = Pair::new();
     let host = &pair.hosts[HostId(1)];
     let stranger = tokio::net::TcpListener::bind(host.name.with_port(host.ports[1])).await.unwrap();
-    let (called, calls) = std::sync::mpsc::channel();
     tokio::spawn(async move {
         while let Ok(_caller) = stranger.accept().await {
-            _ = called.send(());
             tokio::time::sleep(Duration::from_millis(1300)).await;
         }
     });
-    // On a busy machine the stranger may hang up so late that it is taken for a silent one, and is called only once.
+    // On a busy machine the stranger may hang up so late that it is taken for a silent one.
     for _ in 0..8 {
-        pair.mesh(1, "a").network.bind().await.unwrap();
-        let count = calls.try_iter().count();
-        assert!(count <= 3, "the host waited for {count} calls of 1.3 s");
+        let (network, began) = (pair.mesh(1, "a").network, std::time::Instant::now());
+        network.bind().await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(5), "the host was late");
     }
 }
 

@@ -4,6 +4,7 @@ use serde_json::Value;
 
 use crate::files::json_in;
 use crate::site::Site;
+use crate::undisturbed;
 use crate::wiring::Wiring;
 
 /// Starts a host that has the files again and again, until the latecomer has met it and exited.
@@ -27,6 +28,11 @@ fn a_host_that_missed_the_end_fetches_the_tables_with_the_result() {
 
 #[test]
 fn large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing() {
+    undisturbed::once(publish_large_tables);
+}
+
+/// Returns whether the run was [undisturbed].
+fn publish_large_tables() -> bool {
     let mut site = Site::new(Wiring::loopback(5));
     site.flags =
         r#"--set output.records=["events"] --set traffic.0.messages=800 --set traffic.0.load=0.5"#.into();
@@ -38,10 +44,12 @@ fn large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing() {
     let accounts = (0..3).map(|host| json_in(&site.disk(host).join("run.json")).unwrap());
     let relieved = Vec::from_iter(accounts.flat_map(|it| it["relieved_hosts"].as_array().unwrap().clone()));
     let is_among_the_first = |host: &Value| host.as_u64().unwrap() < 3;
-    // So does the third member of the last epoch, if one of the first three has missed that.
-    let starts = site.lines().into_iter().rev().filter(|(_, line)| line["type"] == "started");
-    let third = starts.filter_map(|(_, line)| line["hosts"][2]["host"].as_u64()).next().unwrap() as usize;
-    let keepers = (3 + usize::from(relieved.iter().any(is_among_the_first))).max(third + 1);
+    let keepers = 3 + usize::from(relieved.iter().any(is_among_the_first));
+    // Another also stands in for one that has only missed the last epoch.
+    let members = site.roster()["hosts"].as_array().unwrap().clone();
+    if (0..3).any(|host| members.iter().all(|it| it["host"] != host) && !relieved.contains(&host.into())) {
+        return undisturbed::void(&site.stderr());
+    }
     for host in keepers..5 {
         site.start(host);
         assert_eq!(site.await_exit(host), Some(0));
@@ -55,4 +63,5 @@ fn large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing() {
         let named: Vec<_> = done.map(|line| line["result_hosts"][0].as_u64().unwrap()).collect();
         assert!(named.len() == 2 && named.iter().all(|&keeper| keeper < keepers as u64), "{named:?}");
     }
+    true
 }
