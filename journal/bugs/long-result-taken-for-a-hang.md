@@ -8,4 +8,4 @@
 
 **Test.** `hangs::tests::a_call_is_not_overdue_for_the_time_in_which_it_computes`.
 
-**Cost.** A file that hangs while its host is that busy with something else is found later.
+**Cost.** A file that hangs while its host is that busy with something else is found up to 15 minutes later.

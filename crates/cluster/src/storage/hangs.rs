@@ -15,6 +15,9 @@ use crate::context::{Context, Hangs};
 /// This many doublings of the deadline are never taken back.
 const KEPT_DOUBLINGS: u32 = 3;
 
+/// A process that is busy for longer may be so with something else.
+const MOST_COMPUTING: Duration = Duration::from_secs(900);
+
 /// Says which call was given up. Its thread can't be stopped, so it may yet take effect.
 #[derive(Debug, thiserror::Error)]
 #[error("{why}")]
@@ -50,7 +53,7 @@ pub(crate) async fn limit<T>(
     limit_unless(context, task, bytes, call, || false).await
 }
 
-/// Likewise for a call that also has any amount to compute. No second counts in which this process keeps half a core busy.
+/// Likewise for a call that also has any amount to compute. No second counts in which this process keeps half a core busy, up to [`MOST_COMPUTING`].
 pub(crate) async fn limit_waiting<T>(
     context: &Context,
     task: &str,
@@ -58,8 +61,10 @@ pub(crate) async fn limit_waiting<T>(
     call: impl Future<Output = T>,
 ) -> Result<T, Hung> {
     let used = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-    let mut last = used();
-    let has_computed = move || std::mem::replace(&mut last, used()) + timeouts::DISK_PROBE / 2 <= last;
+    let (mut last, mut seconds) = (used(), 0..MOST_COMPUTING.as_secs());
+    let has_computed = move || {
+        std::mem::replace(&mut last, used()) + timeouts::DISK_PROBE / 2 <= last && seconds.next().is_some()
+    };
     limit_unless(context, task, bytes, call, has_computed).await
 }
 

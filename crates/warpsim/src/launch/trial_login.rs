@@ -6,6 +6,7 @@ use std::time::Instant;
 use miette::miette;
 use warpsim_cluster::{Error, Settings};
 use warpsim_recovery::HostId;
+use warpsim_recovery::timeouts::LISTENING;
 
 use super::Fleet;
 use super::logins::Logins;
@@ -15,31 +16,30 @@ use crate::failure::Failure;
 use crate::overwrite_order::FolderMark;
 
 impl Fleet {
-    /// Fails unless most hosts can be started and would take the run, without which the launch would fail.
+    /// Fails if any host would refuse the run, or if most can't be started.
     pub fn try_logins(&self, settings: Settings) -> Result<(), Failure> {
         let (mark, all) = (FolderMark::of(&settings.out), self.count_hosts());
         let hosts = (0..).map(HostId).zip(self.hosts.0.iter().map(|host| host.name.as_str()));
         let mut logins = Logins::open(self, hosts, &Query::Trial(Box::new(settings), mark));
-        let (mut are_fit, mut why) = (BTreeMap::new(), Error::BadInput("no answer came".into()));
-        let began = Instant::now();
-        while are_fit.len() < all && began.elapsed() < LOGIN_TIMEOUT {
+        let (mut are_fit, mut why, began) = (BTreeMap::new(), "no answer came".to_owned(), Instant::now());
+        let mut are_most_fit = false;
+        while are_fit.len() < all && began.elapsed() < if are_most_fit { LISTENING } else { LOGIN_TIMEOUT } {
             if let Some((host, answer)) = logins.poll().filter(|(host, _)| !are_fit.contains_key(host)) {
-                let answer = answer.map_err(Error::BadInput).and_then(|trial| of_host(host, trial));
-                are_fit.insert(host, answer.map_err(|error| why = error).is_ok());
-                if 2 * are_fit.values().filter(|&&is_fit| is_fit).count() > all {
-                    return Ok(());
+                are_fit.insert(host, answer.is_ok());
+                match answer {
+                    Ok(Ok(())) => are_most_fit = 2 * are_fit.values().filter(|&&is_fit| is_fit).count() > all,
+                    Ok(Err(error)) => return Err(refusal(host, error)),
+                    Err(failure) => why = failure,
                 }
             }
         }
         let help = "check --launch and the hosts file. Nothing has been removed";
-        let report = miette!(help = help, "most hosts can't be started: {why}");
-        Err(if let Error::Other(_) = why { Failure::Other(report) } else { Failure::BadInput(report) })
+        let failure = || Failure::BadInput(miette!(help = help, "most hosts can't be started: {why}"));
+        are_most_fit.then_some(()).ok_or_else(failure)
     }
 }
 
-fn of_host(host: HostId, trial: Result<(), Error>) -> Result<(), Error> {
-    trial.map_err(|error| match error {
-        Error::Other(why) => Error::Other(format!("{host}: {why}")),
-        refusal => Error::BadInput(format!("{host}: {refusal}")),
-    })
+fn refusal(host: HostId, error: Error) -> Failure {
+    let report = miette!(help = "nothing has been removed", "{host}: {error}");
+    if let Error::Other(_) = error { Failure::Other(report) } else { Failure::BadInput(report) }
 }

@@ -1,4 +1,4 @@
-//! A launch with `--overwrite` that its hosts refuse removes nothing, on any machine.
+//! A launch with `--overwrite` that a host refuses removes nothing, on any machine.
 
 use std::fs;
 
@@ -7,7 +7,7 @@ use crate::site::{Site, has_root};
 use crate::wiring::Wiring;
 
 #[test]
-fn overwriting_removes_nothing_if_most_hosts_refuse_their_own_disks() {
+fn overwriting_removes_nothing_if_a_host_refuses_its_own_disk() {
     if !has_root() {
         return;
     }
@@ -19,7 +19,7 @@ fn overwriting_removes_nothing_if_most_hosts_refuse_their_own_disks() {
     let disks = [0, 1, 2].map(|host| site.path(&format!("disk-of-{}", site.wiring.address(host))));
     let (out, job) = (site.disk(0), fs::read(disks[0].join("job.json")).unwrap());
     let has_old_run = |folder: &std::path::Path| fs::read(folder.join("job.json")).is_ok_and(|it| it == job);
-    disks[1..].iter().for_each(|disk| fs::write(disk.join("summary.txt"), "the user's").unwrap());
+    fs::write(disks[2].join("summary.txt"), "the user's").unwrap();
     site.overrides = vec!["seed=99"];
     launch_on_own_disks(&mut site);
     assert_eq!(site.await_exit(0), Some(2));
@@ -31,7 +31,7 @@ fn overwriting_removes_nothing_if_most_hosts_refuse_their_own_disks() {
     assert_eq!(site.await_exit(0), Some(2));
     assert!(has_old_run(&disks[0]));
 
-    disks[1..].iter().for_each(|disk| fs::remove_file(disk.join("summary.txt")).unwrap());
+    fs::remove_file(disks[2].join("summary.txt")).unwrap();
     launch_on_own_disks(&mut site);
     assert_eq!(site.await_exit(0), Some(0));
     assert!(!has_old_run(&disks[0]));
