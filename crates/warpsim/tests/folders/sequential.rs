@@ -53,7 +53,7 @@ fn a_sequential_run_loads_no_checkpoint_of_the_parallel_engine() {
     let desk = Desk::new();
     desk.run(&format!("{ENDLESS} --workers 1 --out parent --until 10us"));
     interrupt(&desk, Signal::TERM, "--from parent");
-    assert!(interrupt(&desk, Signal::TERM, "").0.times("resumed").is_empty());
+    assert!(desk.run(&format!("{ENDLESS} --sequential --out out --until 10us")).times("resumed").is_empty());
 }
 
 #[test]
