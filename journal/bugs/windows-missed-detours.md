@@ -15,4 +15,5 @@ The detour that is found is one of the pair's, and may not be the one that the p
 **Cost.** The first detour or waypoint starts a window afresh, so figures move for `uet` and `roce` with dead links, and under `ugal` and `progressive`. All 134 figures of `scripts/compare-ethernet` are within tolerance.
 
 **Checked independently.** The first fix made jobs that do take waypoints 30% slower: an idle connection forgot them, and a receiver's grants never followed them. Both now do.
-See `a_job_whose_packets_take_waypoints_gets_the_windows_of_that_way`. A connection's first window is still that of its own path.
+See `a_job_whose_packets_take_waypoints_gets_the_windows_of_that_way`. Under `rccc` that job takes 2,874 µs, and took 2,848. Under `nscc` with 128 KiB it still takes 312 for 236.
+Its first window is now that of its own path, but later iterations are slower too, and why was not found.

@@ -8,6 +8,12 @@ use crate::scenario::LoadBalancing;
 /// How many entropies REPS remembers.
 const CACHED: u8 = 8;
 
+/// The plane of a connection that does not spray.
+#[inline]
+pub fn plane_of(entropy: u16, planes: usize) -> usize {
+    (usize::from(entropy) * planes) >> u16::BITS
+}
+
 /// A flow's choice of entropies in one plane. They are numbered from 0.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 pub enum Entropies {

@@ -7,10 +7,9 @@ mod timeouts;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Random, Time, mix, prefetch};
 
-use self::planes::plane_of;
 pub use self::timeouts::{Expiry, Insistence};
 use super::design::{NicDesign, ProfileId, Terms};
-use super::entropy::Entropies;
+use super::entropy::{Entropies, plane_of};
 use super::feedback::{Feedback, Progress};
 use super::go_back_n::GoBackN;
 use super::idle::IdleConnections;

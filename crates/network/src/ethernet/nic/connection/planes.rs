@@ -4,12 +4,8 @@ use warpsim_model::Random;
 
 use super::{Connection, NicContext};
 use crate::ethernet::frame::{Flag, Frame};
+use crate::ethernet::nic::entropy::plane_of;
 use crate::ids::PortId;
-
-#[inline]
-pub fn plane_of(entropy: u16, planes: usize) -> usize {
-    (usize::from(entropy) * planes) >> u16::BITS
-}
 
 impl Connection {
     /// The plane that it keeps to if it does not spray.
