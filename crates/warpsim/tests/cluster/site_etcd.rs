@@ -153,6 +153,28 @@ fn followers_wait_out_a_refusal_that_comes_after_the_first_commit() {
     site.finish();
 }
 
+/// Expected to fail: the trial before the removal only reads etcd.
+#[test]
+#[should_panic(expected = "the old run is gone")]
+fn overwriting_removes_nothing_if_etcd_may_only_be_read() {
+    let mut site = Site::new(Wiring::loopback(1));
+    site.run(&["--workers", "1", "--until", "10us"]);
+    assert_eq!(site.await_exit(0), Some(0));
+    let job = fs::read(site.disk(0).join("job.json")).unwrap();
+    let etcd = Etcd::start(&mut site, "http", "");
+    etcd.enable_authentication(&mut site, &[]);
+    let etcdctl = format!("etcdctl --endpoints {} --user root:secret", etcd.1);
+    shell(&format!("{etcdctl} role grant-permission runs --prefix read /warpsim/"));
+    let mut command = Command::new(WARPSIM);
+    command.args(["run", SCENARIO, "--workers", "1", "--set", "seed=99", "--overwrite"]);
+    command.env("ETCDCTL_USER", "alice:secret");
+    site.spawn(command, site.disk(0));
+    let status = site.await_exit(0);
+    etcd.stop();
+    assert_eq!(status, Some(2));
+    assert!(fs::read(site.disk(0).join("job.json")).is_ok_and(|now| now == job), "the old run is gone");
+}
+
 #[test]
 fn a_user_logs_in_by_certificate() {
     let mut site = Site::new(Wiring::loopback(3));
