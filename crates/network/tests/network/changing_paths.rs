@@ -70,16 +70,34 @@ fn a_connection_goes_by_the_detour_of_its_own_plane() {
     }
 }
 
+/// Five allreduces among the two switches of one group. In each, four vectors of this `size` cross the link between those.
+fn job_in_a_group(control: &str, size: &str) -> Study {
+    fabric("kind = 'dragonfly', groups = 5, routers_per_group = 2, endpoints_per_router = 4")
+        .with("topology.global_links_per_router = 4\nrouting.kind = 'ugal'")
+        .with("links = { bandwidth = '100Gbps', latency = { local = '50ns', global = '5us' } }")
+        .with(&format!("transport.congestion_control = '{control}'"))
+        .traffic(&format!(
+            "kind = 'allreduce', algorithm = 'recursive-doubling', size = '{size}', iterations = 5, endpoints.count = 8"
+        ))
+}
+
 #[test]
 fn a_job_whose_packets_take_waypoints_gets_the_windows_of_that_way() {
-    let job = fabric("kind = 'dragonfly', groups = 5, routers_per_group = 2, endpoints_per_router = 4")
-        .with("topology.global_links_per_router = 4\nrouting.kind = 'ugal'\ntransport.congestion_control = 'rccc'")
-        .with("links = { bandwidth = '100Gbps', latency = { local = '50ns', global = '5us' } }")
-        .traffic("kind = 'allreduce', algorithm = 'recursive-doubling', size = '2MiB', iterations = 5, endpoints.count = 8");
+    let job = job_in_a_group("rccc", "2MiB");
     let [usual, wide] = ["", "transport.window = '256KiB'"].map(|keys| {
         (1..=4)
             .map(|seed| job.with(keys).with(&format!("seed = {seed}")).run().real("completion_time_ps"))
             .sum::<f64>()
     });
     assert!(usual < 1.15 * wide, "{usual} ps, and {wide} with a wide window");
+}
+
+/// Expected to fail: it took 235 us while every connection went by the longest path. The direct link alone needs 213.
+#[test]
+#[should_panic(expected = "short transfers are slow")]
+fn short_transfers_that_take_waypoints_under_nscc_are_nearly_as_quick_as_their_direct_link() {
+    let job = job_in_a_group("nscc", "128KiB");
+    let times = (1..=4).map(|seed| job.with(&format!("seed = {seed}")).run().real("completion_time_ps"));
+    let mean = times.sum::<f64>() / 4e6;
+    assert!(mean < 1.2 * 213.0, "short transfers are slow: {mean} us");
 }

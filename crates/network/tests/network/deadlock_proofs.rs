@@ -236,3 +236,11 @@ fn a_run_has_the_verdict_of_check_however_often_circuits_change() {
         assert_eq!(study.uniform(1, 0.1).run().json["deadlock_free"], expected);
     }
 }
+
+/// Expected to fail: the graph would take too much memory, though any three of its routers close a cycle.
+#[test]
+#[should_panic(expected = "there is no verdict")]
+fn a_large_design_with_one_channel_gets_a_verdict() {
+    let all_to_all = mesh("[1400]").with("topology.kind = 'hyperx'\nrouting.kind = 'valiant'");
+    assert_eq!(is_free(&with_channels(&all_to_all, 1)), false, "there is no verdict");
+}
