@@ -140,7 +140,7 @@ impl NicDesign {
             .window
             .map(|window| KEYS.within("window", window, Bytes(1)..=LARGEST_WINDOW))
             .transpose()?;
-        let blueprint = |link: Bandwidth, round_trip: Time, queue_delay: Time, buffer: Option<Bytes>| {
+        let blueprint = |link: Bandwidth, round_trip: Time, queue_delay: Time| {
             let held = bytes_in(round_trip, link * links_of_flow).min(LARGEST_WINDOW.0);
             let window = (held * 3 / 2).max(held + SPARE_PACKETS * u64::from(packet));
             congestion::Blueprint {
@@ -148,7 +148,6 @@ impl NicDesign {
                 bandwidth: link * links_of_flow,
                 base_round_trip: round_trip,
                 queue_delay: queue_delay.max(round_trip),
-                buffer_time: buffer.map(|bytes| link.time_for(bytes)),
                 trims,
                 window: given_window.unwrap_or(Bytes(window).min(LARGEST_WINDOW)).max(Bytes(packet.into())),
                 packet,
@@ -160,8 +159,7 @@ impl NicDesign {
         let (mut sorts, mut sort_of) = (Vec::new(), vec![0; parts.links.kinds().len()]);
         for link in parts.links.numbers().filter(|&link| parts.links[link].tier == Tier::Endpoint) {
             let standard = time_of(step_of(paths.standard_round_trip(link, parts)));
-            let buffer = has_credits.then(|| Bytes(parts.links[link].most_held.into()));
-            let sort = (parts.links.full_rate(link), given.base_rtt.unwrap_or(standard), buffer);
+            let sort = (parts.links.full_rate(link), given.base_rtt.unwrap_or(standard));
             let known = sorts.iter().position(|&other| other == sort);
             sort_of[link.index()] = known.unwrap_or(sorts.len()) as u32;
             sorts.extend(known.is_none().then_some(sort));
@@ -169,8 +167,8 @@ impl NicDesign {
         let (steps @ [least, most], mut profiles) = (paths.round_trips(parts).map(step_of), Vec::new());
         for step in least..=most {
             let common = paths.common_round_trip().filter(|&time| step_of(time) == step);
-            for &(rate, queue_delay, buffer) in &sorts {
-                let blueprint = blueprint(rate, common.unwrap_or(time_of(step)), queue_delay, buffer);
+            for &(rate, queue_delay) in &sorts {
+                let blueprint = blueprint(rate, common.unwrap_or(time_of(step)), queue_delay);
                 let (control, ack_delay) = ((kind.build)(&keys, &blueprint)?, blueprint.queue_delay * 2);
                 let span =
                     if keeps_within_window { blueprint.window } else { LARGEST_WINDOW }.0 as u32 / packet;
@@ -178,8 +176,8 @@ impl NicDesign {
             }
         }
         let longest = paths.longest;
-        let fastest = sorts.iter().max().map_or(Bandwidth(1), |&(rate, ..)| rate);
-        let (fastest, needs) = (blueprint(fastest, longest, longest, None), profiles[0].control.needs());
+        let fastest = sorts.iter().max().map_or(Bandwidth(1), |&(rate, _)| rate);
+        let (fastest, needs) = (blueprint(fastest, longest, longest), profiles[0].control.needs());
         if needs.grants.is_some() {
             fastest.require(Protocol::Uet, kind.name)?;
         }
