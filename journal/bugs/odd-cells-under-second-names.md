@@ -9,3 +9,5 @@
 **Test.** `a_column_that_has_a_speed_or_a_latency_for_one_link_must_have_one_for_all`, and four more cases of `a_title_changes_no_size_and_a_hint_at_a_unit_counts_in_any_line_above_the_rows`.
 
 **Cost.** Such files are now refused.
+
+**Checked independently.** It also refused `# unit: bytes, mean 1.7 MB`, any title with `multiple`, and a column `line_rate_pct`. Now only `units of`, `multiply` and `multiplied` count, and a heading's unknown unit only in brackets. The tests have those cases.

@@ -10,3 +10,6 @@
 | A warning at half load, with a few very large messages | The bound on a random walk took all steps as equal | Each step is as long as its message | `the_queue_behind_one_late_large_message_is_no_overload` |
 
 **Cost.** Sixteen sums for each listed message, where there were six. A short list of very unequal sizes needs a larger overload to get the warning.
+
+**Checked independently.** A warm-up that had drained before the window got the warning. The line must now reach into the window: `an_overload_that_has_drained_before_the_window_has_no_warning`.
+The cost is larger than was thought: of 13 lists of 2,000 very unequal messages at a load of 1.2, one has the warning, where eight had. The false ones at 0.8 are gone.

@@ -56,10 +56,11 @@ fn growing_waits(totals: &Totals, network: &Network) -> Option<String> {
     let slowest = 2.0 * 8e9 / network.slowest_port().0 as f64;
     totals.trends.iter().find_map(|(&(entry, kind), trend)| {
         let what = if kind.is_some() { network.traffic[entry.index()].requests().and(Some("requests"))? } else { "messages" };
+        let measured_from = network.recording.since_beginning(entry, network.recording.window.from());
         Some(format!(
             "The {what} of {entry:?} came faster than they were served: the last waited about {} longer than the first. \
              Its latencies therefore depend on how many there are.",
-            roughly(trend.rise(slowest)?)
+            roughly(trend.rise(slowest, measured_from)?)
         ))
     })
 }

@@ -65,12 +65,14 @@ impl TrendTally {
 
 impl Trend {
     /// By how many picoseconds the waits grew, if they did so as under an overload. What grows with the size is no queue, up to
-    /// the `slowest` service, in nanoseconds for each byte.
-    pub fn rise(&self, slowest: f64) -> Option<f64> {
+    /// the `slowest` service, in nanoseconds for each byte. An overload that ends before the time `measured_from` does not count.
+    pub fn rise(&self, slowest: f64, measured_from: Time) -> Option<f64> {
         let all = Vec::from_iter(self.octaves.values());
         let fewest = (1.0 - STRAGGLERS) * Sample(&all).count();
         let beginnings = (1..=all.len()).rev().map(|end| Sample(&all[..end]));
-        beginnings.take_while(|sample| sample.count() >= fewest).find_map(|sample| sample.rise(slowest))
+        beginnings
+            .take_while(|sample| sample.count() >= fewest && sample.most(|it| it.last) >= measured_from)
+            .find_map(|sample| sample.rise(slowest))
     }
 }
 

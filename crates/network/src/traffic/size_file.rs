@@ -133,7 +133,7 @@ fn check_lines_above(text: &str, table: &Table<2>) -> Result<(), Flaw> {
     for (line, text) in lines.take_while(|&(line, text)| text.starts_with('#') || Some(line) <= last) {
         let words = [vec![""], words(text), vec![""]].concat();
         let says = |part| text.to_lowercase().contains(part);
-        let (converts, names_a_unit) = (says("multipl"), says("unit"));
+        let (converts, names_a_unit) = (says("multiply") || says("multiplied"), says("units of"));
         // One that follows a number is that number's, as in `mean 3 kB`, and unlike `in units of 1 kB`.
         for &[_, word, next] in words
             .array_windows::<3>()

@@ -187,3 +187,10 @@ fn the_queue_behind_one_late_large_message_is_no_overload() {
     let size = |nth| if nth == 220 { 1_200_000 } else { 1200 };
     assert!(!is_list_unsteady((0..300).map(|nth| [nth * 1000, 1, 0, size(nth)])));
 }
+
+#[test]
+fn an_overload_that_has_drained_before_the_window_has_no_warning() {
+    let warm_up = (0..2000).map(|nth| [nth / 4 * 200, 1 + nth % 4, 0, 1200]);
+    let measured = (0..100).map(|nth| [1_000_000 + nth * 1000, 1, 0, 1200]);
+    assert!(!is_list_unsteady_with("output.measure.from = '1ms'", warm_up.chain(measured)));
+}

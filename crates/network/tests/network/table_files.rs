@@ -325,7 +325,13 @@ fn flows_that_may_have_a_start_and_a_stop_for_a_size_and_a_start_are_refused() {
 #[test]
 fn a_title_changes_no_size_and_a_hint_at_a_unit_counts_in_any_line_above_the_rows() {
     let under = |above: &str| distribution(&format!("{above}\n200,0\n500,1"));
-    for title in ["Flows under 10 KB, web search", "packet size,F", "# in bytes\n# from captured packets"] {
+    for title in [
+        "Flows under 10 KB, web search",
+        "packet size,F",
+        "# unit: bytes, mean 1.7 MB",
+        "# bytes, from packets in multiple racks",
+        "# in bytes\n# from captured packets",
+    ] {
         assert_eq!(messages(&under(title)), messages(&under("")), "{title}");
     }
     let hints = [

@@ -22,7 +22,7 @@ fn a_links_speed_and_latency_are_found_by_name_in_every_format() {
         (&[("bandwidth", "25Gbps"), ("bandwidth_used", "10Gbps")][..], "0,1,25Gbps"),
         (&[("latency", "1us"), ("latency_jitter", "5ns")], "0,1,1us"),
         (&[("Port Speed", "10G"), ("prop_delay", "1us")], "0,1,10Gbps,1us"),
-        (&[("lat", "51.5"), ("cap", "blue")], "0,1"),
+        (&[("lat", "51.5"), ("cap", "blue"), ("line_rate_pct", "50")], "0,1"),
         (&[("Data Rate (Gb/s)", "10")], "0,1,10Gbps"),
         (&[("Speed", "10G"), ("Max Speed", "400G")], "0,1,10Gbps"),
     ] {

@@ -91,8 +91,9 @@ impl<'a> Fields<'a> {
                 }
             }
             let doubtful = (0..names.len()).take_while(|_| !source.is_certain);
-            let has_odd_unit = |name| {
-                columns[1].naming(name) == Some(Naming::InUnknownUnit)
+            let has_odd_unit = |name: &str| {
+                name.ends_with([')', ']'])
+                    && columns[1].naming(name) == Some(Naming::InUnknownUnit)
                     && columns[0].is_among_the_words_of(name)
             };
             let is_close =
