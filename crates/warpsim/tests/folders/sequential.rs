@@ -99,3 +99,14 @@ fn a_diagnostic_stands_whatever_until_is_given_later() {
         desk.call(&format!("run bug.toml {flags}")).ends_with(3, "impossible state");
     }
 }
+
+/// Expected to fail: its commit would not reach the store, so it takes none.
+#[test]
+#[should_panic(expected = "it died at the signal")]
+fn a_sequential_run_with_a_store_commits_its_work_at_a_signal() {
+    let desk = Desk::new();
+    let run = desk.start(&format!("run design.toml --json {ENDLESS} --sequential --store store --out out"));
+    run.await_line("started");
+    kill_process(Pid::from_child(&run.child), Signal::TERM).unwrap();
+    assert_eq!(run.finish().status, Some(1), "it died at the signal");
+}
