@@ -48,3 +48,8 @@ It is now on a leash until the worker is paused. Its workload, its pause and its
 
 Four of them passed the deadline of 240 s beside other suites. Such a search is 23 runs, one after another, and 5 s of user time. With a compiler on the same four cores it took 20 to 30 s.
 The deadline is there to catch a hang, so it now holds for each load that a search prints, up to twenty of them. Other commands have it as before.
+
+## A move to one host
+
+`a_run_with_thin_rounds_moves_to_one_host_by_itself_…` failed once in the whole suite: after the line that told of the move, the next epoch still had workers on several hosts. Its log was not kept, and 73 runs of it alone passed.
+By a reading of `leader/supervision.rs`, a move is forgotten if its epoch ends in another way first, as at a false suspicion. That is not proved, and nothing was changed.
