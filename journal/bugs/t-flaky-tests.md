@@ -52,4 +52,4 @@ The deadline is there to catch a hang, so it now holds for each load that a sear
 ## A move to one host
 
 `a_run_with_thin_rounds_moves_to_one_host_by_itself_…` failed once in the whole suite: after the line that told of the move, the next epoch still had workers on several hosts. Its log was not kept, and 73 runs of it alone passed.
-By a reading of `leader/supervision.rs`, a move is forgotten if its epoch ends in another way first, as at a false suspicion. That is not proved, and nothing was changed.
+The simulation has since shown that [a move was forgotten](announced-move-is-forgotten.md) if its epoch ended in another way first. That is mended, and the test is unchanged.

@@ -110,6 +110,8 @@ pub(crate) struct Orders {
     pub evictions: u64,
     pub penalty: Option<Penalty>,
     pub failure_counts: FailureCounts,
+    /// How many hosts are to work in the next epoch, whoever leads that.
+    pub most_working: Option<usize>,
     pub epoch: EpochId,
     pub stage: Stage,
     /// Whether hosts that have the plan may begin.

@@ -11,12 +11,11 @@ use crate::failure_rate::FailureRate;
 use crate::leader::slowdown::Reading;
 use crate::login::Login;
 use crate::message::{
-    Activity, Heartbeat, Measurements, Participation, Relayed, Report, Stage, Status, Work,
+    Activity, Heartbeat, Measurements, Orders, Participation, Relayed, Report, Stage, Status, Work,
 };
 use crate::outbox::Outbox;
 use crate::parts::{Assembly, Encoded, Receipt};
 use crate::sickness::eviction::Evictions;
-use crate::sickness::failure_policy::FailureCounts;
 use crate::sickness::lapses::Interruptions;
 use crate::timeouts::MOST_STRETCH;
 use crate::{Action, Announcement, AuthorityKind, Config, Failure, HostId, Input, Pids, Plan, timeouts};
@@ -41,11 +40,10 @@ pub(crate) struct Participant {
     pub term: u64,
     /// The plan of this epoch, or else of the last that this host took part in.
     pub plan: Option<Arc<Plan>>,
-    /// The evictions and the counts of failures in the last heartbeat, so that this host has them if it becomes the
-    /// leader.
+    /// What the last heartbeat said, so that this host can go on from there if it becomes the leader.
+    pub orders: Orders,
     pub evictions: Evictions,
     evictions_digest: u64,
-    pub failure_counts: FailureCounts,
     pub interruptions: Interruptions,
     pub disk_silence: Duration,
     used: Duration,
@@ -84,8 +82,6 @@ pub(crate) struct Participant {
     pub recent_view_changes: u32,
     /// Counts view changes too, but only a commit lowers it, and only by half. Timeouts stretch with it.
     strain: u32,
-    /// Whether its leader has had them stretch all the way, for the sake of hosts that keep being paused.
-    needs_paused_hosts: bool,
     /// The last commit that a heartbeat has told of.
     pub last_commit: Option<CheckpointId>,
     /// When that was, by the real clock.
@@ -188,7 +184,7 @@ impl Participant {
 
     /// How many times as long as usual timeouts are.
     pub fn stretch(&self) -> u32 {
-        if self.needs_paused_hosts {
+        if self.orders.needs_paused_hosts {
             MOST_STRETCH
         } else {
             self.strain.saturating_sub(TOLERATED_VIEW_CHANGES).max(1)
@@ -222,8 +218,7 @@ impl Participant {
         if let Some(evictions) = &heartbeat.evictions {
             (self.evictions, self.evictions_digest) = (evictions.clone(), orders.evictions);
         }
-        self.needs_paused_hosts = orders.needs_paused_hosts;
-        self.failure_counts.clone_from(&orders.failure_counts);
+        self.orders.clone_from(orders);
         if orders.stage != Stage::ViewChange {
             self.epoch_seen_at = now;
         }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_balance::{Balancer, Placement, Sharing};
+use warpsim_balance::{Balancer, Placement};
 use warpsim_catalog::{CheckpointId, CommitDelta, Retention};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
@@ -152,8 +152,6 @@ enum Printed {
 pub(crate) struct Migration {
     pub decided: Duration,
     pub deadline: Duration,
-    /// How to share the work from then on, if that is the reason.
-    pub sharing: Option<Arc<Sharing>>,
 }
 
 impl Epoch {

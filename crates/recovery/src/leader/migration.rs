@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_balance::Resize;
+use warpsim_balance::{Resize, Sharing};
 use warpsim_engine::Load;
 
 use crate::context::Context;
@@ -18,11 +18,17 @@ const MOVE_OVER_CHECKPOINT: u32 = 3;
 
 impl Epoch {
     pub fn end_at_next_checkpoint(&mut self, now: Duration) {
-        self.migration = Some(Migration { decided: now, deadline: Duration::MAX, sharing: None });
+        self.migration = Some(Migration { decided: now, deadline: Duration::MAX });
     }
 
-    /// Decides on a migration, if one is worth it. A slow host overrides one that is waiting for it.
-    pub fn consider_migration(&mut self, followers: &Followers, evictions: &mut Evictions, cx: &mut Context) {
+    /// Decides on a migration, if one is worth it. A slow host overrides one that is waiting for it. Returns how the work is to
+    /// be shared from now on, if that is the reason.
+    pub fn consider_migration(
+        &mut self,
+        followers: &Followers,
+        evictions: &mut Evictions,
+        cx: &mut Context,
+    ) -> Option<Arc<Sharing>> {
         let measured = self.measurements(followers);
         let slow = self.slow_hosts.find(&measured).filter(|(host, _)| !evictions.contains(*host));
         let (checkpoint_wait, sharing) =
@@ -30,7 +36,7 @@ impl Epoch {
                 cx.out.announce(evictions.evict((host, followers[&host].incarnation), why, cx.out.age));
                 ((cx.now - self.recorded_at) / 4, None)
             } else if self.migration.is_some() {
-                return;
+                return None;
             } else if self.should_admit(followers, evictions, cx) {
                 // New hosts wait for the next checkpoint, however long it takes, so a host that comes and goes can't
                 // stop all progress.
@@ -43,15 +49,13 @@ impl Epoch {
             {
                 (better.checkpoint_wait, Some(Arc::new(better.sharing)))
             } else {
-                return;
+                return None;
             };
         // Each epoch that ends with no checkpoint makes the next wait longer for one, so moves can't go on for ever.
         let least = timeouts::FIRST_CHECKPOINT * ((1 << cx.me.recent_view_changes.min(16)) / 8);
-        self.migration = Some(Migration {
-            decided: cx.now,
-            deadline: cx.now.saturating_add(checkpoint_wait.max(least)),
-            sharing,
-        });
+        self.migration =
+            Some(Migration { decided: cx.now, deadline: cx.now.saturating_add(checkpoint_wait.max(least)) });
+        sharing
     }
 
     /// Announces a better way to share the work, if the hosts' `loads` show one that is worth a move.

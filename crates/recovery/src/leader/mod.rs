@@ -71,6 +71,10 @@ impl Leader {
     pub fn new(cx: &mut Context) -> Self {
         let mut evictions = cx.me.evictions.clone();
         evictions.forgive(cx.config.me);
+        let mut sharing = cx.me.plan.as_ref().map(|plan| plan.sharing.clone());
+        if let Some(sharing) = sharing.as_mut().filter(|_| cx.me.orders.most_working.is_some()) {
+            Arc::make_mut(sharing).most_working = cx.me.orders.most_working;
+        }
         Self {
             followers: Followers::new(),
             answers: Answers::default(),
@@ -85,8 +89,8 @@ impl Leader {
             lease_requests: BTreeSet::new(),
             overdue: Vec::new(),
             holdup_notice: HoldupNotice::default(),
-            policy: FailurePolicy::new(cx.me.failure_counts.clone()),
-            sharing: cx.me.plan.as_ref().map(|plan| plan.sharing.clone()),
+            policy: FailurePolicy::new(cx.me.orders.failure_counts.clone()),
+            sharing,
             checkpoint_cost: None,
             next_review: cx.now,
             wait_notice: WaitNotice::default(),

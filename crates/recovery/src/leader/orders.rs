@@ -29,6 +29,7 @@ impl Leader {
             evictions: self.evictions.digest(),
             penalty: self.evictions.penalty(config.me),
             failure_counts: self.policy.failure_counts.clone(),
+            most_working: self.sharing.as_ref().and_then(|sharing| sharing.most_working),
             ..Orders::default()
         };
         match &self.phase {

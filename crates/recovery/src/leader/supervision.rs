@@ -59,8 +59,10 @@ impl Leader {
             }
         }
         if epoch.processes().is_some() {
-            if is_review {
-                epoch.consider_migration(&self.followers, &mut self.evictions, cx);
+            if is_review
+                && let Some(sharing) = epoch.consider_migration(&self.followers, &mut self.evictions, cx)
+            {
+                self.sharing = Some(sharing);
             }
             epoch.request_lease(cx);
             epoch.request_checkpoint(cx);
@@ -102,7 +104,7 @@ impl Leader {
             epoch.plan.conservative_until.is_some_and(|until| Some(until) <= epoch.recorded_time());
         if is_settled && has_passed_runaway && !is_at_stop {
             self.change_view(false, cx);
-        } else if let Some(Migration { decided, deadline, sharing }) = &epoch.migration
+        } else if let Some(Migration { decided, deadline }) = &epoch.migration
             && (cx.now >= *deadline || is_settled && (epoch.recorded_at > *decided || is_at_stop))
         {
             if epoch.is_handing_over && self.are_all_leaving(cx.config) && !cx.config.is_launched {
@@ -117,7 +119,6 @@ impl Leader {
                     Err(Ending::Preempted(commit))
                 };
             }
-            self.sharing = sharing.clone().or(self.sharing.take());
             self.change_view(true, cx);
         }
         Ok(())

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use warpsim_model::Time;
-use warpsim_recovery::HostId;
+use warpsim_recovery::{HostId, Input};
 
 use crate::world::{Setup, World};
-use crate::{SECOND, under_way};
+use crate::{SECOND, hosts, under_way};
 
 /// The share of its full speed at which the run commits, while `disturb` is called once a second.
 fn speed(world: &mut World, seconds: u64, mut disturb: impl FnMut(&mut World, u64)) -> f64 {
@@ -154,4 +154,27 @@ fn neither_even_load_nor_a_hot_spot_that_cannot_be_divided_or_wanders_too_fast_m
         }
         assert_eq!(world.last_plan().moves, 0, "{width} LPs");
     }
+}
+
+#[test]
+fn a_move_to_one_host_that_has_been_announced_is_made_however_its_epoch_ends() {
+    let faults: [fn(&mut World, HostId); 3] = [
+        World::crash,
+        |world, host| world.pause(host, 2 * SECOND),
+        |world, host| world.tell(host, Input::Leave),
+    ];
+    let working_after = |fault: fn(&mut World, HostId), host| {
+        let mut world = World::new(1, Setup { checkpoint_every: Some(60 * SECOND), ..Setup::of(4) });
+        world.has_thin_rounds = true;
+        world.boot_all();
+        // So much work is then unsaved that the move waits for a checkpoint.
+        world.run_for(20 * SECOND);
+        world.hot_spot = Some(0..1000);
+        assert!(world.run_until(30 * SECOND, |world| world.has_said("Resize(1,")));
+        let epochs = world.promises.plans.len();
+        fault(&mut world, host);
+        assert!(world.run_until(10 * SECOND, |world| world.promises.plans.len() > epochs));
+        world.working().len()
+    };
+    assert_eq!(faults.map(|fault| hosts([2, 0]).map(|host| working_after(fault, host))), [[1, 1]; 3]);
 }

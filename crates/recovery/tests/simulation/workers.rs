@@ -200,7 +200,8 @@ impl World {
                 ),
                 32,
             );
-            let (busy, workers) = (Duration::from_secs(1), plan.member(host).unwrap().workers);
+            let busy = Duration::from_millis(if self.has_thin_rounds { 10 } else { 1000 });
+            let workers = plan.member(host).unwrap().workers;
             let load = Load {
                 work: busy * workers,
                 busy,

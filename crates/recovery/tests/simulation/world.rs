@@ -123,6 +123,8 @@ pub struct World {
     pub layout: Arc<[Segment]>,
     /// The LPs that have nearly all the load.
     pub hot_spot: Option<Range<u32>>,
+    /// Whether rounds have so few events that one host would be quickest, and the run may act on that.
+    pub has_thin_rounds: bool,
     pub checkpoint_cost: Duration,
     /// Whether each checkpoint file comes with a piece of rows.
     pub has_tables: bool,
@@ -171,6 +173,7 @@ impl World {
             late_lines: 0.0,
             layout: [Segment { lps: 10, weight: 1, lookahead: Time(1) }; 100].into(),
             hot_spot: None,
+            has_thin_rounds: false,
             checkpoint_cost: Duration::ZERO,
             has_tables: false,
             largest_message: 0,
@@ -253,7 +256,7 @@ impl World {
             workers: 1,
             stolen: *stolen,
             most_working: self.setup.most_working,
-            may_resize: false,
+            may_resize: self.has_thin_rounds,
             layout: self.layout.clone(),
             outlook: Arc::default(),
             authority,
