@@ -112,6 +112,8 @@ pub(crate) struct Orders {
     pub failure_counts: FailureCounts,
     /// How many hosts are to work in the next epoch, whoever leads that.
     pub most_working: Option<usize>,
+    /// Why no more do, until the user has been told.
+    pub untold_limit: Option<WorkLimit>,
     pub epoch: EpochId,
     pub stage: Stage,
     /// Whether hosts that have the plan may begin.
@@ -127,6 +129,14 @@ pub(crate) struct Orders {
     pub to_record: Option<CheckpointId>,
     /// It comes without its pieces.
     pub to_announce: Option<CommitDelta>,
+}
+
+/// What keeps a run from giving work to all its hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum WorkLimit {
+    StolenTime,
+    Parts,
+    Network,
 }
 
 /// Whether the hosts that answer a leader are enough to commit.

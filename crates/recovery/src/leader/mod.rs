@@ -27,7 +27,7 @@ use crate::leader::followers::{Follower, Followers};
 use crate::leader::view_change::ViewChange;
 use crate::leader::waiting::WaitNotice;
 use crate::lease::Lease;
-use crate::message::{Activity, Status, Term};
+use crate::message::{Activity, Status, Term, WorkLimit};
 use crate::parts::Assembly;
 use crate::sickness::eviction::{Evictions, max_outliers};
 use crate::sickness::failure_policy::FailurePolicy;
@@ -55,6 +55,7 @@ pub(crate) struct Leader {
     policy: FailurePolicy,
     /// How the next epoch is to share the work, unless it is the first.
     sharing: Option<Arc<Sharing>>,
+    untold_limit: Option<WorkLimit>,
     /// What a checkpoint cost in its last epoch.
     checkpoint_cost: Option<Duration>,
     next_review: Duration,
@@ -91,6 +92,7 @@ impl Leader {
             holdup_notice: HoldupNotice::default(),
             policy: FailurePolicy::new(cx.me.orders.failure_counts.clone()),
             sharing,
+            untold_limit: cx.me.orders.untold_limit,
             checkpoint_cost: None,
             next_review: cx.now,
             wait_notice: WaitNotice::default(),
@@ -292,6 +294,20 @@ impl Leader {
         self.phase = Phase::ViewChange(ViewChange::new(is_move, cx));
     }
 
+    fn first_sharing(&mut self, plan: &Plan, cx: &Context) -> Arc<Sharing> {
+        let Config { most_working, layout, outlook, .. } = cx.config;
+        let (all, most) = (cx.config.host_count(), *most_working);
+        let (most, limit) = match most.min(all - plan.contended_count()) {
+            // A run that has work for all listed hosts has some for any that join.
+            hosts if hosts == all => (usize::MAX, None),
+            hosts if hosts < most => (hosts, Some(WorkLimit::StolenTime)),
+            hosts if hosts == Scaling::new(layout, None).pieces => (hosts, Some(WorkLimit::Parts)),
+            hosts => (hosts, Some(WorkLimit::Network)),
+        };
+        self.untold_limit = limit;
+        Sharing::among(most, cx.me.round_trip).expecting(outlook).into()
+    }
+
     fn start_epoch(&mut self, mut plan: Plan, cx: &mut Context) {
         // If commits need the hosts that were too slow, or they may have a lost checkpoint, or they are many, they are
         // admitted as soon as they have listed their disks.
@@ -318,40 +334,13 @@ impl Leader {
             }
         }
         plan.evicted = self.evictions.evicted();
-        let uncontended = cx.config.host_count() - plan.contended_count();
-        plan.sharing = self
-            .sharing
-            .get_or_insert_with(|| {
-                // A run that has work for all listed hosts has some for any that join.
-                let most = Some(cx.config.most_working.min(uncontended))
-                    .filter(|&most| most < cx.config.host_count());
-                Sharing::among(most.unwrap_or(usize::MAX), cx.me.round_trip)
-                    .expecting(&cx.config.outlook)
-                    .into()
-            })
-            .clone();
+        plan.sharing = self.sharing.clone().unwrap_or_else(|| self.first_sharing(&plan, cx));
         plan.set_spares_aside(cx.config.may_resize);
         plan.sharing =
             self.sharing.insert(plan.sharing.settled(&cx.config.layout, &plan.workers()).into()).clone();
         plan.assign_replicas(cx.config.shared_store);
         plan.conservative_until = self.policy.conservative_until(plan.start());
         let members = cx.config.votes(plan.members.iter().map(|it| it.host));
-        if cx.me.plan.is_none() && plan.spares().next().is_some() {
-            let (why, advice) = match uncontended < cx.config.most_working {
-                true => ("the others lose a tenth of their processor time or more to other VMs", ""),
-                false if plan.working().count() == Scaling::new(&cx.config.layout, None).pieces => {
-                    ("the scenario has no more parts that are worth a host", "")
-                }
-                false => (
-                    "more would make this scenario slower on this network",
-                    ". Give --workers to use all of them",
-                ),
-            };
-            cx.out.notice(format!(
-                "{} of the {members} hosts get work, since {why}; the rest stand in for any that fail{advice}",
-                plan.working().count()
-            ));
-        }
         let outsiders = cx.out.lease.left_to_outsiders(&plan);
         let mut epoch = Epoch::new(cx.now, plan, cx.config);
         epoch.inherited_cost = self.checkpoint_cost;

@@ -30,6 +30,7 @@ impl Leader {
             penalty: self.evictions.penalty(config.me),
             failure_counts: self.policy.failure_counts.clone(),
             most_working: self.sharing.as_ref().and_then(|sharing| sharing.most_working),
+            untold_limit: self.untold_limit,
             ..Orders::default()
         };
         match &self.phase {

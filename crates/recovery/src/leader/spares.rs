@@ -11,11 +11,32 @@ use crate::context::Context;
 use crate::leader::attendance::Invitation;
 use crate::leader::epoch::{Epoch, Quorum, Standing};
 use crate::leader::followers::{Follower, Followers};
-use crate::message::{Activity, Work};
+use crate::message::{Activity, Work, WorkLimit};
 use crate::sickness::eviction::Evictions;
 use crate::{Failure, HostId, timeouts};
 
 impl Epoch {
+    pub fn has_spares(&self) -> bool {
+        self.plan.spares().next().is_some() || self.attendance.counted.len() > self.plan.members.len()
+    }
+
+    pub fn explain_spares(&self, limit: WorkLimit, cx: &mut Context) {
+        let (why, advice) = match limit {
+            WorkLimit::StolenTime => {
+                ("the others lose a tenth of their processor time or more to other VMs", "")
+            }
+            WorkLimit::Parts => ("the scenario has no more parts that are worth a host", ""),
+            WorkLimit::Network => (
+                "more would make this scenario slower on this network",
+                ". Give --workers to use all of them",
+            ),
+        };
+        let (working, all) = (self.plan.working().count(), cx.config.host_count());
+        cx.out.notice(format!(
+            "{working} of the {all} hosts get work, since {why}; the rest stand in for any that fail{advice}"
+        ));
+    }
+
     /// Drops the hosts that are lost. It fails with the first that can't be, or that reports a failure.
     pub fn check_attendance(
         &mut self,

@@ -18,6 +18,9 @@ impl Leader {
             return self.recover(cx);
         }
         epoch.invite_spares(&self.followers, &self.evictions, cx);
+        if let Some(limit) = self.untold_limit.take_if(|_| epoch.has_spares()) {
+            epoch.explain_spares(limit, cx);
+        }
         match epoch.check_attendance(&self.followers, cx).map(|()| epoch.works(&self.followers)) {
             Err((host, failure)) => {
                 // Once failures recur, several hosts may be sick, and one epoch is to show them all.
@@ -62,6 +65,8 @@ impl Leader {
             if is_review
                 && let Some(sharing) = epoch.consider_migration(&self.followers, &mut self.evictions, cx)
             {
+                // Another number of hosts comes with its own reason.
+                self.untold_limit.take_if(|_| sharing.most_working != epoch.plan.sharing.most_working);
                 self.sharing = Some(sharing);
             }
             epoch.request_lease(cx);

@@ -155,3 +155,17 @@ fn no_spare_that_is_dropped_or_comes_back_as_it_prints_is_overtaken() {
         assert!(keep_running(world, |world| world.promises.announced > before), "commits never resume");
     });
 }
+
+#[test]
+fn the_user_is_told_once_why_hosts_get_no_work_though_they_have_missed_the_first_epoch() {
+    let mut world = World::new(1, Setup { most_working: 5, ..Setup::of(7) });
+    world.hosts().take(5).for_each(|host| world.boot(host));
+    world.run_for(10 * SECOND);
+    assert!(world.working().len() == 5 && !world.has_said("hosts get work"));
+    world.boot_all();
+    assert!(world.commits_within(10 * SECOND));
+    world.crash(HostId(0));
+    assert!(world.commits_within(10 * SECOND));
+    let notices = Vec::from_iter(world.promises.notices.iter().filter(|it| it.contains("hosts get work")));
+    assert!(matches!(notices[..], [only] if only.starts_with("5 of the 7")), "{notices:?}");
+}

@@ -112,28 +112,18 @@ fn a_run_with_thin_rounds_moves_to_one_host_by_itself_and_commits_what_a_sequent
 
 #[test]
 fn hosts_beyond_the_parts_of_a_scenario_are_spares_and_the_run_says_so() {
-    undisturbed::once(start_two_hosts_too_many);
-}
-
-fn start_two_hosts_too_many() -> bool {
     const GROUPS: usize = 128;
     let (hosts, groups) = ((GROUPS + 2).to_string(), format!("--set=topology.groups={GROUPS}"));
     let links = "--set=topology.global_links_per_router=32";
     let mut run = ThinRun::start(&["--hosts", &hosts, "--workers", &hosts, &groups, links]);
-    let mut starts = run.lines().filter(|line| line["type"] == "started").peekable();
+    let mut starts = run.lines().filter(|line| line["type"] == "started");
     let has_spares = |line: &Value| line["hosts"].as_array().unwrap().len() > GROUPS;
-    let began_with_spares = starts.peek().is_some_and(has_spares);
     let started = starts.find(has_spares).unwrap();
     let working = started["workers"].as_array().unwrap().iter().map(|worker| worker["host"].as_u64());
     assert_eq!(BTreeSet::from_iter(working).len(), GROUPS);
-    // A run tells of its spares as it begins, and on a busy machine some hosts may come later.
-    if !began_with_spares {
-        return undisturbed::void("its spares missed the first epoch");
-    }
     let notice =
         lines(run.child.stderr.take().unwrap()).find(|line| line.contains("hosts get work")).unwrap();
     assert!(notice.starts_with("128 of") && notice.contains("has no more parts"), "{notice}");
-    true
 }
 
 #[test]
