@@ -187,3 +187,16 @@ fn no_slow_answer_of_etcd_lets_a_group_print_below_the_commit_of_one_that_it_ans
         assert!(world.commits_within(30 * SECOND));
     }
 }
+
+#[test]
+fn a_launched_run_makes_no_commit_until_its_leader_has_said_where_it_resumes() {
+    let mut world = under_way(Setup::of(5));
+    world.crash(HostId(4));
+    assert!(world.run_until(SECOND, |world| world.working().len() == 4));
+    world.late_lines = 1.0;
+    let records = world.promises.records.len();
+    assert!(!world.commits_within(4 * SECOND));
+    assert!(world.promises.records.len() > records, "there was nothing to commit");
+    world.late_lines = 0.0;
+    assert!(world.commits_within(SECOND));
+}
