@@ -8,7 +8,7 @@ use std::time::Duration;
 use warpsim_catalog::{CommitDelta, EpochId};
 use warpsim_model::Time;
 
-use super::{Authority, Heard, Holdup, Latest, Proposal, RunState};
+use super::{Holdup, Latest, Proposal, RunState};
 use crate::context::Context;
 use crate::leader::epoch::Epoch;
 use crate::leader::followers::Followers;
@@ -49,8 +49,9 @@ struct Outage {
     failed_before_others_succeeded: Option<u32>,
 }
 
-impl Authority for Etcd {
-    fn latest(&mut self, epoch: &mut Epoch, _: &Heard, cx: &mut Context) -> Result<Latest, Holdup> {
+impl Etcd {
+    /// The run's id, and the last commit that was made without this epoch. It is asked again and again.
+    pub(super) fn latest(&mut self, epoch: &mut Epoch, cx: &mut Context) -> Result<Latest, Holdup> {
         let Plan { epoch: id, leader, members, .. } = &*epoch.plan.clone();
         let Some(state) = self.state.clone().filter(|state| state.epoch == *id) else {
             let others = members.iter().map(|member| member.host).filter(|host| host != leader);
@@ -72,7 +73,13 @@ impl Authority for Etcd {
         Ok(Latest { run: state.run, time: others.map_or(Time::ZERO, |commit| commit.time()) })
     }
 
-    fn raise(&mut self, commit: &CommitDelta, epoch: &Epoch, cx: &mut Context) -> Result<(), Holdup> {
+    /// Makes a commit, which all members have recorded, the latest. It is repeated until it succeeds.
+    pub(super) fn raise(
+        &mut self,
+        commit: &CommitDelta,
+        epoch: &Epoch,
+        cx: &mut Context,
+    ) -> Result<(), Holdup> {
         let holders = |member: &Member| [&[member.host][..], &member.replicas].concat();
         let manifest = epoch.plan.working().filter(|_| !cx.config.shared_store).map(holders);
         if self.taken(epoch.plan.epoch) != Some(commit) {
@@ -85,14 +92,7 @@ impl Authority for Etcd {
         }
         Ok(())
     }
-}
 
-/// The longest time from shutting an epoch out to that epoch's last line.
-fn leases(state: &RunState, cx: &Context) -> Duration {
-    timeouts::ETCD_LEASE + state.allowance.min(timeouts::ETCD_ALLOWANCE) + cx.out.lease.until_last_line()
-}
-
-impl Etcd {
     /// The last commit that etcd has taken from this epoch, while that is the one which it has granted.
     pub fn taken(&self, epoch: EpochId) -> Option<&CommitDelta> {
         let state = self.state.as_ref().filter(|state| state.epoch == epoch)?;
@@ -175,4 +175,9 @@ impl Etcd {
         outage.failed_before_others_succeeded = do_others_succeed.then(|| before.unwrap_or(failed));
         outage.failed_before_others_succeeded.is_some_and(|before| failed >= before + LONE_FAILURES)
     }
+}
+
+/// The longest time from shutting an epoch out to that epoch's last line.
+fn leases(state: &RunState, cx: &Context) -> Duration {
+    timeouts::ETCD_LEASE + state.allowance.min(timeouts::ETCD_ALLOWANCE) + cx.out.lease.until_last_line()
 }

@@ -3,45 +3,29 @@
 //! An old disk looks like a good one, so a host that has just started has no vote until it has caught up. The last commit is
 //! known once the hosts that have not caught up could not have made one by themselves. Failing that, as at the first start
 //! and after a power cut, it takes the disks of all.
+//!
+//! A launcher syncs each commit in its own folder before it prints the line, so a commit outlives the disks of all hosts. But its disk
+//! may come back old like any other, so it must catch up from the hosts once. From then on, each host that it starts catches up from it.
+//! No host takes its word for any other, which a later launcher may have started.
 
-use warpsim_catalog::{CommitDelta, RunId};
-
-use super::{Authority, AuthorityKind, Heard, Holdup, Latest};
+use super::{AuthorityKind, Heard};
 use crate::Config;
-use crate::context::Context;
-use crate::leader::epoch::Epoch;
 
-pub(super) struct Hosts {
-    /// The id that the run gets if no disk has one.
-    pub new_run: RunId,
-}
+/// How many machines' disks may come back old or empty along with the launcher's.
+const LOST_DISKS: usize = 2;
 
-impl Authority for Hosts {
-    fn latest(&mut self, _: &mut Epoch, heard: &Heard, cx: &mut Context) -> Result<Latest, Holdup> {
+/// Checks that some host knows of any commit that most hosts have recorded, if commits rest on that.
+pub(super) fn check(heard: &Heard, config: &Config) -> Result<(), String> {
+    let all = config.host_count();
+    let disks = match config.authority {
+        AuthorityKind::Hosts(_) => all,
+        // So many share three machines with any majority.
+        AuthorityKind::Launcher(_) => all.min(all.div_ceil(2) + config.most_hosts_on(LOST_DISKS)),
         // On one machine, each host has read all folders as it started.
-        if cx.config.authority != AuthorityKind::Disk {
-            heard.unless_taken_over(check(heard, cx.config.host_count(), cx.config), cx)?;
-        }
-        Ok(Latest {
-            run: heard.memory.run_under(cx.config.authority).unwrap_or(self.new_run),
-            time: heard.floor,
-        })
-    }
-
-    /// The members' records are all that it takes.
-    fn raise(&mut self, _: &CommitDelta, _: &Epoch, _: &mut Context) -> Result<(), Holdup> {
-        Ok(())
-    }
-}
-
-/// Checks that some host knows of any commit that most hosts have recorded. Without enough that have caught up, it takes this
-/// many `disks`.
-pub(super) fn check(heard: &Heard, disks: usize, config: &Config) -> Result<(), String> {
+        AuthorityKind::Disk | AuthorityKind::Etcd | AuthorityKind::Store => return Ok(()),
+    };
     let may_be_behind = |host: &_| heard.hosts.get(host).is_none_or(|it| it.caught_up.is_empty());
-    let others = Vec::from_iter(config.hosts().filter(may_be_behind));
-    if heard.hosts.len() >= disks
-        || !(config.is_majority(others.len()) && config.can_commit(others.into_iter()))
-    {
+    if heard.hosts.len() >= disks || !config.can_commit(config.hosts().filter(may_be_behind)) {
         return Ok(());
     }
     let absent = config.hosts().find(|host| !heard.hosts.contains_key(host)).unwrap_or(config.me);

@@ -7,23 +7,21 @@ use warpsim_catalog::RunId;
 use warpsim_model::Time;
 
 use super::etcd::Etcd;
-use super::hosts::Hosts;
-use super::launcher::Launcher;
 use super::store::Store;
 use super::witnesses::Witnesses;
-use super::{Authority, AuthorityKind, Heard, Holdup, Latest, take_over};
+use super::{AuthorityKind, Holdup, Latest, hosts, take_over};
+use crate::HostId;
 use crate::context::Context;
 use crate::host_names::name_some;
 use crate::leader::epoch::{Epoch, Standing};
 use crate::leader::followers::Followers;
 use crate::message::Status;
-use crate::{Config, HostId};
 
 pub(crate) struct Session {
     pub etcd: Etcd,
     pub store: Store,
-    hosts: Hosts,
-    launcher: Launcher,
+    /// The id that the run gets if only its hosts keep one, and no disk has it.
+    new_run: RunId,
     witnesses: Witnesses,
     /// The latest commit that an epoch has turned out to lack.
     pub floor: Time,
@@ -44,12 +42,10 @@ pub(crate) enum Step {
 
 impl Session {
     pub fn new(cx: &mut Context) -> Self {
-        let launcher = if let AuthorityKind::Launcher(run) = cx.config.authority { run } else { RunId(0) };
         Self {
             etcd: Etcd::default(),
             store: Store::new(cx.out.unique()),
-            hosts: Hosts { new_run: RunId(cx.out.unique()) },
-            launcher: Launcher(launcher),
+            new_run: RunId(cx.out.unique()),
             witnesses: Witnesses::default(),
             floor: Time::ZERO,
             holdup: None,
@@ -87,7 +83,7 @@ impl Session {
         let is_first_reading = knowledge.caught_up.is_empty() || knowledge.synced.is_none();
         let latest = match epoch.standing {
             Standing::MayCommit(_) if cx.config.authority == AuthorityKind::Etcd => {
-                self.etcd.latest(epoch, &Heard::default(), cx)?
+                self.etcd.latest(epoch, cx)?
             }
             Standing::MayCommit(latest) => latest,
             _ if is_first_reading => self.read(epoch, true, followers, cx)?,
@@ -113,7 +109,9 @@ impl Session {
         if cx.config.shared_store && taken.is_none() && self.etcd.is_ready(cx) {
             self.store.ask(epoch.plan.epoch, commit.time(), true, cx);
         }
-        self.parts(cx.config).0.raise(&commit, epoch, cx)?;
+        if cx.config.authority == AuthorityKind::Etcd {
+            self.etcd.raise(&commit, epoch, cx)?;
+        }
         epoch.note_committed(commit, cx.config);
         Ok(Step::Committed)
     }
@@ -127,10 +125,19 @@ impl Session {
         cx: &mut Context,
     ) -> Result<Latest, Holdup> {
         let began = *self.reading_since.get_or_insert(cx.now);
-        let in_store = self.store.found.clone();
-        let (authority, witnesses) = self.parts(cx.config);
-        let heard = witnesses.heard(&epoch.attendance, outsiders, followers, cx);
-        let latest = authority.latest(epoch, &heard, cx)?;
+        let in_store = &self.store.found;
+        let heard = self.witnesses.heard(&epoch.attendance, outsiders, followers, cx);
+        heard.unless_taken_over(hosts::check(&heard, cx.config), cx)?;
+        // The plan has the records of the members and of the store.
+        let id_only = |run| Latest { run, time: Time::ZERO };
+        let latest = match cx.config.authority {
+            AuthorityKind::Etcd => self.etcd.latest(epoch, cx)?,
+            AuthorityKind::Store => id_only(self.store.run),
+            AuthorityKind::Launcher(run) => id_only(run),
+            own @ (AuthorityKind::Hosts(_) | AuthorityKind::Disk) => {
+                id_only(heard.memory.run_under(own).unwrap_or(self.new_run))
+            }
+        };
         // Once all members have begun, none of them can have worked elsewhere since it listed its disk.
         epoch.processes().as_ref().ok_or(Holdup::Pending)?;
         let found = in_store.keys().copied().chain([latest.run]).collect();
@@ -175,16 +182,6 @@ impl Session {
                     .unless_taken_over(take_over::check(&heard.memory, &synced, &found, cx.config), cx)
                     .is_ok();
         are_enough.then_some(()).ok_or(Holdup::Until("the hosts' disks have synced the run's id".into()))
-    }
-
-    fn parts(&mut self, config: &Config) -> (&mut dyn Authority, &Witnesses) {
-        let authority: &mut dyn Authority = match config.authority {
-            AuthorityKind::Etcd => &mut self.etcd,
-            AuthorityKind::Store => &mut self.store,
-            AuthorityKind::Launcher(_) => &mut self.launcher,
-            AuthorityKind::Hosts(_) | AuthorityKind::Disk => &mut self.hosts,
-        };
-        (authority, &self.witnesses)
     }
 
     /// Gets the store's lease for the epoch's next line. It fails with a later time that others have announced.

@@ -7,16 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use warpsim_catalog::{CommitDelta, EpochId, RunId};
+use warpsim_catalog::{EpochId, RunId};
 use warpsim_model::Time;
 
-use super::{Authority, AuthorityKind, Heard, Holdup, Latest, Mark, Marks};
+use super::{AuthorityKind, Mark, Marks};
 use crate::context::Context;
-use crate::leader::epoch::Epoch;
 use crate::leader::followers::Followers;
 use crate::{Action, FormerNames, timeouts};
 
 /// A leader's dealings with the store.
+#[derive(Default)]
 pub(crate) struct Store {
     /// The run's id when it was last listed, and all that were found, under any name, with their last commits.
     pub run: RunId,
@@ -40,34 +40,9 @@ pub(crate) struct Store {
     next_mark: Duration,
 }
 
-impl Authority for Store {
-    fn latest(&mut self, _: &mut Epoch, _: &Heard, _: &mut Context) -> Result<Latest, Holdup> {
-        // The plan has its records, and its marks are read for each line.
-        Ok(Latest { run: self.run, time: Time::ZERO })
-    }
-
-    /// The leader's record is there already.
-    fn raise(&mut self, _: &CommitDelta, _: &Epoch, _: &mut Context) -> Result<(), Holdup> {
-        Ok(())
-    }
-}
-
 impl Store {
     pub fn new(name: u64) -> Self {
-        let (run, found, asking, answered, answer_time, marked, others_end, next_mark) = Default::default();
-        Self {
-            run,
-            found,
-            under_former_names: Time::ZERO,
-            sought: BTreeSet::new(),
-            name,
-            asking,
-            answered,
-            answer_time,
-            marked,
-            others_end,
-            next_mark,
-        }
+        Self { name, ..Self::default() }
     }
 
     /// The other ids that hosts remember the run to have had, if any is news. The leader's own disk may know of none.
