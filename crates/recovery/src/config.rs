@@ -123,8 +123,7 @@ impl Config {
     /// Whether an epoch of these hosts may commit. Where records must be found again, only those of listed hosts count.
     pub(crate) fn can_commit(&self, hosts: impl Iterator<Item = HostId>) -> bool {
         let hosts = Vec::from_iter(hosts);
-        (!self.needs_majority() || self.is_majority(self.votes(hosts.iter().copied())))
-            && self.is_durable_on(hosts)
+        (!self.needs_majority() || self.are_most(hosts.iter().copied())) && self.is_durable_on(hosts)
     }
 
     /// Whether the hosts' own records must keep a commit from being taken back. They do under a launcher too, whose disk
@@ -140,11 +139,16 @@ impl Config {
 
     /// Whether a leader needs a lease even so: other hosts may go on without it, and without its launcher.
     pub(crate) fn leader_needs_lease(&self) -> bool {
-        self.locations.len() > 1 || self.authority == AuthorityKind::Etcd || self.shared_store
+        self.locations.len() > 1 || !self.needs_majority()
     }
 
     pub(crate) fn is_majority(&self, hosts: usize) -> bool {
         hosts * 2 > self.host_count()
+    }
+
+    /// Whether these include most of the listed hosts.
+    pub(crate) fn are_most(&self, hosts: impl IntoIterator<Item = HostId>) -> bool {
+        self.is_majority(self.votes(hosts))
     }
 
     /// How many hosts lose their records, at most, if this many machines lose their disks.

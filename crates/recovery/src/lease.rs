@@ -125,7 +125,7 @@ impl Lease {
     /// Whether most hosts grant it, or else all of these, if they are too few for that.
     pub fn is_granted_by_most(&self, hosts: impl Iterator<Item = HostId> + Clone, config: &Config) -> bool {
         let granting = hosts.clone().filter(|&host| self.is_granted_by_follower(host, config));
-        granting.clone().count() == hosts.count() || config.is_majority(config.votes(granting))
+        granting.clone().count() == hosts.count() || config.are_most(granting)
     }
 
     /// For how much longer a follower of this host that has no part in the plan may print.

@@ -260,6 +260,13 @@ pub(crate) struct Work {
     pub failed_peers: BTreeSet<HostId>,
 }
 
+impl Work {
+    /// Whether it has no line left to print, if this is the epoch's last commit.
+    pub fn has_printed(&self, commit: Option<&CommitDelta>) -> bool {
+        self.has_resumed && self.announced >= commit.map(CommitDelta::time)
+    }
+}
+
 /// One host's part of a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stored {

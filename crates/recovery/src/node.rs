@@ -127,7 +127,7 @@ impl Node {
     /// Whether most of the listed hosts follow this one, if it leads.
     pub fn leads_most_hosts(&self) -> Option<bool> {
         let Role::Leading(leading) = &self.role else { return None };
-        Some(self.config.is_majority(self.config.votes(leading.0.followers.keys().copied())))
+        Some(self.config.are_most(leading.0.followers.keys().copied()))
     }
 
     /// The hosts that follow this one and have no work in the plan, each with whether it is left out as slow or sick.
@@ -167,7 +167,7 @@ impl Node {
 
     /// Whether the leader is seeing this host off, so that others will take its work and its files over.
     pub fn is_handing_over(&self) -> bool {
-        self.participant.evictions.penalty(self.config.me) == Some(Penalty::Leaving)
+        self.participant.evictions.is_leaving(self.config.me)
     }
 
     /// The next thing to do.

@@ -268,16 +268,13 @@ impl Participant {
                 }
             }
             Activity::Listing(epoch) | Activity::Refused(epoch, _) if *epoch == orders.epoch => {}
-            _ if orders.stage == Stage::ViewChange => {
-                self.stand_down(config, out);
-                (self.activity, self.recent_view_changes) =
-                    (Activity::Listing(orders.epoch), self.recent_view_changes + 1);
-                self.strain = (self.strain + 1).min(TOLERATED_VIEW_CHANGES + MOST_STRETCH);
-                self.list_disk(now, orders.epoch, out);
-            }
             _ => {
                 self.stand_down(config, out);
-                if heartbeat.participation == Participation::Invited {
+                if orders.stage == Stage::ViewChange {
+                    self.recent_view_changes += 1;
+                    self.strain = (self.strain + 1).min(TOLERATED_VIEW_CHANGES + MOST_STRETCH);
+                }
+                if orders.stage == Stage::ViewChange || heartbeat.participation == Participation::Invited {
                     self.activity = Activity::Listing(orders.epoch);
                     self.list_disk(now, orders.epoch, out);
                 }

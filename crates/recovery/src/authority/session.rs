@@ -142,12 +142,12 @@ impl Session {
         epoch.processes().as_ref().ok_or(Holdup::Pending)?;
         let found = in_store.keys().copied().chain([latest.run]).collect();
         heard.unless_taken_over(take_over::check(&heard.memory, &heard, &found, cx.config), cx)?;
+        let unheard = heard.unheard_at_start(cx.config);
         // A host outside the epoch may be the one that knows better.
-        if !outsiders && !heard.unheard_at_start(cx.config).is_empty() {
+        if !outsiders && !unheard.is_empty() {
             return Err(Holdup::Pending);
         }
         heard.check_listened(began, cx)?;
-        let (time, unheard) = (latest.time.max(heard.floor), heard.unheard_at_start(cx.config));
         if !unheard.is_empty() && epoch.standing.latest().is_none() {
             let names = name_some(&unheard);
             cx.out.notice(format!(
@@ -156,7 +156,7 @@ impl Session {
         }
         let former = heard.memory.runs().iter().filter_map(|run| in_store.get(&run.id).copied()).max();
         self.store.under_former_names = self.store.under_former_names.max(former.unwrap_or_default());
-        Ok(Latest { time: time.max(self.store.under_former_names), ..latest })
+        Ok(Latest { time: latest.time.max(heard.floor).max(self.store.under_former_names), ..latest })
     }
 
     /// Checks that the run's id is on the members' disks, and on enough of any former hosts file's.

@@ -161,9 +161,5 @@ fn like_failures(epoch: &Epoch, first: &Failure, followers: &Followers, config: 
     }
     // What most listed hosts suffer from is not cured by leaving them out.
     let alone = BTreeSet::from_iter(named.iter().filter(|suspects| suspects.len() == 1));
-    if config.is_majority(config.votes(alone.iter().map(|suspects| suspects[0]))) {
-        Vec::new()
-    } else {
-        named
-    }
+    if config.are_most(alone.iter().map(|suspects| suspects[0])) { Vec::new() } else { named }
 }

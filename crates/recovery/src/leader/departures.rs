@@ -4,7 +4,6 @@
 use super::{Leader, Phase};
 use crate::context::Context;
 use crate::message::Body;
-use crate::sickness::eviction::Penalty;
 use crate::{Announcement, Config, Ending, HostId, Move};
 
 impl Leader {
@@ -57,7 +56,7 @@ impl Leader {
 
     /// Signals to all hosts never come at one instant. Those that got theirs first may be needed for the last commit.
     fn recall_leaving_hosts(&mut self, cx: &mut Context) {
-        let is_out = |host: &HostId| self.evictions.penalty(*host) == Some(Penalty::Leaving);
+        let is_out = |host: &HostId| self.evictions.is_leaving(*host);
         let recalled = Vec::from_iter(self.followers.keys().copied().filter(is_out));
         recalled.iter().for_each(|&host| self.evictions.forgive(host));
         if !recalled.is_empty() && matches!(&self.phase, Phase::Epoch(epoch) if !epoch.is_durable()) {

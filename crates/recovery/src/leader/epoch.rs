@@ -111,7 +111,7 @@ impl Quorum {
             |writer: &Member| config.is_durable_on(writer.replicas.iter().copied().chain([writer.host]));
         if config.can_commit(hosts.clone()) && plan.working().all(has_copies) {
             Self::Durable
-        } else if config.is_majority(config.votes(hosts)) {
+        } else if config.are_most(hosts) {
             Self::Majority
         } else {
             Self::Minority
@@ -262,11 +262,9 @@ impl Epoch {
 
     /// The members that have reported a failure.
     pub fn failures<'f>(&self, followers: &'f Followers) -> Vec<(HostId, &'f Failure, &'f Work)> {
-        let failure = |member: &Member| match &followers.get(&member.host)?.status.activity {
-            Activity::Working(epoch, work) if *epoch == self.plan.epoch => {
-                Some((member.host, work.failure.as_ref()?, work))
-            }
-            _ => None,
+        let failure = |member: &Member| {
+            let work = followers.get(&member.host)?.status.activity.work_in(self.plan.epoch)?;
+            Some((member.host, work.failure.as_ref()?, work))
         };
         self.plan.members.iter().filter_map(failure).collect()
     }
@@ -286,10 +284,9 @@ impl Epoch {
         followers: &Followers,
         &Context { now, config, .. }: &Context,
     ) -> Result<bool, String> {
-        let committed = self.committed.as_ref().map(CommitDelta::time);
         self.printed = match works.iter().all(|(_, work)| work.has_resumed) {
             false => Printed::Nothing,
-            true if works.iter().all(|(_, work)| work.announced >= committed) => Printed::All,
+            true if works.iter().all(|(_, work)| work.has_printed(self.committed.as_ref())) => Printed::All,
             true => Printed::Resumed,
         };
         // Another leader's lease is over once half of the hosts no longer grant it.

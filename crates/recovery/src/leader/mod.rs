@@ -81,7 +81,7 @@ impl Leader {
             answers: Answers::default(),
             evictions,
             suspects: Suspects::default(),
-            is_experienced: cx.me.plan.is_some() || cx.me.is_most_stretched(),
+            is_experienced: cx.me.plan.is_some(),
             lapses: Lapses::default(),
             needs_paused_hosts: false,
             phase: Phase::ViewChange(ViewChange::new(false, cx)),

@@ -138,8 +138,7 @@ impl Epoch {
     fn has_caught_up(&self, work: &Work) -> bool {
         work.failure.is_none()
             && work.recorded.map(|checkpoint| checkpoint.time) >= self.recorded_time()
-            && work.has_resumed
-            && work.announced >= self.committed.as_ref().map(CommitDelta::time)
+            && work.has_printed(self.committed.as_ref())
     }
 
     /// The work of every host that counts, once all have begun.

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::leader::followers::Followers;
 use crate::message::{Activity, Report};
 use crate::plan::History;
-use crate::sickness::eviction::{Evictions, Penalty};
+use crate::sickness::eviction::Evictions;
 use crate::{Action, HostId, Member, Origin, Plan, timeouts};
 
 pub(crate) struct ViewChange {
@@ -82,7 +82,7 @@ impl ViewChange {
                 received: 0,
             });
             match (&follower.status.activity, follower.report.value()) {
-                _ if evictions.penalty(host) == Some(Penalty::Quarantined) => {}
+                _ if evictions.is_quarantined(host) => {}
                 (Activity::Listed(epoch, ..), Some(report)) if *epoch == self.epoch => {
                     _ = reports.insert(host, report)
                 }
@@ -108,9 +108,7 @@ impl ViewChange {
                 }
             }
         }
-        let has_kept_files = |host| {
-            followers[&host].status.has_kept_files && evictions.penalty(host) == Some(Penalty::Leaving)
-        };
+        let has_kept_files = |host| followers[&host].status.has_kept_files && evictions.is_leaving(host);
         let is_due = awaited.iter().all(|&host| evictions.contains(host) && !has_kept_files(host))
             && self.store.is_some();
         if !is_due || !self.has_waited_enough(followers, &reports, cx)? {
@@ -154,8 +152,8 @@ impl ViewChange {
         let state = authority.etcd.state.as_ref();
         let in_etcd = state.and_then(|state| state.commit.as_ref()).map(|commit| commit.time());
         let in_store = self.store.as_ref().map(|store| store.recorded);
-        let are_enough = config.is_majority(config.votes(followers.keys().copied()))
-            && config.can_commit(followers.keys().copied());
+        let are_enough =
+            config.are_most(followers.keys().copied()) && config.can_commit(followers.keys().copied());
         match [(in_etcd, "the site's etcd"), (in_store, "--store")].into_iter().max() {
             Some((Some(time), place)) if time > until && !are_enough => {
                 if !std::mem::replace(&mut self.has_doubted, true) {
@@ -269,7 +267,7 @@ impl ViewChange {
             |host: &HostId| steady_for.map_or(needs_all || is_fit(host), |span| is_steady(host, span));
         let members = reports
             .iter()
-            .filter(|(host, _)| takes_part(host) && evictions.penalty(**host) != Some(Penalty::Leaving))
+            .filter(|(host, _)| takes_part(host) && !evictions.is_leaving(**host))
             .map(|(&host, report)| Member {
                 host,
                 incarnation: followers[&host].incarnation,
@@ -284,7 +282,7 @@ impl ViewChange {
         let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));
         let mut whole = Origin::all_whole(&inventories).peekable();
         let kept = BTreeSet::from_iter(reports.values().flat_map(|report| &report.inventory.kept));
-        let is_leaving = |host: &HostId| evictions.penalty(*host) == Some(Penalty::Leaving);
+        let is_leaving = |host: &HostId| evictions.is_leaving(*host);
         let are_any_leaving = config.locations.keys().any(is_leaving);
         let would_keep = |holders: &[HostId]| {
             config.is_durable_on(holders.iter().copied().filter(|host| !is_leaving(host)))

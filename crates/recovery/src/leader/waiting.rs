@@ -72,6 +72,8 @@ impl Epoch {
             let step = Step { epoch: self.plan.epoch, after: self.recorded_time(), task };
             Wait { step, hosts: hosts.collect() }
         };
+        let for_lease =
+            |task, hosts| Wait { step: Step { epoch: self.plan.epoch, after: None, task }, hosts };
         let is_printing = self.awaits_lines();
         if self.processes().is_none() {
             Some(lacking("load the checkpoint and start the workers", &|work, _| work.pids.is_some()))
@@ -80,19 +82,14 @@ impl Epoch {
         } else if is_printing && !cx.me.has_lease {
             let hosts =
                 self.attendance.hosts().filter(|&host| !cx.out.lease.is_granted_by_follower(host, cx.config));
-            let step = Step { epoch: self.plan.epoch, after: None, task: "answer soon enough for a lease" };
-            Some(Wait { step, hosts: hosts.collect() })
+            Some(for_lease("answer soon enough for a lease", hosts.collect()))
         } else if is_printing && self.lacks_etcd_lease {
-            let step =
-                Step { epoch: self.plan.epoch, after: None, task: "hear from etcd soon enough for a lease" };
-            Some(Wait { step, hosts: vec![self.plan.leader] })
+            Some(for_lease("hear from etcd soon enough for a lease", vec![self.plan.leader]))
         } else if is_printing && self.lacks_store_lease {
-            let step =
-                Step { epoch: self.plan.epoch, after: None, task: "get a lease from the shared store" };
-            Some(Wait { step, hosts: vec![self.plan.leader] })
+            Some(for_lease("get a lease from the shared store", vec![self.plan.leader]))
         } else if is_printing && self.uncommitted(cx.config).is_some() {
             let time = self.committed.as_ref().map(CommitDelta::time);
-            let wait = lacking("print the last line", &|work, _| work.has_resumed && work.announced >= time);
+            let wait = lacking("print the last line", &|work, _| work.has_printed(self.committed.as_ref()));
             Some(Wait { step: Step { after: time, ..wait.step }, ..wait })
         } else {
             let has_stored = |work: &Work, workers| workers == 0 || !work.stored.is_empty();

@@ -114,7 +114,7 @@ impl Evictions {
 
     /// Whether one more host may be evicted while this many are `working`. Only a few are left out at once.
     pub fn has_room(&self, working: usize) -> bool {
-        self.evicted().len() < max_outliers(working + self.evicted().len())
+        self.has_room_for(1, working + self.evicted().len())
     }
 
     /// Whether this many more may be evicted, where so many hosts are `present`.
@@ -159,7 +159,7 @@ impl Evictions {
 
     /// Keeps a host out of the run for a while, unless it is out already.
     pub fn quarantine(&mut self, offender: Offender, age: Duration) {
-        if self.penalty(offender.0) != Some(Penalty::Quarantined) {
+        if !self.is_quarantined(offender.0) {
             self.offend(offender, age).punish(Penalty::Quarantined, timeouts::QUARANTINE);
         }
     }
@@ -212,6 +212,10 @@ impl Evictions {
 
     pub fn is_quarantined(&self, host: HostId) -> bool {
         self.penalty(host) == Some(Penalty::Quarantined)
+    }
+
+    pub fn is_leaving(&self, host: HostId) -> bool {
+        self.penalty(host) == Some(Penalty::Leaving)
     }
 
     /// Whether the host is quarantined on the understanding that commits can do without it.
