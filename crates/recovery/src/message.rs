@@ -116,8 +116,6 @@ pub(crate) struct Orders {
     pub untold_limit: Option<WorkLimit>,
     pub epoch: EpochId,
     pub stage: Stage,
-    /// Whether hosts that have the plan may begin.
-    pub may_begin: bool,
     /// Whether the plan or the list of processes is left to [relays](crate::relay) for now.
     pub is_relayed: bool,
     /// What the authority held, once the epoch is sure not to begin before an announced commit.
@@ -166,11 +164,14 @@ pub(crate) struct Term {
     pub number: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub(crate) enum Stage {
     #[default]
     ViewChange,
-    Starting,
+    /// Some members lack much of the plan. One that began while others had long to wait for theirs would take them for lost.
+    SendingPlan,
+    Loading,
+    /// All members have begun.
     Running,
 }
 

@@ -36,7 +36,6 @@ pub struct Node {
     /// The time for which this host has been running. It leaves out the host's own pauses, so that they are not taken
     /// for timeouts of its peers.
     now: Duration,
-    clock: Duration,
     pauses: Pauses,
     next_heartbeat: Duration,
     /// Until then, a leader only takes note of its inputs.
@@ -52,7 +51,7 @@ pub struct Node {
     /// The incarnations that this host has tried to fetch the files from. Each is tried once, or two hosts
     /// without the files would keep each other up for ever.
     sources_tried: BTreeSet<u64>,
-    /// Its [standings](Self::standings) when the run ended.
+    /// Its [standings](Self::standings) when the run ended. Those hosts rely on it to hear of that.
     last_standings: Vec<(HostId, bool)>,
     out: Outbox,
 }
@@ -64,8 +63,8 @@ enum Role {
     Following(HostId, Option<Box<(Activity, Knowledge)>>),
     /// With what it last told its followers.
     Leading(Box<(Leader, Orders)>),
-    /// It gets the run's files from this host, and only then tells these followers of the ending.
-    Fetching(HostId, Vec<HostId>),
+    /// It gets the run's files from this host, and only then tells its followers of the ending.
+    Fetching(HostId),
     Finished(Shutdown),
     Exited,
 }
@@ -101,7 +100,6 @@ impl Node {
             next_step: now,
             leaving_since: None,
             now,
-            clock: now,
             pauses: Pauses::default(),
             next_heartbeat: now,
             last_messages,
@@ -178,29 +176,30 @@ impl Node {
     /// Takes an input, at this reading of a monotonic clock.
     pub fn handle(&mut self, clock: Duration, input: Input) {
         let heartbeat = timeouts::heartbeat(self.config.size);
-        self.now += (clock - self.clock).min(timeouts::QUICK_HEARTBEAT);
-        self.out.age = self.out.age.saturating_add(clock - self.clock);
-        self.participant.interruptions.keeps_pausing = self.pauses.note(self.clock, clock);
-        (self.clock, self.participant.interruptions.paused) = (clock, clock - self.now);
-        self.out.lease.clock = clock;
-        if let Input::Gone(host) = input {
-            self.out.lease.note_gone(host);
-            self.laggards.settle(host);
-        }
+        let before = std::mem::replace(&mut self.out.lease.clock, clock);
+        self.now += (clock - before).min(timeouts::QUICK_HEARTBEAT);
+        self.out.age = self.out.age.saturating_add(clock - before);
+        self.participant.interruptions.keeps_pausing = self.pauses.note(before, clock);
+        self.participant.interruptions.paused = clock - self.now;
         let is_tick = matches!(input, Input::Tick);
         match (input, &mut self.role) {
             (Input::PrepareToStop, _) => _ = self.participant.stopping_since.get_or_insert(self.now),
             (Input::CarryOn, _) => self.participant.stopping_since = None,
             (Input::NetworkMeasured(round_trip, hosts), _) => {
-                self.out.lease.round_trip = round_trip;
-                (self.participant.round_trip, self.config.most_working) = (round_trip, hosts)
+                (self.out.lease.round_trip, self.config.most_working) = (round_trip, hosts)
             }
             (Input::Leave, _) => self.leave(),
             (Input::Roster(roster), _) => self.adopt(roster),
             (Input::Message(from, message), _) => self.receive(from, message),
-            (Input::Gone(host), _) => self.give_up_on(host),
+            (Input::Gone(host), _) => {
+                self.out.lease.note_gone(host);
+                self.laggards.settle(host);
+                self.give_up_on(host)
+            }
             (Input::Published(bytes), _) => self.finish(Ending::Published(bytes)),
-            (Input::FetchFailed, Role::Fetching(..)) => self.role = Role::Waiting(self.now),
+            (Input::FetchFailed, Role::Fetching(..)) => {
+                (self.last_standings, self.role) = (Vec::new(), Role::Waiting(self.now))
+            }
             (
                 input @ (Input::StoreListed(..) | Input::StoreMarked(..) | Input::Proposed(..)),
                 Role::Leading(leading),
@@ -245,7 +244,7 @@ impl Node {
                 self.finish(Ending::Failed(why.into()));
             }
             // A host whose disk hangs must not keep the one that has the files from leaving.
-            Role::Fetching(source, _) if is_beat && !self.participant.has_hung_disk() => {
+            Role::Fetching(source) if is_beat && !self.participant.has_hung_disk() => {
                 self.out.send(*source, Body::Fetching)
             }
             Role::Waiting(since)
@@ -349,19 +348,22 @@ impl Node {
             (Body::Finished(Ending::Published(bytes)), _) if self.sources_tried.insert(incarnation) => {
                 self.participant.stand_down(&self.config, &mut self.out);
                 self.out.act(Action::Fetch(from, bytes));
-                self.role = Role::Fetching(from, self.followers());
+                (self.last_standings, self.role) = (self.standings(), Role::Fetching(from));
             }
             (Body::Finished(ending), role) => {
                 // A failure counts only if this host's own leader reports it. Hosts in another partition may fail while
                 // these go on.
                 let is_from_leader = matches!(role, Role::Following(leader, _) if *leader == from);
                 self.out.send(from, Body::Goodbye);
-                if matches!(ending, Ending::Reached(_))
-                    || matches!(ending, Ending::Failed(_) | Ending::Refused(_)) && is_from_leader
-                    || matches!(ending, Ending::Left(true) | Ending::Preempted(_))
-                        && is_from_leader
-                        && (self.leaving_since.is_some() || matches!(ending, Ending::Preempted(_)))
-                {
+                let applies = match ending {
+                    Ending::Reached(_) => true,
+                    Ending::Failed(_) | Ending::Refused(_) | Ending::Preempted(_) => is_from_leader,
+                    Ending::Left(has_handed_over) => {
+                        has_handed_over && is_from_leader && self.leaving_since.is_some()
+                    }
+                    Ending::Published(_) => false,
+                };
+                if applies {
                     self.finish(ending);
                 }
             }
@@ -531,33 +533,23 @@ impl Node {
         }
     }
 
-    /// The other hosts that rely on this one to hear of the ending.
-    fn followers(&self) -> Vec<HostId> {
-        match &self.role {
-            Role::Leading(leading) => {
-                leading.0.followers.keys().copied().filter(|&host| host != self.config.me).collect()
-            }
-            Role::Fetching(_, followers) => followers.clone(),
-            _ => Vec::new(),
-        }
-    }
-
     fn finish(&mut self, ending: Ending) {
         match self.role {
             Role::Finished(_) | Role::Exited => return,
-            Role::Fetching(source, _) => self.out.send(source, Body::Goodbye),
+            Role::Fetching(source) => self.out.send(source, Body::Goodbye),
             _ => {}
         }
         let mut shutdown = Shutdown::new(ending.clone(), self.now);
+        self.last_standings = self.standings();
         if !matches!(ending, Ending::Left(_)) {
-            self.followers().into_iter().for_each(|host| shutdown.tell(self.now, host, &mut self.out));
+            let others = self.last_standings.iter().filter(|&&(host, _)| host != self.config.me);
+            others.for_each(|&(host, _)| shutdown.tell(self.now, host, &mut self.out));
         }
         if let Ending::Reached(commit) = &ending {
             self.participant.announce_last_commit(commit, &mut self.out);
         }
         self.out.act(Action::End(ending));
         self.participant.stand_down(&self.config, &mut self.out);
-        self.last_standings = self.standings();
         self.role = Role::Finished(shutdown);
     }
 }

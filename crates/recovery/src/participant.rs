@@ -69,8 +69,6 @@ pub(crate) struct Participant {
     skips_lines: bool,
     /// The time before which it does not ask for a lease again.
     next_lease_request: Duration,
-    /// The round trip to other hosts, as it was measured before work began.
-    pub round_trip: Duration,
     /// How far the workers of this epoch had got when they last said so.
     pub progress: Option<Reading>,
     pub failure_rate: FailureRate,
@@ -249,7 +247,7 @@ impl Participant {
                         || heartbeat.participation == Participation::Invited && !plan.needs(config.me)
                 };
                 let is_usable = |plan: &&Arc<Plan>| {
-                    orders.may_begin
+                    orders.stage >= Stage::Loading
                         && plan.epoch == orders.epoch
                         && is_for_me(plan)
                         && plan.roster <= config.roster.version

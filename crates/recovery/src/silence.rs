@@ -36,7 +36,7 @@ impl SilenceDetector {
 
     /// Sends what is due. Returns the hosts that have not answered their probes.
     pub fn advance(&mut self, Context { now, me, config, out }: &mut Context) -> Vec<HostId> {
-        let (now, patience) = (*now, timeouts::ANSWER * me.stretch() + me.round_trip);
+        let (now, patience) = (*now, timeouts::ANSWER * me.stretch() + out.lease.round_trip);
         if now < self.next_beat || !timeouts::are_many(config.size) {
             return Vec::new();
         }

@@ -139,7 +139,7 @@ impl Session {
             }
         };
         // Once all members have begun, none of them can have worked elsewhere since it listed its disk.
-        epoch.processes().as_ref().ok_or(Holdup::Pending)?;
+        epoch.processes.as_ref().ok_or(Holdup::Pending)?;
         let found = in_store.keys().copied().chain([latest.run]).collect();
         heard.unless_taken_over(take_over::check(&heard.memory, &heard, &found, cx.config), cx)?;
         let unheard = heard.unheard_at_start(cx.config);

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::leader::attendance::Attendance;
 use crate::leader::followers::Followers;
 use crate::leader::slowdown::SlowdownMeter;
-use crate::message::{Activity, Measurements, Work};
+use crate::message::{Activity, Measurements, Stage, Work};
 use crate::parts::{Encoded, Part, Receipt};
 use crate::sickness::slow_hosts::SlowHostDetector;
 use crate::{Action, AuthorityKind, Config, Failure, HostId, Member, Pids, Plan, timeouts};
@@ -27,7 +27,9 @@ pub(crate) struct Epoch {
     pub plan: Arc<Plan>,
     /// The plan, as it is sent to the members.
     encoded_plan: Encoded,
-    pub startup: Startup,
+    pub stage: Stage,
+    /// Its members' processes, once all have begun.
+    pub processes: Option<Arc<Vec<(HostId, Pids)>>>,
     /// Until when the plan, or later the list of processes, is left to relays.
     relayed_until: Option<Duration>,
     pub began: Duration,
@@ -80,16 +82,6 @@ pub(crate) struct Epoch {
     pub balancer: Balancer,
     /// Whether the user has been told that fewer hosts would be quicker.
     pub has_advised: bool,
-}
-
-/// How far an epoch's members have come with beginning it.
-#[derive(PartialEq)]
-pub(crate) enum Startup {
-    /// Some lack much of the plan. A member that began while others had long to wait for theirs would take them for lost.
-    SendingPlan,
-    Loading,
-    /// All have begun, with this list of processes.
-    Running(Arc<Vec<(HostId, Pids)>>),
 }
 
 /// What an epoch's hosts are enough for.
@@ -191,7 +183,8 @@ impl Epoch {
             failure: None,
             encoded_plan: plan.encoded(),
             relayed_until: timeouts::are_many(plan.members.len()).then_some(now + timeouts::RELAY),
-            startup: Startup::SendingPlan,
+            stage: Stage::SendingPlan,
+            processes: None,
             plan: Arc::new(plan),
             requested,
             recording,
@@ -211,10 +204,6 @@ impl Epoch {
         self.quorum != Quorum::Minority
     }
 
-    pub fn processes(&self) -> Option<&Arc<Vec<(HostId, Pids)>>> {
-        if let Startup::Running(processes) = &self.startup { Some(processes) } else { None }
-    }
-
     pub fn has_enough_workers(&self) -> bool {
         self.plan.sharing.most_working.is_some_and(|most| self.plan.working().count() >= most)
     }
@@ -229,14 +218,14 @@ impl Epoch {
             matches!(followers.get(&host).map(|follower| &follower.status.activity),
                 Some(Activity::Listed(.., receipt)) if self.encoded_plan.is_nearly_received(*receipt))
         };
-        if self.startup == Startup::SendingPlan && self.attendance.hosts().all(is_ready) {
-            self.startup = Startup::Loading;
+        if self.stage == Stage::SendingPlan && self.attendance.hosts().all(is_ready) {
+            self.stage = Stage::Loading;
         }
     }
 
     /// The member that has least of the plan, if some have not begun though they have had time.
     pub fn late_beginner(&mut self, followers: &Followers, now: Duration) -> Option<HostId> {
-        if self.processes().is_some() {
+        if self.processes.is_some() {
             return None;
         }
         let waiting =
@@ -294,10 +283,10 @@ impl Epoch {
         let is_sole_leader =
             free.clone().count() == works.len() || config.votes(free) * 2 >= config.host_count();
         self.awaits_leases = now < self.leases_end || !is_sole_leader;
-        if self.processes().is_none() {
+        if self.processes.is_none() {
             let pids = works.iter().map(|(host, work)| Some((*host, work.pids.clone()?)));
             if let Some(processes) = pids.collect() {
-                self.startup = Startup::Running(Arc::new(processes));
+                (self.stage, self.processes) = (Stage::Running, Some(Arc::new(processes)));
                 self.relayed_until = self.relayed_until.and(Some(now + timeouts::RELAY));
             }
             self.start_time = now - self.began;

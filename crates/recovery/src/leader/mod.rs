@@ -242,7 +242,7 @@ impl Leader {
                 || epoch.awaits_leases.then(|| "the leases of the hosts that are absent have run out".into());
             let until = self.authority.holdup();
             // An epoch that is still starting can't tell whether the wait is over.
-            if until.is_some() || epoch.processes().is_some() {
+            if until.is_some() || epoch.processes.is_some() {
                 self.holdup_notice.update(until.or_else(leases).filter(|_| epoch.may_print()), cx);
             }
         }
@@ -305,7 +305,7 @@ impl Leader {
             hosts => (hosts, Some(WorkLimit::Network)),
         };
         self.untold_limit = limit;
-        Sharing::among(most, cx.me.round_trip).expecting(outlook).into()
+        Sharing::among(most, cx.out.lease.round_trip).expecting(outlook).into()
     }
 
     fn start_epoch(&mut self, mut plan: Plan, cx: &mut Context) {

@@ -5,8 +5,7 @@ use std::time::Duration;
 use warpsim_catalog::CommitDelta;
 
 use super::{Leader, Phase};
-use crate::leader::epoch::Startup;
-use crate::message::{Activity, Claim, Heartbeat, Orders, Participation, Stage, Term};
+use crate::message::{Activity, Claim, Heartbeat, Orders, Participation, Term};
 use crate::{AuthorityKind, Config, HostId};
 
 impl Leader {
@@ -37,8 +36,7 @@ impl Leader {
             Phase::ViewChange(view) => Orders { epoch: view.epoch, ..common },
             Phase::Epoch(epoch) => Orders {
                 epoch: epoch.plan.epoch,
-                stage: if epoch.processes().is_some() { Stage::Running } else { Stage::Starting },
-                may_begin: epoch.startup != Startup::SendingPlan,
+                stage: epoch.stage,
                 is_relayed: epoch.is_relayed(now),
                 latest: epoch.standing.latest(),
                 may_print: epoch.standing.latest().is_some()
@@ -84,7 +82,7 @@ impl Leader {
                 }
                 Activity::Working(_, work) => {
                     heartbeat.processes =
-                        epoch.processes().cloned().filter(|_| !work.has_processes && !is_relayed);
+                        epoch.processes.clone().filter(|_| !work.has_processes && !is_relayed);
                     heartbeat.to_record =
                         epoch.recording.as_ref().filter(|it| work.recorded != Some(it.checkpoint)).cloned();
                 }

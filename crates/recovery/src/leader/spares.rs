@@ -56,7 +56,7 @@ impl Epoch {
                 .map(|it| (it.incarnation == incarnation, &it.status.activity))
             {
                 Some((true, Activity::Listed(id, ..)))
-                    if *id == self.plan.epoch && self.processes().is_none() =>
+                    if *id == self.plan.epoch && self.processes.is_none() =>
                 {
                     continue;
                 }

@@ -61,7 +61,7 @@ impl Leader {
                 return Ok(());
             }
         }
-        if epoch.processes().is_some() {
+        if epoch.processes.is_some() {
             if is_review
                 && let Some(sharing) = epoch.consider_migration(&self.followers, &mut self.evictions, cx)
             {

@@ -15,6 +15,7 @@ use crate::plan::History;
 use crate::sickness::eviction::Evictions;
 use crate::{Action, HostId, Member, Origin, Plan, timeouts};
 
+#[derive(Default)]
 pub(crate) struct ViewChange {
     pub epoch: EpochId,
     began: Duration,
@@ -48,17 +49,7 @@ impl ViewChange {
             out.act(Action::ListStore(epoch, None));
         }
         let store = (!config.shared_store).then(Inventory::default);
-        Self {
-            epoch,
-            began: *now,
-            is_move,
-            store,
-            has_complained: false,
-            has_doubted: false,
-            seen: BTreeMap::new(),
-            advanced_at: *now,
-            unlisted: Vec::new(),
-        }
+        Self { epoch, began: *now, is_move, store, advanced_at: *now, ..Self::default() }
     }
 
     /// Returns a plan once no more hosts are worth waiting for, or why the run must end.

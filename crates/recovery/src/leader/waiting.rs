@@ -75,7 +75,7 @@ impl Epoch {
         let for_lease =
             |task, hosts| Wait { step: Step { epoch: self.plan.epoch, after: None, task }, hosts };
         let is_printing = self.awaits_lines();
-        if self.processes().is_none() {
+        if self.processes.is_none() {
             Some(lacking("load the checkpoint and start the workers", &|work, _| work.pids.is_some()))
         } else if let Some(commit) = self.recording.as_ref().filter(|_| self.recording != self.recorded) {
             Some(lacking("record a checkpoint", &|work, _| work.recorded == Some(commit.checkpoint)))
