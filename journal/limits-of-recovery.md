@@ -21,8 +21,8 @@ Dropped machines that the launcher's record names and that answer [are asked](bu
 
 - In the last three rows another rule could survive one more lost disk, by waiting for one more machine. No rule that goes on without a dead machine survives them all, since that machine may hold the only record left.
   Hosts started by hand allow for no old disk once the file drops machines: the removed line is taken as the user's word, and they have no login by which to ask a machine on which nothing runs.
-- If the last commit went to a store, the launcher does not ask dropped machines. They would matter only if the store had been rolled back too.
-- Nor does it ask them in Slurm, from a copy of its folder, or while another launcher lives in that folder.
+- If the last commit went to a store, the launcher does not ask dropped machines. They would matter only if the store had been rolled back too, and such runs often move because their machines are gone.
+- Nor does it ask the nodes of a Slurm job unless it has a `--launch`, or ask from a copy of its folder, or while another launcher lives in that folder.
 - A machine that was first listed after the launcher's disk was saved is in no record. One that the record names could tell of it, and does not.
 
 ## Late lines

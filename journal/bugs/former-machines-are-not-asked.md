@@ -11,6 +11,17 @@ The launcher gathers the latest whole checkpoint, and takes the latest record as
 
 **Cost.** Such a launch logs in to machines that are no longer listed, and waits up to 40 s for those that hang, before any work. It sends them a path and two ids. One more file is synced at a launch's first commit.
 
-**Not mended.** Slurm gives a job no way to nodes outside it, and a run with no `--hosts` has no `--launch` command. After a killed launcher those compute again, up to the launcher's record.
+**Not mended.** Slurm gives a job no way to nodes outside it. After a killed launcher, a job on other nodes with disks of their own computes again, up to the launcher's record.
 
 **The first fix fell short.** It asked nobody if the new launch had a store, though that may be new and empty, as an independent test found. It now goes by the last commit's.
+
+## On one machine, and after one or two are dropped
+
+**How it showed.** Both were known limits. A run with no `--hosts` computed from zero after its launcher was killed. So did a launch that dropped two machines, if the third holder of a file had lost its disk.
+
+**Fix.** The record of machines also has the launch's `--launch`, which a run that has none of its own uses. It is run only from the folder that drew the run's id, so a folder from elsewhere can't bring a command with it, and only its owner may read it.
+The machines are asked whenever any is dropped. Their checkpoint is copied only if those that stay lack it. If the last commit may stay out of reach, as on the nodes of an earlier Slurm job, the run names the machines that have it.
+
+**Tests.** `…resumes_on_that_machine_alone`, `two_machines_that_are_no_longer_listed_…` and `a_copy_of_a_launchers_folder_runs_no_command_…`.
+
+**Cost.** A launch that drops one machine that hangs begins 5 s later.

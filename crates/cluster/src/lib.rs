@@ -30,7 +30,7 @@ pub use host::{Host, StopHandle};
 pub use net::joining::join;
 pub use parent_death::die_with_parent;
 pub use publishing::completion::Completion;
-pub use publishing::drafts::{draft_of, drafted_name, write_atomically, write_once};
+pub use publishing::drafts::{draft_of, drafted_name, write_atomically, write_once, write_privately};
 pub use publishing::names::{PARTIAL, REPORT};
 pub use publishing::outcome::{Outcome, Publisher, RunStatistics};
 pub use publishing::output::{write_output, write_output_after};

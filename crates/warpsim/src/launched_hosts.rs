@@ -16,7 +16,7 @@ use crate::directory;
 use crate::failure::{Failure, While};
 
 const FILE: &str = "launched";
-const MACHINES_SHOWN: usize = 8;
+pub(crate) const MACHINES_SHOWN: usize = 8;
 
 type Lines = BTreeSet<(HostId, String)>;
 

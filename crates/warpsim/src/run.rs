@@ -177,6 +177,9 @@ fn run_in_folder(
         display.warn(&format!("The run starts from zero after all: {failure}"));
     }
     signals.catch_interrupt()?;
+    if exclusive {
+        launch::fetch_last_checkpoint(&out, &settings, &signals);
+    }
     let ending = match fleet {
         Some(fleet) => {
             // Local hosts share the working folder, whatever that is called by the time they start.

@@ -22,7 +22,16 @@ pub fn write_atomically(folder: &Path, name: &str, contents: &[u8]) -> io::Resul
     write_and_place(folder, name, |file| file.write_all(contents), |draft, file| fs::rename(draft, file))
 }
 
-/// The same, unless the file is there already: of several processes that write it at once, the first wins.
+/// The same, for a file that only its owner may read.
+pub fn write_privately(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    let fill = |file: &mut File| {
+        file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
+        file.write_all(contents)
+    };
+    write_and_place(folder, name, fill, |draft, file| fs::rename(draft, file))
+}
+
+/// Like [`write_atomically`], unless the file is there already: of several processes that write it at once, the first wins.
 pub fn write_once(
     folder: &Path,
     name: &str,

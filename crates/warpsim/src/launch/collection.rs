@@ -74,6 +74,14 @@ impl Collection {
         requests
     }
 
+    /// The time of the latest checkpoint that the offers of these hosts make up.
+    pub fn latest_on<'h>(&self, hosts: impl Iterator<Item = &'h HostId>) -> Time {
+        let offers = Vec::from_iter(hosts.filter_map(|host| self.offers.get(host)));
+        let available = offers.iter().flat_map(|offer| &offer.files).copied().collect();
+        let found = Holdings::choose(offers.iter().flat_map(|offer| &offer.commits), &available, Time::MAX);
+        found.map_or(Time::ZERO, |found| found.commit.time())
+    }
+
     /// Whether a host has yet to make its offer, or may yet be asked for a file.
     pub fn awaits(&self, host: HostId) -> bool {
         !self.offers.contains_key(&host) || self.has_target()

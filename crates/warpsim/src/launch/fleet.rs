@@ -63,6 +63,10 @@ impl Fleet {
     pub fn remote(hosts: Hosts, template: &str) -> Result<Self, Failure> {
         let words =
             shlex::split(template).ok_or_else(|| Failure::BadInput(miette!("--launch has an open quote")))?;
+        Self::by_template(hosts, words)
+    }
+
+    pub(super) fn by_template(hosts: Hosts, words: Vec<String>) -> Result<Self, Failure> {
         Self::new(hosts, LaunchMethod::Template(words))
     }
 
@@ -91,9 +95,9 @@ impl Fleet {
         self.program_at((host, self.hosts[host].name.as_str()), is_for_shell)
     }
 
-    /// Whether it has a way to machines that it does not list.
-    pub(super) fn reaches_any_machine(&self) -> bool {
-        matches!(self.method, LaunchMethod::Template(_))
+    /// The words of its `--launch`, which is a way to machines that it does not list too.
+    pub(super) fn template(&self) -> Option<&[String]> {
+        if let LaunchMethod::Template(words) = &self.method { Some(words) } else { None }
     }
 
     /// Like [`Self::program_on`], for a host of this launch or of an earlier one.

@@ -1,5 +1,5 @@
-//! A launch may leave out so many of the run's machines that only those have its last commit, or a file of it. The launcher then
-//! asks them first: it stops the hosts that have outlived the last launcher, and gathers their latest checkpoint.
+//! A start may leave out machines that the run had at its last commit, and only those may have that commit, or a file of it. So it
+//! first asks them: it stops the hosts that have outlived the last launcher, and gathers their latest checkpoint if it would lack that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -7,22 +7,26 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::RunId;
-use warpsim_cluster::{Folder, LOCK, saved_name, say_if_slow};
+use warpsim_cluster::{
+    Folder, LOCK, LauncherId, LaunchersMemory, Settings, last_recorded, saved_name, say_if_slow,
+};
 use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, COPIES, HostId, timeouts};
 use warpsim_store::Lock;
+use warpsim_transport::Hosts;
 
 use super::Fleet;
 use super::collection::Collection;
-use super::gathered::Gathered;
+use super::gathered::{Gathered, link_gathered_checkpoint};
 use super::holdings::Transfer;
 use super::logins::Logins;
 use super::protocol::{HostConfig, Query, encode};
 use crate::failure::Failure;
+use crate::launched_hosts::{LaunchedHosts, MACHINES_SHOWN};
 use crate::preemption::StopSignals;
 use crate::{directory, display};
 
-/// Beside the launcher's records.
+/// Beside the launcher's records. Only its owner may read it, since `--launch` may hold a password.
 pub(super) const FILE: &str = "machines.json";
 
 /// The machines that were listed at the launcher's last commit.
@@ -34,6 +38,18 @@ pub(super) struct FormerMachines {
     had_store: bool,
     /// Each with the number of one of its hosts.
     machines: BTreeMap<String, HostId>,
+    /// The words of its `--launch`. A Slurm job has none.
+    template: Option<Vec<String>>,
+}
+
+/// The start of the run that asks.
+struct Start<'a> {
+    out: &'a Path,
+    settings: &'a Settings,
+    /// The machines on which it launches hosts, and its `--launch`.
+    listed: BTreeSet<&'a str>,
+    template: Option<&'a [String]>,
+    signals: &'a StopSignals,
 }
 
 /// Tells `config` of the latest checkpoint that this machine has, or can get from the run's former machines. Those are left alone
@@ -46,107 +62,158 @@ pub(super) fn find_checkpoint(
     signals: &StopSignals,
 ) -> (Recalled, Option<Lock>) {
     let slow = display::warn_if_disk_is_slow(out);
-    let (former, (lock, is_alone)) = (FormerMachines::read(out, config), lock_as_launcher(out, config));
-    let lacks_machines = former.as_ref().is_none_or(|former| former.unlisted(config).next().is_some());
+    let listed = config.hosts.0.iter().map(|host| host.name.as_str()).collect();
+    let start = Start { out, settings: &config.settings, listed, template: fleet.template(), signals };
+    let (former, (lock, is_alone)) = (FormerMachines::read(&start), start.lock_as_launcher());
+    let lacks_machines = former.as_ref().is_none_or(|former| !former.out_of_sight(&start, false).is_empty());
     let may_lack_folders = floor > Time::ZERO && (has_run_here || lacks_machines);
     let (mut found, mut recalled) = (gathered.inherit(may_lack_folders), Recalled::default());
     let here = found.as_ref().map_or(Time::ZERO, |found| found.commit.time());
-    let may_ask = lacks_machines && is_alone && fleet.reaches_any_machine();
-    let needed = former.filter(|former| may_ask && former.are_needed(out, config, here >= floor));
     drop(slow);
-    if let Some(former) = needed {
-        recalled = former.recall((fleet, config), (gathered, here), signals);
+    if let Some(former) = former.filter(|_| lacks_machines && is_alone) {
+        recalled = former.recall(&start, (gathered, here), floor);
         found = gathered.inherit(may_lack_folders);
     }
     config.gathered = found.map(|found| (found, lacks_machines));
     (recalled, lock)
 }
 
-fn records_in(out: &Path, config: &HostConfig) -> PathBuf {
-    directory::of_launcher(out).join(saved_name(&config.settings.job))
+/// Likewise for a run on this machine alone, if that lacks the checkpoint of a launcher's last commit.
+pub(crate) fn fetch_last_checkpoint(out: &Path, settings: &Settings, signals: &StopSignals) {
+    let slow = display::warn_if_disk_is_slow(out);
+    let start = Start { out, settings, listed: BTreeSet::new(), template: None, signals };
+    let Some(former) = FormerMachines::read(&start) else { return };
+    let floor = last_recorded(&directory::of_launcher(out), &saved_name(&settings.job)).unwrap_or_default();
+    let mut gathered = Gathered::new(out, &settings.job);
+    let here = gathered.inherit(true).map_or(Time::ZERO, |found| found.commit.time());
+    drop(slow);
+    if here < floor {
+        let recalled = former.recall(&start, (&gathered, here), floor);
+        link_gathered_checkpoint(out, &settings.job);
+        let stopped = recalled.stopped.iter().map(String::as_str).collect();
+        _ = LaunchedHosts::open(out, &Hosts(Vec::new()))
+            .and_then(|all| all.close(&stopped, &BTreeSet::new()));
+    }
 }
 
-/// Takes the lock that each launcher of a folder shares while it lives. Returns it with whether no other does.
-fn lock_as_launcher(out: &Path, config: &HostConfig) -> (Option<Lock>, bool) {
-    let take = |exclusive| Lock::try_take(&records_in(out, config).join(LOCK), exclusive);
-    let is_alone = !matches!(take(true), Ok(None));
-    (take(false).ok().flatten(), is_alone)
+impl Start<'_> {
+    fn records(&self) -> PathBuf {
+        directory::of_launcher(self.out).join(saved_name(&self.settings.job))
+    }
+
+    /// Takes the lock that each launcher of a folder shares while it lives. Returns it with whether no other does.
+    fn lock_as_launcher(&self) -> (Option<Lock>, bool) {
+        let take = |exclusive| Lock::try_take(&self.records().join(LOCK), exclusive);
+        let is_alone = !matches!(take(true), Ok(None));
+        (take(false).ok().flatten(), is_alone)
+    }
+
+    /// What the machines of this launcher's run are asked.
+    fn query(&self, launcher: RunId) -> Query {
+        let name = saved_name(&self.settings.job);
+        let run = match LaunchersMemory::read(self.out, &name, drop).memory().run_under(AuthorityKind::Etcd) {
+            Some(run) => (AuthorityKind::Etcd, run),
+            None => (AuthorityKind::Launcher(launcher), launcher),
+        };
+        Query::Recall { out: self.settings.out.clone(), name, run }
+    }
 }
 
 impl FormerMachines {
     /// The text of the [`FILE`] for the hosts that are listed now.
-    pub fn describe(config: &HostConfig) -> Vec<u8> {
+    pub fn describe(fleet: &Fleet, config: &HostConfig) -> Vec<u8> {
         let hosts = config.hosts.0.iter().map(|host| host.name.as_str().to_owned()).zip((0..).map(HostId));
         let machines = hosts.filter(|(_, host)| !config.edits.removed.contains(host)).collect();
         serde_json::to_vec(&Self {
             launcher: config.launch.run,
             had_store: config.settings.store.is_some(),
             machines,
+            template: fleet.template().map(Vec::from),
         })
         .expect("it is plain data")
     }
 
-    fn read(out: &Path, config: &HostConfig) -> Option<Self> {
-        directory::read_json(&records_in(out, config).join(FILE)).ok()
+    fn read(start: &Start) -> Option<Self> {
+        directory::read_json(&start.records().join(FILE)).ok()
     }
 
-    /// Those that this launch does not list.
-    fn unlisted(&self, config: &HostConfig) -> impl Iterator<Item = &String> {
-        let listed = BTreeSet::from_iter(config.hosts.0.iter().map(|host| host.name.as_str()));
-        self.machines.keys().filter(move |machine| !listed.contains(machine.as_str()))
+    /// Those whose disks this start does not see. The hosts' folders on this disk count if it `has_last_checkpoint`, since
+    /// only their records matter then.
+    fn out_of_sight(&self, start: &Start, has_last_checkpoint: bool) -> Vec<&str> {
+        let folders = has_last_checkpoint.then(|| Folder::all(start.out).ok()).flatten().unwrap_or_default();
+        let here = BTreeSet::from_iter(folders.iter().filter_map(|(_, folder)| Folder::last_machine(folder)));
+        let machines = self.machines.keys().map(String::as_str);
+        machines.filter(|&machine| !start.listed.contains(machine) && !here.contains(machine)).collect()
     }
 
-    /// Whether a commit could have had all its copies on disks that this launch does not see. The hosts' folders on this disk
-    /// count if the launcher `has_last_checkpoint`, since only their records matter then.
-    fn are_needed(&self, out: &Path, config: &HostConfig, has_last_checkpoint: bool) -> bool {
-        let folders = Folder::all(out).into_iter().flatten().filter(|_| has_last_checkpoint);
-        let here = BTreeSet::from_iter(folders.filter_map(|(_, folder)| Folder::last_machine(&folder)));
-        self.could_commit(self.unlisted(config).filter(|&machine| !here.contains(machine)).count())
-            && !self.had_store
-            && self.launcher == config.launch.run
-    }
-
-    fn could_commit(&self, machines: usize) -> bool {
+    /// Whether so many of them could have all copies of a file.
+    fn could_have_all_copies(&self, machines: usize) -> bool {
         machines >= self.machines.len().clamp(1, COPIES)
     }
 
-    /// Gathers their latest checkpoint, if that is later than the one that is `here`.
-    fn recall(
-        &self,
-        (fleet, config): (&Fleet, &HostConfig),
-        (gathered, here): (&Gathered, Time),
-        signals: &StopSignals,
-    ) -> Recalled {
-        let run = match config.memory.run_under(AuthorityKind::Etcd) {
-            Some(run) => (AuthorityKind::Etcd, run),
-            None => (
-                AuthorityKind::Launcher(self.launcher.unwrap_or_default()),
-                self.launcher.unwrap_or_default(),
-            ),
-        };
-        let query =
-            Query::Recall { out: config.settings.out.clone(), name: saved_name(&config.settings.job), run };
+    /// Asks them, if any is out of sight. The user is told if the last commit, at `floor`, may stay so.
+    fn recall(&self, start: &Start, (gathered, here): (&Gathered, Time), floor: Time) -> Recalled {
         let _notice =
             say_if_slow("the machines of the run's last commit".into(), |text| display::warn(&text));
-        let mut logins =
-            Logins::open(fleet, self.machines.iter().map(|(name, &host)| (host, &**name)), &query);
-        let (collection, recalled) = self.await_offers(&mut logins, signals);
-        if let Err(why) = self.await_files(&mut logins, collection, (gathered, here), signals) {
-            display::warn(&format!("the former machines' checkpoint was not copied here ({why})"));
+        let mut dropped = self.out_of_sight(start, here >= floor);
+        if dropped.is_empty() || self.had_store {
+            return Recalled::default();
+        }
+        let recalled = self.ask(start, dropped.len(), (gathered, here)).unwrap_or_default();
+        dropped.retain(|&machine| !recalled.answered.contains(machine));
+        if here.max(recalled.whole) < floor && self.could_have_all_copies(dropped.len()) {
+            let more = if dropped.len() > MACHINES_SHOWN { " and others" } else { "" };
+            dropped.truncate(MACHINES_SHOWN);
+            display::warn(&format!(
+                "the commit at {floor} has files on {}{more}, which this run can't reach. If only they have one, that \
+                 work is done again. To keep it, stop and go on with those machines; a --store lets a run go on anywhere",
+                dropped.join(", ")
+            ));
         }
         recalled
     }
 
-    fn await_offers(&self, logins: &mut Logins, signals: &StopSignals) -> (Collection, Recalled) {
+    /// Gathers their latest checkpoint, unless one as late is `here`, or on the machines that are still listed.
+    fn ask(&self, start: &Start, dropped: usize, (gathered, here): (&Gathered, Time)) -> Option<Recalled> {
+        // A folder that has come from elsewhere has no id, so no command that it names is run.
+        let launcher =
+            LauncherId::read(start.out).map(|id| id.run).filter(|&id| Some(id) == self.launcher)?;
+        let template = start.template.or(self.template.as_deref())?;
+        let fleet = Fleet::by_template(Hosts(Vec::new()), template.into()).ok()?;
+        let machines = self.machines.iter().map(|(name, &host)| (host, &**name));
+        let mut logins = Logins::open(&fleet, machines, &start.query(launcher));
+        let (collection, mut recalled) = self.await_offers(&mut logins, dropped, start.signals);
+        let listed = start.listed.iter().filter_map(|&machine| self.machines.get(machine));
+        let at_hand = here.max(collection.latest_on(listed));
+        recalled.whole = collection.latest_on(self.machines.values());
+        if let Err(why) = self.await_files(&mut logins, collection, (gathered, at_hand), start.signals) {
+            display::warn(&format!("the former machines' checkpoint was not copied here ({why})"));
+        }
+        Some(recalled)
+    }
+
+    fn await_offers(
+        &self,
+        logins: &mut Logins,
+        dropped: usize,
+        signals: &StopSignals,
+    ) -> (Collection, Recalled) {
         let (mut collection, mut recalled) = (Collection::default(), Recalled::default());
         let mut awaited = BTreeMap::from_iter(self.machines.iter().map(|(machine, &host)| (host, machine)));
-        let (began, mut unheard) = (Instant::now(), awaited.len());
-        let limit = |unheard| if self.could_commit(unheard) { timeouts::LISTENING } else { timeouts::START };
-        while !awaited.is_empty() && began.elapsed() < limit(unheard) && signals.strongest().is_none() {
+        let limit = |recalled: &Recalled| {
+            let unheard = self.machines.len() - recalled.stopped.len();
+            if self.could_have_all_copies(unheard.min(dropped)) {
+                timeouts::LISTENING
+            } else {
+                timeouts::START
+            }
+        };
+        let began = Instant::now();
+        while !awaited.is_empty() && began.elapsed() < limit(&recalled) && signals.strongest().is_none() {
             if let Some((host, answer)) = logins.poll()
                 && let (Some(machine), Ok(Transfer::Offer(offer))) = (awaited.remove(&host), answer)
             {
-                unheard -= usize::from(offer.recorded > Time::ZERO);
+                recalled.answered.insert(machine.clone());
                 recalled.stopped.extend((offer.recorded > Time::ZERO).then(|| machine.clone()));
                 recalled.floor = recalled.floor.max(offer.recorded);
                 collection.note_offer(host, offer);
@@ -193,6 +260,9 @@ impl FormerMachines {
 pub(super) struct Recalled {
     /// The last commit that any has recorded.
     pub floor: Time,
+    /// The latest checkpoint of which they have every file.
+    whole: Time,
+    answered: BTreeSet<String>,
     /// Those on which no host of the run is left.
     pub stopped: Vec<String>,
 }

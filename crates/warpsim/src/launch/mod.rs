@@ -54,6 +54,7 @@ use std::time::{Duration, Instant};
 use collection::Collection;
 use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
+pub(crate) use former_machines::fetch_last_checkpoint;
 use former_machines::{Recalled, find_checkpoint};
 use gathered::Gathered;
 pub(crate) use gathered::link_gathered_checkpoint;
@@ -166,7 +167,7 @@ pub(crate) fn run(
     let (mut gathered, mut recalled, mut _lock) = (None, Recalled::default(), None);
     if let Some(recorder) = &recorder {
         (config.memory, config.overwrite) = (recorder.remembered.clone(), claim.overwrite.clone());
-        recorder.remember_machines(&config);
+        recorder.remember_machines(&fleet, &config);
         let gathered = gathered.insert(Gathered::new(out, &config.settings.job));
         let has_run_here = recorder.hosts_floor > recorder.synced();
         (recalled, _lock) =

@@ -10,13 +10,14 @@ use std::time::{Duration, Instant};
 use warpsim_catalog::{Commit, CommitDelta};
 use warpsim_cluster::{
     Folder, LauncherId, LaunchersMemory, Settings, last_recorded, note_removal, remembered_in, saved_name,
-    write_atomically,
+    write_privately,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Memory, Note, timeouts};
 use warpsim_runtime::start_thread;
 use warpsim_store::{Error, Store, is_absent, unless_absent};
 
+use super::fleet::Fleet;
 use super::former_machines::{self, FormerMachines};
 use super::protocol::HostConfig;
 use crate::failure::{Failure, While};
@@ -103,7 +104,7 @@ impl Recorder {
             noted.clear();
             roster = new_rosters.try_iter().last().or(roster.take());
             if let Some(text) = &roster {
-                write_atomically(&records, former_machines::FILE, text).map_err(|error| error.to_string())?;
+                write_privately(&records, former_machines::FILE, text).map_err(|error| error.to_string())?;
                 roster = None;
             }
             // If the folder is being removed, the next commit gives it the id again.
@@ -144,8 +145,8 @@ impl Recorder {
         _ = self.notes.send(note);
     }
 
-    pub fn remember_machines(&self, config: &HostConfig) {
-        _ = self.rosters.send(FormerMachines::describe(config));
+    pub fn remember_machines(&self, fleet: &Fleet, config: &HostConfig) {
+        _ = self.rosters.send(FormerMachines::describe(fleet, config));
     }
 
     /// The time of the last commit that is recorded.

@@ -22,7 +22,7 @@ impl Launcher<'_> {
             return;
         }
         self.fleet.hosts = config.hosts.clone();
-        self.recorder.iter().for_each(|recorder| recorder.remember_machines(config));
+        self.recorder.iter().for_each(|recorder| recorder.remember_machines(&self.fleet, config));
         if let Some(Err(failure)) = self.launched.as_mut().map(|launched| launched.add(&config.hosts)) {
             self.display.warn(&failure.to_string());
         }

@@ -1,11 +1,12 @@
 //! A launch that leaves out the machines of the last commit asks them for it.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use crate::launcher::launch_on_own_disks;
 use crate::membership::list;
 use crate::site::{Site, has_root};
-use crate::wiring::Wiring;
+use crate::wiring::{Wiring, shell};
 
 fn launched_on_four_of_seven() -> Site {
     let mut site = Site::new(Wiring::loopback(7));
@@ -68,13 +69,7 @@ fn a_run_whose_former_machines_have_lost_their_files_computes_its_last_commit_ag
         return;
     }
     let mut site = launched_on_four_of_seven();
-    site.kill(0);
-    site.wait_until("the hosts are dead", |site| {
-        let alive = site.alive();
-        let pids = alive.iter().filter_map(|(pid, _)| rustix::process::Pid::from_raw(pid.as_i64()? as i32));
-        pids.for_each(|pid| _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL));
-        alive.is_empty().then_some(())
-    });
+    cut_power_of_launch(&mut site);
     for host in 0..4 {
         fs::remove_dir_all(site.path(&format!("disk-of-{}", site.wiring.address(host)))).unwrap();
     }
@@ -97,11 +92,11 @@ fn a_run_that_was_stopped_on_one_machine_resumes_on_others() {
     site.finish();
 }
 
-/// Expected to fail: without `--hosts` there is no command by which to ask the former machines.
 #[test]
-#[should_panic(expected = "it computes again")]
 fn a_run_whose_launcher_was_killed_resumes_on_that_machine_alone() {
-    assert!(has_root(), "without root, take it that it computes again");
+    if !has_root() {
+        return;
+    }
     let mut site = launched_on_four_of_seven();
     site.kill(0);
     site.skip_lines();
@@ -111,4 +106,53 @@ fn a_run_whose_launcher_was_killed_resumes_on_that_machine_alone() {
         assert!(!site.has_recomputed(), "it computes again");
         site.lines()[earlier..].iter().any(|(_, line)| line["type"] == "resumed").then_some(())
     });
+}
+
+/// Kills the launcher and then its hosts.
+fn cut_power_of_launch(site: &mut Site) {
+    site.kill(0);
+    site.wait_until("the hosts are dead", |site| {
+        let alive = site.alive();
+        let pids = alive.iter().filter_map(|(pid, _)| rustix::process::Pid::from_raw(pid.as_i64()? as i32));
+        pids.for_each(|pid| _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL));
+        alive.is_empty().then_some(())
+    });
+}
+
+#[test]
+fn two_machines_that_are_no_longer_listed_are_asked_for_what_the_third_has_lost() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(5));
+    list(&site, 0..3);
+    launch_on_own_disks(&mut site);
+    site.await_commit();
+    cut_power_of_launch(&mut site);
+    fs::remove_dir_all(site.path(&format!("disk-of-{}", site.wiring.address(2)))).unwrap();
+    list(&site, 2..5);
+    site.survive(3, launch_on_own_disks);
+    assert!(!site.has_recomputed());
+    site.finish();
+}
+
+#[test]
+fn a_copy_of_a_launchers_folder_runs_no_command_from_it_and_names_the_machines_that_have_its_commit() {
+    if !has_root() {
+        return;
+    }
+    let mut site = launched_on_four_of_seven();
+    cut_power_of_launch(&mut site);
+    let (out, original, sign) = (site.disk(0), site.path("original"), site.path("logged-in"));
+    let record = crate::files::files_in(&out).into_iter().find(|file| file.ends_with("machines.json"));
+    assert_eq!(fs::metadata(record.unwrap()).unwrap().mode() & 0o077, 0, "--launch may hold a password");
+    shell(&format!("mv {out:?} {original:?} && cp -a {original:?} {out:?}"));
+    fs::write(site.path("ssh"), format!("touch {sign:?}")).unwrap();
+    site.run(&["--workers", "2"]);
+    site.finish();
+    assert!(!sign.exists());
+    let machines = Vec::from_iter((0..4).map(|host| site.wiring.address(host)));
+    let stderr = site.stderr();
+    let notice = stderr.lines().find(|line| line.contains("which this run can't reach")).unwrap();
+    assert!(machines.iter().all(|machine| notice.contains(machine)), "{notice}");
 }
