@@ -54,6 +54,8 @@ pub enum Status {
     HandingOver,
     /// This host's folder is to remember this of a store or an etcd, and so is its launcher's.
     Remember(Note),
+    /// This host's incarnation and its processor time, for a launcher, since no other host may outlive it.
+    Used(u64, std::time::Duration),
     /// The roster that this host goes by, for a launcher that may have an earlier one.
     Roster(Hosts, Edits),
     /// The files of a run that is over, for a launcher that can't see this host's disk.

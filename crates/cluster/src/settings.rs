@@ -9,7 +9,7 @@ use warpsim_catalog::RunId;
 use warpsim_engine::Scaling;
 use warpsim_engine::worker::Options;
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, Config, HostId, HostsFile, Location, Memory};
+use warpsim_recovery::{AuthorityKind, Config, HostId, HostsFile, Location, Memory, ProcessorTimes};
 use warpsim_runtime::{Job, PausePoint, Simulation, WatchdogLimits};
 use warpsim_transport::{Guest, Hosts, Identity, Secret};
 
@@ -76,6 +76,8 @@ pub struct Place {
     pub edits: Edits,
     /// What that launcher's folder remembers.
     pub launchers_memory: Memory,
+    /// What hosts have told that launcher of their processor time.
+    pub processor_times: ProcessorTimes,
     /// Who this host is, if no file lists it.
     pub guest: Option<Guest>,
 }
@@ -105,6 +107,7 @@ impl Place {
             launch: None,
             edits: Edits::default(),
             launchers_memory: Memory::default(),
+            processor_times: ProcessorTimes::new(),
             guest: None,
         }
     }
@@ -114,7 +117,7 @@ impl Settings {
     /// The protocol's settings for one host, short of what its disk remembers.
     pub(crate) fn config(
         &self,
-        Place { me, cluster, launch, edits, launchers_memory, guest, .. }: &Place,
+        Place { me, cluster, launch, edits, launchers_memory, processor_times, guest, .. }: &Place,
         simulation: &dyn Simulation,
     ) -> Config {
         let hosts = cluster.as_ref().map(|(hosts, _)| hosts);
@@ -163,6 +166,7 @@ impl Settings {
             launchers: run.filter(|_| floor > Time::ZERO).into_iter().collect(),
             copy_of,
             memory: launchers_memory.clone(),
+            processor_times: processor_times.clone(),
         }
     }
 

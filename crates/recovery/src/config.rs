@@ -49,6 +49,9 @@ impl HostsFile {
     }
 }
 
+/// The processor time that each incarnation of each host has used.
+pub type ProcessorTimes = BTreeMap<(HostId, u64), Duration>;
+
 /// One host's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -100,6 +103,8 @@ pub struct Config {
     pub copy_of: Option<RunId>,
     /// What the hosts' folders on its disk remember.
     pub memory: Memory,
+    /// Those that its launcher had been told of when this host started.
+    pub processor_times: ProcessorTimes,
 }
 
 impl Config {

@@ -38,7 +38,7 @@ pub mod timeouts;
 
 pub use announcement::{Announcement, Ending, Move, Pids};
 pub use authority::{AuthorityKind, HostsFile, Mark, Marks, Memory, Note, Proposal, RunState};
-pub use config::{COPIES, Config, Spread};
+pub use config::{COPIES, Config, ProcessorTimes, Spread};
 pub use io::{Action, FormerNames, Input};
 pub use message::{Message, Stored};
 pub use node::Node;

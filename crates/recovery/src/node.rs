@@ -19,7 +19,7 @@ use crate::shutdown::Shutdown;
 use crate::sickness::eviction::Penalty;
 use crate::sickness::reach::Candidate;
 use crate::silence::SilenceDetector;
-use crate::{Action, Config, Ending, HostId, Input, Message, Plan, Roster, timeouts};
+use crate::{Action, Config, Ending, HostId, Input, Message, Plan, ProcessorTimes, Roster, timeouts};
 
 /// One host's part in the protocol.
 pub struct Node {
@@ -44,8 +44,8 @@ pub struct Node {
     leaving_since: Option<Duration>,
     /// The number of the last message from each incarnation of each host.
     last_messages: BTreeMap<(HostId, u64), u64>,
-    /// The processor time that each of those has used, if it has followed this host.
-    used: BTreeMap<(HostId, u64), Duration>,
+    /// The processor time that each of those has used, as far as this host has heard.
+    used: ProcessorTimes,
     /// The first host that was heard of with each [`Config::machine_id`].
     machines: BTreeMap<u64, HostId>,
     /// The incarnations that this host has tried to fetch the files from. Each is tried once, or two hosts
@@ -89,6 +89,7 @@ impl Node {
             .collect();
         let (role, last_messages, sources_tried) = (Role::Waiting(now), BTreeMap::new(), BTreeSet::new());
         Self {
+            used: config.processor_times.clone(),
             machines: config.machine_id.map(|id| (id, config.me)).into_iter().collect(),
             config,
             participant,
@@ -103,7 +104,6 @@ impl Node {
             pauses: Pauses::default(),
             next_heartbeat: now,
             last_messages,
-            used: BTreeMap::new(),
             sources_tried,
             last_standings: Vec::new(),
             out,

@@ -151,6 +151,7 @@ impl Display {
             | Status::EpochOver
             | Status::HandingOver
             | Status::Remember(_)
+            | Status::Used(..)
             | Status::Roster(..) => {}
         }
     }

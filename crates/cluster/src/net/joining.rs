@@ -38,6 +38,7 @@ pub fn join(contact: Hosts, secret: Secret, own: &Settings) -> Result<(Settings,
         launch,
         edits,
         launchers_memory: Default::default(),
+        processor_times: Default::default(),
         guest: Some(guest),
     };
     Ok((Settings { job: job.clone(), out: out.into(), cores: Vec::new(), ..settings }, place))

@@ -270,6 +270,7 @@ impl World {
             launchers: launcher.filter(|it| it.record > Time::ZERO).map(Launcher::run).into_iter().collect(),
             copy_of: self.launcher.copy_of.filter(|_| is_launched),
             memory,
+            processor_times: BTreeMap::new(),
         };
         let node = match disk.published.clone() {
             Some(published) => Node::finished(config, published),

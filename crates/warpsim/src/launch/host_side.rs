@@ -166,6 +166,7 @@ fn serve(
         guest: None,
         launch: Some(config.launch),
         launchers_memory: config.memory,
+        processor_times: config.processor_times,
     };
     let on_start = |stop_handle: StopHandle| {
         grace_period.stop_handle.get_or_init(|| stop_handle.clone());
@@ -287,7 +288,8 @@ fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
         Status::Announcement(Announcement::Notice(_))
         | Status::EpochOver
         | Status::Roster(..)
-        | Status::Remember(_) => true,
+        | Status::Remember(_)
+        | Status::Used(..) => true,
         Status::HandingOver => false,
         _ => status.source != Source::Follower,
     }

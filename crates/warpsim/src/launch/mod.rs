@@ -75,7 +75,7 @@ use warpsim_cluster::{
     Error, Launch, LauncherId, Settings, Status, StatusEvent, admit_start, note_first_launch,
 };
 use warpsim_model::Time;
-use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_recovery::{Announcement, Ending, HostId, ProcessorTimes};
 use warpsim_runtime::{Simulation, Usage};
 use warpsim_transport::Secret;
 
@@ -129,6 +129,8 @@ struct Launcher<'a> {
     leader_failures: LeaderFailures,
     outage: OutageTimer,
     waits: Waits,
+    /// What hosts have said they have used, until it is put in the next host's configuration.
+    processor_times: ProcessorTimes,
     /// When work began, or the run last committed.
     worked_at: Option<Instant>,
     /// Whether hosts of an earlier launcher may be at work.
@@ -258,6 +260,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         build,
         age: Duration::ZERO,
         cpu: Usage::own_cpu(),
+        processor_times: ProcessorTimes::new(),
         only_stop: false,
         overwrite: Default::default(),
         launch: Launch { name, run, copy_of: id.copy_of.filter(|_| !is_local), ..Launch::default() },
@@ -296,6 +299,7 @@ impl<'a> Launcher<'a> {
             leader_failures: LeaderFailures::default(),
             outage: OutageTimer::default(),
             waits: Waits::default(),
+            processor_times: ProcessorTimes::new(),
             worked_at: None,
             is_relaunch: false,
             attaching: None,
@@ -320,6 +324,7 @@ impl<'a> Launcher<'a> {
                 config.gathered = None;
                 self.gathered.iter_mut().for_each(Gathered::note_progress);
             }
+            config.processor_times.extend(std::mem::take(&mut self.processor_times));
             self.ping_links();
             self.release_commit(Duration::ZERO);
             self.follow_hosts_file(config);
@@ -415,6 +420,10 @@ impl<'a> Launcher<'a> {
                     status: Status::Remember(note),
                     ..
                 })) => self.recorder.iter().for_each(|recorder| recorder.remember(note)),
+                ProcessEvent::Message(HostMessage::Status(StatusEvent {
+                    status: Status::Used(incarnation, used),
+                    ..
+                })) => _ = self.processor_times.insert((host, incarnation), used),
                 ProcessEvent::Message(HostMessage::Status(status)) => {
                     // Hosts that remember another folder would only wait for it.
                     if let Status::Announcement(Announcement::Started { last_commit, .. }) = status.status

@@ -15,7 +15,7 @@ use serde_bytes::ByteBuf;
 use warpsim_catalog::RunId;
 use warpsim_cluster::{Edits, Error, Launch, Settings, StatusEvent};
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, Ending, Memory};
+use warpsim_recovery::{AuthorityKind, Ending, Memory, ProcessorTimes};
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
@@ -58,6 +58,8 @@ pub(super) struct HostConfig {
     pub age: Duration,
     /// The processor time that the launcher has used before starting any host, as in loading the scenario.
     pub cpu: Duration,
+    /// What its hosts have said of theirs.
+    pub processor_times: ProcessorTimes,
     /// What the launcher knows of the run's past.
     pub launch: Launch,
     pub memory: Memory,

@@ -25,9 +25,7 @@ fn cpu_s_counts_the_launcher_and_its_hosts_once() {
     check_cpu_s(|_| ["--hosts", "3"].map(String::from).into(), |site| site.kill_worker(0));
 }
 
-/// Expected to fail: what a host has used is known only to itself and to other hosts.
 #[test]
-#[should_panic(expected = "used - LEFT_OUT < counted")]
 fn cpu_s_counts_a_leader_that_was_killed_though_no_other_host_outlives_it() {
     let hosts = |site: &Site| {
         site.list_hosts(1);
