@@ -127,9 +127,7 @@ impl Stores {
     /// The checkpoint that a launcher has gathered in the folder, if it has finished doing so.
     pub fn gathered(out: &Path, job: &Job) -> Result<Option<Self>, Failure> {
         let folder = own::inside(out, directory::gathered("".as_ref(), job));
-        let Some(folder) =
-            folder.ok().filter(|it| Store::last_recorded(it).is_ok_and(|time| time > Time::ZERO))
-        else {
+        let Some(folder) = folder.ok().filter(|it| Store::has_record(it)) else {
             return Ok(None);
         };
         let stores = vec![Store::existing(&folder).while_(OPENING)?];

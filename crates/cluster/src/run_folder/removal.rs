@@ -44,7 +44,7 @@ pub fn note_unmarked_removal(out: &Path, job: &str, launchers_secret: PathBuf) -
         is_absent(&opened)
             && is_absent(&opened.with_file_name(INODE))
             && Store::lacks_a_part(&store)
-            && Store::last_recorded(&store).is_ok_and(|last| last > Time::ZERO)
+            && Store::has_record(&store)
     };
     if hosts.chain([launchers_secret]).any(is_remade) { note_removal(out) } else { Ok(()) }
 }

@@ -156,10 +156,7 @@ async fn record(
     }
     let write = async |store: &Store| match context.settings.keeps_checkpoints {
         // The disk then has only spares, which may go.
-        true if context.shared.is_some() && !store.is_shared() => {
-            store.keep(epoch).await?;
-            store.record(commit).await
-        }
+        true if context.shared.is_some() && !store.is_shared() => store.keep_and_record(commit).await,
         true => store.record_as_kept(commit).await,
         false => store.record(commit).await,
     };

@@ -31,10 +31,15 @@ impl Store {
         self.read_note(&name::HOLDINGS.into(), checkpoint).await
     }
 
-    /// Records a commit whose checkpoint is never pruned, and then notes for good which of its files and pieces are here.
-    pub async fn record_as_kept(&self, commit: &Commit) -> Result<(), Error> {
+    /// Records a commit whose checkpoint is never pruned.
+    pub async fn keep_and_record(&self, commit: &Commit) -> Result<(), Error> {
         self.keep(commit.checkpoint.epoch).await?;
-        self.record(commit).await?;
+        self.record(commit).await
+    }
+
+    /// The same, and then notes for good which of its files and pieces are here.
+    pub async fn record_as_kept(&self, commit: &Commit) -> Result<(), Error> {
+        self.keep_and_record(commit).await?;
         // Only `verify` reads it, so the commit does not depend on it.
         if let (Ok(files), Ok(pieces)) = (self.checkpoint_files().await, self.pieces().await) {
             _ = self.write(&name::of_kept(commit.checkpoint), note_of(commit, &files, &pieces)).await;

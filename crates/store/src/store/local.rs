@@ -40,6 +40,11 @@ impl Store {
         crate::unless_absent(fs::File::open(claims))?.map_or(Ok(()), |claims| claims.sync_all())
     }
 
+    /// Whether a folder is seen to have the record of a commit.
+    pub fn has_record(folder: &std::path::Path) -> bool {
+        Self::last_recorded(folder).is_ok_and(|time| time > Time::ZERO)
+    }
+
     /// The latest time that a commit record in this folder is named for, even one that is damaged.
     pub fn last_recorded(folder: &std::path::Path) -> io::Result<Time> {
         Ok(Self::recorded_times(folder)?.pop_last().unwrap_or_default())

@@ -112,7 +112,7 @@ impl Intake {
 /// Gives a run on this machine alone what a launcher has gathered here. If that fails, it is only computed again.
 pub(crate) fn link_gathered_checkpoint(out: &Path, job: &Job) {
     let folder = directory::gathered(out, job);
-    if Store::last_recorded(&folder).is_ok_and(|time| time > Time::ZERO)
+    if Store::has_record(&folder)
         && own::require(&folder, 1).is_ok()
         && let Ok(host) = Folder::make(out, HostId(0))
     {
