@@ -12,3 +12,15 @@
 | Some hosts had pruned the checkpoint | Each offered one, and the launcher kept to the first offer | Hosts offer all, and the launcher takes one that is whole | `launch::collection::tests` |
 
 **Cost.** Where hosts share DIR and the machines change, new hosts fetch files through their logins that they could have read there.
+
+## Three more ways
+
+An independent test of the launcher found these. In each the run computed from zero.
+
+| how it showed | cause | fix | test in `former_machines.rs` |
+| --- | --- | --- | --- |
+| A byte of a gathered file was damaged, and the former machines had sound copies | The launcher went by the listing | It reads the files before it decides whom to ask, and names any that is damaged | `a_damaged_file_that_a_launcher_has_gathered_…` |
+| Every third machine of the new hosts file was down | Each file went to three fixed hosts | Hosts begin only once every file is on one of them. After 2 s of quiet the launcher deals out what is left (`launch/leftovers.rs`) | `a_gathered_checkpoint_reaches_the_hosts_…` |
+| The former machines were booting, and refused the login | A failed login was final | It is tried every 2 s while the last commit's checkpoint is lacking | `former_machines_that_refuse_the_first_logins_…` |
+
+**Cost.** A start that drops machines reads the checkpoint once more. One whose checkpoint went with its machines now waits 40 s before it computes, even if their logins fail at once.

@@ -44,6 +44,7 @@ pub(crate) struct StopSignals {
     received: [Arc<AtomicBool>; 2],
     /// How many times Ctrl-C has been pressed.
     interrupts: Arc<AtomicU32>,
+    catches_interrupts: Arc<AtomicBool>,
     /// Whether the `preempted` line has been printed.
     is_answered: Arc<AtomicBool>,
     /// Whether a host that was started by hand has had a SIGTERM.
@@ -75,6 +76,9 @@ impl StopSignals {
     /// From now on Ctrl-C asks for a checkpoint, as SIGTERM does. A second one makes the stop
     /// [urgent](Self::is_urgent), and a third ends the process.
     pub fn catch_interrupt(&self) -> Result<(), Failure> {
+        if self.catches_interrupts.swap(true, Relaxed) {
+            return Ok(());
+        }
         let signals = self.clone();
         crate::outlet::heed(move || {
             signals

@@ -168,6 +168,7 @@ fn run_in_folder(
     let settings = Settings { cores, ..common.settings(&scenario, &full_path.to_string_lossy())? };
     let (here, hosts) = (claim.localise(settings.clone()), fleet.as_ref().map_or(1, Fleet::count_hosts));
     if fleet.as_ref().is_none_or(Fleet::is_local) {
+        launch::fetch_last_checkpoint(&out, &settings, &signals)?;
         launch::link_gathered_checkpoint(&here.out, &here.job);
     }
     if parent.as_ref().map_or(Ok(false), |parent| parent.is_needed(&here, hosts))?
@@ -177,9 +178,6 @@ fn run_in_folder(
         display.warn(&format!("The run starts from zero after all: {failure}"));
     }
     signals.catch_interrupt()?;
-    if exclusive {
-        launch::fetch_last_checkpoint(&out, &settings, &signals);
-    }
     let ending = match fleet {
         Some(fleet) => {
             // Local hosts share the working folder, whatever that is called by the time they start.

@@ -50,8 +50,8 @@ pub(super) fn given_files(folder: &Path, checkpoint: CheckpointId) -> BTreeSet<F
     read().unwrap_or_default()
 }
 
-/// Fetches this host's share of what the launcher has gathered, one file at a time. Returns the other lines that have come meanwhile,
-/// unless the login has ended. A file that can't be read is only computed again.
+/// Fetches this host's share of what the launcher has gathered, and then any [leftovers](super::leftovers), one file at a time. Returns the
+/// other lines that have come meanwhile, unless the login has ended. A file that can't be read is only computed again.
 pub(super) fn fetch(
     (gathered, lacks_machines): &(Holdings, bool),
     (me, hosts): (HostId, usize),
@@ -72,22 +72,30 @@ pub(super) fn fetch(
             .collect(),
     };
     let (mut lines, mut others) = (io::stdin().lock().lines().map_while(Result::ok), String::new());
-    let here = Offer::of(std::slice::from_ref(disk), gathered.commit.time());
-    for &id in share.difference(&here.files) {
-        launchers.broadcast(&HostMessage::Transfer(Transfer::Want(vec![id])));
-        let bytes = loop {
-            let line = lines.next()?;
-            if let Some(Update::Transfer(Transfer::File(_, bytes))) = protocol::decode(&line) {
-                break bytes;
+    let mut here = &Offer::of(std::slice::from_ref(disk), gathered.commit.time()).files & &gathered.files;
+    let mut wanted = Vec::from_iter(&share - &here);
+    let ask = |wanted: &mut Vec<FileId>, here: &BTreeSet<FileId>| {
+        let has = || Transfer::Has(here.iter().copied().collect());
+        launchers
+            .broadcast(&HostMessage::Transfer(wanted.pop().map_or_else(has, |id| Transfer::Want(vec![id]))))
+    };
+    ask(&mut wanted, &here);
+    loop {
+        let line = lines.next()?;
+        match protocol::decode(&line) {
+            Some(Update::Transfer(Transfer::File(id, bytes))) => {
+                let file = bytes.and_then(|bytes| DataFile::check(id, bytes.into_vec().into()).ok());
+                here.extend(file.and_then(|file| disk.put(&file).ok()).map(|()| id));
             }
-            others.extend([&line, "\n"]);
-            if line == protocol::STOP_REQUEST.trim_end() {
-                return Some(others);
+            Some(Update::Transfer(Transfer::Deal(files))) if files.is_empty() => break,
+            Some(Update::Transfer(Transfer::Deal(files))) => wanted = files,
+            _ if line == protocol::STOP_REQUEST.trim_end() => return Some(others + protocol::STOP_REQUEST),
+            _ => {
+                others.extend([&line, "\n"]);
+                continue;
             }
-        };
-        _ = bytes
-            .and_then(|bytes| DataFile::check(id, bytes.into_vec().into()).ok())
-            .map(|file| disk.put(&file));
+        }
+        ask(&mut wanted, &here);
     }
     _ = disk.record(&gathered.commit);
     Some(others)

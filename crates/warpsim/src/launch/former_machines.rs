@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::RunId;
@@ -17,7 +17,7 @@ use warpsim_transport::Hosts;
 
 use super::Fleet;
 use super::collection::Collection;
-use super::gathered::{Gathered, link_gathered_checkpoint};
+use super::gathered::Gathered;
 use super::holdings::Transfer;
 use super::logins::Logins;
 use super::protocol::{HostConfig, Query, encode};
@@ -28,6 +28,7 @@ use crate::{directory, display};
 
 /// Beside the launcher's records. Only its owner may read it, since `--launch` may hold a password.
 pub(super) const FILE: &str = "machines.json";
+const LOGIN_PAUSE: Duration = Duration::from_secs(2);
 
 /// The machines that were listed at the launcher's last commit.
 #[derive(Serialize, Deserialize)]
@@ -68,10 +69,9 @@ pub(super) fn find_checkpoint(
     let lacks_machines = former.as_ref().is_none_or(|former| !former.out_of_sight(&start, false).is_empty());
     let may_lack_folders = floor > Time::ZERO && (has_run_here || lacks_machines);
     let (mut found, mut recalled) = (gathered.inherit(may_lack_folders), Recalled::default());
-    let here = found.as_ref().map_or(Time::ZERO, |found| found.commit.time());
     drop(slow);
     if let Some(former) = former.filter(|_| lacks_machines && is_alone) {
-        recalled = former.recall(&start, (gathered, here), floor);
+        recalled = former.recall(&start, (gathered, gathered.sound_time(found.as_ref())), floor);
         found = gathered.inherit(may_lack_folders);
     }
     config.gathered = found.map(|found| (found, lacks_machines));
@@ -79,21 +79,27 @@ pub(super) fn find_checkpoint(
 }
 
 /// Likewise for a run on this machine alone, if that lacks the checkpoint of a launcher's last commit.
-pub(crate) fn fetch_last_checkpoint(out: &Path, settings: &Settings, signals: &StopSignals) {
+pub(crate) fn fetch_last_checkpoint(
+    out: &Path,
+    settings: &Settings,
+    signals: &StopSignals,
+) -> Result<(), Failure> {
     let slow = display::warn_if_disk_is_slow(out);
     let start = Start { out, settings, listed: BTreeSet::new(), template: None, signals };
-    let Some(former) = FormerMachines::read(&start) else { return };
-    let floor = last_recorded(&directory::of_launcher(out), &saved_name(&settings.job)).unwrap_or_default();
+    let Some(former) = FormerMachines::read(&start) else { return Ok(()) };
+    let floor = last_recorded(&directory::of_launcher(out), &saved_name(&settings.job))?;
     let mut gathered = Gathered::new(out, &settings.job);
-    let here = gathered.inherit(true).map_or(Time::ZERO, |found| found.commit.time());
+    let found = gathered.inherit(true);
     drop(slow);
+    let here = gathered.sound_time(found.as_ref());
     if here < floor {
+        signals.catch_interrupt()?;
         let recalled = former.recall(&start, (&gathered, here), floor);
-        link_gathered_checkpoint(out, &settings.job);
         let stopped = recalled.stopped.iter().map(String::as_str).collect();
         _ = LaunchedHosts::open(out, &Hosts(Vec::new()))
             .and_then(|all| all.close(&stopped, &BTreeSet::new()));
     }
+    Ok(())
 }
 
 impl Start<'_> {
@@ -159,7 +165,7 @@ impl FormerMachines {
         if dropped.is_empty() || self.had_store {
             return Recalled::default();
         }
-        let recalled = self.ask(start, dropped.len(), (gathered, here)).unwrap_or_default();
+        let recalled = self.ask(start, dropped.len(), (gathered, here), floor).unwrap_or_default();
         dropped.retain(|&machine| !recalled.answered.contains(machine));
         if here.max(recalled.whole) < floor && self.could_have_all_copies(dropped.len()) {
             let more = if dropped.len() > MACHINES_SHOWN { " and others" } else { "" };
@@ -174,7 +180,13 @@ impl FormerMachines {
     }
 
     /// Gathers their latest checkpoint, unless one as late is `here`, or on the machines that are still listed.
-    fn ask(&self, start: &Start, dropped: usize, (gathered, here): (&Gathered, Time)) -> Option<Recalled> {
+    fn ask(
+        &self,
+        start: &Start,
+        dropped: usize,
+        (gathered, here): (&Gathered, Time),
+        floor: Time,
+    ) -> Option<Recalled> {
         // A folder that has come from elsewhere has no id, so no command that it names is run.
         let launcher =
             LauncherId::read(start.out).map(|id| id.run).filter(|&id| Some(id) == self.launcher)?;
@@ -182,7 +194,8 @@ impl FormerMachines {
         let fleet = Fleet::by_template(Hosts(Vec::new()), template.into()).ok()?;
         let machines = self.machines.iter().map(|(name, &host)| (host, &**name));
         let mut logins = Logins::open(&fleet, machines, &start.query(launcher));
-        let (collection, mut recalled) = self.await_offers(&mut logins, dropped, start.signals);
+        let lacked = if here < floor { floor } else { Time::ZERO };
+        let (collection, mut recalled) = self.await_offers(&mut logins, dropped, lacked, start.signals);
         let listed = start.listed.iter().filter_map(|&machine| self.machines.get(machine));
         let at_hand = here.max(collection.latest_on(listed));
         recalled.whole = collection.latest_on(self.machines.values());
@@ -192,10 +205,12 @@ impl FormerMachines {
         Some(recalled)
     }
 
+    /// A machine may be booting, so logins that fail are tried again until the offers make up the checkpoint that is `lacked`.
     fn await_offers(
         &self,
         logins: &mut Logins,
         dropped: usize,
+        lacked: Time,
         signals: &StopSignals,
     ) -> (Collection, Recalled) {
         let (mut collection, mut recalled) = (Collection::default(), Recalled::default());
@@ -208,15 +223,29 @@ impl FormerMachines {
                 timeouts::START
             }
         };
-        let began = Instant::now();
-        while !awaited.is_empty() && began.elapsed() < limit(&recalled) && signals.strongest().is_none() {
-            if let Some((host, answer)) = logins.poll()
-                && let (Some(machine), Ok(Transfer::Offer(offer))) = (awaited.remove(&host), answer)
-            {
+        let (began, mut failed, mut next_try) = (Instant::now(), BTreeMap::<_, &String>::new(), LOGIN_PAUSE);
+        let mut is_lacking = lacked > Time::ZERO;
+        while (!awaited.is_empty() || is_lacking && !failed.is_empty())
+            && began.elapsed() < limit(&recalled)
+            && signals.strongest().is_none()
+        {
+            if is_lacking && began.elapsed() >= next_try {
+                next_try = began.elapsed() + LOGIN_PAUSE;
+                failed.iter().for_each(|(&host, machine)| logins.add(host, machine));
+                awaited.append(&mut failed);
+            }
+            let Some((host, answer)) = logins.poll() else { continue };
+            let Some(machine) = awaited.remove(&host) else { continue };
+            if let Ok(Transfer::Offer(offer)) = answer {
                 recalled.answered.insert(machine.clone());
                 recalled.stopped.extend((offer.recorded > Time::ZERO).then(|| machine.clone()));
                 recalled.floor = recalled.floor.max(offer.recorded);
                 collection.note_offer(host, offer);
+            } else {
+                failed.insert(host, machine);
+            }
+            if awaited.is_empty() {
+                is_lacking = collection.latest_on(self.machines.values()) < lacked;
             }
         }
         (collection, recalled)

@@ -12,9 +12,9 @@ use warpsim_store::{DataFile, FileId, Store, own};
 
 use super::collection::Collection;
 use super::holdings::{Holdings, Transfer};
-use crate::directory;
 use crate::failure::{Failure, While};
 use crate::records::Stores;
+use crate::{directory, display};
 
 pub(super) struct Gathered {
     out: PathBuf,
@@ -58,6 +58,14 @@ impl Gathered {
         Some(found)
     }
 
+    /// The time of what was [inherited](Self::inherit), if all its files can be read. Any other is named.
+    pub fn sound_time(&self, found: Option<&Holdings>) -> Time {
+        let Some((found, place)) = found.zip(self.place.as_ref()) else { return Time::ZERO };
+        let errors = found.files.iter().filter_map(|&id| place.get(id).err());
+        let named = errors.inspect(|error| display::warn(&format!("{error}; another copy is looked for")));
+        if named.count() == 0 { found.commit.time() } else { Time::ZERO }
+    }
+
     /// A file of what was [inherited](Self::inherit).
     pub fn read(&self, id: FileId) -> Transfer {
         Transfer::of_file(id, self.place.as_slice())
@@ -90,7 +98,7 @@ impl Intake {
     pub fn take(&self, host: HostId, transfer: Transfer, collection: &mut Collection) -> Result<(), Failure> {
         match transfer {
             Transfer::Offer(offer) => collection.note_offer(host, offer),
-            Transfer::Want(_) => {}
+            Transfer::Want(_) | Transfer::Has(_) | Transfer::Deal(_) => {}
             Transfer::File(id, bytes) => {
                 match bytes.and_then(|bytes| DataFile::check(id, bytes.into_vec().into()).ok()) {
                     Some(file) => {

@@ -23,9 +23,24 @@ impl Launcher<'_> {
         match (transfer, &self.gathered) {
             (Transfer::Offer(offer), _) => self.collection.note_offer(host, offer),
             (Transfer::Want(ids), Some(gathered)) => {
-                ids.into_iter().for_each(|id| self.send_transfer(host, gathered.read(id)))
+                for id in ids {
+                    let file = gathered.read(id);
+                    self.leftovers.note_request(
+                        id,
+                        matches!(file, Transfer::File(_, Some(_))),
+                        Instant::now(),
+                    );
+                    self.send_transfer(host, file);
+                }
             }
+            (Transfer::Has(ids), _) => self.leftovers.note_waiting(host, &ids, Instant::now()),
             _ => {}
+        }
+    }
+
+    pub(super) fn deal_leftovers(&mut self) {
+        for (host, files) in self.leftovers.deal(Instant::now()) {
+            self.send_transfer(host, Transfer::Deal(files));
         }
     }
 

@@ -18,6 +18,9 @@ pub(super) enum Transfer {
     Want(Vec<FileId>),
     /// With its bytes, unless it can't be read.
     File(FileId, Option<ByteBuf>),
+    /// A host that is starting has these, and waits to be [dealt](super::leftovers) more or none.
+    Has(Vec<FileId>),
+    Deal(Vec<FileId>),
 }
 
 impl Transfer {

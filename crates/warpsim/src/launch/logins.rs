@@ -44,8 +44,13 @@ impl<'f> Logins<'f> {
         // Answers may be files, which must not pile up in memory.
         let ((sender, lines), (open, ended, failures)) = (mpsc::sync_channel(0), Default::default());
         let mut logins = Self { fleet, query: encode(query).into(), open, ended, failures, sender, lines };
-        hosts.for_each(|(host, machine)| logins.log_in(host, machine.into(), true, "no answer came".into()));
+        hosts.for_each(|(host, machine)| logins.add(host, machine));
         logins
+    }
+
+    pub fn add(&mut self, host: HostId, machine: &str) {
+        self.ended.retain_mut(|process| process.exit_status().is_none());
+        self.log_in(host, machine.into(), true, "no answer came".into())
     }
 
     fn log_in(&mut self, host: HostId, machine: String, is_for_shell: bool, why: String) {

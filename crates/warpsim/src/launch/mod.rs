@@ -6,7 +6,7 @@
 //!
 //! | job | modules |
 //! | --- | --- |
-//! | keeping hosts running | `fleet`, `hosts_file`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
+//! | keeping hosts running | `fleet`, `hosts_file`, `leftovers`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
 //! | showing their lines | `lines`, `recorder`, `link_lag`, `waits` |
 //! | ending the run | `endings`, `download`, `gathering`, `collection`, `gathered`, `signals`, `shutdown` |
 //! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period`, `checkpoint_transfer` |
@@ -27,6 +27,7 @@ mod grace_period;
 mod holdings;
 mod host_side;
 mod hosts_file;
+mod leftovers;
 mod lines;
 mod link_lag;
 mod logins;
@@ -60,6 +61,7 @@ use gathered::Gathered;
 pub(crate) use gathered::link_gathered_checkpoint;
 pub(crate) use host_side::run_host;
 use hosts_file::HostsFile;
+use leftovers::Leftovers;
 pub(crate) use logins::BUILD_COMMAND;
 use outage::OutageTimer;
 pub(crate) use process::Process;
@@ -123,6 +125,7 @@ struct Launcher<'a> {
     /// There is none for hosts that share the launcher's machine.
     gathered: Option<Gathered>,
     collection: Collection,
+    leftovers: Leftovers,
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
     starts: Vec<(HostId, Announcement)>,
@@ -187,6 +190,7 @@ pub(crate) fn run(
         gathered,
         floor,
         first_floor: floor,
+        leftovers: Leftovers::of(config.gathered.iter().flat_map(|(found, _)| found.files.iter().copied())),
         until,
         can_be_overtaken: config.settings.can_be_overtaken(),
         has_caught_up: found.is_none(),
@@ -294,6 +298,7 @@ impl<'a> Launcher<'a> {
             partial_result: Parts::default(),
             gathered: None,
             collection: Collection::default(),
+            leftovers: Leftovers::default(),
             preemption: Preemption::new(signals),
             starts: Vec::new(),
             leader_failures: LeaderFailures::default(),
@@ -322,10 +327,12 @@ impl<'a> Launcher<'a> {
             config.launch.has_committed = self.last_commit.is_some();
             if self.last_commit.is_some() {
                 config.gathered = None;
+                self.leftovers.note_commit();
                 self.gathered.iter_mut().for_each(Gathered::note_progress);
             }
             config.processor_times.extend(std::mem::take(&mut self.processor_times));
             self.ping_links();
+            self.deal_leftovers();
             self.release_commit(Duration::ZERO);
             self.follow_hosts_file(config);
             self.restart_hosts(config);
@@ -446,8 +453,8 @@ impl<'a> Launcher<'a> {
                     // It need not stay for the sake of its files.
                     self.supervisors[host.index()].request_stop();
                 }
-                ProcessEvent::Message(_) | ProcessEvent::Backpressure { .. } | ProcessEvent::OutputClosed => {
-                }
+                ProcessEvent::OutputClosed => self.leftovers.note_ended(host),
+                ProcessEvent::Message(_) | ProcessEvent::Backpressure { .. } => {}
             }
         }
         Ok(None)

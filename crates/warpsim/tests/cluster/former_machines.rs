@@ -156,3 +156,83 @@ fn a_copy_of_a_launchers_folder_runs_no_command_from_it_and_names_the_machines_t
     let notice = stderr.lines().find(|line| line.contains("which this run can't reach")).unwrap();
     assert!(machines.iter().all(|machine| notice.contains(machine)), "{notice}");
 }
+
+/// Has the logins to these machines fail while the shell's `condition` holds.
+fn refuse_logins(site: &Site, machines: &[usize], condition: &str) {
+    let names = Vec::from_iter(machines.iter().map(|&machine| site.wiring.address(machine))).join("|");
+    let login = fs::read_to_string(site.path("ssh")).unwrap();
+    fs::write(site.path("ssh"), format!("case $1 in {names}) {condition} && exit 255;; esac; {login}"))
+        .unwrap();
+}
+
+#[test]
+fn former_machines_that_refuse_the_first_logins_are_asked_again() {
+    if !has_root() {
+        return;
+    }
+    let mut site = launched_on_four_of_seven();
+    cut_power_of_launch(&mut site);
+    let tries = site.path("tries-");
+    refuse_logins(&site, &[0, 1, 2, 3], &format!("echo >>{tries:?}$1; [ $(wc -l <{tries:?}$1) -le 2 ]"));
+    list(&site, 4..7);
+    site.survive(3, launch_on_own_disks);
+    assert!(!site.has_recomputed());
+    site.finish();
+}
+
+/// A run on the first three machines, whose checkpoint is now in the launcher's folder.
+fn gathered_from_three_of(machines: usize) -> Site {
+    let mut site = Site::new(Wiring::loopback(machines));
+    list(&site, 0..3);
+    site.flags = "--until 20us".into();
+    launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(0));
+    site.flags.clear();
+    site
+}
+
+#[test]
+fn a_damaged_file_that_a_launcher_has_gathered_is_named_and_fetched_again() {
+    if !has_root() {
+        return;
+    }
+    let starts: [(usize, fn(&mut Site)); 2] =
+        [(3, launch_on_own_disks), (1, |site| site.run(&["--workers", "2"]))];
+    for (hosts, start) in starts {
+        let mut site = gathered_from_three_of(6);
+        let files = crate::files::files_in(&site.disk(0));
+        let file = files.iter().find(|it| it.with_file_name("").ends_with("gathered/checkpoints")).unwrap();
+        let mut bytes = fs::read(file).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(file, bytes).unwrap();
+        list(&site, 3..6);
+        site.survive(hosts, start);
+        assert!(!site.has_recomputed() && site.stderr().contains("is damaged"));
+        site.finish();
+    }
+}
+
+#[test]
+fn a_gathered_checkpoint_reaches_the_hosts_though_every_third_one_is_down() {
+    if !has_root() {
+        return;
+    }
+    let mut site = gathered_from_three_of(12);
+    refuse_logins(&site, &[5, 8, 11], "true");
+    list(&site, 3..12);
+    site.skip_lines();
+    launch_on_own_disks(&mut site);
+    // No line names the time while so many are unheard.
+    let leader = site.await_line("started", |_| true)["leader"].as_u64().unwrap() as usize;
+    let log = site.path(&format!("disk-of-{}/hosts/{leader}/log", site.wiring.address(3 + leader)));
+    let start = site.wait_until("the epoch is logged", |_| {
+        fs::read_to_string(&log)
+            .ok()?
+            .lines()
+            .find(|line| line.contains("starting an epoch"))
+            .map(String::from)
+    });
+    let from = start.split_whitespace().find_map(|word| word.strip_prefix("from=")).unwrap();
+    assert_eq!(from.parse::<warpsim_model::Time>().unwrap().0, site.committed());
+}
