@@ -14,3 +14,6 @@
 
 **It also caused a bug.** The folder went on naming a store that a run on the launcher's machine had taken over from, as an independent test found. The launcher now allows for the commits that `DIR/hosts` remembers.
 Test: `stops::a_launcher_forgets_a_store_…`.
+
+**And it left out `DIR/hosts`.** A launch on other machines, from the folder of a host that had been started by hand, resumed from that folder and never heard of that host's peers. An independent test saw commits go back.
+The launcher now passes on all that those folders remember, but for runs that its own last commit has ended. Test: `former_machines::a_launch_from_the_folder_of_a_host_…`.

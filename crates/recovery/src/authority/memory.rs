@@ -75,9 +75,13 @@ impl Memory {
         *self = Self::of_all([&*self, other]);
     }
 
-    /// Forgets the runs which another folder knows to have been taken over from.
-    pub fn note_commits_of(&mut self, other: &Self) {
-        self.merge(&Self { committed: other.committed, runs: Vec::new() });
+    /// What a launcher's hosts are told: this, and what the hosts' `folders` on its disk remember of runs that it has not taken over
+    /// from by its `last_commit`. Those folders will not learn the next id, so they do not answer for their machine.
+    pub fn with_folders(&self, folders: &[Self], last_commit: Time) -> Self {
+        let mut all = Self::of_all(folders.iter().chain([self]));
+        all.runs.retain(|run| run.floor >= last_commit || self.runs.iter().any(|own| own.id == run.id));
+        all.note_copied();
+        all
     }
 
     /// Notes that the folder is a copy. It may be of any age, so it does not answer for the machine that it came from.

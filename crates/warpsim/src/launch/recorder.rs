@@ -85,11 +85,9 @@ impl Recorder {
         start_thread(thread::Builder::new(), move || scrubber.block_on(discard_damaged(&scrubbed)))
             .while_("starting")?;
         let mut memory = LaunchersMemory::read(out, &name, |text| display::warn(&text));
-        let (mut remembered, (notes, to_note), mut noted) = (memory.memory(), mpsc::channel(), Vec::new());
-        // A run on this machine may have taken over since.
-        if hosts_floor > synced && !remembered.is_empty() {
-            folders.iter().for_each(|(_, folder)| remembered.note_commits_of(&remembered_in(folder, &name)));
-        }
+        let in_folders = Vec::from_iter(folders.iter().map(|(_, folder)| remembered_in(folder, &name)));
+        let remembered = memory.memory().with_folders(&in_folders, synced);
+        let ((notes, to_note), mut noted) = (mpsc::channel(), Vec::new());
         let (out, has_other_authority) = (out.to_owned(), settings.can_be_overtaken());
         let ((rosters, new_rosters), mut roster, records) =
             (mpsc::channel::<Vec<u8>>(), None, folder.clone());

@@ -236,3 +236,33 @@ fn a_gathered_checkpoint_reaches_the_hosts_though_every_third_one_is_down() {
     let from = start.split_whitespace().find_map(|word| word.strip_prefix("from=")).unwrap();
     assert_eq!(from.parse::<warpsim_model::Time>().unwrap().0, site.committed());
 }
+
+#[test]
+fn a_launch_from_the_folder_of_a_host_that_was_started_by_hand_waits_for_that_hosts_peers_until_it_takes_over()
+ {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(9));
+    list(&site, 0..3);
+    (0..3).for_each(|host| site.start(host));
+    site.wait_until("the first host has the run's id", |site| {
+        (site.committed() > 0 && site.disk(0).join("hosts/0/authority.json").exists()).then_some(())
+    });
+    site.cut_power();
+    let committed = site.committed();
+    list(&site, 3..6);
+    launch_on_own_disks(&mut site);
+    site.wait_until("it says what it lacks", |site| {
+        assert_eq!(site.committed(), committed, "it commits without the former machines");
+        site.stderr().contains("only 0 of the former 3 machines").then_some(())
+    });
+    for (machines, flags) in [(3..6, "--take-over"), (6..9, "")] {
+        cut_power_of_launch(&mut site);
+        list(&site, machines);
+        site.flags = flags.into();
+        launch_on_own_disks(&mut site);
+        site.await_commit();
+    }
+    site.finish();
+}
