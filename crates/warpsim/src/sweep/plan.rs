@@ -77,7 +77,7 @@ impl Plan {
             flags.source.with(varied)
         };
         // This release may refuse what another has run.
-        if let Some(sweep) = StoredSweep::find(&plan.out)? {
+        if let Some(sweep) = StoredSweep::find(&plan.out)?.filter(StoredSweep::is_of_another_release) {
             let mut stored = stored_runs(&plan.out, (&flags.source, models), |_| true);
             let points = combinations(&axes).into_iter().map(|values| {
                 let source = source_of(&values);

@@ -47,7 +47,7 @@ struct Row {
 }
 
 impl StoredSweep {
-    /// There is none unless another release has written a table in the folder.
+    /// There is none unless the folder has a table. One that this release has written may still have another's runs.
     pub fn find(out: &Path) -> Result<Option<Self>, Failure> {
         if directory::first_taken(out, &[SWEEP])?.is_none() {
             return Ok(None);
@@ -57,11 +57,15 @@ impl StoredSweep {
             read => read.while_(format_args!("reading {}", out.join(name).display())),
         };
         let manifest = read(SWEEP)?.and_then(|text| serde_json::from_slice::<Value>(&text).ok());
-        let Some(manifest) = manifest.filter(|manifest| manifest["release"] != RELEASE) else {
+        let Some(manifest) = manifest else {
             return Ok(None);
         };
         let rows = |table: Vec<u8>| csv::Reader::from_reader(&*table).deserialize().flatten().collect();
         Ok(read(RESULT_TABLES[0])?.map(|table| Self { out: out.into(), manifest, rows: rows(table) }))
+    }
+
+    pub fn is_of_another_release(&self) -> bool {
+        self.manifest["release"] != RELEASE
     }
 
     /// Whether its tables are just what the plan would write, but for the release's own columns.
@@ -75,7 +79,7 @@ impl StoredSweep {
             })
     }
 
-    /// Refuses a plan that would drop a row with a verdict. For any other, it copies the tables to a folder of their own.
+    /// Refuses a plan that would drop another release's row with a verdict. For any other, it copies that release's tables to a folder of their own.
     pub fn make_way_for(&self, keys: &[String], points: &[Point]) -> Result<(), Failure> {
         // A further key makes another scenario of every run, if that left it to its default. Its other values must still be there.
         let varied: Vec<String> = serde_json::from_value(self.manifest["varied"].clone()).unwrap_or_default();
@@ -94,12 +98,23 @@ impl StoredSweep {
         }
         let is_lost =
             |row: &&Row| !["failed", "unfinished"].contains(&&*row.status) && !kept.contains(&*row.folder);
-        if let Some(Row { folder, .. }) = self.rows.iter().find(is_lost) {
+        let listed =
+            HashSet::<_>::from_iter(directory::listed_runs(&self.out, &self.manifest["runs"]).flatten());
+        let is_stored = |row: &&Row| {
+            self.is_of_another_release()
+                || listed
+                    .get(&self.out.join(&row.folder))
+                    .is_some_and(|run| finished_by_another_release(run).is_some())
+        };
+        if let Some(Row { folder, .. }) = self.rows.iter().filter(is_lost).find(is_stored) {
             let what = format!(
                 "the tables of another release of warpsim, whose run {} is not among this command's",
                 folder.display()
             );
             return Err(directory::occupied(&self.out, &what));
+        }
+        if !self.is_of_another_release() {
+            return Ok(());
         }
         let read = |name| own::read(&self.out.join(name));
         let table = read(RESULT_TABLES[0]).while_("reading the stored table")?;

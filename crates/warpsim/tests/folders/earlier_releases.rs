@@ -221,3 +221,13 @@ fn a_stored_run_that_met_a_bug_keeps_its_models_version_when_seeds_are_added() {
     );
     assert!(versions[0] == "29" && versions[1] != "29", "{versions:?}");
 }
+
+#[test]
+fn a_sweep_of_an_earlier_release_loses_no_row_after_it_has_gained_one() {
+    for desk in ["0.1.0", "0.2.0"].map(desk_of) {
+        desk.call(&format!("{SWEEP} --seeds 3")).ends_with(0, "made 2 of the 3 runs");
+        look(&desk, "sweep design.toml --vary traffic.0.load=0.2 --seeds 1", "sweep")
+            .ends_with(2, "another folder");
+        desk.call(&format!("{SWEEP} --seeds 2")).ends_with(0, "made 2 of the 2 runs");
+    }
+}
