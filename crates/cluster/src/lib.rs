@@ -15,6 +15,7 @@ mod processor_time;
 mod publishing;
 mod roster;
 mod run_folder;
+mod sequential_services;
 mod settings;
 mod slow_start;
 mod storage;
@@ -37,17 +38,19 @@ pub use publishing::output::{write_output, write_output_after};
 pub use publishing::publication::{FINAL_FILES, Publication};
 pub use publishing::publication_writer::{PublicationWriter, TableChunks};
 pub use publishing::receipts::{
-    JOB, RECEIPTS, has_receipts, is_written, note_claim, prepare_receipts, require_outputs, withdraw_output,
+    JOB, RECEIPTS, has_receipts, is_written, note_claim, prepare_receipts, require_outputs, withdraw_by,
+    withdraw_output,
 };
 pub use publishing::report_page;
 pub use publishing::transfer::cannot_hand_on;
 pub use publishing::turn::{PARTIAL_TABLES, Turn};
 pub use roster::Edits;
-pub use run_folder::clearing::remove_working_files;
+pub use run_folder::clearing::{remove_working_files, working_files};
 pub use run_folder::folder::{Folder, lock};
 pub use run_folder::folder_lock::FolderLock;
 pub use run_folder::job_file;
 pub use run_folder::removal::{LOCK, note_removal, note_unmarked_removal, refuse_removed_run};
+pub use sequential_services::SequentialServices;
 pub use settings::{Launch, Place, Settings};
 pub use slow_start::say_if_slow;
 pub use storage::shared_store::existing_store;

@@ -95,14 +95,14 @@ impl Run {
         !self.common.etcd.is_empty() || self.common.store.is_some()
     }
 
-    /// A sequential run keeps its commits in DIR alone, so it must announce none where more is expected of them.
+    /// Except at a signal, a sequential run keeps its commits in DIR alone, so it must make none where more is expected of them.
     pub fn refuse_unshared_commits(&self) -> Result<(), Failure> {
         let CommonFlags { until, keep_checkpoints, .. } = &self.common;
         match self.is_sequential() && self.expects_shared_commits() && (until.is_some() || *keep_checkpoints)
         {
             true => Err(Failure::BadInput(miette::miette!(
                 help = "leave --store and --etcd out, or run it in parallel",
-                "a sequential run keeps its commits only in --out, and not in --store or --etcd"
+                "a sequential run keeps such commits only in --out, and not in --store or --etcd"
             ))),
             false => Ok(()),
         }

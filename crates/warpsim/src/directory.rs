@@ -16,7 +16,7 @@ use warpsim_cluster::{
     Error, FINAL_FILES, LOCK, PARTIAL_TABLES, RECEIPTS, REPORT, drafted_name, remove_working_files,
     report_page, require_outputs, withdraw_output, write_atomically, write_once, write_output_after,
 };
-use warpsim_store::{Lock, held, is_absent, own};
+use warpsim_store::{Lock, entries_of, held, is_absent, own};
 
 use crate::failure::{Failure, While};
 
@@ -167,12 +167,22 @@ pub(crate) fn revoke_drafts(out: &Path, signs: &[&str]) {
     remove_where(out, |name| drafted_name(name).is_some_and(is_runs) && is_vacant());
 }
 
+/// The names of a run's outputs that have receipts, the verdict's first.
+pub(crate) fn outputs_of_run() -> Vec<&'static str> {
+    [&FINAL_FILES, VERDICT, BY_PRODUCTS, EXPLANATIONS, SWEEP_NOTES].concat()
+}
+
+pub(crate) fn receipts_in(out: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = entries_of(&own::inside(out, RECEIPTS)?)?.into_iter();
+    Ok(entries.filter(|it| it.file_name().to_str().is_some_and(is_receipt)).map(|it| it.path()).collect())
+}
+
 /// Removes a run's files, but for those that its user has added or edited. Nobody else may be using the folder.
 ///
 /// The verdict goes first and the job last, so a crash leaves an unfinished run, which can be removed again.
 pub(crate) fn remove_files_of_run(out: &Path) -> Result<(), Failure> {
     let remove = || {
-        for name in [&FINAL_FILES, VERDICT, BY_PRODUCTS, EXPLANATIONS, SWEEP_NOTES].concat() {
+        for name in outputs_of_run() {
             withdraw_output(out, name)?;
         }
         match report_page::withdraw(out) {

@@ -104,6 +104,8 @@ pub(crate) struct Display {
     next_line: Option<Instant>,
     /// Whether the run was over before this command began.
     was_finished: bool,
+    /// It is called after each commit's line.
+    pub on_commit: Option<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Display {
@@ -114,7 +116,7 @@ impl Display {
             let terminal = Box::<BarTerminal>::default();
             bar.set_draw_target(ProgressDrawTarget::term_like_with_hz(terminal, BAR_DRAWS_PER_SECOND));
         }
-        Self { bar, forecast, first_progress: None, next_line: None, was_finished: false }
+        Self { bar, forecast, first_progress: None, next_line: None, was_finished: false, on_commit: None }
     }
 
     /// Notes that an earlier command finished the run, so that its timing is not shown as new.
@@ -239,6 +241,7 @@ impl Display {
     pub fn commit(&self, time: Time, totals: Totals) {
         let (events, digest) = (totals.events(), totals.digest.to_string());
         self.print_json(&json!({ "type": "commit", "time_ps": time.0, "events": events, "digest": digest }));
+        self.on_commit.iter().for_each(|call| call());
     }
 
     /// The bar shows only the commit that a run stops at.

@@ -20,6 +20,7 @@ use warpsim_transport::{Hosts, Secret};
 use crate::claim::Claim;
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
+use crate::overwrite::Successor;
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_interrupt};
 use crate::records::Stores;
@@ -48,6 +49,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     scenario.require_memory(count_machines(&hosts))?;
     let out = common.out();
     let starting = warn_if_disk_is_slow(&out);
+    let successor = Successor::enter(&out, &scenario.job)?;
     let claim = Claim::hold(&out, &scenario.job)?;
     let out = claim.out.clone();
     let _lock = claim.lock(false)?;
@@ -56,6 +58,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     }
 
     let (folder, mut display) = (Folder::open(&out, me)?, common.display(&scenario));
+    display.on_commit = Some(successor.on_commit());
     place.completion = folder.completion(&scenario.job);
     drop(starting);
     if Publication::is_in(&out) || place.completion.is_some() {
@@ -75,6 +78,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
     )?;
     let ending = supervise(settings, place, (&claim, &folder), &scenario, &mut display, launch, signals)?;
+    successor.settle();
     if let Ending::Published(bytes) = &ending
         && !Publication::is_in(&out)
     {

@@ -8,15 +8,18 @@ use std::time::{Duration, Instant};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
+use tokio::runtime::Runtime;
 use warpsim_catalog::{CheckpointId, Commit};
-use warpsim_cluster::{Folder, saved_name};
+use warpsim_cluster::{Error, Folder, SequentialServices, Settings, saved_name, say_if_slow};
+use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_rows::Sorter;
 use warpsim_runtime::Replay;
+use warpsim_store::Store;
 
 use crate::failure::{Failure, While};
 use crate::preemption::{LAST_COMMIT_TIMEOUT, StopSignal, StopSignals};
-use crate::records::Stores;
+use crate::records::{self, Stores};
 use crate::scenario::Scenario;
 use crate::{directory, display, what_if};
 
@@ -45,6 +48,61 @@ pub(crate) fn catch(noted: &StopSignals) -> Result<(), Failure> {
     };
     warpsim_runtime::start_thread(thread::Builder::new().stack_size(64 << 10), listen)
         .while_("catching signals")
+}
+
+/// Keeps a run's interruptions in its `--store` and its `--etcd` too. If those fail, it makes do with its folder.
+pub(crate) struct Sharing {
+    services: SequentialServices,
+    runtime: Runtime,
+    is_what_if: bool,
+}
+
+impl Sharing {
+    pub fn new(settings: Settings, is_what_if: bool) -> Result<Self, Failure> {
+        Ok(Self { services: SequentialServices(settings), runtime: records::runtime()?, is_what_if })
+    }
+
+    /// Gives the folder the store's latest, unless it has one as late. Returns the run's last commit, if that can be read.
+    pub fn fetch(&self) -> Option<Time> {
+        let Settings { out, job, .. } = &self.services.0;
+        let here = Stores::of_run(out, job, None).ok()?;
+        let (noted, whole) = (here.interruptions(self.is_what_if).ok()?, here.whole_checkpoints().ok()?);
+        let latest = whole.iter().map(|(it, _)| it.checkpoint).filter(|it| noted.contains(it)).max();
+        let _slow = say_if_slow("--store and --etcd to be read".into(), |text| display::warn(&text));
+        self.attempt("the run's last commit can't be read", async {
+            for (store, checkpoint) in self.services.interruptions(self.is_what_if).await? {
+                // One that is here already may have lost pieces.
+                if Some(checkpoint) < latest {
+                    break;
+                }
+                match SequentialServices::copy(&store, &self.disk()?, checkpoint, self.is_what_if).await {
+                    Ok(()) => break,
+                    Err(error) => display::warn(&format!("a checkpoint in --store is passed over: {error}")),
+                }
+            }
+            self.services.last_commit().await
+        })
+    }
+
+    /// Gives the store a checkpoint of the folder's. Returns whether that is now the run's last commit.
+    pub fn save(&self, checkpoint: CheckpointId, may_commit: bool) -> bool {
+        let commit = async {
+            let disk = self.disk()?;
+            self.services.upload(&disk, checkpoint, self.is_what_if).await?;
+            Ok(may_commit && self.services.commit(&disk, checkpoint).await?)
+        };
+        self.attempt("the checkpoint is in --out, but is not committed", commit) == Some(true)
+    }
+
+    fn disk(&self) -> Result<Store, Error> {
+        let Settings { out, job, .. } = &self.services.0;
+        let folder = Folder::make(out, HostId(0))?.join(saved_name(job));
+        Store::folder(&folder).map_err(Error::other)
+    }
+
+    fn attempt<T>(&self, otherwise: &str, task: impl Future<Output = Result<T, Error>>) -> Option<T> {
+        self.runtime.block_on(task).inspect_err(|error| display::warn(&format!("{otherwise}: {error}"))).ok()
+    }
 }
 
 /// Where a signal stopped the last sequential run.

@@ -94,8 +94,9 @@ impl CheckpointWriter {
     }
 
     /// Notes that a signal has stopped the run at its checkpoint of this time.
-    pub fn note_interruption(&self, time: Time, is_what_if: bool) -> Result<(), Error> {
-        self.stores.note_interruption(CheckpointId { time, epoch: self.own.epoch }, is_what_if)
+    pub fn note_interruption(&self, time: Time, is_what_if: bool) -> Result<CheckpointId, Error> {
+        let checkpoint = CheckpointId { time, epoch: self.own.epoch };
+        self.stores.note_interruption(checkpoint, is_what_if).map(|()| checkpoint)
     }
 
     fn store_rows(&mut self) -> Result<(), Error> {

@@ -35,6 +35,7 @@ mod run_names;
 mod scenario;
 mod sequential;
 mod service_url;
+mod set_aside;
 mod slurm;
 mod store_requests;
 mod sweep;

@@ -1,22 +1,26 @@
 //! `warpsim run`: it readies the folder, and picks the way to run.
 
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Instant;
 
 use warpsim_cluster::{Folder, Place, Publication, Settings, refuse_removed_run};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
+use warpsim_runtime::Job;
 
 use crate::arguments::{self, HostsFlag};
 use crate::claim::{self, Claim};
-use crate::display::{Display, warn_if_disk_is_slow};
+use crate::display::{self, Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
+use crate::overwrite::Successor;
 use crate::overwrite_order::Overwrite;
 use crate::preemption::StopSignals;
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
-use crate::{directory, host, overwrite, records, sequential, tiny_run, upgrade};
+use crate::{directory, host, overwrite, records, sequential, set_aside, tiny_run, upgrade};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
     // A sequential run catches them only once it has work to save.
@@ -55,8 +59,13 @@ fn find_hosts(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>),
     Ok((fleet, Vec::new()))
 }
 
-/// Tries all that the run needs outside its folder, so that no other run is removed for one that can't begin.
-fn try_out(arguments: &arguments::Run, scenario: &Scenario, fleet: Option<&Fleet>) -> Result<(), Failure> {
+/// Tries all that the run needs outside its folder, so that one that can't begin is refused at once.
+fn try_out(
+    arguments: &arguments::Run,
+    scenario: &Scenario,
+    fleet: Option<&Fleet>,
+    signals: &StopSignals,
+) -> Result<(), Failure> {
     let out = arguments.common.out();
     let full_path = out.canonicalize().while_("finding --out")?;
     if arguments.from.iter().flat_map(|from| from.canonicalize()).any(|from| from == full_path) {
@@ -67,7 +76,7 @@ fn try_out(arguments: &arguments::Run, scenario: &Scenario, fleet: Option<&Fleet
     }
     let settings = arguments.common.settings(scenario, &full_path.to_string_lossy())?;
     match fleet.filter(|fleet| !fleet.is_local()) {
-        Some(fleet) => fleet.try_logins(settings),
+        Some(fleet) => fleet.try_logins(settings, signals),
         None => Ok(records::runtime()?.block_on(settings.try_services())?),
     }
 }
@@ -97,110 +106,176 @@ fn run_in_folder(
         warpsim_runtime::use_a_heap_for_each_thread();
     }
 
-    // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
-    let (out, exclusive) = (common.out(), fleet.as_ref().is_none_or(Fleet::is_local));
+    let (out, job) = (common.out(), &scenario.job);
     let starting = warn_if_disk_is_slow(&out);
-    let parent =
-        arguments.from.as_deref().map(|from| Parent::open(from, common.store.as_deref())).transpose();
-    // A what-if that has begun can do without its parent.
-    let parent = parent
-        .or_else(|failure| if claim::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
-    if let Some(file) = Folder::in_launchers_way(&out).filter(|_| !exclusive) {
-        return Err(directory::occupied(&out, &format!("{}, which warpsim did not write", file.display())));
-    }
+    let successor = Successor::enter(&out, job)?;
+    let is_new = arguments.overwrite && !overwrite::has_run_of(&out, job);
     drop(starting);
-    let overwrite = arguments.overwrite.then(|| {
-        let trial = || try_out(arguments, &scenario, fleet.as_ref());
-        let replaced = overwrite::remove_other_run(&out, &scenario.job, trial)?;
-        // The hosts may have a run to remove, though this folder has none.
-        if replaced.is_none() && !exclusive && !claim::has_job(&out, &scenario.job) {
-            overwrite::try_disk(&out, &scenario.job).and_then(|()| trial())?;
-        }
-        Ok::<_, Failure>(Overwrite::new(replaced))
-    });
-    let overwrite = overwrite.transpose()?.unwrap_or_default();
-    let starting = warn_if_disk_is_slow(&out);
-    let mut claim = Claim::hold(&out, &scenario.job)?;
-    claim.overwrite = overwrite;
-    let out = claim.out.clone();
-    let _lock = claim.lock(exclusive)?;
-    if exclusive {
-        directory::remove_drafts(&out);
+    let machines = fleet.clone().filter(|fleet| !fleet.is_local());
+    let start = Start { arguments, models, scenario: &scenario, fleet, cores, is_tiny, launch, signals };
+    let (parent, order) = start.make_room().inspect_err(|_| _ = is_new && give_up(&out, job, true))?;
+    let outcome = start.run(parent, order, &successor);
+    successor.settle();
+    if arguments.overwrite
+        && outcome.is_err()
+        && !successor.has_begun()
+        && give_up(&out, job, !is_new)
+        && let Some(machines) = machines
+        && let Ok(settings) = common.settings(&scenario, "")
+    {
+        machines.give_up(settings);
     }
+    outcome
+}
 
-    // Commits are looked at by whoever would announce them.
-    refuse_removed_run(&out, common.until, Time::ZERO)?;
-
-    drop(starting);
-    let mut display = common.display(&scenario);
-    let branch = |parent: Option<Parent>, display: &Display| {
-        parent?.branch((&scenario.job, &*scenario.simulation), common.until, models, display)
+/// Returns whether the folder could be left as it was.
+fn give_up(out: &Path, job: &Job, may_have_announced: bool) -> bool {
+    let warn = |failure: &Failure| {
+        let place = out.join(set_aside::REPLACED);
+        display::warn(&format!("The former run stays in {} for now: {failure}", place.display()))
     };
-    // A sequential run computes a whole result again, as a reference. It does not go back on one with a part.
-    let is_over = Publication::look_in(&out).while_("looking for a result")?;
-    if arguments.is_sequential() && !(is_over && common.until.is_some()) {
-        // A check must see every event, a run that is over has nothing to save, and no commit would reach a store or an etcd.
-        let signals = (!arguments.check_handlers && !is_over && !arguments.expects_shared_commits())
-            .then_some(&signals);
-        return sequential::run(
-            arguments,
-            (&scenario, models),
-            &claim,
-            branch(parent, &display),
-            &mut display,
-            launch,
-            signals,
-        );
+    overwrite::give_up(out, job, may_have_announced).inspect_err(warn).is_ok()
+}
+
+/// A command whose scenario and hosts are known.
+struct Start<'a> {
+    arguments: &'a arguments::Run,
+    models: &'a [ModelKind],
+    scenario: &'a Scenario,
+    fleet: Option<Fleet>,
+    cores: Vec<usize>,
+    is_tiny: bool,
+    launch: Instant,
+    signals: StopSignals,
+}
+
+impl<'a> Start<'a> {
+    /// Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
+    fn is_exclusive(&self) -> bool {
+        self.fleet.as_ref().is_none_or(Fleet::is_local)
     }
-    if is_over {
-        if let Some(until) = common.until.filter(|_| arguments.check_handlers) {
-            sequential::check_prefix((&scenario, models), until, common.handler_limit, &display)?;
+
+    /// Opens the run to start from, and sets aside the one to replace.
+    fn make_room(&self) -> Result<(Option<Parent<'a>>, Overwrite), Failure> {
+        let Self { arguments, scenario, fleet, .. } = self;
+        let (common, out, exclusive) = (&arguments.common, arguments.common.out(), self.is_exclusive());
+        let starting = warn_if_disk_is_slow(&out);
+        let parent =
+            arguments.from.as_deref().map(|from| Parent::open(from, common.store.as_deref())).transpose();
+        // A what-if that has begun can do without its parent.
+        let parent = parent
+            .or_else(|failure| if claim::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
+        if let Some(file) = Folder::in_launchers_way(&out).filter(|_| !exclusive) {
+            return Err(directory::occupied(
+                &out,
+                &format!("{}, which warpsim did not write", file.display()),
+            ));
         }
-        display.found_finished();
-        return display.verdict(&out);
+        drop(starting);
+        let overwrite = arguments.overwrite.then(|| {
+            let trial = || try_out(arguments, scenario, fleet.as_ref(), &self.signals);
+            let replaced = overwrite::replace_other_run(&out, &scenario.job, trial)?;
+            // The hosts may have a run to remove, though this folder has none.
+            if replaced.is_none() && !exclusive && !claim::has_job(&out, &scenario.job) {
+                overwrite::try_disk(&out, &scenario.job).and_then(|()| trial())?;
+            }
+            Ok::<_, Failure>(Overwrite::new(replaced))
+        });
+        Ok((parent, overwrite.transpose()?.unwrap_or_default()))
     }
-    if is_tiny
-        && tiny_run::try_run((&scenario, common.handler_limit), &claim, &mut display, launch, &signals)?
-    {
-        return display.verdict(&out);
-    }
-    let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
-    let settings = Settings { cores, ..common.settings(&scenario, &full_path.to_string_lossy())? };
-    let (here, hosts) = (claim.localise(settings.clone()), fleet.as_ref().map_or(1, Fleet::count_hosts));
-    if fleet.as_ref().is_none_or(Fleet::is_local) {
-        launch::link_gathered_checkpoint(&here.out, &here.job);
-    }
-    if parent.as_ref().map_or(Ok(false), |parent| parent.is_needed(&here, hosts))?
-        && let Some(branch) = branch(parent, &display)
-        && let Err(failure) = branch.install(&here, hosts)
-    {
-        display.warn(&format!("The run starts from zero after all: {failure}"));
-    }
-    signals.catch_interrupt()?;
-    let ending = match fleet {
-        Some(fleet) => {
-            // Local hosts share the working folder, whatever that is called by the time they start.
-            let settings =
-                if fleet.is_local() { Settings { out: common.out(), ..settings } } else { settings };
-            return launch::run(
-                fleet,
-                settings,
-                &*scenario.simulation,
+
+    fn run(
+        self,
+        parent: Option<Parent>,
+        overwrite: Overwrite,
+        successor: &Arc<Successor>,
+    ) -> Result<(), Failure> {
+        let exclusive = self.is_exclusive();
+        let Self { arguments, models, scenario, fleet, cores, is_tiny, launch, signals } = self;
+        let (common, out) = (&arguments.common, arguments.common.out());
+        let starting = warn_if_disk_is_slow(&out);
+        let mut claim = Claim::hold(&out, &scenario.job)?;
+        claim.overwrite = overwrite;
+        let out = claim.out.clone();
+        let _lock = claim.lock(exclusive)?;
+        if exclusive {
+            directory::remove_drafts(&out);
+        }
+
+        // Commits are looked at by whoever would announce them.
+        refuse_removed_run(&out, common.until, Time::ZERO)?;
+
+        drop(starting);
+        let mut display = common.display(scenario);
+        display.on_commit = Some(successor.on_commit());
+        let branch = |parent: Option<Parent>, display: &Display| {
+            parent?.branch((&scenario.job, &*scenario.simulation), common.until, models, display)
+        };
+        // A sequential run computes a whole result again, as a reference. It does not go back on one with a part.
+        let is_over = Publication::look_in(&out).while_("looking for a result")?;
+        if arguments.is_sequential() && !(is_over && common.until.is_some()) {
+            // A check must see every event, and a run that is over has nothing to save.
+            let signals = (!arguments.check_handlers && !is_over).then_some(&signals);
+            return sequential::run(
+                arguments,
+                (scenario, models),
                 &claim,
+                branch(parent, &display),
                 &mut display,
                 launch,
                 signals,
             );
         }
-        None => host::supervise(
-            settings,
-            Place::alone(),
-            (&claim, &Folder::open(&out, HostId(0))?),
-            &scenario,
-            &mut display,
-            launch,
-            signals,
-        )?,
-    };
-    display.ending(&out, ending)
+        if is_over {
+            if let Some(until) = common.until.filter(|_| arguments.check_handlers) {
+                sequential::check_prefix((scenario, models), until, common.handler_limit, &display)?;
+            }
+            display.found_finished();
+            return display.verdict(&out);
+        }
+        if is_tiny
+            && tiny_run::try_run((scenario, common.handler_limit), &claim, &mut display, launch, &signals)?
+        {
+            return display.verdict(&out);
+        }
+        let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
+        let settings = Settings { cores, ..common.settings(scenario, &full_path.to_string_lossy())? };
+        let (here, hosts) = (claim.localise(settings.clone()), fleet.as_ref().map_or(1, Fleet::count_hosts));
+        if fleet.as_ref().is_none_or(Fleet::is_local) {
+            launch::link_gathered_checkpoint(&here.out, &here.job);
+        }
+        if parent.as_ref().map_or(Ok(false), |parent| parent.is_needed(&here, hosts))?
+            && let Some(branch) = branch(parent, &display)
+            && let Err(failure) = branch.install(&here, hosts)
+        {
+            display.warn(&format!("The run starts from zero after all: {failure}"));
+        }
+        signals.catch_interrupt()?;
+        let ending = match fleet {
+            Some(fleet) => {
+                // Local hosts share the working folder, whatever that is called by the time they start.
+                let settings =
+                    if fleet.is_local() { Settings { out: common.out(), ..settings } } else { settings };
+                return launch::run(
+                    fleet,
+                    settings,
+                    &*scenario.simulation,
+                    &claim,
+                    &mut display,
+                    launch,
+                    signals,
+                );
+            }
+            None => host::supervise(
+                settings,
+                Place::alone(),
+                (&claim, &Folder::open(&out, HostId(0))?),
+                scenario,
+                &mut display,
+                launch,
+                signals,
+            )?,
+        };
+        display.ending(&out, ending)
+    }
 }

@@ -19,7 +19,7 @@ use crate::claim::Claim;
 use crate::directory::{self, BY_PRODUCTS, VERDICT};
 use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While, stopped_by_signal};
-use crate::interruption::{self, Interruption};
+use crate::interruption::{self, Interruption, Sharing};
 use crate::kept_checkpoints::CheckpointWriter;
 use crate::preemption::{STOPPING, StopSignals, explain_interrupt};
 use crate::publish::{self, RunMetrics};
@@ -73,6 +73,13 @@ pub(crate) fn run(
     }
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
     let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));
+    let sharing = (arguments.expects_shared_commits() && signals.is_some()).then(|| {
+        let name = out.canonicalize().while_("finding --out")?;
+        let settings = arguments.common.settings(scenario, &name.to_string_lossy())?;
+        Sharing::new(claim.localise(settings), arguments.from.is_some())
+    });
+    let sharing = sharing.transpose()?;
+    let shared_floor = sharing.as_ref().map_or(Time::ZERO, |it| it.fetch().unwrap_or(Time::MAX));
     let interrupted =
         signals.map_or(Ok(None), |_| Interruption::find(&out, scenario, arguments.from.is_some()))?;
     // A commit is announced only once it is saved.
@@ -115,7 +122,7 @@ pub(crate) fn run(
         }
         (None, None) => (scenario.simulation.replay(check), None),
     };
-    if let Some(start) = start.filter(|&start| start >= floor && !is_silent) {
+    if let Some(start) = start.filter(|&start| start >= floor.max(shared_floor) && !is_silent) {
         display.show(Status::Announcement(Announcement::Resumed(start)));
     }
     let inherited_events = replay.totals().events();
@@ -152,11 +159,14 @@ pub(crate) fn run(
                 }
             }
             Ok(Pause::Reached) if is_stopping && stop < until => {
-                checkpoints
-                    .iter()
-                    .try_for_each(|it| it.note_interruption(stop, arguments.from.is_some()))
-                    .while_("storing a checkpoint")?;
-                let saved = (stop >= floor && !must_be_silent()?).then_some(stop);
+                let noted = checkpoints.map(|it| it.note_interruption(stop, arguments.from.is_some()));
+                let noted = noted.transpose().while_("storing a checkpoint")?;
+                let may_announce = stop >= floor && !must_be_silent()?;
+                let is_shared = sharing
+                    .as_ref()
+                    .zip(noted)
+                    .is_none_or(|(sharing, noted)| sharing.save(noted, may_announce));
+                let saved = (may_announce && is_shared).then_some(stop);
                 saved.inspect(|&time| display.commit(time, replay.totals()));
                 signals.inspect(|signals| signals.answer(display, saved));
                 return Err(stopped_by_signal(Some(stop)));

@@ -59,6 +59,7 @@ pub(crate) enum Allocation {
     Nodes(Vec<Node>),
 }
 
+#[derive(Clone)]
 pub(crate) struct Node {
     /// What Slurm calls it, which other programs may not be able to look up.
     pub name: String,

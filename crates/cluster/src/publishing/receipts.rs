@@ -177,11 +177,7 @@ pub fn withdraw_output(out: &Path, name: &str) -> io::Result<()> {
 }
 
 /// The same, with another way to `remove` a file.
-pub(crate) fn withdraw_by(
-    out: &Path,
-    name: &str,
-    remove: impl Fn(PathBuf) -> io::Result<()>,
-) -> io::Result<()> {
+pub fn withdraw_by(out: &Path, name: &str, remove: impl Fn(PathBuf) -> io::Result<()>) -> io::Result<()> {
     for file in files_under(out, name)? {
         if !is_users(out, &file)? {
             unless_absent(remove(out.join(file)))?;

@@ -53,11 +53,16 @@ pub fn require_replaceable(out: &Path) -> io::Result<()> {
 
 /// Removes the page, or fails likewise.
 pub fn withdraw(out: &Path) -> io::Result<()> {
+    withdraw_into(out, out)
+}
+
+/// The same, but a page that may have been edited is kept in another `folder`.
+pub fn withdraw_into(out: &Path, folder: &Path) -> io::Result<()> {
     let page = out.join(REPORT);
     let removed = match examine(out)? {
         Page::Absent => Ok(()),
         Page::AsDrawn => fs::remove_file(page),
-        Page::Unproven(name) => fs::rename(page, out.join(name)),
+        Page::Unproven(name) => fs::rename(page, folder.join(name)),
     };
     unless_absent(removed).map(drop)
 }

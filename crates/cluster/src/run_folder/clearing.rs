@@ -4,6 +4,7 @@
 //! made it, and then only of the very names and kinds of file that such a process writes.
 
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -12,6 +13,7 @@ use warpsim_store::{Lock, entries_of, own};
 use crate::run_folder::removal::{INODE, MARK};
 use crate::{Folder, LOCK, drafted_name};
 
+const CONTROL: &str = "control";
 const HOSTS_FILES: &[&str] = &[LOCK, "authority.json", "log", "machine", "peers", "probe", "uses-store"];
 const LAUNCHERS_FILES: &[&str] = &["authority.json", "first-until", "launched", "run-id", "secret"];
 
@@ -21,11 +23,28 @@ pub fn remove_working_files(out: &Path) -> io::Result<()> {
     let hosts = own::inside(out, "hosts")?;
     Folder::all(out)?.iter().try_for_each(|(_, host)| empty(host, HOSTS_FILES))?;
     empty(&Folder::of_launcher(out), LAUNCHERS_FILES).or_else(unless_it_is_the_users)?;
-    if own::read(&hosts.join(MARK)).is_ok_and(|mark| mark.is_empty()) {
-        fs::remove_file(hosts.join(MARK))?;
-    }
+    mark_in(&hosts).map_or(Ok(()), fs::remove_file)?;
     _ = fs::remove_dir(hosts);
     Ok(())
+}
+
+/// What that would remove. A folder that holds nothing else is listed itself, since one with another inode counts as a copy.
+pub fn working_files(out: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut found = Vec::from_iter(mark_in(&own::inside(out, "hosts")?));
+    let hosts = Folder::all(out)?.into_iter().map(|(_, host)| (host, HOSTS_FILES));
+    for (folder, files) in hosts.chain([(Folder::of_launcher(out), LAUNCHERS_FILES)]) {
+        if is_warpsims(&folder) {
+            own::require(&folder, 0)?;
+            let paths = entries_of(&folder)?.into_iter().map(|entry| entry.path());
+            let (working, users): (Vec<_>, Vec<_>) = paths.partition(|path| is_working_file(path, files));
+            found.extend(if users.is_empty() { vec![folder] } else { working });
+        }
+    }
+    Ok(found)
+}
+
+fn mark_in(hosts: &Path) -> Option<PathBuf> {
+    Some(hosts.join(MARK)).filter(|mark| own::read(mark).is_ok_and(|mark| mark.is_empty()))
 }
 
 /// Passes an error on, unless it shows that the name is free, or holds something that warpsim would not have put there.
@@ -61,6 +80,20 @@ fn is_saved_name(name: &str) -> bool {
     name.split_once('-').is_some_and(|(job, build)| is_hash(job) && is_hash(build))
 }
 
+/// Whether an entry of a host's or a launcher's folder has the name and the kind of one that it makes.
+fn is_working_file(path: &Path, files: &[&str]) -> bool {
+    let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+    let is_socket = |entry: &fs::DirEntry| entry.file_type().is_ok_and(|kind| kind.is_socket());
+    if !path.is_dir() {
+        let name = drafted_name(name).unwrap_or(name);
+        Lock::name_of(name) == LOCK || name == INODE || files.contains(&name)
+    } else if name == CONTROL || name.starts_with("marker-") {
+        entries_of(path).is_ok_and(|entries| entries.iter().all(is_socket))
+    } else {
+        is_saved_name(name)
+    }
+}
+
 fn empty(folder: &Path, files: &[&str]) -> io::Result<()> {
     if !is_warpsims(folder) {
         return Ok(());
@@ -73,16 +106,12 @@ fn empty(folder: &Path, files: &[&str]) -> io::Result<()> {
     // What shows whose the folder is goes last, in case of a crash.
     names.sort_by_key(|name| name == INODE || is_saved_name(name));
     for name in &names {
-        let (path, drafted) = (held.join(name), drafted_name(name).unwrap_or_default());
-        let removed = match name.as_str() {
-            "control" => Folder::remove_socket(&path).and_then(|()| fs::remove_dir(&path)),
-            _ if name.starts_with("marker-") => fs::remove_dir(path),
-            _ if is_saved_name(name) => fs::remove_dir_all(path),
-            _ if Lock::name_of(name) == LOCK => fs::remove_file(path),
-            name if [name, drafted].iter().any(|it| *it == INODE || files.contains(it)) => {
-                fs::remove_file(path)
-            }
-            _ => Ok(()),
+        let path = held.join(name);
+        let removed = match is_working_file(&path, files) {
+            _ if name == CONTROL => Folder::remove_socket(&path).and_then(|()| fs::remove_dir(&path)),
+            true if path.is_dir() => fs::remove_dir_all(path),
+            true => fs::remove_file(path),
+            false => Ok(()),
         };
         removed.or_else(unless_it_is_the_users)?;
     }

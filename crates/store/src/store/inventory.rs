@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, Retention};
 
 use super::{Store, lock};
 use crate::{Error, FileId, checksum, name};
+
+const COPIES_AT_ONCE: usize = 8;
 
 impl Store {
     /// Leaves a file that can't be used out of this process's listings, so that no epoch counts on it again.
@@ -79,6 +81,17 @@ impl Store {
         let needed = inventory.files.iter().filter(|file| file.checkpoint.time >= inventory.recorded);
         *lock(&self.expected_files) = needed.copied().collect();
         Ok(inventory)
+    }
+
+    /// Gives another store what it lacks of a checkpoint and its rows. The record is written last.
+    pub async fn copy_checkpoint(&self, checkpoint: CheckpointId, to: &Self) -> Result<(), Error> {
+        let (commit, there) = (self.commit(checkpoint).await?, to.pieces().await?);
+        let files = self.checkpoint_files().await?.into_iter().filter(|file| file.checkpoint == checkpoint);
+        let pieces = commit.rows.iter().flat_map(|rows| rows.ids()).filter(|piece| !there.contains(piece));
+        let ids = files.map(FileId::Checkpoint).chain(pieces.map(FileId::Piece));
+        let copies = ids.map(async |id| to.put(&self.get(id).await?).await);
+        stream::iter(copies).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
+        to.record(&commit).await
     }
 
     /// Removes the checkpoint files that are no longer wanted, unless they are [kept](Self::keep). Pieces stay, and so

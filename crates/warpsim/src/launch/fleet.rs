@@ -22,6 +22,7 @@ const FROM_STDIN: &str = "-";
 const PORTS: Range<u16> = 17_000..32_000;
 
 /// The hosts of a launch.
+#[derive(Clone)]
 pub(crate) struct Fleet {
     pub hosts: Hosts,
     /// The file that lists them, if it is to be read again at SIGHUP.
@@ -31,6 +32,7 @@ pub(crate) struct Fleet {
     program: PathBuf,
 }
 
+#[derive(Clone)]
 enum LaunchMethod {
     /// The hosts are this process's children.
     Local,

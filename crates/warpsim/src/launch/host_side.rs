@@ -32,6 +32,7 @@ use crate::directory::JOB;
 use crate::display::{self, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::host;
+use crate::overwrite::Successor;
 use crate::partial::{Contribution, Part};
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
@@ -122,7 +123,8 @@ fn serve(
     let starting = warn_if_disk_is_slow(&out);
     // A local host's launcher has claimed this very folder.
     let was_removed = is_local && is_absent(&out.join(JOB));
-    crate::overwrite::clear_disk_of(me, &config.overwrite, &out, &settings.job)?;
+    let successor = (!is_local).then(|| Successor::of_host(me, &config.overwrite, &settings)).transpose()?;
+    let on_commit = successor.as_ref().map(Successor::on_commit);
     let claim = Claim::hold(&out, &settings.job)?;
     if was_removed {
         claim.note_removal()?;
@@ -197,6 +199,9 @@ fn serve(
             let position = roster.iter().position(|(host, _)| *host == me);
             place_in_epoch = position.map(|position| (position as u32, roster.len() as u32));
         }
+        if let Some(StatusEvent { status: Status::Announcement(Announcement::Commit(_)), .. }) = status {
+            on_commit.iter().for_each(|call| call());
+        }
         if let Some(StatusEvent { status: Status::HandingOver | Status::EpochOver, .. }) = status {
             grace_period.note_hand_over();
         }
@@ -213,6 +218,10 @@ fn serve(
         on_start,
         on_status,
     );
+    if let Ok(Ending::Published(_) | Ending::Reached(_)) = ending {
+        on_commit.iter().for_each(|call| call());
+    }
+    successor.inspect(|successor| successor.settle());
     only_sends_files.store(stopped_at.get().is_some() || matches!(ending, Ok(Ending::Reached(_))), Relaxed);
     let offer = |time| disk().map(|disk| checkpoint_transfer::offer(time, &disk, launchers, &wanted));
     if let Some(&time) = stopped_at.get() {

@@ -24,6 +24,7 @@ pub(crate) fn answer_query() -> Result<(), Failure> {
         Some(Query::Trial(settings, mark)) => {
             say(&try_host(&settings, mark).map_err(|failure| Error::from(failure).named()))
         }
+        Some(Query::GiveUp(settings)) => say(&overwrite::give_up(&settings.out, &settings.job, true).is_ok()),
         Some(Query::Recall { out, name, run }) => {
             let places = recall(&out, &name, run)?;
             say(&Transfer::Offer(Offer::of(&places, Time::ZERO)));
@@ -43,6 +44,7 @@ fn say(answer: &impl serde::Serialize) {
 fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result<(), Failure> {
     // The launcher has judged its own folder, and holds its locks.
     if launchers_folder.is_none() || launchers_folder != FolderMark::of(&settings.out) {
+        overwrite::Successor::enter(&settings.out, &settings.job)?;
         overwrite::try_disk(&settings.out, &settings.job)?;
     }
     for file in settings.job.large_files.values() {

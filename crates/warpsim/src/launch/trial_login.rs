@@ -1,10 +1,10 @@
-//! Finding out whether a launch can start its hosts, before anything is given up for it.
+//! Finding out whether a launch can start its hosts, before anything is set aside for it, and undoing that if it fails all the same.
 
-use std::collections::BTreeMap;
-use std::time::Instant;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::{Error, Settings};
+use warpsim_cluster::{Error, Settings, say_if_slow};
 use warpsim_recovery::HostId;
 use warpsim_recovery::timeouts::LISTENING;
 
@@ -12,18 +12,26 @@ use super::Fleet;
 use super::logins::Logins;
 use super::protocol::Query;
 use super::supervisor::LOGIN_TIMEOUT;
-use crate::failure::Failure;
+use crate::display;
+use crate::failure::{Failure, stopped_by_signal};
 use crate::overwrite_order::FolderMark;
+use crate::preemption::StopSignals;
+
+const GIVING_UP: Duration = Duration::from_secs(15);
 
 impl Fleet {
     /// Fails if any host would refuse the run, or if most can't be started.
-    pub fn try_logins(&self, settings: Settings) -> Result<(), Failure> {
+    pub fn try_logins(&self, settings: Settings, signals: &StopSignals) -> Result<(), Failure> {
         let (mark, all) = (FolderMark::of(&settings.out), self.count_hosts());
-        let hosts = (0..).map(HostId).zip(self.hosts.0.iter().map(|host| host.name.as_str()));
-        let mut logins = Logins::open(self, hosts, &Query::Trial(Box::new(settings), mark));
+        let mut logins = self.ask_all(&Query::Trial(Box::new(settings), mark));
         let (mut are_fit, mut why, began) = (BTreeMap::new(), "no answer came".to_owned(), Instant::now());
         let mut are_most_fit = false;
+        let _slow =
+            say_if_slow("all hosts to say whether they can start".into(), |text| display::warn(&text));
         while are_fit.len() < all && began.elapsed() < if are_most_fit { LISTENING } else { LOGIN_TIMEOUT } {
+            if signals.strongest().is_some() {
+                return Err(stopped_by_signal(None));
+            }
             if let Some((host, answer)) = logins.poll().filter(|(host, _)| !are_fit.contains_key(host)) {
                 are_fit.insert(host, answer.is_ok());
                 match answer {
@@ -36,6 +44,19 @@ impl Fleet {
         let help = "check --launch and the hosts file. Nothing has been removed";
         let failure = || Failure::BadInput(miette!(help = help, "most hosts can't be started: {why}"));
         are_most_fit.then_some(()).ok_or_else(failure)
+    }
+
+    /// Has each machine put its former run back. One that does not answer does so when that run's host next starts there.
+    pub fn give_up(&self, settings: Settings) {
+        let mut logins = self.ask_all(&Query::GiveUp(Box::new(settings)));
+        let (mut done, began) = (BTreeSet::new(), Instant::now());
+        while done.len() < self.count_hosts() && began.elapsed() < GIVING_UP {
+            done.extend(logins.poll::<bool>().map(|(host, _)| host));
+        }
+    }
+
+    fn ask_all(&self, query: &Query) -> Logins<'_> {
+        Logins::open(self, (0..).map(HostId).zip(self.hosts.0.iter().map(|host| host.name.as_str())), query)
     }
 }
 

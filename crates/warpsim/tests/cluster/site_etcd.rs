@@ -153,9 +153,7 @@ fn followers_wait_out_a_refusal_that_comes_after_the_first_commit() {
     site.finish();
 }
 
-/// Expected to fail: the trial before the removal only reads etcd.
 #[test]
-#[should_panic(expected = "the old run is gone")]
 fn overwriting_removes_nothing_if_etcd_may_only_be_read() {
     let mut site = Site::new(Wiring::loopback(1));
     site.run(&["--workers", "1", "--until", "10us"]);
@@ -173,6 +171,53 @@ fn overwriting_removes_nothing_if_etcd_may_only_be_read() {
     etcd.stop();
     assert_eq!(status, Some(2));
     assert!(fs::read(site.disk(0).join("job.json")).is_ok_and(|now| now == job), "the old run is gone");
+}
+
+#[test]
+fn a_launch_with_overwrite_that_fails_before_its_first_commit_leaves_the_old_run_on_every_disk() {
+    if !crate::site::has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    let prelude = format!("export ETCDCTL_USER=alice:secret; {}", crate::launcher::own_disk(&site));
+    let launch = |site: &mut Site| {
+        crate::launcher::launch(site, "3", &prelude);
+        let status = site.await_exit(0);
+        site.assert_no_process_is_left();
+        status
+    };
+    site.flags = "--until 10us".into();
+    assert_eq!(launch(&mut site), Some(0));
+    let disks = [0, 1, 2].map(|host| site.path(&format!("disk-of-{}", site.wiring.address(host))));
+    let disks = [&disks[..], &[site.disk(0)]].concat();
+    let jobs = || Vec::from_iter(disks.iter().map(|disk| fs::read(disk.join("job.json")).ok()));
+    let (before, etcd) = (jobs(), Etcd::start(&mut site, "http", ""));
+    etcd.enable_authentication(&mut site, &[]);
+    let etcdctl = format!("etcdctl --endpoints {} --user root:secret", etcd.1);
+    shell(&format!("{etcdctl} role grant-permission runs --prefix read /warpsim/"));
+    site.flags += " --set seed=99 --overwrite";
+    let status = launch(&mut site);
+    etcd.stop();
+    assert_eq!(status, Some(2));
+    assert!(jobs() == before, "the old run is gone");
+    site.flags = "--until 20us".into();
+    assert_eq!(launch(&mut site), Some(0));
+    assert!(!site.has_recomputed());
+}
+
+#[test]
+fn a_sequential_run_leaves_the_commit_of_its_signal_there() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let etcd = Etcd::start(&mut site, "http", "");
+    site.run(&["--sequential"]);
+    site.await_line("started", |_| true);
+    crate::site::signal(&site.pid(0), rustix::process::Signal::TERM);
+    let (status, committed) = (site.await_exit(0), site.committed());
+    fs::remove_dir_all(site.disk(0)).unwrap();
+    site.run(&["--workers", "1"]);
+    site.await_commit();
+    etcd.stop();
+    assert!(status == Some(1) && committed > 0 && site.has_recomputed());
 }
 
 #[test]

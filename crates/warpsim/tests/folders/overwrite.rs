@@ -1,8 +1,9 @@
 //! `run --overwrite` replaces another scenario's run, and nothing of the user's.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use crate::desk::Desk;
+use crate::desk::{Desk, wait_until};
 use crate::failing_writes::{self, call_with_fault};
 
 const WORK: &str = "a week's work";
@@ -192,5 +193,91 @@ fn overwriting_removes_nothing_for_a_run_whose_store_is_past_its_until() {
     desk.run(&format!("{flags} --set seed=2"));
     let before = desk.files("out");
     desk.call(&format!("run design.toml {flags} --until 20us")).ends_with(2, "past");
+    assert!(desk.files("out") == before);
+}
+
+/// The files in `out`, but for its lock, in which a sequential run leaves a mark.
+fn files_but_the_lock(desk: &Desk) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut files = desk.files("out");
+    files.remove(&PathBuf::from(".lock"));
+    files
+}
+
+/// Has the folder `before` hold a finished run with checkpoints and a report, and returns its files.
+fn old_run(desk: &Desk) -> BTreeMap<PathBuf, Vec<u8>> {
+    desk.run("--out out --workers 1 --until 20us");
+    desk.run("--out out --workers 1");
+    desk.call("report out").ends_with(0, "");
+    desk.shell("cp -a out before");
+    files_but_the_lock(desk)
+}
+
+#[test]
+fn the_old_run_is_put_back_whichever_write_of_the_new_one_fails() {
+    let desk = failing_writes::desk();
+    let (before, mut failures) = (old_run(&desk), 0);
+    for call in ["write", "rename"] {
+        for turn in 1.. {
+            desk.shell("rm -r out; cp -a before out");
+            let Some(finished) = call_with_fault(&desk, AGAIN, (call, "/out/"), turn) else { break };
+            if finished.status != Some(0) {
+                failures += 1;
+                assert!(files_but_the_lock(&desk) == before, "{call} {turn}: {}", finished.stderr);
+            }
+            assert!(!desk.path("out/warpsim-replaced").exists(), "{call} {turn}");
+        }
+    }
+    assert!(failures > 0);
+}
+
+#[test]
+fn either_command_goes_on_after_an_overwrite_was_killed_at_any_rename() {
+    let desk = failing_writes::desk();
+    let before = old_run(&desk);
+    desk.run("--set seed=2 --out fresh --sequential");
+    let has_new_result = || {
+        desk.files("out").get(&PathBuf::from("result.json")) == Some(&desk.read("fresh/result.json").into())
+    };
+    for turn in 1.. {
+        desk.shell("rm -r out; cp -a before out");
+        if call_with_fault(&desk, AGAIN, ("crash", ""), turn).is_none() {
+            break;
+        }
+        if !has_new_result() {
+            desk.shell("cp -a out killed");
+            assert!(
+                desk.run("--out out --workers 1").stdout.contains(r#""already_finished":true"#),
+                "{turn}"
+            );
+            assert!(files_but_the_lock(&desk) == before, "{turn}");
+            desk.shell("rm -r out; mv killed out");
+        }
+        desk.call(AGAIN).ends_with(0, "");
+        assert!(has_new_result() && !desk.path("out/warpsim-replaced").exists(), "{turn}");
+    }
+}
+
+#[test]
+fn the_old_run_is_removed_at_the_first_commit_of_the_new_one() {
+    let desk = Desk::new();
+    desk.run("--out out --sequential");
+    let running = desk
+        .start("run design.toml --out out --json --workers 1 --overwrite --set traffic.0.messages=100000000");
+    running.await_line("commit");
+    wait_until("it is removed", || (!desk.path("out/warpsim-replaced").exists()).then_some(()));
+    drop(running);
+    desk.call("run design.toml --out out").ends_with(2, "another scenario");
+}
+
+#[test]
+fn a_signal_ends_the_wait_for_a_login_and_leaves_the_old_run() {
+    let desk = Desk::new();
+    desk.run("--out out --sequential");
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.write("script", "#!/bin/sh\nkill $PPID; exec cat");
+    desk.shell("install script hanging");
+    let before = desk.files("out");
+    desk.call("run design.toml --set seed=2 --out out --overwrite --hosts hosts.txt --launch ./hanging")
+        .ends_with(1, "stopped by a signal");
     assert!(desk.files("out") == before);
 }

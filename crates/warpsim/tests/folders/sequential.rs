@@ -100,9 +100,36 @@ fn a_diagnostic_stands_whatever_until_is_given_later() {
     }
 }
 
-/// Expected to fail: its commit would not reach the store, so it takes none.
 #[test]
-#[should_panic(expected = "it died at the signal")]
+fn either_engine_resumes_from_the_store_of_a_sequential_run_that_has_lost_its_disk() {
+    let (desk, store) = (Desk::new(), "--store store");
+    let (_, first) = interrupt(&desk, Signal::TERM, store);
+    desk.shell("rm -r out");
+    let (run, second) = interrupt(&desk, Signal::USR1, store);
+    assert_eq!(picoseconds(&run, "resumed"), [first]);
+    desk.shell("rm -r out");
+    let flags = format!("{ENDLESS} --until {}ps", second + 5_000_000);
+    let parallel = desk.run(&format!("{flags} {store} --workers 1 --out out"));
+    assert_eq!(picoseconds(&parallel, "resumed").first(), Some(&second));
+    assert!(picoseconds(&parallel, "recomputing").is_empty());
+    desk.run(&format!("{flags} --sequential --out right"));
+    assert_eq!(desk.read("out/partial.json"), desk.read("right/partial.json"));
+    assert!(desk.files("out/tables") == desk.files("right/tables"));
+}
+
+#[test]
+fn a_sequential_run_saves_its_work_but_announces_nothing_below_its_stores_last_commit() {
+    let desk = Desk::new();
+    interrupt(&desk, Signal::TERM, "--store store");
+    desk.shell("cd store/*/*/*/commits; touch 9000000000000-1");
+    let run = desk.start(&format!("run design.toml --json {ENDLESS} --sequential --store store --out out"));
+    run.await_line("started");
+    kill_process(Pid::from_child(&run.child), Signal::TERM).unwrap();
+    let run = run.finish().ends_with(1, "with a checkpoint at");
+    assert!(["resumed", "commit"].iter().all(|kind| picoseconds(&run, kind).is_empty()), "{}", run.stdout);
+}
+
+#[test]
 fn a_sequential_run_with_a_store_commits_its_work_at_a_signal() {
     let desk = Desk::new();
     let run = desk.start(&format!("run design.toml --json {ENDLESS} --sequential --store store --out out"));

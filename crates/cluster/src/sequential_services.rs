@@ -1,0 +1,134 @@
+//! What a sequential run asks of its `--store` and its `--etcd`. It has no host, and commits only when a signal stops it.
+
+use std::time::{Duration, Instant};
+
+use tokio::time::sleep;
+use warpsim_catalog::{CheckpointId, CommitDelta};
+use warpsim_model::Time;
+use warpsim_recovery::timeouts::{
+    ETCD_ALLOWANCE, ETCD_LEASE, LEASE, PRINTING, STORE_BACKOFF, STORE_LEASE, WAIT_NOTICE,
+};
+use warpsim_recovery::{HostId, Proposal, RunState};
+use warpsim_store::Store;
+
+use crate::authority::Etcd;
+use crate::{Error, Settings, existing_store};
+
+/// For how long a failure is waited out. A run that is stopping has a minute in all.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// The store and the etcd of these settings, if they name any.
+pub struct SequentialServices(pub Settings);
+
+impl SequentialServices {
+    /// The last commit that either has.
+    pub async fn last_commit(&self) -> Result<Time, Error> {
+        let in_store = async || match self.used_store()? {
+            Some(store) => Ok(store.checkpoints().await.map_err(failed)?.pop_last().map(|last| last.time)),
+            None => Ok(None),
+        };
+        let in_etcd = self.propose(Proposal::Read).await?.and_then(|state| Some(state.commit?.time()));
+        Ok(persist(in_store).await?.max(in_etcd).unwrap_or_default())
+    }
+
+    /// The store, with the checkpoints in it at which a signal has stopped the run, the latest first.
+    pub async fn interruptions(&self, is_what_if: bool) -> Result<Vec<(Store, CheckpointId)>, Error> {
+        let list = async || {
+            let Some(store) = self.used_store()? else { return Ok(Vec::new()) };
+            let noted = store.interruptions(is_what_if).await.map_err(failed)?;
+            let stored =
+                store.checkpoint_files().await.map_err(failed)?.into_iter().rev().map(|it| it.checkpoint);
+            Ok(stored.filter(|it| noted.contains(it)).map(|it| (store.clone(), it)).collect())
+        };
+        persist(list).await
+    }
+
+    /// Copies such a checkpoint.
+    pub async fn copy(
+        from: &Store,
+        to: &Store,
+        checkpoint: CheckpointId,
+        is_what_if: bool,
+    ) -> Result<(), Error> {
+        let copy = async || {
+            from.copy_checkpoint(checkpoint, to).await.map_err(failed)?;
+            to.note_interruption(checkpoint, is_what_if).await.map_err(failed)
+        };
+        persist(copy).await
+    }
+
+    /// Gives the store such a checkpoint from the `disk`. Any later run in that folder may prune it.
+    pub async fn upload(
+        &self,
+        disk: &Store,
+        checkpoint: CheckpointId,
+        is_what_if: bool,
+    ) -> Result<(), Error> {
+        let Some(store) = persist(async || self.0.own_store()).await? else { return Ok(()) };
+        disk.claim(checkpoint.epoch).await.map_err(failed)?;
+        Self::copy(disk, &store, checkpoint, is_what_if).await
+    }
+
+    /// Commits one that has been uploaded. Returns whether it is the run's last commit, so that its line may be printed.
+    pub async fn commit(&self, disk: &Store, checkpoint: CheckpointId) -> Result<bool, Error> {
+        if self.last_commit().await? > checkpoint.time {
+            return Ok(false);
+        }
+        let store = persist(async || self.0.own_store()).await?;
+        let commit = disk.commit(checkpoint).await.map_err(failed)?;
+        let pieces = commit.rows.iter().filter(|rows| rows.epoch == checkpoint.epoch).map(|rows| rows.end);
+        let commit = CommitDelta::new(checkpoint, commit.totals, pieces.collect());
+        let marks = async || match &store {
+            Some(store) => store.announce(checkpoint.time, checkpoint.epoch.0).await.map_err(failed),
+            None => Ok(Default::default()),
+        };
+        let started = self.propose(Proposal::StartEpoch(checkpoint.epoch, vec![HostId(0)])).await?;
+        let etcds_lease =
+            started.filter(|it| it.number > 1).map(|it| ETCD_LEASE + it.allowance.min(ETCD_ALLOWANCE));
+        // Another start of the run may be about to print an earlier time.
+        if let Some(lease) = etcds_lease.max((persist(marks).await?.len() > 1).then_some(STORE_LEASE)) {
+            sleep(lease + LEASE + 2 * PRINTING).await;
+        }
+        let taken =
+            self.propose(Proposal::Commit(commit.clone(), vec![vec![HostId(0)]], Duration::ZERO)).await?;
+        Ok(taken.is_none_or(|state| state.epoch == checkpoint.epoch && state.commit == Some(commit))
+            && persist(marks).await?.last().is_none_or(|&(latest, _)| latest <= checkpoint.time))
+    }
+
+    /// Nothing is made in a store that the job has never used.
+    fn used_store(&self) -> Result<Option<Store>, Error> {
+        let user = rustix::process::geteuid().as_raw();
+        match &self.0.store {
+            Some(url) if existing_store(url, &self.0.job, user)?.is_some() => self.0.own_store(),
+            _ => Ok(None),
+        }
+    }
+
+    async fn propose(&self, proposal: Proposal) -> Result<Option<RunState>, Error> {
+        if self.0.etcd.is_empty() {
+            return Ok(None);
+        }
+        let etcd = Etcd::new(&self.0)?;
+        let propose = async || {
+            let answer = etcd.propose(&proposal, WAIT_NOTICE).await;
+            etcd.check_access(&answer)?;
+            answer.map_err(|why| Error::Other(format!("can't use --etcd: {why}")))
+        };
+        persist(propose).await.map(Some)
+    }
+}
+
+fn failed(error: warpsim_store::Error) -> Error {
+    if error.may_pass() { Error::other(error) } else { Error::BadInput(error.to_string()) }
+}
+
+async fn persist<T>(request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    let (began, [mut pause, longest]) = (Instant::now(), STORE_BACKOFF);
+    loop {
+        match request().await {
+            Err(Error::Other(_)) if began.elapsed() < PATIENCE => sleep(pause).await,
+            answer => return answer,
+        }
+        pause = longest.min(2 * pause);
+    }
+}
