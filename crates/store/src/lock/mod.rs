@@ -4,7 +4,8 @@
 //! share. A reader's lock can still be in the way. Then the next file is used, `NAME.1` and so on, which is new and closed to
 //! others. So whoever gets a lock also looks for a writer in all the other files.
 
-mod beacon;
+mod heartbeat;
+mod mounts;
 mod names;
 mod open_files;
 mod ranges;
@@ -17,7 +18,7 @@ use std::path::Path;
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 
-use self::beacon::Beacon;
+use self::heartbeat::Heartbeat;
 use self::names::numbered;
 use self::ranges::{Request, obstacle};
 use crate::{own, unless_absent};
@@ -31,7 +32,7 @@ const TRIES: u32 = 4;
 
 /// A lock, which lasts until it is dropped.
 pub struct Lock {
-    _beacon: Option<Beacon>,
+    _heartbeat: Option<Heartbeat>,
     file: File,
     /// Whether it holds against other machines. Not on a file system that has no locks, or can only be read.
     pub is_enforced: bool,
@@ -54,13 +55,13 @@ impl Lock {
             _ = fs::remove_file(path);
         }
         let Some(lock) = Self::try_take_as_it_is(path, exclusive, TRIES)? else { return Ok(None) };
-        if lock.is_enforced && !lock.file.metadata().is_ok_and(|file| beacon::locks_locally(file.dev())) {
+        if lock.is_enforced && !lock.file.metadata().is_ok_and(|file| mounts::locks_locally(file.dev())) {
             return Ok(Some(lock));
         }
         let (folder, name) = (folder_of(path), path.file_name().unwrap_or_default().to_string_lossy());
-        // A process that may not listen, or only read the folder, is not kept out for that.
-        let Ok(beacon) = Beacon::new(folder, &name, exclusive) else { return Ok(Some(lock)) };
-        Ok((!beacon.has_rival(folder, exclusive)?).then_some(Self { _beacon: Some(beacon), ..lock }))
+        // A process that may only read the folder is not kept out for that.
+        let Ok(heartbeat) = Heartbeat::start(folder, &name, exclusive) else { return Ok(Some(lock)) };
+        Ok((!heartbeat.has_rival(folder)?).then_some(Self { _heartbeat: Some(heartbeat), ..lock }))
     }
 
     fn try_take_as_it_is(path: &Path, exclusive: bool, tries: u32) -> io::Result<Option<Self>> {
@@ -87,10 +88,10 @@ impl Lock {
                     (number, unexplained) = (number + 1, unexplained + 1)
                 }
                 // Whoever can only read the folder disturbs nobody.
-                Err(Errno::EBADF) => return Ok(Some(Self { _beacon: None, file, is_enforced: false })),
+                Err(Errno::EBADF) => return Ok(Some(Self { _heartbeat: None, file, is_enforced: false })),
                 Err(_) => {
                     let is_held = open_files::try_hold(&file, exclusive)?;
-                    return Ok(is_held.then_some(Self { _beacon: None, file, is_enforced: false }));
+                    return Ok(is_held.then_some(Self { _heartbeat: None, file, is_enforced: false }));
                 }
             }
         };
@@ -104,7 +105,7 @@ impl Lock {
                 return Ok(None);
             }
         }
-        Ok(Some(Self { _beacon: None, file, is_enforced: true }))
+        Ok(Some(Self { _heartbeat: None, file, is_enforced: true }))
     }
 
     /// The name of the lock that a file of this name would be for.

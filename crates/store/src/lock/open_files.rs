@@ -1,6 +1,6 @@
 //! What stands in for a lock where the system refuses them: its file is kept open, at a position that says how it is held.
 //!
-//! Other processes see that in `/proc`, and it ends with its holder as a lock does. Those in other containers need a [beacon](super::beacon).
+//! Other processes see that in `/proc`, and it ends with its holder as a lock does. Those in other containers need a [heartbeat](super::heartbeat).
 
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
