@@ -2,19 +2,49 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{major, minor};
 
 /// Where Linux has the name of a disk, for NVMe, SCSI, virtio, MMC and an image.
 const SERIALS: [&str; 5] = ["wwid", "device/wwid", "serial", "device/serial", "loop/backing_file"];
 
-/// The serial numbers of the disks under a folder. There are none if it is not on local disks, or those have none.
+/// What tells the disks under a folder from their clones. There is nothing if it is not on local disks.
 pub fn disks_under(folder: &Path) -> Option<String> {
-    let device = fs::metadata(folder).ok()?.dev();
-    let mut serials = serials_of(format!("/sys/dev/block/{}:{}", major(device), minor(device)).as_ref());
-    serials.sort();
-    Some(serials.concat()).filter(|serials| !serials.is_empty())
+    let in_sysfs = |device| {
+        Some(PathBuf::from(format!("/sys/dev/block/{}:{}", major(device), minor(device))))
+            .filter(|it| it.exists())
+    };
+    // Btrfs gives its files a device of its own making.
+    let mounted = || {
+        let (mounts, folder) = (fs::read("/proc/self/mounts").ok()?, folder.canonicalize().ok()?);
+        let source = fs::metadata(source_of(&folder, &String::from_utf8_lossy(&mounts))?).ok()?;
+        in_sysfs(source.rdev())
+    };
+    identify(&in_sysfs(fs::metadata(folder).ok()?.dev()).or_else(mounted)?, "/sys/class/net".as_ref())
+}
+
+/// The device file of the innermost mount that has the folder.
+fn source_of<'m>(folder: &Path, mounts: &'m str) -> Option<&'m str> {
+    let mounts = mounts.lines().filter_map(|line| line.split(' ').next().zip(line.split(' ').nth(1)));
+    let around = mounts.filter(|(_, place)| folder.starts_with(place.replace("\\040", " ")));
+    around.max_by_key(|(_, place)| place.len()).map(|(source, _)| source).filter(|it| it.starts_with("/dev/"))
+}
+
+/// A disk that has no serial number is most likely a virtual machine's, and a clone of that gets other addresses for its `network` cards.
+fn identify(device: &Path, network: &Path) -> Option<String> {
+    let mut names = serials_of(device);
+    if names.is_empty() {
+        let cards = fs::read_dir(network).ok()?.flatten().map(|card| card.path());
+        // Other interfaces come and go, and other addresses are drawn anew.
+        let is_fixed = |card: &PathBuf| {
+            card.join("device").exists()
+                && fs::read(card.join("addr_assign_type")).is_ok_and(|it| it == b"0\n")
+        };
+        names.extend(cards.filter(is_fixed).flat_map(|card| fs::read_to_string(card.join("address"))));
+    }
+    names.sort();
+    Some(names.concat()).filter(|names| !names.is_empty())
 }
 
 fn serials_of(device: &Path) -> Vec<String> {
@@ -24,4 +54,32 @@ fn serials_of(device: &Path) -> Vec<String> {
     // A logical volume or an array is made of others.
     let parts = fs::read_dir(disk.join("slaves")).into_iter().flatten().flatten();
     own.into_iter().chain(parts.flat_map(|part| serials_of(&part.path()))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_without_a_serial_number_is_known_by_its_machines_network_cards() {
+        let sys = tempfile::tempdir().unwrap();
+        let after = |name: &str, text: &str| {
+            fs::create_dir_all(sys.path().join(name).parent().unwrap()).unwrap();
+            fs::write(sys.path().join(name), text).unwrap();
+            identify(&sys.path().join("vda"), &sys.path().join("net"))
+        };
+        after("net/eth0/device", "");
+        assert_eq!(after("net/eth0/addr_assign_type", "0\n"), None);
+        let original = after("net/eth0/address", "52:54:00:00:00:01");
+        assert_eq!(after("net/veth0/address", "02:00:00:00:00:07"), original);
+        assert_ne!(after("net/eth0/address", "52:54:00:00:00:02"), original);
+        assert_eq!(after("vda/serial", "first"), after("net/eth0/address", "52:54:00:00:00:03"));
+    }
+
+    #[test]
+    fn a_folders_device_is_that_of_its_innermost_mount() {
+        let mounts = "/dev/sda1 / ext4 rw\n/dev/sdb /my\\040runs btrfs rw\nserver:/a /net nfs rw";
+        let found = ["/home", "/my runs/out", "/net/out"].map(|folder| source_of(folder.as_ref(), mounts));
+        assert_eq!(found, [Some("/dev/sda1"), Some("/dev/sdb"), None]);
+    }
 }

@@ -103,7 +103,17 @@ fn folder_of_user(store: &Path, job: &str, user: u32) -> PathBuf {
     }
     let entries = entries_of(store).unwrap_or_default().into_iter();
     let of_job = entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()));
-    of_job.map(|entry| entry.path()).filter(is_theirs).min().unwrap_or(named)
+    of_job.map(|entry| entry.path()).filter(is_theirs).min().unwrap_or_else(|| {
+        // Another user may have taken the name. But a folder that holds one of this user's may have their commits.
+        let has_theirs = |folder: &Path| entries_of(folder).iter().flatten().any(|it| is_theirs(&it.path()));
+        let is_taken = |folder: &PathBuf| {
+            folder.symlink_metadata().is_ok_and(|found| ![0, user].contains(&found.uid()))
+                && !has_theirs(folder)
+        };
+        let mut names =
+            [named.clone()].into_iter().chain((1u64..).map(|it| named.with_added_extension(it.to_string())));
+        names.find(|folder| !is_taken(folder)).unwrap_or(named)
+    })
 }
 
 /// A user has another number in a rootless container, but is the same user to the store.

@@ -4,7 +4,6 @@ use std::process::Command;
 
 use crate::desk::{Desk, WARPSIM};
 use crate::failing_writes::{self, call_with_fault};
-use crate::other_users::has_root;
 
 // Expected to fail: a table that is removed just before the rename is put back after it, unless the run is killed by then.
 #[test]
@@ -17,17 +16,6 @@ fn a_run_that_is_killed_as_it_publishes_leaves_no_result_without_a_removed_table
     let [result, table] =
         ["out/result.json", "out/tables/links.parquet"].map(|file| desk.path(file).exists());
     assert!(table || !result, "the result lacks a table");
-}
-
-// Expected to fail: a user's folder in a store has a name that another user can take first.
-#[test]
-#[should_panic(expected = "the run is kept out")]
-fn another_user_cannot_keep_a_run_out_of_a_store_that_all_may_write_in() {
-    assert!(has_root(), "without root it is assumed that the run is kept out");
-    let (desk, run) = (Desk::new(), "run design.toml --workers 1 --until 5us --store");
-    desk.call(&format!("{run} first --out trial")).ends_with(0, "");
-    desk.shell("mkdir -m 1777 store; mkdir store/$(ls first); chown 65534 store/*");
-    assert_eq!(desk.call(&format!("{run} store --out out")).status, Some(0), "the run is kept out");
 }
 
 // Expected to fail: a secret is judged by its looks, and the hash of a word looks random.

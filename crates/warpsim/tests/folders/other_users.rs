@@ -528,3 +528,16 @@ fn a_colleagues_names_are_no_formulas_and_their_damaged_table_is_refused_without
     });
     assert!(refusals.count() > 0);
 }
+
+#[test]
+fn another_user_cannot_keep_a_run_out_of_a_store_that_all_may_write_in() {
+    if !has_root() {
+        return;
+    }
+    let (desk, run) = (Desk::new(), "run design.toml --workers 1 --until 5us --store");
+    desk.call(&format!("{run} first --out trial")).ends_with(0, "");
+    desk.shell("mkdir -m 1777 store; mkdir store/$(ls first); chown 65534 store/*");
+    assert_eq!(desk.call(&format!("{run} store --out out")).status, Some(0), "the run is kept out");
+    desk.shell("rm -r out store/$(ls first)");
+    assert_eq!(desk.run("--workers 1 --until 6us --store store --out out").times("resumed"), [5]);
+}

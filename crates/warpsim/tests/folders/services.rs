@@ -78,6 +78,18 @@ fn a_first_start_does_not_take_a_bare_mount_point_for_an_empty_store() {
     assert!(!desk.path("shared/runs").exists() && desk.path("disk/runs").exists());
 }
 
+#[test]
+fn a_first_start_knows_a_bare_mount_point_by_its_unit_of_systemd() {
+    if !crate::other_users::has_root() {
+        return;
+    }
+    let (desk, mut command) = (Desk::new(), Command::new("unshare"));
+    desk.shell("mkdir -p shared run/systemd/system; printf '[Mount]\nWhere=%s\n' $PWD/shared >run/systemd/system/shared.mount");
+    command.args(["--mount", "sh", "-ec", "mount --bind run /run; exec \"$@\"", "-", WARPSIM]);
+    let run = desk.spawn(command, "run design.toml --workers 1 --until 5us --store shared/runs --out out");
+    run.finish().ends_with(1, "is not mounted");
+}
+
 /// Expected to fail: to a host with an empty disk, it is an empty store.
 #[test]
 #[should_panic(expected = "it has gone back")]
