@@ -1,6 +1,5 @@
 //! Carries out the protocol's actions on the disk and the shared store, one at a time and in order.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -24,8 +23,8 @@ pub(crate) async fn serve(
     folder: PathBuf,
     mut actions: mpsc::UnboundedReceiver<(Action, bool)>,
 ) {
-    let (context, mut plan, mut has_looked) = (&context, None, false);
-    let (mut is_complete, mut run, mut renamed) = (false, RunId::default(), BTreeMap::new());
+    let (context, mut plan, mut search) = (&context, None, other_names::Search::default());
+    let (mut is_complete, mut run) = (false, RunId::default());
     // A damaged file would be linked again and again, so idle folders are looked into only once.
     let mut may_salvage = context.shared.is_none();
     let mut handing_over = None;
@@ -55,20 +54,12 @@ pub(crate) async fn serve(
                 listed.map_err(|error| context.fail(error)).ok().map(|disk| Input::DiskListed(epoch, disk))
             }
             (Action::ListStore(epoch, former), Some(shared)) => {
-                // Other runs are looked at again only if there is news of the run's past, since a recovery must be quick.
-                let is_first = !std::mem::replace(&mut has_looked, true);
-                let former = former.or_else(|| is_first.then(|| other_names::remembered(context)));
-                if let Some((all_runs, former)) = context.all_runs.as_ref().zip(former) {
-                    renamed.extend(other_names::ids(context, all_runs, &former).await);
-                    other_names::adopt(context, all_runs, shared, (&former, &renamed))
-                        .await
-                        .unwrap_or_else(notice);
-                }
+                search.update(context, shared, epoch, former).await;
                 let list = async {
                     let own = shared_store::own_ids(context, shared).await?;
                     run = own.first().copied().unwrap_or_default();
                     let store = persist(context, || shared.inventory(notice)).await?;
-                    let mut found = renamed.clone();
+                    let mut found = search.found.clone();
                     found.extend(own.into_iter().map(|id| (id, Time::ZERO)));
                     Ok(Input::StoreListed(epoch, store, run, found))
                 };

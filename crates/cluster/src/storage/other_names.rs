@@ -2,12 +2,15 @@
 //! moved or gained a launcher.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, RunId};
+use tokio::task::JoinSet;
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, RunId};
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, FormerNames};
+use warpsim_recovery::{AuthorityKind, Failure, FormerNames, Input};
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
 use crate::context::{Context, offload};
@@ -20,9 +23,79 @@ const COPIES_AT_ONCE: usize = 8;
 const LISTINGS_AT_ONCE: usize = 16;
 /// For how long in all a search waits for parts that are refused.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a part that is still refused after that is tried again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What a host has found in those parts so far.
+#[derive(Default)]
+pub(crate) struct Search {
+    /// Their [ids].
+    pub found: BTreeMap<RunId, Time>,
+    /// What it last looked for.
+    sought: Option<FormerNames>,
+    /// The parts that could not be read, if one of them may be the run's own.
+    unread: Vec<Store>,
+    /// Whether that one has answered since.
+    has_news: Arc<AtomicBool>,
+    retries: JoinSet<()>,
+}
+
+impl Search {
+    /// Looks before an epoch is planned. It does so again only if there is news of the run's past, since a recovery must be quick.
+    pub async fn update(
+        &mut self,
+        context: &Arc<Context>,
+        own: &Store,
+        epoch: EpochId,
+        former: Option<FormerNames>,
+    ) {
+        self.retries = JoinSet::new();
+        let former = former.or(match &self.sought {
+            None => Some(remembered(context)),
+            Some(sought) => self.has_news.swap(false, Relaxed).then(|| sought.clone()),
+        });
+        if let Some((all, former)) = context.all_runs.as_ref().zip(former) {
+            let (found, unread) = ids(context, all, &former).await;
+            self.found.extend(found);
+            let adopted = adopt(context, all, own, (&former, &self.found)).await;
+            adopted.unwrap_or_else(|error| context.notice(error));
+            (self.sought, self.unread) = (Some(former), unread);
+        }
+        let sought = self.sought.iter().flat_map(|former| former.ids.iter().copied());
+        let missing = Vec::from_iter(sought.filter(|id| !self.found.contains_key(id)));
+        if !missing.is_empty() && !self.unread.is_empty() && !context.settings.takes_over {
+            self.retries.spawn(retry(
+                context.clone(),
+                epoch,
+                self.unread.clone(),
+                missing,
+                self.has_news.clone(),
+            ));
+        }
+    }
+}
+
+/// Ends the epoch, which can commit nothing, once one of these parts shows an id that is `missing`.
+async fn retry(
+    context: Arc<Context>,
+    epoch: EpochId,
+    parts: Vec<Store>,
+    missing: Vec<RunId>,
+    has_news: Arc<AtomicBool>,
+) {
+    loop {
+        tokio::time::sleep(RETRY_INTERVAL).await;
+        let listings = side_by_side(parts.iter().map(Store::run_ids).collect()).await;
+        if listings.into_iter().flatten().flatten().any(|id| missing.contains(&id)) {
+            has_news.store(true, Relaxed);
+            let why = "the run's former part of the store answers again";
+            context.tell(Input::Failed(epoch, Failure::Transient(why.into())));
+        }
+    }
+}
 
 /// What this host's own disk knows.
-pub(crate) fn remembered(Context { config, .. }: &Context) -> FormerNames {
+fn remembered(Context { config, .. }: &Context) -> FormerNames {
     FormerNames {
         ids: config.memory.run_under(AuthorityKind::Store).into_iter().collect(),
         floor: config.floor,
@@ -56,7 +129,12 @@ where
 
 /// The ids in all parts that can be read, each with its part's last commit. A run whose disks remember one of them has not lost
 /// its store, and announces nothing below that commit. But a `--run-name` of its own makes it another run from here on.
-pub(crate) async fn ids(context: &Context, all: &SharedStore, former: &FormerNames) -> BTreeMap<RunId, Time> {
+/// It also returns the parts that stay unread.
+async fn ids(
+    context: &Context,
+    all: &SharedStore,
+    former: &FormerNames,
+) -> (BTreeMap<RunId, Time>, Vec<Store>) {
     let (mut ids, mut failed) = (BTreeMap::new(), Vec::new());
     let parts = persist(context, || all.runs()).await.unwrap_or_default();
     let listings = side_by_side(parts.iter().map(|part| ids_in(context, part)).collect()).await;
@@ -67,13 +145,15 @@ pub(crate) async fn ids(context: &Context, all: &SharedStore, former: &FormerNam
         }
     }
     let deadline = Instant::now() + REFUSAL_TIMEOUT;
+    let mut unread = Vec::new();
     for part in failed {
         let needs = former.ids.iter().any(|id| !ids.contains_key(id));
-        ids.extend(
-            ask_other_part(context, needs, deadline, || ids_in(context, &part)).await.unwrap_or_default(),
-        );
+        match ask_other_part(context, needs, deadline, || ids_in(context, &part)).await {
+            Ok(found) => ids.extend(found),
+            Err(_) => unread.push(part),
+        }
     }
-    ids
+    (ids, unread)
 }
 
 async fn ids_in(context: &Context, part: &Store) -> Result<Vec<(RunId, Time)>, Error> {
@@ -83,7 +163,7 @@ async fn ids_in(context: &Context, part: &Store) -> Result<Vec<(RunId, Time)>, E
 
 /// Gives the run a copy of the latest checkpoint up to where it is to stop that another run has in the store, unless it has come
 /// as far itself, or would skip a checkpoint that it was asked to take. The other run may prune its own at any time. What can't be read there is only computed again.
-pub(crate) async fn adopt(
+async fn adopt(
     context: &Context,
     all: &SharedStore,
     own: &Store,

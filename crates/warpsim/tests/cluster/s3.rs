@@ -92,6 +92,21 @@ fn a_run_that_has_been_moved_waits_until_its_former_part_of_the_store_answers() 
 }
 
 #[test]
+fn a_run_that_has_given_up_its_former_part_of_the_store_commits_once_that_answers() {
+    let (mut site, bucket) = site_and_bucket();
+    start(&mut site, &bucket, 0, "s3://bucket/runs --until 5us");
+    assert_eq!(site.await_exit(0), Some(0));
+    fs::rename(site.disk(0), site.disk(1)).unwrap();
+    let former = bucket.keys_with("/run-ids/")[0].rsplit_once("/run-ids/").unwrap().0.to_owned();
+    bucket.fail(move |request| request.contains(&former).then_some((403, "AccessDenied")));
+    start(&mut site, &bucket, 1, "s3://bucket/runs --until 10us");
+    site.wait_until("it says what it lacks", |site| site.stderr().contains("is found again").then_some(()));
+    bucket.fail(|_| None);
+    assert_eq!(site.await_exit(1), Some(0));
+    assert_eq!(site.committed(), 10_000_000);
+}
+
+#[test]
 fn a_what_if_waits_for_the_store_that_has_its_parents_checkpoint() {
     let (mut site, bucket) = site_and_bucket();
     start(&mut site, &bucket, 0, "s3://bucket/runs --until 5us");
