@@ -25,7 +25,8 @@ pub fn write_atomically(folder: &Path, name: &str, contents: &[u8]) -> io::Resul
 /// The same, for a file that only its owner may read.
 pub fn write_privately(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
     let fill = |file: &mut File| {
-        file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
+        // Some file systems have no modes.
+        _ = file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o600));
         file.write_all(contents)
     };
     write_and_place(folder, name, fill, |draft, file| fs::rename(draft, file))

@@ -2,9 +2,13 @@
 //! first asks them: it stops the hosts that have outlived the last launcher, and gathers their latest checkpoint if it would lack that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::Metadata;
+use std::io::BufReader;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::RunId;
 use warpsim_cluster::{
@@ -12,7 +16,7 @@ use warpsim_cluster::{
 };
 use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, COPIES, HostId, timeouts};
-use warpsim_store::Lock;
+use warpsim_store::{Lock, own};
 use warpsim_transport::Hosts;
 
 use super::Fleet;
@@ -140,7 +144,12 @@ impl FormerMachines {
     }
 
     fn read(start: &Start) -> Option<Self> {
-        directory::read_json(&start.records().join(FILE)).ok()
+        let file = own::open(&start.records().join(FILE)).ok()?;
+        let mut former: Self = serde_json::from_reader(BufReader::new(&file)).ok()?;
+        // Whoever could have written the file would choose a command for this user to run.
+        let is_private = |found: Metadata| found.uid() == geteuid().as_raw() && found.mode() & 0o077 == 0;
+        former.template.take_if(|_| !file.metadata().is_ok_and(is_private));
+        Some(former)
     }
 
     /// Those whose disks this start does not see. The hosts' folders on this disk count if it `has_last_checkpoint`, since
@@ -191,6 +200,9 @@ impl FormerMachines {
         let launcher =
             LauncherId::read(start.out).map(|id| id.run).filter(|&id| Some(id) == self.launcher)?;
         let template = start.template.or(self.template.as_deref())?;
+        if start.template.is_none() {
+            display::warn("logging in to the machines of the run's last commit, as its last launch did");
+        }
         let fleet = Fleet::by_template(Hosts(Vec::new()), template.into()).ok()?;
         let machines = self.machines.iter().map(|(name, &host)| (host, &**name));
         let mut logins = Logins::open(&fleet, machines, &start.query(launcher));

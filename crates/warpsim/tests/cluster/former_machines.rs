@@ -266,3 +266,22 @@ fn a_launch_from_the_folder_of_a_host_that_was_started_by_hand_waits_for_that_ho
     }
     site.finish();
 }
+
+#[test]
+fn no_command_is_run_from_a_record_that_another_user_could_have_written() {
+    if !has_root() {
+        return;
+    }
+    for change in ["chown 65534", "chmod g+w"] {
+        let mut site = launched_on_four_of_seven();
+        cut_power_of_launch(&mut site);
+        let sign = site.path("logged-in");
+        shell(&format!("{change} {:?}/launcher/*/machines.json", site.disk(0)));
+        fs::write(site.path("ssh"), format!("touch {sign:?}")).unwrap();
+        site.remove_pause_file();
+        site.run(&["--workers", "2"]);
+        site.await_exit(0);
+        assert!(!sign.exists(), "{change}");
+        assert!(["belongs to another user", "can't reach"].iter().any(|words| site.stderr().contains(words)));
+    }
+}
