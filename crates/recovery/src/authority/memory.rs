@@ -27,8 +27,8 @@ pub(super) struct Run {
     floor: Time,
     /// The hash of the hosts file that it had by then.
     pub lines: u64,
-    /// The machines of its hosts file whose own disks these are, each with its number of hosts.
-    pub machines: BTreeMap<HostId, usize>,
+    /// The machine of each host of its hosts file whose own folder is among these. Hosts on one machine need not share a disk.
+    pub machines: BTreeMap<HostId, HostId>,
 }
 
 /// What a host is to add to its folder's [`Memory`].
@@ -43,8 +43,8 @@ pub struct Note {
     pub(crate) is_committed: bool,
     /// Whether that only repeats the last one, as a run does that is past `--until`.
     pub(crate) is_repeated: bool,
-    /// The host's machine, and how many hosts that has.
-    pub(crate) machine: Option<(HostId, usize)>,
+    /// The host and its machine, if it is listed.
+    pub(crate) machine: Option<(HostId, HostId)>,
 }
 
 impl Memory {

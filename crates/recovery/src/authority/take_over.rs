@@ -53,27 +53,30 @@ pub(super) fn check(
     Ok(())
 }
 
-/// `here` are the machines of the former `file` that have been heard, each with its number of hosts.
+/// `here` are the hosts of the former `file` whose folders have been read, each with its machine.
 fn check_machines(
     file: HostsFile,
-    here: &BTreeMap<HostId, usize>,
+    here: &BTreeMap<HostId, HostId>,
     are_all_heard: bool,
     config: &Config,
 ) -> Result<(), String> {
     let could_commit = |machines, hosts| machines >= file.machines.min(COPIES) && hosts * 2 > file.hosts;
-    let hosts = here.values().fold(0, |sum: usize, &hosts| sum.saturating_add(hosts)).min(file.hosts);
+    let (machines, hosts) = (BTreeSet::from_iter(here.values()).len(), here.len());
     // Any two groups that take over must share a machine, so of two halves only the one with the first line may.
     let are_most = hosts * 2 + usize::from(here.contains_key(&HostId(0))) > file.hosts;
     // If those that are here could not have committed, another that is listed may know better, and be slow to start.
-    let are_enough = are_most && (are_all_heard || could_commit(here.len(), hosts));
+    let are_enough = are_most && (are_all_heard || could_commit(machines, hosts));
     // Under the same lines, a disk that knows nothing is not another machine's, so there is no more to wait for.
     if are_enough || are_all_heard && file.lines == config.roster.lines {
         return Ok(());
     }
+    let folders = match file.hosts > file.machines {
+        true => format!(", with the folders of {hosts} of the {} hosts", file.hosts),
+        false => String::new(),
+    };
     Err(format!(
-        "more of the machines that keep this run's last commit are listed and running (only {} of the former {} machines \
-         are here)",
-        here.len(),
+        "more of the machines that keep this run's last commit are listed and running (only {machines} of the former {} machines \
+         are here{folders})",
         file.machines
     ))
 }

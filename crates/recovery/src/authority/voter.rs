@@ -13,8 +13,8 @@ use crate::{Action, Config, HostId, timeouts};
 #[derive(Default)]
 pub(crate) struct Voter {
     pub knowledge: Knowledge,
-    /// Its machine as the hosts file has it, and how many hosts that has.
-    machine: Option<(HostId, usize)>,
+    /// This host and its machine, as the hosts file has that.
+    machine: Option<(HostId, HostId)>,
     /// The last note that its disk was given.
     noted: Option<Note>,
     next_probe: Duration,
@@ -31,10 +31,9 @@ impl Config {
 impl Voter {
     pub fn new(config: &Config) -> Self {
         let machine = config.locations[&config.me].machine;
-        let hosts = config.locations.values().filter(|at| at.machine == machine).count();
         Self {
             knowledge: config.knowledge(),
-            machine: config.is_voter(config.me).then_some((machine, hosts)),
+            machine: config.is_voter(config.me).then_some((config.me, machine)),
             ..Self::default()
         }
     }

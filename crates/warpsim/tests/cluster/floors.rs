@@ -145,3 +145,27 @@ fn a_mounted_store_stands_in_for_machines_that_recorded_nothing_in_it() {
     site.checkpoint_every = interval;
     go_on(&mut site, |site| run_on_one_machine(site, 3));
 }
+
+#[test]
+fn a_hosts_folder_does_not_answer_for_another_host_of_its_machine() {
+    let mut site = Site::new(Wiring::loopback(6));
+    let lines = (0..6).map(|host| site.wiring.address(host / 2) + "\n");
+    fs::write(site.path("hosts"), String::from_iter(lines)).unwrap();
+    site.start_all();
+    site.wait_until("all hosts have the run's id", |site| {
+        (0..6).all(|host| site.disk(host).join(format!("hosts/{host}/authority.json")).exists()).then_some(())
+    });
+    let start = |site: &mut Site, disks: &[usize]| {
+        site.list_hosts(disks.len());
+        disks
+            .iter()
+            .enumerate()
+            .for_each(|(host, &disk)| site.spawn(site.host_command(host), site.disk(disk)))
+    };
+    go_on(&mut site, |site| {
+        start(site, &[0, 2, 6]);
+        assert_commits_wait(site, "the folders of 2 of the 6 hosts", 0);
+        site.cut_power();
+        start(site, &[0, 2, 3, 5]);
+    });
+}
