@@ -53,7 +53,7 @@ pub use run_folder::removal::{LOCK, note_removal, note_unmarked_removal, refuse_
 pub use sequential_services::SequentialServices;
 pub use settings::{Launch, Place, Settings};
 pub use slow_start::say_if_slow;
-pub use storage::shared_store::existing_store;
+pub use storage::shared_store::{existing_store, run_key};
 use warpsim_store::{held, own};
 
 /// Why a host stopped before its run did.

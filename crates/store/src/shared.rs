@@ -75,7 +75,7 @@ impl SharedStore {
 
     /// The part of the run that has this name. It is made if need be, and must be the user's own.
     pub fn of_run(&self, run: &str) -> Result<Store, Error> {
-        let part = self.0.part(&blake3::hash(run.as_bytes()).to_hex()[..DIGITS]);
+        let part = self.to_read(run);
         if let Some(folder) = &part.folder {
             own::make(folder)
                 .and_then(|()| own::require(folder, 1))
@@ -83,6 +83,11 @@ impl SharedStore {
                 .map_err(|error| explain(folder.display().to_string(), error.into()))?;
         }
         part.held()
+    }
+
+    /// The same, to read from. It may not be there.
+    pub fn to_read(&self, run: &str) -> Store {
+        self.0.part(&blake3::hash(run.as_bytes()).to_hex()[..DIGITS])
     }
 
     /// The parts of all runs, to read from.

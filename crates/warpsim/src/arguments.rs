@@ -322,7 +322,7 @@ impl CommonFlags {
             limits: WatchdogLimits { handler: self.handler_limit, pause: self.pause_limit },
             store: self.store.as_ref().map(locate).transpose().while_("finding --store")?,
             etcd: self.etcd.clone(),
-            etcd_key: format!("/warpsim/{}/{name}", scenario.job.fingerprint()),
+            etcd_key: warpsim_cluster::run_key(&scenario.job, name),
             has_run_name: self.run_name.is_some(),
             takes_over: self.take_over,
         })

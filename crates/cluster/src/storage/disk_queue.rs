@@ -58,7 +58,11 @@ pub(crate) async fn serve(
                 let list = async {
                     let own = shared_store::own_ids(context, shared).await?;
                     run = own.first().copied().unwrap_or_default();
-                    let store = persist(context, || shared.inventory(notice)).await?;
+                    let mut store = persist(context, || shared.inventory(notice)).await?;
+                    store.recorded = own
+                        .iter()
+                        .filter_map(|id| search.found.get(id).copied())
+                        .fold(store.recorded, Time::max);
                     let mut found = search.found.clone();
                     found.extend(own.into_iter().map(|id| (id, Time::ZERO)));
                     Ok(Input::StoreListed(epoch, store, run, found))

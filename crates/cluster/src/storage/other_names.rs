@@ -1,7 +1,10 @@
 //! The parts of a shared store that have other names than the run has now. They are other runs', or its own from before it was
 //! moved or gained a launcher.
+//!
+//! Hosts that were started by hand may be started again without having heard of a launcher, and the other way round. So a run that goes
+//! to or from their empty name takes its id along, and parts that share an id have one last commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -15,7 +18,7 @@ use warpsim_store::{Error, FileId, SharedStore, Store};
 
 use crate::context::{Context, offload};
 use crate::storage::hangs;
-use crate::storage::shared_store::{persist, pieces_of};
+use crate::storage::shared_store::{persist, pieces_of, run_key};
 
 /// How many of another run's files are copied at once.
 const COPIES_AT_ONCE: usize = 8;
@@ -57,6 +60,8 @@ impl Search {
         if let Some((all, former)) = context.all_runs.as_ref().zip(former) {
             let (found, unread) = ids(context, all, &former).await;
             self.found.extend(found);
+            let kept = keep_ids(context, all, own, (&former, &self.found)).await;
+            _ = context.check_write(kept);
             let adopted = adopt(context, all, own, (&former, &self.found)).await;
             adopted.unwrap_or_else(|error| context.notice(error));
             (self.sought, self.unread) = (Some(former), unread);
@@ -135,30 +140,65 @@ async fn ids(
     all: &SharedStore,
     former: &FormerNames,
 ) -> (BTreeMap<RunId, Time>, Vec<Store>) {
-    let (mut ids, mut failed) = (BTreeMap::new(), Vec::new());
+    let (mut read, mut failed) = (Vec::new(), Vec::new());
     let parts = persist(context, || all.runs()).await.unwrap_or_default();
     let listings = side_by_side(parts.iter().map(|part| ids_in(context, part)).collect()).await;
     for (part, listed) in parts.into_iter().zip(listings) {
         match listed {
-            Ok(found) => ids.extend(found),
+            Ok(found) => read.push(found),
             Err(_) => failed.push(part),
         }
     }
     let deadline = Instant::now() + REFUSAL_TIMEOUT;
     let mut unread = Vec::new();
     for part in failed {
-        let needs = former.ids.iter().any(|id| !ids.contains_key(id));
+        let needs = former.ids.iter().any(|id| read.iter().all(|(ids, _)| !ids.contains(id)));
         match ask_other_part(context, needs, deadline, || ids_in(context, &part)).await {
-            Ok(found) => ids.extend(found),
+            Ok(found) => read.push(found),
             Err(_) => unread.push(part),
         }
     }
-    (ids, unread)
+    (last_commits(&read), unread)
 }
 
-async fn ids_in(context: &Context, part: &Store) -> Result<Vec<(RunId, Time)>, Error> {
+async fn ids_in(context: &Context, part: &Store) -> Result<(BTreeSet<RunId>, Time), Error> {
     let last = if context.settings.has_run_name { None } else { part.checkpoints().await?.pop_last() };
-    Ok(part.run_ids().await?.into_iter().map(|id| (id, last.map_or(Time::ZERO, |last| last.time))).collect())
+    Ok((part.run_ids().await?, last.map_or(Time::ZERO, |last| last.time)))
+}
+
+/// For each id, the last commit in any part that it leads to, through ids that parts share.
+fn last_commits(parts: &[(BTreeSet<RunId>, Time)]) -> BTreeMap<RunId, Time> {
+    let (mut times, mut has_changed) = (BTreeMap::new(), true);
+    while std::mem::take(&mut has_changed) {
+        for (ids, last) in parts {
+            let latest = ids.iter().filter_map(|id| times.get(id).copied()).fold(*last, Time::max);
+            ids.iter().for_each(|&id| has_changed |= times.insert(id, latest) != Some(latest));
+        }
+    }
+    times
+}
+
+/// Adds the run's former ids to its `own` part, if either part has the empty name.
+async fn keep_ids(
+    context: &Context,
+    all: &SharedStore,
+    own: &Store,
+    (names, found): (&FormerNames, &BTreeMap<RunId, Time>),
+) -> Result<(), Error> {
+    let mut former = BTreeSet::from_iter(names.ids.iter().copied().filter(|id| found.contains_key(id)));
+    if former.is_empty() || context.settings.has_run_name {
+        return Ok(());
+    }
+    let nameless = run_key(&context.settings.job, "");
+    if context.settings.etcd_key != nameless {
+        let part = all.to_read(&nameless);
+        former = &former
+            & &ask_other_part(context, true, Instant::now(), || part.run_ids()).await.unwrap_or_default();
+    }
+    for &id in former.difference(&persist(context, || own.run_ids()).await?) {
+        persist(context, || own.add_run_id(id)).await?;
+    }
+    Ok(())
 }
 
 /// Gives the run a copy of the latest checkpoint up to where it is to stop that another run has in the store, unless it has come

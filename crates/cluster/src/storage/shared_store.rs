@@ -25,6 +25,11 @@ pub fn existing_store(url: &str, job: &Job, user: u32) -> Result<Option<SharedSt
         .map_err(unusable)
 }
 
+/// What a run of this name is called in etcd and in a store.
+pub fn run_key(job: &Job, name: &str) -> String {
+    format!("/warpsim/{}/{name}", job.fingerprint())
+}
+
 fn unusable(error: Error) -> crate::Error {
     if error.is_bad_input() { crate::Error::BadInput(error.to_string()) } else { crate::Error::other(error) }
 }

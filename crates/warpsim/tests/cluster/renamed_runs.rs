@@ -96,3 +96,25 @@ fn a_run_that_has_lost_its_disk_leaves_only_two_checkpoints_in_the_store() {
     (21..24).for_each(|until| assert_eq!(run(&mut site, 0, &format!("--until {until}us")), Some(0)));
     assert!(crate::files::checkpoint_files_in(&site.path("store")).len() <= 2, "old checkpoints stay");
 }
+
+#[test]
+fn a_folder_that_missed_a_change_to_or_from_hosts_started_by_hand_takes_no_commit_back() {
+    fn by_hand(site: &mut Site, machine: usize, flags: &str) -> Option<i32> {
+        let mut command = site.host_command(0);
+        command.args(flags.split(' ')).arg("--store").arg(site.path("store"));
+        site.spawn(command, site.disk(machine));
+        site.await_exit(machine)
+    }
+    for [former, next] in [[by_hand, run], [run, by_hand]] {
+        let mut site = Site::new(Wiring::loopback(1));
+        let (out, old) = (site.disk(0), site.path("old"));
+        assert_eq!(former(&mut site, 0, "--until 10us"), Some(0));
+        shell(&format!("cp -a {out:?} {old:?}"));
+        assert_eq!(next(&mut site, 0, "--until 30us"), Some(0));
+        shell(&format!("rm -r {out:?}; mv {old:?} {out:?}"));
+        assert_eq!(former(&mut site, 0, "--until 20us"), Some(2), "it goes back");
+        assert_eq!(former(&mut site, 0, "--until 40us"), Some(0));
+        assert!(site.lines_by(0).iter().filter_map(|line| line["time_ps"].as_u64()).is_sorted());
+        assert!(!site.has_recomputed());
+    }
+}

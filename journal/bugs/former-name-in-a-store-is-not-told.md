@@ -1,0 +1,12 @@
+# A run's former name in a store passed for its authority
+
+**Found by.** An independent test of the operator's tools. A run went from hosts started by hand to a launcher. Two hosts that had missed that were started by hand again, and printed lower commits, with the whole store in sight.
+
+**Cause.** The launcher's default name has another part of the store, with another id. Nothing led from the old part to the new.
+
+**Fix.** A run that goes to or from the empty name adds its former id to its new part. Parts that share an id have one last commit (`storage/other_names.rs`).
+Two names that come from paths are not joined, since a copy of a folder must not move its original's last commit.
+
+**Test.** `renamed_runs::a_folder_that_missed_a_change_to_or_from_hosts_started_by_hand_…` in the cluster suite.
+
+**Not mended.** Other parts are read only as a host first leads. Starts under the two names that run at the same time don't see each other's lines.
