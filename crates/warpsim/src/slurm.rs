@@ -1,9 +1,9 @@
 //! Running inside a Slurm job: its nodes, cores, memory and racks, and the use of `srun` and `scontrol`.
 
 use std::collections::HashMap;
-use std::env;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
+use std::{env, fs};
 
 use warpsim_model::Bytes;
 use warpsim_transport::host_ranges::{self, MOST_HOSTS};
@@ -74,7 +74,7 @@ impl Allocation {
     pub fn find() -> Result<Option<Self>, Failure> {
         let Some(list) = env::var(NODE_LIST).ok().filter(|_| is_in_job()) else { return Ok(None) };
         // Whoever says `srun warpsim run` has chosen its place, and may have other plans for the rest.
-        let is_placed = number("SLURM_STEP_ID").is_some_and(|step| step < SPECIAL_STEPS)
+        let is_placed = step_number("SLURM_STEP_ID").is_some_and(|step| step < SPECIAL_STEPS)
             && env::var_os("SLURM_PTY_PORT").is_none();
         if let Some(cores) = cores_here().filter(|_| is_placed || number("SLURM_JOB_NUM_NODES") == Some(1)) {
             return Ok(Some(Self::Here(cores)));
@@ -138,6 +138,20 @@ pub(crate) fn is_in_job() -> bool {
     env::var_os("SLURM_JOB_ID").is_some()
 }
 
+/// A variable of this process's step. A job that was submitted from a step inherits that one's variables, so they
+/// count only if the daemon that started the task does not go by another step's name.
+fn step_number(variable: &str) -> Option<usize> {
+    let daemon = || {
+        let status = fs::read_to_string(format!("/proc/{}/status", number("SLURM_TASK_PID")?)).ok()?;
+        let parent = status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim();
+        let title = fs::read_to_string(format!("/proc/{parent}/cmdline")).ok()?;
+        let (job, step) = title.strip_prefix("slurmstepd: [")?.split_once('.')?;
+        Some((job.parse().ok(), step.starts_with(|first: char| first.is_ascii_digit())))
+    };
+    number(variable)
+        .filter(|_| daemon().is_none_or(|(job, is_numbered)| is_numbered && job == number("SLURM_JOB_ID")))
+}
+
 /// The job's cores on this machine. `salloc` may leave its user on a machine where it has none.
 pub(crate) fn cores_here() -> Option<usize> {
     env::var_os("SLURMD_NODENAME").and(number("SLURM_CPUS_ON_NODE"))
@@ -152,7 +166,7 @@ pub(crate) fn memory_here() -> Option<Bytes> {
 
 /// How many processes Slurm starts with this one's command, as a job array or as a step's tasks.
 pub(crate) fn count_tasks() -> usize {
-    ["SLURM_ARRAY_TASK_COUNT", "SLURM_STEP_NUM_TASKS"].map(|name| number(name).unwrap_or(1)).iter().product()
+    number("SLURM_ARRAY_TASK_COUNT").unwrap_or(1) * step_number("SLURM_STEP_NUM_TASKS").unwrap_or(1)
 }
 
 /// Puts the job back in the queue.

@@ -182,3 +182,14 @@ fn the_tasks_of_an_array_share_a_sweep_and_leave_its_whole_table() {
     assert_eq!(slurm.workdir.read("out/results.csv").matches(",done,").count(), 8);
     slurm.workdir.assert_runs_match_sequential(8);
 }
+
+#[test]
+fn a_job_that_has_inherited_another_steps_number_uses_all_its_nodes() {
+    let slurm = Slurm::start();
+    slurm.workdir.hold_back();
+    let job = slurm.submit("--nodes=2 --export=ALL,SLURM_STEP_ID=0", "run", HELD_BACK);
+    wait_for(&slurm, 0, |line| line["type"] == "started");
+    assert!(slurm.workdir.path("out/launcher").exists(), "it keeps to one node");
+    wait_for_hosts(&slurm, 0, 2);
+    assert_completes(&slurm, &job);
+}
