@@ -43,6 +43,7 @@ The others published too, with host 3 in its place. The test allows for a reliev
 
 **A pause that came too late.** `the_others_keep_to_their_memory_while_one_worker_is_paused` once found its worker gone when it came to continue it. The run takes 0.4 s, so by all appearances it had ended as the signal came.
 It is now on a leash until the worker is paused. Its workload, its pause and its limits are the same.
+It [failed once more](../version-29.md), which is still not explained. One guess was that the others can finish a run without a worker that was paused while idle. In 40 runs on three busy cores, about a third of them paused while all were waiting at the leash, none finished.
 
 ## Searches in the suite `folders`
 
