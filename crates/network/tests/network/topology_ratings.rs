@@ -134,3 +134,20 @@ fn a_column_that_has_a_speed_or_a_latency_for_one_link_must_have_one_for_all() {
     }
     assert_refused("from,to,Data Rate (Gbit)\n0,1,10", "may be the link's bandwidth");
 }
+
+/// networkx writes a key, with its default, for each Python type that an attribute has.
+#[test]
+fn graphml_keys_of_one_name_are_one_attribute() {
+    for [whole, broken] in [["d0", "d1"], ["latency_ns"; 2]] {
+        let key = |id| format!("<key id='{id}' for='edge' attr.name='latency_ns'><default>9</default></key>");
+        let text = format!(
+            "<graphml>{}{}<graph><node id='0'/><node id='1'/><node id='2'/>
+             <edge source='0' target='1'><data key='{whole}'>500</data></edge>
+             <edge source='1' target='2'><data key='{broken}'>12.5</data></edge>
+             <edge source='2' target='0'/></graph></graphml>",
+            key(broken),
+            key(whole)
+        );
+        assert_same(&text, "0,1,500ns\n1,2,12.5ns\n2,0,9ns");
+    }
+}

@@ -115,11 +115,15 @@ impl<'a> Fields<'a> {
         let mut rating = Rating::default();
         for (Quantity { columns, example, fits, read }, source) in QUANTITIES.iter().zip(&self.sources) {
             let fits = |value: &str| fits(&value.replace(',', "."));
-            if let Some((place, _)) = source.named.filter(|it| !source.is_certain && !values[it.0].is_empty())
-            {
-                note_doubtful(self.names[place], (values[place], fits(values[place])), line, builder)?;
+            let mut named = source.named;
+            if let Some((place, _)) = named.filter(|_| !source.is_certain) {
+                let (value, does_fit) = (values[place], fits(values[place]));
+                if !value.is_empty() {
+                    note_doubtful(self.names[place], (value, does_fit), line, builder)?;
+                }
+                named = named.filter(|_| does_fit);
             }
-            if let Some((place, unit)) = source.named.filter(|it| source.is_certain || fits(values[it.0])) {
+            if let Some((place, unit)) = named {
                 if !values[place].is_empty() {
                     read(&mut rating, &with_point(values[place])?, unit)
                         .map_err(|problem| format!("its `{:.40}`: {problem}", self.names[place]))?;

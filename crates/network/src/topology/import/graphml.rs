@@ -88,17 +88,25 @@ fn text_of(element: Element) -> String {
     String::from_iter(parts).trim().into()
 }
 
-/// Those of a node or an edge, with the defaults of their `keys`.
+/// Those of a node or an edge, with the defaults of their `keys`. networkx gives a name a key for each type of value.
 fn attributes<'a>(element: Element, keys: &[Element<'a, '_>]) -> Vec<(&'a str, String)> {
-    let attribute = |key: &Element<'a, '_>| {
-        let applies = key.attribute("for").is_none_or(|tag| tag == "all" || element.has_tag_name(tag));
-        let given = children(element, "data").find(|data| data.attribute("key") == key.attribute("id"));
-        let value = given.map(text_of).or_else(|| children(*key, "default").next().map(text_of));
-        key.attribute("attr.name")
-            .or(key.attribute("id"))
-            .zip(value.filter(|value| applies && !value.is_empty()))
-    };
-    keys.iter().filter_map(attribute).collect()
+    let applies =
+        |key: &&Element| key.attribute("for").is_none_or(|tag| tag == "all" || element.has_tag_name(tag));
+    let keys = keys
+        .iter()
+        .filter(applies)
+        .filter_map(|&key| Some((key.attribute("attr.name").or(key.attribute("id"))?, key)));
+    let mut data = HashMap::default();
+    for given in children(element, "data") {
+        data.entry(given.attribute("key")).or_insert(given);
+    }
+    let given = keys.clone().filter_map(|(name, key)| Some((name, data.remove(&key.attribute("id"))?)));
+    let mut values = Vec::from_iter(given.map(|(name, given)| (name, text_of(given))));
+    let mut names = HashSet::from_iter(values.iter().map(|&(name, _)| name));
+    let defaults = keys.filter_map(|(name, key)| Some((name, text_of(children(key, "default").next()?))));
+    values.extend(defaults.filter(|&(name, _)| names.insert(name)));
+    values.retain(|(_, value)| !value.is_empty());
+    values
 }
 
 /// The Topology Zoo has a speed in bits a second, or as a number and a prefix, or in both ways.
