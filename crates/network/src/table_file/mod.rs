@@ -11,10 +11,14 @@ pub mod cell;
 mod comments;
 mod heading;
 mod rows;
+mod spacing;
+pub mod unit_hints;
 
 pub use self::heading::{Column, Heading, Naming, words};
 use self::rows::{BLANK, LOOK_AHEAD, Title, heading_cells};
 pub use self::rows::{Row, Rows, is_spreadsheet_error};
+use self::spacing::Spacing;
+use self::unit_hints::Hint;
 use crate::text_file::{Flaw, at};
 
 const RENAME: &str = "rename the columns, or take out the line";
@@ -64,6 +68,7 @@ impl<'t, const N: usize> Table<'t, N> {
         }
         if let Some(heading) = &heading {
             rows.free_text = heading.others().filter(|place| place + 1 < heading.cells.len()).collect();
+            rows.spacing = Spacing::under(heading, columns);
         }
         let table = Self { heading, titles: above, rows };
         table.layout().check(text, 0, columns)?;
@@ -104,6 +109,21 @@ impl<'t, const N: usize> Table<'t, N> {
         let Some(heading) = &self.heading else { return Ok(()) };
         let unknown = columns.iter().find_map(|&column| heading.unknown_unit(column));
         unknown.map_or(Ok(()), |cell| Err(at(heading.line, fix)(format!("`{cell:.40}` has no known unit"))))
+    }
+
+    /// The titles, comments and heading with which its `text` begins.
+    pub fn lines_above(&self, text: &'t str) -> impl Iterator<Item = (u32, &'t str)> {
+        let last = self.heading.as_ref().map(|it| it.line).max(self.titles.last().map(|it| it.line));
+        (1..)
+            .zip(text.lines().map(str::trim))
+            .filter(|(_, text)| text.contains(char::is_alphanumeric))
+            .take_while(move |&(line, text)| text.starts_with('#') || Some(line) <= last)
+    }
+
+    /// What may give a column's unit, apart from its name.
+    pub fn unit_hint(&self, text: &'t str, column: &Column) -> Option<Hint> {
+        let stated = self.lines_above(text).find_map(|line| unit_hints::in_text(line, column));
+        stated.or_else(|| unit_hints::in_heading(self.heading.as_ref()?, column))
     }
 
     /// Whether a point may part thousands: semicolons part the cells, or one that is read has a decimal comma.

@@ -4,6 +4,7 @@ use csv_core::{ReadRecordResult, Reader, ReaderBuilder, Terminator};
 use smallvec::SmallVec;
 
 use super::cell;
+use super::spacing::Spacing;
 use crate::text_file::{Flaw, at};
 
 /// A table's separator and its heading are looked for in so many rows.
@@ -56,6 +57,7 @@ pub struct Rows<'t> {
     pub separator: u8,
     /// The columns of remarks, in which a `#` begins no comment.
     pub free_text: Vec<usize>,
+    pub spacing: Spacing,
     /// For the separator, and for blanks.
     readers: [Reader; 2],
     /// The last row's cells, one after another, and where each ends.
@@ -73,6 +75,7 @@ impl<'t> Rows<'t> {
         Rows {
             line: lines_before,
             free_text: self.free_text.clone(),
+            spacing: self.spacing,
             ..Rows::parted_by(self.separator, text)
         }
     }
@@ -81,7 +84,17 @@ impl<'t> Rows<'t> {
         let reader =
             |delimiter| ReaderBuilder::new().delimiter(delimiter).terminator(Terminator::Any(b'\n')).build();
         let (readers, [free_text, ends]) = ([separator, BLANK].map(reader), Default::default());
-        Self { text, lines: text.lines(), line: 0, separator, free_text, readers, bytes: Vec::new(), ends }
+        Self {
+            text,
+            lines: text.lines(),
+            line: 0,
+            separator,
+            free_text,
+            spacing: Spacing::default(),
+            readers,
+            bytes: Vec::new(),
+            ends,
+        }
     }
 
     /// Whether any row that is left has one at one of these places.
@@ -133,6 +146,10 @@ impl<'t> Rows<'t> {
         let mut start = 0;
         let cells = ends.iter().map(|&end| unpadded(&all[std::mem::replace(&mut start, end)..end]));
         let cells: Cells = cells.filter(|cell| !(has_blanks && cell.is_empty())).collect();
+        if has_blanks {
+            let fix = "part the cells by commas, or fill them all and write each name as one word";
+            self.spacing.check(&cells).map_err(at(line, fix))?;
+        }
         let is_cut = !comment.is_empty()
             && cells.last().is_some_and(|last| last.starts_with(char::is_alphabetic))
             && may_go_on(text, &comment[1..], self.separator);

@@ -29,9 +29,14 @@ pub fn parse(text: &str) -> Result<Vec<Span>, Flaw> {
         if table.heading.is_none() {
             table = Table::from_line(text, 1);
         }
-        let mut spans = Vec::new();
+        let (mut spans, mut labels) = (Vec::new(), Vec::new());
         while let Some(row) = table.rows.next()? {
+            labels
+                .push(number(row.cells[0]).ok().filter(|_| row.width() == 2).map(|label| (row.line, label)));
             row.filled().try_for_each(|cell| add_spans(cell, &mut spans)).map_err(at(row.line, FORM))?;
+        }
+        if table.heading.is_some() {
+            check_labels(&Option::<Vec<_>>::from_iter(labels).unwrap_or_default())?;
         }
         return Ok(spans);
     };
@@ -54,6 +59,19 @@ pub fn parse(text: &str) -> Result<Vec<Span>, Flaw> {
         )));
     }
     Ok(ranked.into_iter().map(|(.., span)| span).collect())
+}
+
+/// R and pandas put its number before each row, and give that column no name. These are the first cells, by line.
+fn check_labels(labels: &[(u32, u64)]) -> Result<(), Flaw> {
+    match *labels {
+        [(line, first @ 0..=1), _, ..]
+            if labels.iter().zip(first..).all(|(label, count)| label.1 == count) =>
+        {
+            let fix = "name both columns, or take out the heading if both have endpoints";
+            Err(at(line, fix)("the first column has no name, and may count the rows".into()))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Reads `7`, `0-3 8` or `[0-3,8]`.

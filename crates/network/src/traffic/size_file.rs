@@ -2,7 +2,7 @@
 
 use warpsim_model::Bytes;
 
-use crate::table_file::{Column, Naming, Table, cell, words};
+use crate::table_file::{Column, Naming, Table, cell, unit_hints, words};
 use crate::text_file::{Flaw, at};
 
 pub const FORM: &str = "write a size in bytes and the share of messages that are no larger, as in `4096 0.5`, \
@@ -124,13 +124,10 @@ fn unit_of_column(table: &Table<2>) -> Option<u64> {
     COLUMNS[SIZE].naming(first).and_then(Naming::unit).or_else(|| cell::size_unit(word?))
 }
 
-/// Refuses to take the sizes for bytes if a title or a comment above them hints at another unit.
-fn check_lines_above(text: &str, table: &Table<2>) -> Result<(), Flaw> {
-    let last = table.heading.as_ref().map(|it| it.line).max(table.titles.last().map(|it| it.line));
-    let lines =
-        (1..).zip(text.lines().map(str::trim)).filter(|(_, text)| text.contains(char::is_alphanumeric));
+/// Refuses to take the sizes for bytes if a line above them hints at another unit.
+fn check_lines_above<'t>(text: &'t str, table: &Table<'t, 2>) -> Result<(), Flaw> {
     let (mut multiple, mut counted, mut says_bytes) = (None, None, false);
-    for (line, text) in lines.take_while(|&(line, text)| text.starts_with('#') || Some(line) <= last) {
+    for (line, text) in table.lines_above(text) {
         let words = [vec![""], words(text), vec![""]].concat();
         let says = |part| text.to_lowercase().contains(part);
         let (converts, names_a_unit) = (says("multiply") || says("multiplied"), says("units of"));
@@ -151,7 +148,8 @@ fn check_lines_above(text: &str, table: &Table<2>) -> Result<(), Flaw> {
             }
         }
     }
-    let hint = multiple.or(counted.filter(|_| !says_bytes));
+    let hint = multiple.or(counted.filter(|_| !says_bytes)).map(|(line, word)| (line, word.to_owned()));
+    let hint = hint.or_else(|| unit_hints::in_heading(table.heading.as_ref()?, &COLUMNS[SIZE]));
     hint.map_or(Ok(()), |(line, word)| {
         Err(at(line, UNIT)(format!("`{word:.40}` may be the unit of the sizes")))
     })

@@ -61,6 +61,7 @@ mod simai;
 mod sizes;
 mod stalls;
 mod study;
+mod table_doubts;
 mod table_files;
 mod topology_files;
 mod topology_nodes;

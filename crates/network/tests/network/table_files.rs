@@ -6,17 +6,17 @@ fn recording(study: Study, text: &str) -> Study {
     study.with("output.records = ['messages']").file(text)
 }
 
-fn trace(text: &str) -> Study {
+pub fn trace(text: &str) -> Study {
     recording(switch(8).traffic("kind = 'trace', file = 'a.csv'"), text)
 }
 
-fn messages(study: &Study) -> Vec<[u64; 4]> {
+pub fn messages(study: &Study) -> Vec<[u64; 4]> {
     study.run().rows("messages", ["created_ps", "source", "destination", "bytes"])
 }
 
 /// Each file is refused, with its line and the cause.
 #[track_caller]
-fn assert_refused(study: impl Fn(&str) -> Study, cases: &[(&str, u32, &str)]) {
+pub fn assert_refused(study: impl Fn(&str) -> Study, cases: &[(&str, u32, &str)]) {
     for &(text, line, cause) in cases {
         let problem = study(text).build().err().expect(text).problem;
         assert!(
@@ -134,7 +134,7 @@ fn a_line_of_counts_above_an_edge_list_is_no_link() {
     assert_eq!(graph("from to\n4 3\n0 1\n1 2\n2 3").run().count("routers"), 5);
 }
 
-fn graph(text: &str) -> Study {
+pub fn graph(text: &str) -> Study {
     let entry = "kind = 'incast', endpoints.count = 1, to = [2], messages = 1, size = '1200B', load = 1";
     Study::new("topology = { kind = 'graph', file = 'wiring' }").traffic(entry).file(text)
 }
@@ -204,7 +204,7 @@ fn an_edge_list_that_has_every_link_from_both_ends_has_a_warning() {
     assert_eq!([warnings("0,1\n1,0\n1,2\n2,1"), warnings("0,1\n1,2\n3,2\n3,0")], [1, 0]);
 }
 
-fn distribution(text: &str) -> Study {
+pub fn distribution(text: &str) -> Study {
     recording(switch(2).traffic("kind = 'uniform', size.cdf = 'sizes', messages = 50, load = 0.3"), text)
 }
 
@@ -240,7 +240,7 @@ fn a_distribution_that_might_be_misread_is_refused() {
 }
 
 /// Each rank sends to the next.
-fn ring(selection: &str, text: &str) -> Study {
+pub fn ring(selection: &str, text: &str) -> Study {
     let entry = format!("kind = 'shift', by = 1, messages = 1, size = '1B', load = 1, endpoints.{selection}");
     recording(switch(8).traffic(&entry), text)
 }

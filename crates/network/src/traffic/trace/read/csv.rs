@@ -6,6 +6,7 @@ use super::draft::Draft;
 use super::fields::{Terms, whole};
 use super::pieces::{Piece, Text};
 use super::spool::{Flow, Flows};
+use crate::table_file::unit_hints::Hint;
 use crate::table_file::{Column, Row, Rows, Table, cell};
 use crate::text_file::{Flaw, at};
 use crate::traffic::batches;
@@ -64,16 +65,29 @@ pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
     if size_unit.is_some_and(|unit| unit > 1) {
         doubts_points[SIZE] = doubts_points[TIME];
     }
+    let places = table.places().map(|place| place.expect("all columns are required"));
+    let says_bytes =
+        table.heading.as_ref().is_some_and(|it| it.cells[places[SIZE]].to_lowercase().contains("byte"));
+    let has_units =
+        [(TIME, time_unit.is_some() || terms.is_time_unit_given), (SIZE, size_unit.is_some() || says_bytes)];
+    let bare = has_units.into_iter().filter(|&(_, has_unit)| !has_unit);
+    let hints =
+        bare.filter_map(|(column, _)| Some((column, table.unit_hint(&first.text, &COLUMNS[column])?)));
     let reader = Reader {
         terms: Terms { time_unit: time_unit.map_or(terms.time_unit, Time), ..*terms },
-        places: table.places().map(|place| place.expect("all columns are required")),
+        places,
+        hints: hints.collect(),
         width,
         size_unit: size_unit.unwrap_or(1),
         doubts_points,
         heading: table.heading.as_ref().map(|heading| heading.cells.clone()),
     };
     let mut flows = Flows::new(terms.endpoints);
-    flows.extend(reader.read(&mut table.rows)?);
+    let earliest = reader.read(&mut table.rows)?;
+    if let Some(title) = table.titles.first().filter(|_| table.heading.is_none() && earliest.is_empty()) {
+        return Err(at(title.line, FORM)("neither this nor any later line is a heading or a message".into()));
+    }
+    flows.extend(earliest);
     let read = |piece: Piece| reader.read(&mut table.continued(&piece.text, piece.lines_before, &COLUMNS)?);
     batches::map(others, Piece::bytes, read, |more| {
         flows.extend(more);
@@ -111,6 +125,8 @@ fn check_title(title: &Row) -> Result<(), Flaw> {
 struct Reader {
     terms: Terms,
     places: [usize; 4],
+    /// For the columns whose bare numbers may be in another unit than the least.
+    hints: Vec<(usize, Hint)>,
     width: usize,
     size_unit: u64,
     /// For each column.
@@ -125,12 +141,24 @@ impl Reader {
         while let Some(row) = rows.next()? {
             // Files that were joined have a heading each.
             if self.heading.as_ref().is_none_or(|heading| heading[..] != row.cells[..row.width()]) {
+                self.check_hints(&row)?;
                 let (from, flow) = self.flow(&row).map_err(at(row.line, FORM))?;
                 self.terms.seat(from.max(flow.to) + 1, row.line)?;
                 flows.push((from, flow));
             }
         }
         Ok(flows)
+    }
+
+    fn check_hints(&self, row: &Row) -> Result<(), Flaw> {
+        let is_bare = |column: usize| {
+            let cell = row.cell(Some(self.places[column]));
+            cell != "0" && cell.ends_with(|c: char| c.is_ascii_digit())
+        };
+        self.hints.iter().find(|hint| is_bare(hint.0)).map_or(Ok(()), |(column, (line, words))| {
+            let what = COLUMNS[*column].names[1];
+            Err(at(*line, UNITS)(format!("`{words:.40}` may give the unit of the {what}s")))
+        })
     }
 
     fn flow(&self, row: &Row) -> Result<(u32, Flow), String> {

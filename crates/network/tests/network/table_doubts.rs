@@ -1,0 +1,79 @@
+//! Tables in which a number's column or its unit is in doubt.
+
+use crate::table_files::{assert_refused, distribution, graph, messages, ring, trace};
+use crate::topology_files::assert_same;
+
+#[test]
+fn a_short_row_among_spaces_is_refused_if_its_cells_could_be_in_other_columns() {
+    let cases = [
+        "From To Link Speed\na b 25G",
+        "From To Link Speed (Gb/s) Latency (ns)\na b 25 500",
+        "From To Link Speed (Gb/s) Port\na b 25 49",
+        "Cable ID From To Port\n7 0 1 49",
+        "from to latency_ns bandwidth_Gbps\na b  25\nb c 500 100",
+        "from to latency_ns bandwidth_Gbps\na b \"\" 25",
+    ];
+    assert_refused(graph, &cases.map(|text| (text, 2, "spaces can't tell")));
+    assert_refused(
+        |text| ring("file = 'list'", text),
+        &[("Job Name GPU Slot\nx 5 1", 2, "spaces can't tell")],
+    );
+}
+
+#[test]
+fn a_short_row_among_spaces_is_read_if_it_has_one_meaning() {
+    for text in [
+        "from to latency bandwidth\n0 1 7ns\n1 2",
+        "from to latency_ns note\n0 1 7\n1 2",
+        "from to port latency_ns\n0 1 49 7\n1 2",
+    ] {
+        assert_same(text, "0,1,7ns\n1,2");
+    }
+}
+
+#[test]
+fn the_numbers_of_a_lists_rows_are_not_taken_for_endpoints() {
+    let cases = ["\"endpoint\"\n\"1\" 5\n\"2\" 7\n\"3\" 6", " endpoint\n0 5\n1 7"];
+    assert_refused(|text| ring("file = 'list'", text), &cases.map(|text| (text, 2, "may count the rows")));
+    ring("file = 'list'", "endpoint\n0 1\n2 3").build().unwrap();
+}
+
+#[test]
+fn a_unit_that_stands_apart_from_its_numbers_is_not_dropped() {
+    assert_refused(
+        trace,
+        &[
+            ("Times in us\n5,0,1,10", 1, "`us` may give"),
+            ("# all times are in microseconds\n5,0,1,10", 1, "`microseconds` may give"),
+            ("# t[us],s,d,kB\n5,0,1,10", 1, "`us` may give"),
+            ("# June\n# sizes in kB\ntime_ps,src,dst,size\n5,0,1,10", 2, "`kB` may give"),
+            ("time_us,src,dst,size,unit\n5,0,1,10,kB", 1, "`unit` may give"),
+            ("time_us,src,dst,size,Size Unit\n5,0,1,10,kB", 1, "`Size Unit` may give"),
+        ],
+    );
+    assert_refused(distribution, &[("size,unit,cdf\n0,KB,0\n200,KB,1", 1, "`unit` may")]);
+}
+
+#[test]
+fn words_above_a_list_of_messages_that_leave_no_doubt_are_passed_over() {
+    for text in [
+        "# 10 kB every 5 us, as in ns-3, made for us\n5,0,1,10000",
+        "# times in ps, sizes in bytes\n5,0,1,10000",
+        "# times in picoseconds\n5,0,1,10000",
+        "# times in ns, sizes in kB\n0.005ns,0,1,10kB",
+        "# from a log in us and in kB\ntime_ps,src,dst,bytes,unit\n5,0,1,10000,dma",
+        "time_ps,src,dst,size,Rack Unit\n5,0,1,10000,4",
+    ] {
+        assert_eq!(messages(&trace(text)), [[5, 0, 1, 10_000]], "{text}");
+    }
+}
+
+#[test]
+fn a_file_of_which_no_line_is_understood_is_no_empty_list_of_messages() {
+    let cases =
+        ["[\n {\n  \"time_ps\": 0,\n  \"source\": 0\n }\n]", "|0|0|1|9|", "<html>\n</html>", "\0\0\0"];
+    for text in cases {
+        let problem = trace(text).build().err().expect(text).problem;
+        assert!(problem.contains(", line "), "{text}: {problem}");
+    }
+}
