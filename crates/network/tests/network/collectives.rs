@@ -72,13 +72,13 @@ fn a_double_tree_sends_each_vector_twice_in_few_steps() {
     // One chunk of a packet goes four levels up and four down, and may wait behind one other at each.
     let on_wires = time(&allreduce("2400B")) - 8 * LATENCY_PS;
     assert!((8 * PACKET_PS..=16 * PACKET_PS).contains(&on_wires), "{on_wires}");
-    // Each half has 60 chunks of 104 packets, and a step sends four at most. The last may then wait for three others.
+    // Each half has 60 chunks of 104 packets, and a step sends four at most.
     let large = allreduce("14880000B");
     let run = large.run();
     assert_eq!(run.count("bytes_delivered"), 2 * 29 * 14_880_000);
     let taken = run.count("traffic/0/iteration_time_ps");
     assert!(
-        (2 * 12_400 * PACKET_PS..(60 + 7) * (LATENCY_PS + 7 * 104 * PACKET_PS)).contains(&taken),
+        (2 * 12_400 * PACKET_PS..(60 + 7) * (LATENCY_PS + 4 * 104 * PACKET_PS)).contains(&taken),
         "{taken}"
     );
     // A rank with two children reduces their halves, at a byte in a nanosecond.

@@ -52,9 +52,7 @@ fn the_default_allreduce_of_a_small_vector_is_near_direct_among_130_ranks() {
     );
 }
 
-// Expected to fail: both trees go in lockstep, so chunks meet at a rank.
 #[test]
-#[should_panic(expected = "is not within")]
 fn a_large_double_tree_takes_the_time_of_its_formula() {
     // (C + 2H − 1) × 2βn / C, with 60 chunks and a height of 4.
     assert_near(

@@ -13,6 +13,7 @@ use super::phase::Direction::{FromRoot, ToRoot};
 use super::phase::Order::{FurthestFirst, NearestFirst};
 use super::phase::Share::{MostToFurthest, MostToNearest, Whole};
 use super::phase::{Exchange, Phase};
+use super::slices::{self, Slices};
 use crate::endpoint::host_costs::HostCosts;
 use crate::reduction::Portion;
 
@@ -359,7 +360,13 @@ impl Collective {
 
     /// No message is smaller. A group that has fewer rings than planned may cut their shares into chunks of half the size.
     pub fn smallest_message(&self) -> Bytes {
-        Bytes(self.messages().map(|(_, size, _)| size.0 / 2).min().unwrap_or(u64::MAX))
+        let whole = Bytes(self.messages().map(|(_, size, _)| size.0 / 2).min().unwrap_or(u64::MAX));
+        if self.algorithm == Algorithm::DoubleTree { whole.min(slices::SMALLEST) } else { whole }
+    }
+
+    /// How its messages are cut, given the job's slices.
+    pub fn slices(&self, of_job: Slices) -> Slices {
+        if self.algorithm == Algorithm::DoubleTree { of_job } else { Slices::WHOLE }
     }
 
     /// What each rank puts in.

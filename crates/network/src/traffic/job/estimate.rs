@@ -3,6 +3,7 @@
 use warpsim_model::{Bytes, Invalid};
 
 use super::collective::{Algorithm, Collective};
+use super::slices::Slices;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::volume::{Cost, Volume};
 
@@ -21,8 +22,10 @@ impl Estimate {
     }
 
     pub fn collective(&mut self, times: f64, collective: &Collective, entry: &Blueprint) {
+        let slices = collective.slices(Slices::new(entry));
         for (count, size, is_local) in collective.messages() {
             self.messages(times * count, size, is_local, entry);
+            self.volume.messages += times * count * f64::from(slices.count(size) - 1);
         }
         let costs = entry.host_costs();
         self.compute(times * f64::from(collective.ranks) * collective.preparation(costs).0 as f64);

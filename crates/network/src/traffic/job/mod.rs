@@ -27,6 +27,7 @@ mod rank;
 pub mod repeated;
 mod rings;
 pub mod simai;
+mod slices;
 mod small_map;
 pub mod stencil;
 pub mod training;

@@ -7,6 +7,7 @@ use super::account::{self, Extent};
 use super::groups::Groups;
 use super::program::{News, Program};
 use super::rank::{NOTICE_TAGS, Rank, Turn};
+use super::slices::Slices;
 use crate::endpoint::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::traffic::blueprint::Blueprint;
@@ -26,6 +27,7 @@ pub struct Job<P> {
     pub(in crate::traffic) members: Members,
     groups: Groups,
     costs: HostCosts,
+    slices: Slices,
     extent: Extent,
     volume: Volume,
     pub(super) label: String,
@@ -56,6 +58,7 @@ impl<P: Program> Job<P> {
             program,
             members: entry.members.clone(),
             costs: *entry.host_costs(),
+            slices: Slices::new(entry),
             extent: Extent { start: entry.start, ranks, iterations },
             volume,
             label: entry.label(),
@@ -97,9 +100,9 @@ impl<P: Program> Job<P> {
 
     pub(super) fn turn<'a>(&'a self, rank: &'a mut Rank<P::Progress>, host: &'a mut dyn Host) -> Turn<'a, P> {
         let is_shown = rank.number().is_multiple_of(self.extent.ranks.div_ceil(SHOWN_RANKS));
-        let Self { program, members, groups, costs, .. } = self;
+        let Self { program, members, groups, costs, slices, .. } = self;
         program.begin_turn(rank.progress_mut(), host);
-        Turn { program, members, groups, costs, is_shown, rank, host }
+        Turn { program, members, groups, costs, slices: *slices, is_shown, rank, host }
     }
 }
 

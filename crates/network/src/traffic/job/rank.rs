@@ -12,6 +12,7 @@ use super::groups::Groups;
 use super::in_network::InNetwork;
 use super::program::{Bookings, News, Planned, Program, Task};
 use super::rings::Seat;
+use super::slices::Slices;
 use super::small_map::SmallMap;
 use crate::containers::portable_map::PortableMap;
 use crate::endpoint::host_costs::HostCosts;
@@ -165,6 +166,7 @@ pub struct Turn<'a, P: Program> {
     pub members: &'a Members,
     pub groups: &'a Groups,
     pub costs: &'a HostCosts,
+    pub slices: Slices,
     /// Whether the timeline shows this rank.
     pub is_shown: bool,
     pub rank: &'a mut Rank<P::Progress>,
@@ -313,11 +315,20 @@ impl<P: Program> Turn<'_, P> {
             self.finish(*running);
             return Ok(false);
         };
-        for peer in step.peers() {
-            let peer = running.ring.map_or(peer, |ring| ring.seat.successor);
-            let planned = Planned { task: running.id, places: [place, peer], size: step.size };
-            let size = self.program.message_size(planned, &self.rank.progress, self.host.random());
-            self.send(self.program.member(group, peer), size, tag)?;
+        let slices = collective.slices(self.slices);
+        let count = slices.count(step.size);
+        for nth in 0..count {
+            let [start, end] = [nth, nth + 1].map(|first| slices.bytes_in(first, step.size));
+            for peer in step.peers() {
+                let peer = running.ring.map_or(peer, |ring| ring.seat.successor);
+                let to = self.program.member(group, peer);
+                // Copies within an endpoint don't queue, so each takes the time of the earlier slices too.
+                let is_copied = nth > 0 && self.is_local(self.members.at(to));
+                let size = if is_copied { end } else { Bytes(end.0 - start.0) };
+                let planned = Planned { task: running.id, places: [place, peer], size };
+                let size = self.program.message_size(planned, &self.rank.progress, self.host.random());
+                self.send(to, size, tag)?;
+            }
         }
         if let Some(InNetwork { portions, size: vector, .. }) = step.in_network() {
             let tree = self.groups.tree(&collective, group, place);
@@ -325,7 +336,7 @@ impl<P: Program> Turn<'_, P> {
             let result_tag = self.tag_for(self.rank.number, tag);
             self.host.contribute(Contribution { tree, tag, rank, vector, portions, result_tag })?;
         }
-        Ok(self.receive(tag, step.receives(), *running)? && self.end_step(running))
+        Ok(self.receive(tag, step.receives() * count, *running)? && self.end_step(running))
     }
 
     /// Works on the messages that a task has waited for, and says whether it can go straight on.
