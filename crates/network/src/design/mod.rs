@@ -42,7 +42,7 @@ use crate::routing::{Deadlock, Detours, Routing};
 use crate::scale_up::Contention;
 use crate::scenario::keys::Keys;
 use crate::scenario::kinds::Kinds;
-use crate::scenario::{Connections, FaultKind, LoadBalancing, Queueing, RouterKind};
+use crate::scenario::{FaultKind, Queueing, RouterKind};
 use crate::topology::lattice::LatticeKeys;
 use crate::topology::slicing::Slicing;
 use crate::topology::{PlaneKeys, Planes};
@@ -374,7 +374,6 @@ impl Network {
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,
-                paths: self.paths_of_a_message(given),
             };
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);
@@ -390,17 +389,6 @@ impl Network {
         }
         self.host.ignore_unused(has_job, needs_flops, inputs);
         Ok(reducing.into_inner())
-    }
-
-    fn paths_of_a_message(&self, Scenario { transport, .. }: &Scenario) -> u64 {
-        let balancing =
-            transports::of(transport.kind).map(|it| transport.load_balancing.unwrap_or(it.load_balancing()));
-        match (balancing, transport.connections) {
-            (Some(LoadBalancing::Ecmp), Some(Connections::Count(count))) => count,
-            (Some(LoadBalancing::Ecmp), _) => 1,
-            (None, _) if self.routing.keeps_flows_together() => 1,
-            _ => u64::MAX,
-        }
     }
 
     fn total(&self, part: impl Fn(Volume) -> f64) -> f64 {

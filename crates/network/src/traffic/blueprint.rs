@@ -38,8 +38,6 @@ pub struct Fabric<'a> {
     pub mtu: u32,
     pub header: u32,
     pub acknowledges: bool,
-    /// The most planes that one message is spread over.
-    pub paths: u64,
 }
 
 /// How far one endpoint is from another in the fabric.
@@ -249,12 +247,6 @@ impl<'a> Blueprint<'a> {
     /// The fastest endpoint's bandwidth over all planes, or `host.bandwidth` if that is less. Every [`Cost`] is reckoned at it.
     pub fn given_bandwidth(&self) -> Bandwidth {
         self.fabric.bandwidth
-    }
-
-    /// How many planes a message takes at most, and how many there are.
-    pub(super) fn planes_of_a_flow(&self) -> [u32; 2] {
-        let planes = self.fabric.placement.planes;
-        [self.fabric.paths.clamp(1, planes.into()) as u32, planes]
     }
 
     /// Of an endpoint's own links together.

@@ -86,9 +86,7 @@ fn a_chakra_send_lasts_as_long_as_the_planes_that_it_takes_need() {
     }
 }
 
-// Expected to fail: no NIC tells a job when a message has left, so a send is timed as on an idle link.
 #[test]
-#[should_panic(expected = "is not within")]
 fn a_chakra_send_takes_twice_as_long_behind_as_many_bytes_of_other_traffic() {
     let study = sends_and_computes().with(
         "traffic = [

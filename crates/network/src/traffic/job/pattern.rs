@@ -177,7 +177,7 @@ impl<P: Program> Workload for Job<P> {
     }
 
     fn tells(&self) -> bool {
-        false
+        self.program.confirms()
     }
 
     fn smallest_message(&self) -> Bytes {

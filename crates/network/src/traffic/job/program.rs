@@ -6,6 +6,10 @@ use warpsim_model::{Bytes, Portable, Random, Summary, Time, Warning};
 use super::collective::Collective;
 use crate::state::State;
 use crate::traffic::host::{Activity, Host};
+use crate::traffic::slots::LOCAL;
+
+/// The confirmation is a timer with the message's tag, which the sender so takes for a local message.
+pub const CONFIRMED: u32 = LOCAL;
 
 /// The order of a job's tasks. It makes them one at a time, so a job of any length takes the same memory.
 pub trait Program: Send + Sync {
@@ -35,6 +39,12 @@ pub trait Program: Send + Sync {
     }
 
     fn hear(&self, _rank: u32, _progress: &mut Self::Progress, _news: News) {}
+
+    /// Whether a message with [`CONFIRMED`] in its tag is confirmed to its sender as it arrives. Its other bits must then be
+    /// no other message's tag, and an endpoint must have just one rank.
+    fn confirms(&self) -> bool {
+        false
+    }
 
     /// How many iterations a rank has finished, if all that it does before the last has ended is the same for any number.
     fn iterations_done(&self, _progress: &Self::Progress) -> Option<u64> {
@@ -135,6 +145,10 @@ pub enum Task {
     Receive {
         tag: u32,
     },
+    /// Waits for word that the rank's own message with this tag has arrived, in a program that [confirms](Program::confirms).
+    Confirmation {
+        tag: u32,
+    },
     /// The end of a receive whose message the program has matched by itself.
     Received {
         since: Time,
@@ -154,11 +168,6 @@ pub enum Resource {
     Host,
     Storage,
     Nic,
-    /// The NIC, for a flow to a rank that keeps to some of its planes. It has room for so many such flows `abreast`.
-    Flow {
-        to: u32,
-        abreast: u32,
-    },
     ScaleUpPort,
 }
 
@@ -166,29 +175,15 @@ pub enum Resource {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Bookings {
     free_at: [Time; 5],
-    /// By the rank that each leads to.
-    flows: Vec<(u32, Time)>,
 }
 
 impl Bookings {
     /// Books the processor, or another resource, for the first free `time` from `now` on. Returns when that begins.
     pub fn book(&mut self, resource: Option<Resource>, now: Time, time: Time) -> Time {
-        let (place, abreast): (_, u64) = match resource {
-            None => (0, 1),
-            Some(Resource::Host) => (1, 1),
-            Some(Resource::Storage) => (2, 1),
-            Some(Resource::Nic) => (3, 1),
-            Some(Resource::Flow { abreast, .. }) => (3, abreast.into()),
-            Some(Resource::ScaleUpPort) => (4, 1),
-        };
-        let start = now.max(self.free_at[place]);
-        self.free_at[place] = start.saturating_add(Time(time.0 / abreast));
-        let Some(Resource::Flow { to, .. }) = resource else { return start };
-        let behind = self.flows.iter().find(|flow| flow.0 == to).map_or(now, |flow| flow.1.max(now));
-        let end = behind.saturating_add(time).max(self.free_at[place]);
-        self.flows.retain(|&(peer, free_at)| peer != to && free_at > now);
-        self.flows.push((to, end));
-        end - time
+        let free_at = &mut self.free_at[resource.map_or(0, |resource| resource as usize + 1)];
+        let start = now.max(*free_at);
+        *free_at = start.saturating_add(time);
+        start
     }
 }
 
@@ -196,11 +191,14 @@ impl Task {
     /// What the timeline shows for it.
     pub fn activity(&self) -> Option<Activity> {
         match self {
-            Self::Occupy(Resource::Nic | Resource::ScaleUpPort, _) => None,
             Self::Compute(_) | Self::ComputeAtOnce(_) | Self::Occupy(..) => Some(Activity::Compute),
             Self::Collective { .. } => Some(Activity::Collective),
             Self::Receive { .. } | Self::Received { .. } => Some(Activity::Receive),
-            Self::Wait(_) | Self::Send { .. } | Self::Transfer { .. } | Self::Notify { .. } => None,
+            Self::Wait(_)
+            | Self::Send { .. }
+            | Self::Transfer { .. }
+            | Self::Confirmation { .. }
+            | Self::Notify { .. } => None,
         }
     }
 

@@ -10,7 +10,7 @@ use super::account::Account;
 use super::collective::Step;
 use super::groups::Groups;
 use super::in_network::InNetwork;
-use super::program::{Bookings, News, Planned, Program, Task};
+use super::program::{Bookings, CONFIRMED, News, Planned, Program, Task};
 use super::rings::Seat;
 use super::slices::Slices;
 use super::small_map::SmallMap;
@@ -197,6 +197,9 @@ impl<P: Program> Turn<'_, P> {
     }
 
     pub fn on_message(&mut self, source: EndpointId, tag: u32) -> Result<(), Impossible> {
+        if tag >= CONFIRMED && self.program.confirms() {
+            self.host.tell(source, tag);
+        }
         let mailbox = self.rank.mailboxes.entry(tag, Mailbox::default);
         mailbox.arrived += 1;
         let Some((ref running, count)) = mailbox.awaited else { return Ok(()) };
@@ -252,6 +255,7 @@ impl<P: Program> Turn<'_, P> {
                     false
                 }
                 Task::Receive { tag } => self.receive(tag, 1, running)?,
+                Task::Confirmation { tag } => self.receive(tag - CONFIRMED, 1, running)?,
                 Task::Received { since } => {
                     running.since = since;
                     true

@@ -15,7 +15,7 @@ const NONE: u32 = u32::MAX;
 
 /// Nodes are numbered rank by rank, and within a rank in the order of their ids.
 ///
-/// A send has two: one hands the message over, and the next lasts while that leaves.
+/// A send has two: one hands the message over, and the next waits until that has arrived.
 ///
 /// Its large tables are bytes, so that a host's processes can share them.
 #[derive(Default)]
@@ -138,9 +138,10 @@ impl<B: AsRef<[u8]>> Graph<B> {
 fn replace_time_or_tag(task: &mut Task, new: u64) -> u64 {
     match task {
         Task::Compute(time) | Task::Occupy(_, time) => std::mem::replace(time, Time(new)).0,
-        Task::Collective { first_tag: tag, .. } | Task::Send { tag, .. } | Task::Receive { tag } => {
-            std::mem::replace(tag, new as u32).into()
-        }
+        Task::Collective { first_tag: tag, .. }
+        | Task::Send { tag, .. }
+        | Task::Receive { tag }
+        | Task::Confirmation { tag } => std::mem::replace(tag, new as u32).into(),
         _ => 0,
     }
 }

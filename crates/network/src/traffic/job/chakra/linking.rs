@@ -20,7 +20,7 @@ use crate::traffic::batches;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::choice::{self, quoted};
 use crate::traffic::job::collective::{Algorithm, Collective, Operation};
-use crate::traffic::job::program::Task;
+use crate::traffic::job::program::{CONFIRMED, Task};
 
 /// How many nodes of a cycle a refusal names.
 const NAMED_IN_CYCLE: usize = 6;
@@ -156,9 +156,9 @@ impl<'a> Linker<'a> {
         for ((place, Step { inputs, .. }), task) in (0..).zip(steps).zip(tasks.into_iter().flatten()) {
             let waiters = std::iter::from_fn(|| dependencies.next_if(|&(on, _)| on == place));
             let waiters = waiters.map(|(_, waiter)| starts[waiter as usize]);
-            if let Task::Send { to, size, .. } = task {
+            if let Task::Send { tag, .. } = task {
                 self.graph.add(task, inputs, [starts[place as usize] + 1]);
-                self.graph.add(Work::sending([rank, to], size, entry), 1, waiters);
+                self.graph.add(Task::Confirmation { tag }, 1, waiters);
             } else {
                 self.graph.add(task, inputs, waiters);
             }
@@ -198,7 +198,7 @@ impl<'a> Linker<'a> {
         let (from, to) = if is_receive { (peer, rank) } else { (rank, peer) };
         let channel = Channel::Pair { from, to, tag: node.number("comm_tag")?.unwrap_or(0), group };
         let size = self.work.size(node, 1)?;
-        let tag = self.meet((channel, rank, is_receive), (None, size), 1)?;
+        let tag = CONFIRMED | self.meet((channel, rank, is_receive), (None, size), 1)?;
         Ok(if is_receive { Task::Receive { tag } } else { Task::Send { to, size, tag } })
     }
 
@@ -242,7 +242,8 @@ impl<'a> Linker<'a> {
         if *listed == meetings.len() {
             let (first_node, (operation, size)) = (self.current, what);
             meetings.push(Meeting { first_node, operation, size, tag: self.next_tag, present: 0 });
-            self.next_tag = self.next_tag.checked_add(tags).ok_or("the trace has over four billion steps")?;
+            let next = self.next_tag.checked_add(tags).filter(|&next| next <= CONFIRMED);
+            self.next_tag = next.ok_or("the trace has over two billion steps")?;
         }
         let meeting = &mut meetings[*listed];
         *listed += 1;

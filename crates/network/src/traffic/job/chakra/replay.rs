@@ -17,6 +17,7 @@ use crate::traffic::job::program::{Group, Program, Resource, Task};
 
 pub struct Replay {
     graph: Graph<SharedBytes>,
+    has_sends: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -35,7 +36,8 @@ pub fn job(path: &str, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Job<
         None => compile(path, given, entry)?.share(keys.0, path, entry.inputs),
     };
     let (ranks, volume) = (graph.outline.ranks.len() as u32, graph.outline.volume);
-    Ok(Job::new(Replay { graph }, ranks, 1, volume, entry))
+    let has_sends = graph.outline.forms.iter().any(|(_, task)| matches!(task, Task::Send { .. }));
+    Ok(Job::new(Replay { graph, has_sends }, ranks, 1, volume, entry))
 }
 
 fn compile(path: &str, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Graph, Invalid> {
@@ -84,6 +86,10 @@ impl Program for Replay {
                 progress.inputs.insert(waiter, inputs);
             }
         }
+    }
+
+    fn confirms(&self) -> bool {
+        self.has_sends
     }
 
     fn communications(&self) -> impl Iterator<Item = (u32, Task)> {

@@ -8,14 +8,14 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use foldhash::HashMap;
-use warpsim_model::Time;
+use warpsim_model::{Bytes, Time};
 
 use super::graph::Graph;
 use crate::scenario::keys::LONGEST_DELAY;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::collective::Collective;
 use crate::traffic::job::estimate::Estimate;
-use crate::traffic::job::program::{Bookings, Task};
+use crate::traffic::job::program::{Bookings, Resource, Task};
 use crate::traffic::volume::LONGEST;
 
 struct Play<'a> {
@@ -48,11 +48,14 @@ pub fn assign(graph: &mut Graph, entry: &Blueprint) -> bool {
         match task {
             Task::Compute(time) | Task::Occupy(_, time) => {
                 let start = bookings[play.graph.rank_of(node) as usize].book(task.resource(), now, time);
-                let end = start.saturating_add(time);
+                play.finish(node, start.saturating_add(time));
+            }
+            Task::Send { to, size, tag } => {
+                let from = play.graph.rank_of(node);
+                let (port, time) = sending([from, to], size, entry);
+                let end = bookings[from as usize].book(Some(port), now, time).saturating_add(time);
                 play.finish(node, end);
-                if let Some(Task::Send { tag, .. }) = node.checked_sub(1).map(|it| play.graph.task(it)) {
-                    play.give_input(receives[&tag], end);
-                }
+                play.give_input(receives[&tag], end);
             }
             Task::Collective { collective, group, first_tag, .. } => {
                 let members = gathered.entry(first_tag).or_default();
@@ -73,6 +76,18 @@ pub fn assign(graph: &mut Graph, entry: &Blueprint) -> bool {
     let has_ended = play.missing.iter().all(|&(inputs, _)| inputs == 0);
     turns.into_iter().filter(|_| has_ended).for_each(|(earlier, later)| graph.put_in_turn(earlier, later));
     has_ended
+}
+
+/// The port by which a message between two ranks leaves, and how long that takes.
+fn sending(ranks: [u32; 2], size: Bytes, entry: &Blueprint) -> (Resource, Time) {
+    let [from, to] = ranks.map(|rank| entry.members.at(rank));
+    match entry.servers().switch_between(from, to) {
+        Some(switch) => (Resource::ScaleUpPort, switch.bandwidth.time_for(size)),
+        None => {
+            let headers = entry.header().0.saturating_mul(size.0.div_ceil(entry.mtu().0));
+            (Resource::Nic, entry.bandwidth_of(from).time_for(Bytes(size.0.saturating_add(headers))))
+        }
+    }
 }
 
 fn duration(collective: &Collective, entry: &Blueprint) -> Time {

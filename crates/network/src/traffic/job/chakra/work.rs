@@ -93,25 +93,6 @@ impl Work {
         Ok(moving.max(self.costs.computing(operations as f64)))
     }
 
-    /// What a send does once it has handed its message over: it lasts for as long as that takes to leave on an idle link.
-    pub fn sending(ranks: [u32; 2], size: Bytes, entry: &Blueprint) -> Task {
-        let [from, to] = ranks.map(|rank| entry.members.at(rank));
-        let (port, time) = match entry.servers().switch_between(from, to) {
-            Some(switch) => (Resource::ScaleUpPort, switch.bandwidth.time_for(size)),
-            None => {
-                let headers = entry.header().0.saturating_mul(size.0.div_ceil(entry.mtu().0));
-                let ([taken, planes], all) = (entry.planes_of_a_flow(), entry.bandwidth_of(from));
-                let flow = Resource::Flow { to: ranks[1], abreast: planes.div_ceil(taken) };
-                let rate = warpsim_model::Bandwidth(all.0 * u64::from(taken) / u64::from(planes));
-                (
-                    if taken < planes { flow } else { Resource::Nic },
-                    rate.time_for(Bytes(size.0.saturating_add(headers))),
-                )
-            }
-        };
-        Task::Occupy(port, time)
-    }
-
     /// Notes the rates that a copy of it has needed.
     pub fn merge(&mut self, other: &Self) {
         self.memory.is_used |= other.memory.is_used;
