@@ -232,12 +232,6 @@ impl Header {
         self.payload & !(WATCHED | MARKED)
     }
 
-    /// The same for all packets from one source to one destination.
-    #[inline]
-    pub fn flow(&self) -> u64 {
-        u64::from(self.source.0) << 32 | u64::from(self.destination.0)
-    }
-
     #[inline]
     pub fn waypoint(&self) -> RouterId {
         // Reading both at once from a packet that has just been written field by field would stall.

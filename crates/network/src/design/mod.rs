@@ -136,7 +136,7 @@ impl FromScenario for Network {
             least_delays.map(|least| servers.scale_up.map_or(least, |switch| switch.latency.min(least)));
         let mut network = Self {
             seed: given.seed,
-            routing: Routing::new(&given, routing.name, rule, &*topology, &priorities)?,
+            routing: Routing::new(&given, routing.name, rule, &*topology, &priorities, &placement.addresses)?,
             deadlock: Deadlock::new(kind.is_built_in, routing.is_built_in),
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,

@@ -210,7 +210,7 @@ impl HostInterface for MultiQueueNic {
     fn submit(&mut self, message: Submission, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let message = message.numbered(&mut self.next_sequence, &network.transport)?;
         self.messages_sent += 1;
-        let flow = u64::from(self.id.0) << 32 | u64::from(message.destination.0);
+        let flow = network.placement.addresses.flow(self.id, message.destination);
         let plane = (mix(mix(!network.seed) ^ flow) % self.schedulers.len() as u64) as usize;
         let place = self.queue_of(plane, network.priorities.of_entry(message.manifest.entry), network);
         self.queues[place].outbox.push(message, self.id, network);
@@ -232,7 +232,7 @@ impl AnyNic for MultiQueueNic {
             earliest_starts: vec![Time::ZERO; queues],
             pins_flows,
             // So that the endpoints' first packets do not all take one plane.
-            next_plane: (id.0 % placement.planes) as usize,
+            next_plane: placement.addresses.of([id])[0] as usize % planes,
             timeout_at: Time::MAX,
             next_sequence: 0,
             messages_sent: 0,

@@ -239,12 +239,6 @@ impl Frame {
         EndpointId(self.destination_and_flags & ID_MASK)
     }
 
-    /// The same for all the packets that are to keep to one path.
-    #[inline(always)]
-    pub fn path_label(&self) -> u64 {
-        u64::from(self.source().0) << 40 | u64::from(self.destination().0) << 16 | u64::from(self.entropy)
-    }
-
     #[inline(always)]
     pub fn class(&self) -> u8 {
         (self.source_and_kind >> CLASS_SHIFT) as u8 % Self::CLASSES

@@ -57,7 +57,9 @@ pub fn ask_rule(
 /// What breaks ties between paths: the same for all of a flow's frames with one entropy, or drawn anew for each.
 #[inline(always)]
 fn salt(frame: &Frame, network: &Network) -> u64 {
-    let of_flow = mix(network.ethernet().salt ^ frame.path_label());
+    let [source, destination] = network.placement.addresses.of([frame.source(), frame.destination()]);
+    let of_flow =
+        mix(network.ethernet().salt ^ (source << 40 | destination << 16 | u64::from(frame.entropy)));
     match network.routing.keeps_flows_together() {
         true => of_flow,
         false => mix(of_flow ^ frame.sent().0 ^ u64::from(frame.sequence) << 32),

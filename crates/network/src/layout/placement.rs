@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Invalid, LpId, Segment, Time};
 
 use crate::ids::{EndpointId, PortId, RouterId};
+use crate::layout::addresses::Addresses;
 use crate::layout::divisor::Divisor;
 use crate::layout::names::Names;
 use crate::layout::numbering::Numbering;
@@ -67,9 +68,10 @@ pub struct Placement {
     /// A bit for each LP, which is set if it is a router or a slice.
     router_bits: Vec<u64>,
     pub slicing: Option<Slicing>,
-    /// By LP, if there are slices: see [`Self::ordinal`].
+    /// By LP, if there are slices or a drawing order: see [`Self::ordinal`].
     ordinals: Vec<u32>,
     pub numbering: Numbering,
+    pub addresses: Addresses,
     pub names: Names,
     pub planes: u32,
     routers_per_plane: u32,
@@ -130,6 +132,16 @@ impl Placement {
             slicing.link(lp, |router| sites[router.index()].lp, topology);
             ordinals.extend((0..lp).map(|lp| lp - slicing.before(LpId(lp)) as u32));
         }
+        if let Some(routers) = topology.drawing_order() {
+            ordinals.resize(lp as usize, 0);
+            let twins =
+                |&RouterId(router)| (0..planes).rev().map(move |plane| plane * routers_per_plane + router);
+            let in_order = routers.iter().flat_map(twins).map(|router| sites[router as usize]);
+            for (ordinal, lp) in (0..).zip(in_order.flat_map(|site| site.lp.0..=site.lp.0 + site.endpoints)) {
+                ordinals[lp as usize] = ordinal;
+            }
+        }
+        let numbering = Numbering::new(topology, routers_per_plane, given_numbers.as_deref());
         let near = links.shortest();
         let to_endpoints = links.kinds().iter().filter(|link| link.tier == Tier::Endpoint);
         Self {
@@ -139,7 +151,8 @@ impl Placement {
             router_bits,
             slicing,
             ordinals,
-            numbering: Numbering::new(topology, routers_per_plane, given_numbers.as_deref()),
+            addresses: Addresses::new(&numbering),
+            numbering,
             names,
             planes,
             routers_per_plane,
@@ -241,7 +254,8 @@ impl Placement {
         self.ordinals.len()
     }
 
-    /// An LP's place among those that are no slices. Random numbers go by that, so slicing changes none.
+    /// An LP's place among those that are no slices, in any [drawing order](Topology::drawing_order). Random numbers go by that,
+    /// so neither slicing nor a link's length changes any.
     #[inline]
     pub fn ordinal(&self, lp: LpId) -> u64 {
         self.ordinals.get(lp.index()).copied().unwrap_or(lp.0).into()

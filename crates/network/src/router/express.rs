@@ -275,7 +275,7 @@ impl Router {
         (class < routing.channels.classes).then(|| Exit {
             output,
             class,
-            channel: routing.channels.of(header, class),
+            channel: routing.channel(header, class),
         })
     }
 }

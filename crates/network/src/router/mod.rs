@@ -250,7 +250,7 @@ impl Router {
         }
         let (output, class) =
             network.routing.sole_hop(&*network.topology, (self.id, goal), (header, input))?;
-        Some(Exit { output, class, channel: network.routing.channels.of(header, class) })
+        Some(Exit { output, class, channel: network.routing.channel(header, class) })
     }
 
     #[inline(always)]
@@ -289,7 +289,7 @@ impl Router {
             copy.begin(way.leg, way.waypoint);
             packet = copy;
         }
-        let channel = network.routing.channels.of(arrived, way.class);
+        let channel = network.routing.channel(arrived, way.class);
         self.admit([arrived, packet], Exit { output: way.output, class: way.class, channel }, network, cx)
     }
 

@@ -6,7 +6,6 @@ use warpsim_model::{Invalid, Warning, mix};
 
 use crate::credits::priority::Priorities;
 use crate::ids::Channel;
-use crate::packet::Header;
 use crate::scenario::Scenario;
 use crate::scenario::keys::Keys;
 
@@ -120,14 +119,14 @@ impl Channels {
         self.copies == 1 && self.classes - 1 <= self.last
     }
 
-    /// The channel that a packet takes between two routers.
+    /// The channel that a flow takes between two routers.
     #[inline(always)]
-    pub fn of(&self, packet: &Header, class: u8) -> Channel {
+    pub fn of(&self, flow: impl FnOnce() -> u64, class: u8) -> Channel {
         if self.copies == 1 {
             return Channel(class.min(self.last));
         }
         std::hint::cold_path();
-        let copy = if class < self.classes { mix(packet.flow()) as u32 % u32::from(self.copies) } else { 0 };
+        let copy = if class < self.classes { mix(flow()) as u32 % u32::from(self.copies) } else { 0 };
         Channel(self.first_of(class).0 + copy as u8)
     }
 }

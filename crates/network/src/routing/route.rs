@@ -9,7 +9,8 @@ use super::rule::{AnyRule, Choice, Departure, Traits};
 use super::tie_break;
 use crate::containers::port_set::PortSet;
 use crate::credits::priority::Priorities;
-use crate::ids::{PortId, RouterId};
+use crate::ids::{Channel, PortId, RouterId};
+use crate::layout::addresses::Addresses;
 use crate::packet::{Header, Leg, Packet};
 use crate::scenario::Scenario;
 use crate::state::AnyState;
@@ -28,6 +29,7 @@ pub struct Routing {
     /// The load of its first link from which a packet may go by a waypoint.
     pub waypoints_from: u64,
     salt: u64,
+    addresses: Addresses,
 }
 
 /// Where a packet has come to a router from.
@@ -56,6 +58,7 @@ impl Routing {
         rule: Box<dyn AnyRule>,
         topology: &dyn Topology,
         priorities: &Priorities,
+        addresses: &Addresses,
     ) -> Result<Self, Invalid> {
         let (traits, shape) = (rule.traits(), topology.shape());
         let uses_waypoints = traits.waypoints_from.is_some();
@@ -86,6 +89,7 @@ impl Routing {
             inbound_class: inbound_class as u8,
             waypoints_from: traits.waypoints_from.unwrap_or(u64::MAX),
             salt: mix(given.seed),
+            addresses: addresses.clone(),
             traits,
             rule,
         })
@@ -248,10 +252,16 @@ impl Routing {
         Some(Way { output, class, leg, waypoint })
     }
 
+    /// The channel that a packet takes between two routers.
+    #[inline(always)]
+    pub fn channel(&self, packet: &Header, class: u8) -> Channel {
+        self.channels.of(|| self.addresses.flow(packet.source, packet.destination), class)
+    }
+
     /// What breaks ties: the same for a whole flow, or drawn anew for each transmission.
     #[inline]
     fn salt(&self, packet: &Header) -> u64 {
-        let flow = mix(self.salt ^ packet.flow());
+        let flow = mix(self.salt ^ self.addresses.flow(packet.source, packet.destination));
         if self.traits.keeps_flows_together { flow } else { mix(flow ^ packet.transmission.0) }
     }
 

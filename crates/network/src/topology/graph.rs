@@ -49,6 +49,8 @@ pub struct Graph {
     endpoint_links: HashMap<EndpointId, LinkKind>,
     /// Every router and its cluster, in the order of their LPs.
     arrangement: Vec<(RouterId, u32)>,
+    /// The order that they would have if all links were equally long.
+    breadth_first: Vec<RouterId>,
     /// For each connected part, its routers that have endpoints. Classes are counted for the paths among those alone.
     waypoints: Vec<Vec<RouterId>>,
 }
@@ -225,7 +227,15 @@ impl Graph {
             endpoint_link: endpoint_links[&endpoints[0]],
             between_clusters: None,
         };
-        Ok(Self { shape, routers, endpoints, endpoint_links, arrangement: Vec::new(), waypoints: Vec::new() })
+        Ok(Self {
+            shape,
+            routers,
+            endpoints,
+            endpoint_links,
+            arrangement: Vec::new(),
+            breadth_first: Vec::new(),
+            waypoints: Vec::new(),
+        })
     }
 
     /// Cuts at the longest latency that leaves no more than half of the routers in one cluster.
@@ -248,6 +258,7 @@ impl Graph {
         let cut = latencies[..fitting].last().copied();
         self.arrangement =
             below(cut.unwrap_or_default()).iter().map(|found| (found.router, found.component)).collect();
+        self.breadth_first = whole.iter().map(|found| found.router).collect();
         self.shape.between_clusters = cut;
     }
 
@@ -358,6 +369,10 @@ impl Topology for Graph {
 
     fn endpoint_link(&self, endpoint: EndpointId) -> LinkKind {
         self.endpoint_links[&endpoint]
+    }
+
+    fn drawing_order(&self) -> Option<&[RouterId]> {
+        Some(&self.breadth_first)
     }
 
     fn arrange(&self, place: &mut dyn FnMut(RouterId, u32)) {

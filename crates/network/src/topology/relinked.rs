@@ -58,6 +58,10 @@ impl<R: Relink> Topology for Relinked<R> {
         self.whole.endpoint_numbers()
     }
 
+    fn drawing_order(&self) -> Option<&[RouterId]> {
+        self.whole.drawing_order()
+    }
+
     fn arrange(&self, place: &mut dyn FnMut(RouterId, u32)) {
         self.whole.arrange(place);
     }

@@ -48,6 +48,13 @@ pub trait Topology: Send + Sync {
         (0..self.shape().routers).for_each(|router| place(RouterId(router), 0));
     }
 
+    /// If that order depends on latencies: one plane's routers in an order that does not, for random numbers to go by.
+    /// Such a topology has no [forks](Self::fork).
+    #[doc(hidden)]
+    fn drawing_order(&self) -> Option<&[RouterId]> {
+        None
+    }
+
     /// The ports by which a shortest path goes on, or none if there is no path. The trip ends at
     /// another router: one that has endpoints, or any of the [`Self::waypoints`] if there is a [`Self::distance`].
     fn next_hops(&self, trip: Trip) -> PortSet;

@@ -143,9 +143,9 @@ fn microseconds(run: &Outcome) -> f64 {
 fn a_link_that_no_packet_takes_changes_nothing_whatever_its_rate_and_length() {
     check(|fabric| {
         let (entries, idle) = ([fabric.any_entry(), fabric.any_entry()], fabric.endpoints);
-        // It is longer than the others, or it could change the order of the switches, and with that their random numbers.
         let usual = format!("700ns,{}Gbps", fabric.gbps);
-        let other = format!("{},{}Gbps", fabric.pick(&["700ns", "200us"]), fabric.pick(&[10, 1600]));
+        let other =
+            format!("{},{}Gbps", fabric.pick(&["5ns", "300ns", "700ns", "200us"]), fabric.pick(&[10, 1600]));
         let place = fabric.pick(&["1,e#,?\n", "1,4,?\n4,e#,=\n", "1,4,=\n4,e#,?\n"]);
         let wiring = |link| place.replace('#', &idle.to_string()).replace('=', &usual).replace('?', link);
         let [before, after] = [&usual, &other].map(|link| deliveries(&fabric.run(&wiring(link), &entries)));
@@ -153,9 +153,7 @@ fn a_link_that_no_packet_takes_changes_nothing_whatever_its_rate_and_length() {
     });
 }
 
-/// Expected to fail: a graph's switches are put in order by their links' latencies, and endpoints draw by their place in it.
 #[test]
-#[should_panic(expected = "the traffic is drawn afresh")]
 fn the_length_of_an_unused_link_does_not_redraw_a_graphs_traffic() {
     let stream =
         Study::new("topology = { kind = 'graph', file = 'wiring.csv' }\noutput.records = ['messages']");

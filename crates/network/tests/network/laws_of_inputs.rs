@@ -97,9 +97,7 @@ fn renumbering_a_files_endpoints_changes_nothing_where_each_pair_has_one_path() 
     });
 }
 
-/// Expected to fail: paths and planes are drawn from the endpoints' numbers, as a switch hashes addresses.
 #[test]
-#[should_panic(expected = "and endpoints")]
 fn renumbering_a_files_endpoints_draws_no_other_paths() {
     check(|fabric| change_by_renumbering(fabric, &NUMBERINGS));
 }

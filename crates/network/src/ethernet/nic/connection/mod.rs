@@ -153,7 +153,8 @@ impl Connection {
         let kept = part.lane.and_then(|lane| idle.take((destination, lane), nic.now));
         // A pair's connections are evenly spaced, and so take the planes in turn. As in a switch's hash, the class plays no part.
         let entropy_of = |Lane { number, .. }| {
-            let pair = u64::from(nic.me.0) << 32 | u64::from(destination.0) << 8;
+            let [from, to] = network.placement.addresses.of([nic.me, destination]);
+            let pair = from << 32 | to << 8;
             let offset = (u32::from(number) << u16::BITS) / u32::from(design.connections.unwrap_or(1));
             (mix(!mix(network.seed) ^ pair) as u16).wrapping_add(offset as u16)
         };
