@@ -65,6 +65,8 @@ mod table_files;
 mod topology_files;
 mod topology_nodes;
 mod topology_ratings;
+mod trace_ties;
+mod trace_waits;
 mod traces;
 mod traffic;
 mod training;
