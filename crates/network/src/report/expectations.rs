@@ -56,8 +56,7 @@ pub enum Missing {
 impl Missing {
     /// Whether that could change a figure. Counts are of what did happen, but times, means and rates are skewed.
     fn skews(self, figure: &str, found: &Value, result: &Value) -> bool {
-        let is_measure =
-            found.is_f64() || matches!(Unit::of(figure), Some(Unit::Picoseconds | Unit::BitsASecond));
+        let is_measure = is_measure(figure, found);
         match (self, &Vec::from_iter(steps(figure))[..]) {
             (Self::Nothing, _) | (_, ["inventory", ..]) => false,
             (Self::Messages { is_load_exact }, ["accepted_load"]) => !is_load_exact,
@@ -66,6 +65,21 @@ impl Missing {
             }
             _ => is_measure,
         }
+    }
+}
+
+/// Whether it is a time, a mean or a rate.
+fn is_measure(figure: &str, found: &Value) -> bool {
+    found.is_f64() || matches!(Unit::of(figure), Some(Unit::Picoseconds | Unit::BitsASecond))
+}
+
+/// Whether all the traffic that a figure is of comes from traces with nothing in them, as after a failed export.
+fn is_of_nothing(figure: &str, result: &Value) -> bool {
+    let is_empty = |entry: &Value| entry["trace"]["operations"] == 0;
+    match Vec::from_iter(steps(figure))[..] {
+        ["inventory", ..] => false,
+        ["traffic", entry, ..] => entry.parse().is_ok_and(|entry: usize| is_empty(&result["traffic"][entry])),
+        _ => result["traffic"].as_array().is_some_and(|all| all.iter().all(is_empty)),
     }
 }
 
@@ -126,10 +140,12 @@ impl Expectation {
     fn judge(&self, result: &Value, missing: Missing) -> Value {
         let found = find(result, &self.figure).unwrap_or(&Value::Null);
         let is_skewed = missing.skews(&self.figure, found, result);
-        let found = if is_skewed { &Value::Null } else { found };
+        let is_void = is_measure(&self.figure, found) && is_of_nothing(&self.figure, result);
+        let found = if is_skewed || is_void { &Value::Null } else { found };
         let is_met = self.bounds.iter().all(|((_, holds), bound)| compare(found, bound).is_some_and(holds));
         let show = |value: &Value| match (value, Unit::of(&self.figure).zip(value.as_f64())) {
             (Value::Null, _) if is_skewed => "not known, since not all traffic arrived".to_owned(),
+            (Value::Null, _) if is_void => "not known, since the trace is empty".to_owned(),
             (Value::Null, _) => "not known".to_owned(),
             (Value::String(word), _) => word.clone(),
             (_, Some((unit, number))) if number >= 0.0 => unit.show(number.round() as u64),

@@ -72,3 +72,15 @@ fn a_kind_of_link_that_has_no_cost_while_others_have_one_is_refused() {
     assert_eq!(price(priced.with("cost.link.local.price = 0")), 2.0);
     assert_eq!(price(graph.with("cost.router.price = 5")), 10.0);
 }
+
+#[test]
+fn an_empty_trace_meets_no_bound_on_a_time() {
+    for figure in ["completion_time_ps", "traffic.0.trace.end_time_ps"] {
+        let verdicts = ["", "time_ps,source,destination,bytes", "0,0,1,9"].map(|text| {
+            let study = switch(2).traffic("kind = 'trace', file = 'a.csv'").file(text);
+            let run = study.with(&format!("expect = [{{ figure = '{figure}', at_most = '1us' }}]")).run();
+            run.json["expectations"][0]["met"].clone()
+        });
+        assert_eq!(verdicts, [false, false, true], "{figure}");
+    }
+}
