@@ -3,14 +3,13 @@
 //! The `warpsim` program is known by its sources. A program that uses warpsim as a library has sources that nothing here can
 //! see, so it is known by its code. Neither changes if the program is stripped.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
-use std::path::PathBuf;
 use std::sync::OnceLock;
 
 use elf::abi::{SHF_ALLOC, SHT_NOBITS};
 use elf::endian::NativeEndian;
-use warpsim_runtime::Job;
+use warpsim_runtime::{Job, program_file};
 
 static HASH: OnceLock<String> = OnceLock::new();
 
@@ -24,7 +23,7 @@ pub fn build_hash() -> io::Result<&'static str> {
     if let Some(hash) = HASH.get() {
         return Ok(hash);
     }
-    let hash = hash_code(&File::open(program())?)?;
+    let hash = hash_code(&File::open(program_file())?)?;
     Ok(HASH.get_or_init(|| hash.to_hex()[..32].to_owned()))
 }
 
@@ -41,29 +40,6 @@ fn hash_code(mut program: &File) -> io::Result<blake3::Hash> {
         hasher.update_reader(program.take(length))?;
     }
     Ok(hasher.finalize())
-}
-
-/// If the program was started as `ld-linux.so PROGRAM`, the kernel's link names the loader, which is the same for all builds.
-fn program() -> PathBuf {
-    let running = PathBuf::from("/proc/self/exe");
-    let linked = running.read_link();
-    // One that has been replaced on the disk can be read only through that link.
-    let is_another = |file: &PathBuf| linked.as_ref().is_ok_and(|it| it != file) && file.exists();
-    file_of_this_code().filter(is_another).unwrap_or(running)
-}
-
-fn file_of_this_code() -> Option<PathBuf> {
-    let code = file_of_this_code as *const () as usize;
-    let has_code = |mapping: &fs::DirEntry| {
-        let name = mapping.file_name();
-        let ends = name
-            .to_string_lossy()
-            .split('-')
-            .flat_map(|end| usize::from_str_radix(end, 16))
-            .collect::<Vec<_>>();
-        matches!(ends[..], [from, to] if (from..to).contains(&code))
-    };
-    fs::read_dir("/proc/self/map_files").ok()?.flatten().find(has_code)?.path().read_link().ok()
 }
 
 /// The name under which this build saves a job's work in a run's folder, so that no other scenario or build finds it.

@@ -10,8 +10,8 @@ use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::process::{Child, Command, ExitStatus};
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, ExitStatus};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::thread;
@@ -155,9 +155,7 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
 /// Starts a copy of this program, with a socket as its standard input, and perhaps one more variable in its environment.
 pub(crate) fn spawn_copy(command: &str, variable: Option<(&str, String)>) -> io::Result<(Child, UnixStream)> {
     let (ours, theirs) = UnixStream::pair()?;
-    // Not the program's path, at which another build may have been installed since.
-    let child = Command::new("/proc/self/exe")
-        .arg0(std::env::args_os().next().unwrap_or_default())
+    let child = crate::program_command()
         .arg(command)
         .envs(variable)
         .stdin(OwnedFd::from(theirs))

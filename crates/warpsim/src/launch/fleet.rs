@@ -103,8 +103,7 @@ impl Fleet {
         let (program, index) = (&self.program, host.0.to_string());
         match &self.method {
             LaunchMethod::Local => {
-                // Not the program's path, at which another build may have been installed since.
-                let mut command = Command::new("/proc/self/exe");
+                let mut command = warpsim_runtime::program_command();
                 // Ctrl-C is for the launcher alone: the last checkpoint needs the host.
                 command.arg0(program).process_group(0);
                 command

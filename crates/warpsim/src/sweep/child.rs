@@ -2,9 +2,9 @@
 
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader};
-use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
+use std::process::{Child, ChildStdout, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -107,9 +107,7 @@ impl ChildRun {
         held::renew_if_removed(folder);
         // The run reads the scenario again, and is so refused if that has been edited meanwhile.
         Claim::new(folder, job)?;
-        // Not the program's path, at which another build may have been installed since.
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0(std::env::args_os().next().unwrap_or_default());
+        let mut command = warpsim_runtime::program_command();
         match source {
             Some(Source { scenario, overrides, .. }) => command
                 .arg("run")

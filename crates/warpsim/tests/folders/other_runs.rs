@@ -91,15 +91,34 @@ fn another_build_neither_reuses_nor_replays_a_run_and_can_report_on_it() {
     }
 }
 
+fn through_loader(program: &std::path::Path) -> Command {
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+    let mut command = Command::new(maps.split_whitespace().find(|path| path.contains("/ld-")).unwrap());
+    command.args(["--argv0".as_ref(), "warpsim".as_ref(), program]);
+    command
+}
+
+#[test]
+fn a_program_that_the_dynamic_loader_has_started_can_start_its_workers_hosts_and_finisher() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --until 10us --out out");
+    desk.shell("rm out/partial.json");
+    for command in [
+        "report out",
+        "run design.toml --hosts 2 --workers 2 --out out",
+        "sweep design.toml --seeds 1 --workers 1",
+    ] {
+        let done =
+            desk.spawn(through_loader(crate::desk::WARPSIM.as_ref()), command).finish().ends_with(0, "");
+        assert!(!done.stderr.contains("failed"), "{}", done.stderr);
+    }
+}
+
 #[test]
 fn builds_are_told_apart_though_the_dynamic_loader_starts_them() {
     let desk = Desk::new();
-    let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
-    let loader = maps.split_whitespace().find(|path| path.contains("/ld-")).unwrap();
     let call = |program: &std::path::Path| {
-        let mut command = Command::new(loader);
-        command.args(["--argv0".as_ref(), "warpsim".as_ref(), program]);
-        desk.spawn(command, "run design.toml --sequential --out out").finish()
+        desk.spawn(through_loader(program), "run design.toml --sequential --out out").finish()
     };
     call(env!("CARGO_BIN_EXE_warpsim").as_ref()).ends_with(0, "");
     call(&desk.another_build()).ends_with(2, "another build");
