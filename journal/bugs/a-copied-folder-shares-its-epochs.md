@@ -21,8 +21,11 @@ without locks could race to forget its epochs, which failed for the loser. That 
 **Second fix.** A clone of a whole disk has its original's inodes, and pruned its checkpoints. A host with a store now notes the serial numbers of the disks under its folder, and forgets its epochs if it finds others.
 The host's name was considered instead, but containers get a new one at each start, and would each have left checkpoints behind. Test: `folders/cloned_disks.rs`, on two images.
 
-**What is left.** No serial number is found under btrfs, ZFS or overlayfs. Their devices could be looked up, and a machine's UUID could tell more clones apart. Neither was built.
-Only a clone that has all of those in common with its original is beyond any program, since it looks just like the original on being restarted, which must prune. All these clones still prune (`a_clone_that_nothing_tells_from_its_original`). No commit is lost by that. A checkpoint is pruned only once two later ones are whole in the same part of the store, and the original resumes from those.
+**Third fix.** Under btrfs the disk is now found by the mount table. A disk with no serial number is known by the fixed addresses of its machine's network cards, which a cloned virtual machine does not share; only root may read a machine's UUID.
+The tests in `device.rs` use made-up tables, and no real clone of either kind was tried. Such a disk that moves to another machine leaves up to three checkpoints behind.
+
+**What is left.** No disk is found under ZFS or overlayfs.
+A clone that has all of that in common with its original is beyond any program, since it looks just like the original on being restarted, which must prune. All these clones still prune (`a_clone_that_nothing_tells_from_its_original`). No commit is lost by that. A checkpoint is pruned only once two later ones are whole in the same part of the store, and the original resumes from those.
 It computes again only if it is given a new name and an earlier `--until`.
 
 The litter after a lost disk is the same case the other way round (`a_run_that_has_lost_its_disk_leaves_only_two`). An empty folder under a name that the store knows is either that run or a second one on another machine.

@@ -8,4 +8,7 @@
 
 **Test.** `builds_are_told_apart_though_the_dynamic_loader_starts_them`, in the suite of folders.
 
-**Cost.** None. Only `--sequential` can compute that way, as before, since workers are started from `/proc/self/exe`.
+**Cost.** None.
+
+**Its children.** Workers, local hosts, a sweep's runs and the finisher were started as `/proc/self/exe`, so the loader got their arguments. `program_command` now gives it its own options and the program's file first.
+A reading of the code found that for `report`. Test: `a_program_that_the_dynamic_loader_has_started_can_start_its_workers_hosts_and_finisher`.

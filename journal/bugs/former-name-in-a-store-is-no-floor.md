@@ -20,4 +20,5 @@ Now a leader that hears of another id from any host has the store searched again
 A start lists every part of its scenario and build, since any may have the best checkpoint. It now lists sixteen at once, and reads no records in those that have nothing later than its own. That was not timed.
 
 Two seconds of 403 did the same, since a part that is refused was taken for another user's at once. While the former part is missing, a bucket's refusals are now waited out for 30 s.
-Test: `a_run_that_has_been_moved_waits_until_its_former_part_of_the_store_answers`. After a longer spell that spares the rest of the bucket, the run says what it waits for, and must be started again.
+Test: `a_run_that_has_been_moved_waits_until_its_former_part_of_the_store_answers`. After a longer spell that spares the rest of the bucket, the run had to be started again.
+It now goes on working, and tries those parts every 5 s. Once one shows the missing id, the epoch ends and the store is searched again: `a_run_that_has_given_up_its_former_part_of_the_store_commits_once_that_answers`.

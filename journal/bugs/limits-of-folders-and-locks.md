@@ -16,25 +16,29 @@ Tests: `a_copy_of_hard_links_can_be_run_while_its_original_is` and `a_folder_tha
 A table is removed after the run's last look, and the run is killed after it renames `result.json` and before it puts the table back. No system call renames one file on condition that another exists,
 so some instant lies between the last look and the rename. The folder is then byte for byte what it would be had the table been removed an instant after the rename, which no program can prevent. `verify` reports it, and `--sequential` makes the table again.
 Renaming a whole folder would be one step, but the tables could then be removed from that folder just before it. And whatever a run might check later, it is dead by then.
+A second name for each table, among the receipts, would let the next command put it back. That was not built: the folder would be just as wrong until then, and removing a table on purpose would free no room.
 The other case on record, of a folder that is replaced and claimed in that instant, was not tried again.
 
-## A second run where locks don't reach (fixed on one machine)
+## A second run where locks don't reach (fixed, unless the first is paused on another machine)
 
 This entry used to say that a paused run and a killed one can't be told apart without `/proc`. That was wrong: their files are the same, but a paused process's kernel still accepts connections.
-Where a lock is refused, or the mount's kind or options make it local, its holder now listens on three ports of loopback, and notes them beside the lock (`store/src/lock/beacon.rs`). A rival that can connect to all three is refused.
+Where a lock is refused, or the mount's kind or options make it local, its holder at first listened on three ports of loopback, and noted them beside the lock. A rival that could connect to all three was refused.
 With one port, any program that got it later would have kept the folder busy. A token in the answer would have let a rival in whenever the holder was paused, and so would a heartbeat.
-Test: `without_locks_a_run_in_another_container_is_refused_until_the_first_is_killed`. It costs three ports and threads on such file systems, and a read of the mount table for each lock.
+Test: `without_locks_a_run_in_another_container_is_refused_until_the_first_is_killed`.
 
 The first version listened on every address, for rivals on other machines. An independent test showed that this broke two promises: a run on one machine listens only on loopback, and a host only on its own address.
-It was taken back. So between machines the bug is open, though not beyond mending: `without_locks_a_run_is_refused_though_it_cannot_reach_the_first`. A host of several could offer its own address, which was not built.
-A note counts only in the folder whose inode it names, so that a copy is not busy. Two mounts of sshfs number their inodes separately, so there a rival takes the folder for a copy, and gets in.
+It was taken back. Two mounts of sshfs number their inodes separately, so there too a rival got in, taking the folder for a copy.
+
+The ports are gone. The holder rewrites its note every second, and a rival watches that (`store/src/lock/heartbeat.rs`). A copy's note does not change, so inodes need not agree. For a paused holder, and to spare the wait after a kill, the holder also binds a name among its kernel's abstract sockets.
+Tests: `without_locks_a_run_is_refused_though_it_cannot_reach_the_first`, and that of a paused run beside it. On such file systems it costs a thread and a synced write a second for each lock, and 6 s at the first start after a kill on another machine.
+A holder that is paused for longer on another machine can't be told from a dead one by files alone. To refuse the rival would have each lost machine need a person, so it gets in, and two runs compute one result.
 
 ## A guessable secret that looks random (no fix is possible)
 
 The hash of a word is as likely an output of `openssl rand` as any other text. Whether a secret can be guessed depends on how it was made, which the text does not show. A list of known hashes would miss the next hash function or salt.
 
-## Another user takes a user's folder in a store (not fixed)
+## Another user takes a user's folder in a store (fixed)
 
-Hosts must find their user's folder in a shared store without being told, so its name can be foreseen. The run is refused with status 2, and nothing is lost; `--store` can name a subfolder of the user's own.
-Going on to another name is possible, and was not built. A folder of that name may be the run's own, with its commits, after a `chown`; to pass it over would put those out of reach without saying why.
+Hosts must find their user's folder in a shared store without being told, so its name can be foreseen. The run was refused with status 2. It now takes the first of `NAME.1`, `NAME.2` and so on that is not another user's, and later finds it as the job's folder that it owns.
+A folder that holds one of the user's own is still refused, since it may have the run's commits. After `chown -R` it counts as a store that is lost. Test: `another_user_cannot_keep_a_run_out_of_a_store_that_all_may_write_in`.
 What a user's `umask` or a folder above theirs lets others do is the system's rule, and no program's to change.

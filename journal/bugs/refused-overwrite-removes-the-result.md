@@ -18,5 +18,5 @@ A store with a commit past `--until` still refused only afterwards, so the trial
 
 **A host's own refusal still came too late,** as for an edited output on its disk. Now each host makes the trial, on its own disk and by its own way to the store, the etcd and large files. That is also done if the launcher's folder is empty,
 since one host could otherwise remove its copy while most refused. At first a majority passed the trial, which could leave too few hosts to commit. Now any refusal fails it, and a machine that hangs costs 40 s. Test: `overwriting::overwriting_removes_nothing_if_a_host_refuses_its_own_disk`, in the cluster suite.
-What shows only once hosts run still comes after the removal: a full disk, an etcd that may only be read, closed ports, two names for one machine, or this very scenario's earlier run past `--until`.
-`site_etcd::overwriting_removes_nothing_if_etcd_may_only_be_read` is expected to fail.
+What shows only once hosts run still came after the removal: a full disk, an etcd that may only be read, closed ports, two names for one machine, or this very scenario's earlier run past `--until`.
+That is why the old run is [now set aside](failed-overwrite-has-removed-the-old-run.md).

@@ -11,4 +11,4 @@
 
 **Tests.** `other_users::colleagues_share_a_store_that_all_of_them_may_write_in`. `a_run_neither_writes_in_nor_resumes_from_another_users_part_of_a_store` used to accept another user's folders above a part, and now demands that they are refused.
 
-**Cost.** The layout of a store's folder changes. Another user who makes a folder of that name first has the run refused with status 2, as with an output folder.
+**Cost.** The layout of a store's folder changes. Another user who makes a folder of that name first had the run refused with status 2, [until that was mended](limits-of-folders-and-locks.md).

@@ -13,4 +13,9 @@ Rows are copied out of the sorter's scratch files at the signal. To store them a
 
 **Checked independently.** Marks of later checkpoints that had been lost made a run prune the one that it had just taken. A plain run resumed from a what-if's, which may hold the parallel engine's work.
 Tests: `a_sequential_run_keeps_its_checkpoint_though_later_ones_were_lost` and `a_sequential_run_loads_no_checkpoint_of_the_parallel_engine`.
-With `--store`, a checkpoint that it could not announce raised the folder's last commit. With that flag or `--etcd` it catches no signal, as before.
+With `--store`, a checkpoint that it could not announce raised the folder's last commit. With that flag or `--etcd` it then caught no signal.
+
+**With a store or an etcd.** That left such runs to lose all their work. The checkpoint is now written to the folder, copied to the store, and committed there and in etcd, after the wait for another start's lease (`sequential_services.rs`).
+At its start the run fetches the store's latest marked checkpoint, so it outlives its disk. It prints no line below either's last commit, and none if they can't be read.
+Tests: the last three in `folders/sequential.rs`, and `a_sequential_run_leaves_the_commit_of_its_signal_there`. A store or an etcd that fails now holds the start up for 15 s or more.
+The folder does not remember that store's id, as a host's would. One that remembers it from a parallel run saves its work and announces nothing.

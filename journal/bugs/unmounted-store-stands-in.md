@@ -17,4 +17,7 @@ and the exception for a disk with no record let another tester take a commit bac
 **What is left.** A bucket is known by its name alone. One that has been emptied, and a store that is put back from a backup of the same hosts file, count as disks that have come back old.
 
 **A first start.** A lone host with an empty disk remembers no store, and took a bare mount point for an empty one. It now fails if the store would be made in an empty folder that `/etc/fstab` lists, and that has nothing mounted on it:
-`a_first_start_does_not_take_a_bare_mount_point_for_an_empty_store`. A folder that is mounted by hand, or by a unit of systemd, is not known to be a mount point.
+`a_first_start_does_not_take_a_bare_mount_point_for_an_empty_store`. A site's mount units of systemd count too: `a_first_start_knows_a_bare_mount_point_by_its_unit_of_systemd`.
+
+No fix is possible for a folder that is mounted by hand (`a_first_start_knows_a_bare_mount_point_that_nothing_lists`). All that the process can see is then the same as after `mkdir` for a new store, where it must run.
+A note in the user's home folder was considered. A new machine or container has none, and on an old one it would refuse a store that was emptied on purpose.

@@ -123,7 +123,7 @@ fn run_in_folder(
         && let Some(machines) = machines
         && let Ok(settings) = common.settings(&scenario, "")
     {
-        machines.give_up(settings);
+        machines.give_up(settings, !is_new);
     }
     outcome
 }

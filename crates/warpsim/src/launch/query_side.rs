@@ -24,7 +24,9 @@ pub(crate) fn answer_query() -> Result<(), Failure> {
         Some(Query::Trial(settings, mark)) => {
             say(&try_host(&settings, mark).map_err(|failure| Error::from(failure).named()))
         }
-        Some(Query::GiveUp(settings)) => say(&overwrite::give_up(&settings.out, &settings.job, true).is_ok()),
+        Some(Query::GiveUp { settings, may_have_announced }) => {
+            say(&overwrite::give_up(&settings.out, &settings.job, may_have_announced).is_ok())
+        }
         Some(Query::Recall { out, name, run }) => {
             let places = recall(&out, &name, run)?;
             say(&Transfer::Offer(Offer::of(&places, Time::ZERO)));

@@ -196,9 +196,14 @@ fn a_launch_with_overwrite_that_fails_before_its_first_commit_leaves_the_old_run
     let etcdctl = format!("etcdctl --endpoints {} --user root:secret", etcd.1);
     shell(&format!("{etcdctl} role grant-permission runs --prefix read /warpsim/"));
     site.flags += " --set seed=99 --overwrite";
-    let status = launch(&mut site);
+    crate::launcher::launch(&mut site, "3", &prelude);
+    site.wait_until("a leader is refused", |site| site.stderr().contains("permission denied").then_some(()));
+    let launcher = site.pid(0);
+    site.await_notice("Press Ctrl-C again", |_| crate::site::signal(&launcher, rustix::process::Signal::INT));
+    crate::site::signal(&launcher, rustix::process::Signal::INT);
+    let status = site.await_exit(0);
     etcd.stop();
-    assert_eq!(status, Some(2));
+    assert_eq!(status, Some(1));
     assert!(jobs() == before, "the old run is gone");
     site.flags = "--until 20us".into();
     assert_eq!(launch(&mut site), Some(0));

@@ -1,0 +1,13 @@
+# A sweep lost an earlier release's rows once it had gained runs
+
+**Found by.** An independent test of sweeps.
+
+**How it showed.** A sweep of 0.2.0 was given one more seed. A narrower command then dropped stored rows with status 0, and the wider one computed them again under the new model.
+
+**Cause.** The guard asked which release had written `sweep.json`, and the addition had written that anew.
+
+**Fix.** It now also asks which release made each run that would be dropped.
+
+**Test.** `a_sweep_of_an_earlier_release_loses_no_row_after_it_has_gained_one`.
+
+**Cost.** Each sweep reads its former table, and the job of each run that it drops.
