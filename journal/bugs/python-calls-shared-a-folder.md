@@ -11,3 +11,5 @@
 **Test.** `test_calls_that_keep_other_checkpoints_get_other_folders`. It fails with the package and the program of 0.2.0.
 
 **Cost.** None.
+
+**Sweeps.** An independent test found that `sweep` still gave a call with `--keep-checkpoints` or `--check-handlers` the plain call's folder. Both functions now share the list of such flags: `test_sweeps_that_keep_checkpoints_or_check_handlers_get_other_folders`.

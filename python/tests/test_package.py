@@ -94,6 +94,11 @@ def test_calls_that_keep_other_checkpoints_get_other_folders(design):
     assert runs[0].folder != runs[1].folder
 
 
+def test_sweeps_that_keep_checkpoints_or_check_handlers_get_other_folders(design):
+    flags = [[], ["--", "--keep-checkpoints"], ["--", "--check-handlers"]]
+    assert len({warpsim.sweep(design, seeds=1, flags=some).attrs["folder"] for some in flags}) == 3
+
+
 def test_an_edited_trace_gets_a_folder_of_its_own(design):
     design, sent = design.set({"traffic": [{"kind": "trace", "file": Path("trace.csv")}]}), []
     for messages in 1, 2, 1:

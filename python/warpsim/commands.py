@@ -95,11 +95,7 @@ def run(
         flags = [f"--from={Path(start_from)}", *flags]
     folders: Iterable[StrPath]
     if out is None:
-        # A run that has finished would neither check its handlers nor make other checkpoints.
-        keeping = [flag for flag in flags if flag in ("--keep-checkpoints", "--check-handlers")]
-        if "--keep-checkpoints" in keeping:
-            keeping += _with_values(flags, ("--checkpoint-at", "--checkpoint-every", "--store"))
-        first = _own_folder(scenario, "runs", _options(until=until) + _deciding(flags) + keeping)
+        first = _own_folder(scenario, "runs", _options(until=until) + _deciding(flags) + _keeping(flags))
         # Only the program knows which files a scenario reads. Each version of those gets a numbered folder.
         folders = itertools.chain([first], (f"{first}-{number}" for number in itertools.count(2)))
     else:
@@ -162,7 +158,7 @@ def sweep(
             designs = file.name
         if out is None:
             named = None if designs is None else Path(designs).read_bytes()
-            out = _own_folder(scenario, "sweeps", [axes, seeds, named, _deciding(flags)])
+            out = _own_folder(scenario, "sweeps", [axes, seeds, named, _deciding(flags) + _keeping(flags)])
         arguments = _arguments(
             scenario, out=out, workers=workers, hosts=hosts, launch=launch, seeds=seeds, designs=designs
         )
@@ -249,6 +245,14 @@ def _own_folder(scenario: Scenario, kind: str, question: Sequence[object]) -> Pa
 def _deciding(flags: Sequence[str]) -> list[str]:
     """The flags that decide the answer, with their values. The others only say how it is computed."""
     return _with_values(flags, ("--until", "--set", "--vary", "--seeds", "--designs"))
+
+
+def _keeping(flags: Sequence[str]) -> list[str]:
+    """The flags that a finished run would not obey: it neither checks its handlers nor makes other checkpoints."""
+    found = [flag for flag in flags if flag in ("--keep-checkpoints", "--check-handlers")]
+    if "--keep-checkpoints" in found:
+        found += _with_values(flags, ("--checkpoint-at", "--checkpoint-every", "--store"))
+    return found
 
 
 def _with_values(flags: Sequence[str], names: Sequence[str]) -> list[str]:
