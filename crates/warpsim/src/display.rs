@@ -153,6 +153,7 @@ impl Display {
             | Status::EpochOver
             | Status::HandingOver
             | Status::Remember(_)
+            | Status::Used(..)
             | Status::Roster(..) => {}
         }
     }

@@ -242,6 +242,7 @@ impl<'a> Start<'a> {
         let settings = Settings { cores, ..common.settings(scenario, &full_path.to_string_lossy())? };
         let (here, hosts) = (claim.localise(settings.clone()), fleet.as_ref().map_or(1, Fleet::count_hosts));
         if fleet.as_ref().is_none_or(Fleet::is_local) {
+            launch::fetch_last_checkpoint(&out, &settings, &signals)?;
             launch::link_gathered_checkpoint(&here.out, &here.job);
         }
         if parent.as_ref().map_or(Ok(false), |parent| parent.is_needed(&here, hosts))?
