@@ -22,6 +22,7 @@ const FROM_STDIN: &str = "-";
 const PORTS: Range<u16> = 17_000..32_000;
 
 /// The hosts of a launch.
+#[derive(Clone)]
 pub(crate) struct Fleet {
     pub hosts: Hosts,
     /// The file that lists them, if it is to be read again at SIGHUP.
@@ -31,6 +32,7 @@ pub(crate) struct Fleet {
     program: PathBuf,
 }
 
+#[derive(Clone)]
 enum LaunchMethod {
     /// The hosts are this process's children.
     Local,
@@ -105,8 +107,7 @@ impl Fleet {
         let (program, index) = (&self.program, host.0.to_string());
         match &self.method {
             LaunchMethod::Local => {
-                // Not the program's path, at which another build may have been installed since.
-                let mut command = Command::new("/proc/self/exe");
+                let mut command = warpsim_runtime::program_command();
                 // Ctrl-C is for the launcher alone: the last checkpoint needs the host.
                 command.arg0(program).process_group(0);
                 command
